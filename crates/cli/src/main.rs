@@ -1,0 +1,3 @@
+//! The `walbroker` command.
+
+fn main() {}

@@ -1,0 +1,27 @@
+//! Types and decisions of walbroker, without I/O or clocks.
+//!
+//! Each state machine takes inputs through `handle_*` methods and yields outputs through `poll_*`
+//! methods. The caller supplies the time as an [`Instant`] that never decreases.
+
+pub mod catalog;
+
+mod history;
+
+mod ids;
+
+pub mod links;
+
+mod membership;
+
+pub mod progress;
+
+pub mod protocol;
+
+pub mod storage;
+
+mod time;
+
+pub use history::{LogPosition, TermHistory, TermStart};
+pub use ids::*;
+pub use membership::{Membership, Replacement};
+pub use time::Instant;

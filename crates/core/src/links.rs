@@ -1,0 +1,96 @@
+//! The client side of sessions with log nodes, shared by writers, consumers and peers.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+
+use crate::protocol::{Request, RequestBody, Response};
+use crate::{NodeId, TimelineId};
+
+/// What happened on the link to one log node. Each session yields `Opened`, any number of
+/// `Responses`, and `Closed`, before the next session to that node opens.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum LinkEvent {
+    Opened,
+    Responses(Vec<Response>),
+    Closed,
+}
+
+/// What a state machine asks of the transport.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum LinkCommand {
+    /// Keep a session with the node open from now on, reconnecting when it fails or is silent.
+    /// Issued once per node.
+    Connect,
+    /// Send on the session whose `Opened` event was handled last, and never on a later one.
+    Send(Vec<Request>),
+}
+
+#[derive(Clone, Debug, Default)]
+struct Link {
+    is_open: bool,
+    requests: Vec<Request>,
+}
+
+/// Collects requests into one batch per log node.
+#[derive(Clone, Debug, Default)]
+pub struct Links {
+    links: FxHashMap<NodeId, Link>,
+    new_nodes: Vec<NodeId>,
+    ready_nodes: VecDeque<NodeId>,
+}
+
+impl Links {
+    /// Requests a session with `node` unless one was requested before.
+    pub fn connect_node(&mut self, node: NodeId) {
+        self.links.entry(node).or_insert_with(|| {
+            self.new_nodes.push(node);
+            Link::default()
+        });
+    }
+
+    /// Records that the session with `node` opened or closed, and discards its unsent requests.
+    pub fn set_open(&mut self, node: NodeId, is_open: bool) {
+        self.links.insert(
+            node,
+            Link {
+                is_open,
+                requests: Vec::new(),
+            },
+        );
+    }
+
+    /// Returns whether a session with `node` is open.
+    pub fn is_open(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.is_open)
+    }
+
+    /// Queues a request. Returns false, and discards it, if no session with `node` is open.
+    pub fn send_request(&mut self, node: NodeId, timeline: TimelineId, body: RequestBody) -> bool {
+        let Some(link) = self.links.get_mut(&node).filter(|link| link.is_open) else {
+            return false;
+        };
+        if link.requests.is_empty() {
+            self.ready_nodes.push_back(node);
+        }
+        link.requests.push(Request { timeline, body });
+        true
+    }
+
+    /// Returns the next command for the transport.
+    pub fn poll_command(&mut self) -> Option<(NodeId, LinkCommand)> {
+        if let Some(node) = self.new_nodes.pop() {
+            return Some((node, LinkCommand::Connect));
+        }
+        while let Some(node) = self.ready_nodes.pop_front() {
+            if let Some(link) = self
+                .links
+                .get_mut(&node)
+                .filter(|link| !link.requests.is_empty())
+            {
+                return Some((node, LinkCommand::Send(std::mem::take(&mut link.requests))));
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,185 @@
+//! Messages to a log node.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::{
+    ClusterId, Generation, LeaseEpoch, Lsn, MembershipVersion, NodeId, StreamEpoch, TenantId, Term,
+    TermHistory, TimelineId, WriterId,
+};
+
+/// Who opens a session. The transport authenticates it, and the log node authorizes each request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum SessionRole {
+    /// Writes and reads the timelines of `tenant`, or all timelines if it is `None`.
+    Client { tenant: Option<TenantId> },
+    /// Streams and reads timelines.
+    Consumer { node: NodeId },
+    /// A log node, which accesses the timelines of which it is a member.
+    Peer {
+        node: NodeId,
+        generation: Generation,
+    },
+}
+
+/// The first message of a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Hello {
+    pub cluster: ClusterId,
+    /// The log node that the client expects at this address.
+    pub target: NodeId,
+    pub role: SessionRole,
+    /// The log node sends a heartbeat when the session has had no response for this long.
+    pub heartbeat_interval: Duration,
+}
+
+/// A message to one replica.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Request {
+    pub timeline: TimelineId,
+    pub body: RequestBody,
+}
+
+/// Any request can also be answered by [`super::ReplyBody::Refused`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum RequestBody {
+    Vote(Vote),
+    Elected(Box<Elected>),
+    Append(Append),
+    Subscribe(Subscribe),
+    /// Ends the stream with this epoch. It has no reply.
+    Unsubscribe(StreamEpoch),
+    /// Returns this many bytes of stream data to the session's window of [`STREAM_WINDOW_BYTES`].
+    /// A consumer returns every byte that it receives, discarded ones included. The request's
+    /// `timeline` is ignored, and it has no reply.
+    Credit(u64),
+    /// Asks the replica to reach at least this elected term, by catch-up or else by tail recovery.
+    /// It has no reply.
+    Recover(Term),
+    /// Answered by [`super::ReplyBody::State`], by unverified replicas too.
+    GetState,
+    Read(Read),
+    Fetch(Box<Fetch>),
+    Lease(LeaseRequest),
+    /// Tells a peer that every segment below this LSN is stored. It has no reply.
+    Uploaded(Lsn),
+}
+
+/// The stream data that a log node sends on one session before it waits for [`RequestBody::Credit`].
+pub const STREAM_WINDOW_BYTES: u64 = 16 << 20;
+
+/// Why a candidate stands for election.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Candidacy {
+    /// A new writer, which fences every earlier one.
+    Open,
+    /// A writer that won this term earlier, and continues unless another writer has stood since.
+    Reopen(Term),
+    /// A replica that commits the tail of a silent writer and appends nothing.
+    TailRecovery,
+}
+
+/// Asks for a promise of `term`. Answered by [`super::ReplyBody::Voted`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Vote {
+    pub membership_version: MembershipVersion,
+    pub term: Term,
+    pub writer: WriterId,
+    pub candidacy: Candidacy,
+}
+
+/// Announces the winner of the last term of `history`, before its first append on each session.
+/// Answered by [`super::ReplyBody::Flushed`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Elected {
+    pub membership_version: MembershipVersion,
+    pub writer: WriterId,
+    pub candidacy: Candidacy,
+    pub history: TermHistory,
+}
+
+/// Adds `data` at `lsn`, answered by [`super::ReplyBody::Flushed`]. With empty `data` it only
+/// announces `commit_lsn` and has no reply.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Append {
+    pub membership_version: MembershipVersion,
+    pub term: Term,
+    pub lsn: Lsn,
+    pub commit_lsn: Lsn,
+    pub data: Bytes,
+}
+
+/// Grants the streaming lease at `epoch`. The replica confirms at once with
+/// [`super::ReplyBody::Data`], which is empty if no byte is ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Subscribe {
+    pub epoch: StreamEpoch,
+    /// The consumer's position.
+    pub lsn: Lsn,
+    /// The highest elected term that the consumer has seen.
+    pub term: Term,
+}
+
+/// Reads committed bytes without a lease. Answered by [`super::ReplyBody::Read`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Read {
+    pub request_id: u64,
+    pub lsn: Lsn,
+    pub max_bytes: u32,
+}
+
+/// Asks a peer for its state and for the bytes that follow the sender's log. Answered by
+/// [`super::ReplyBody::Fetched`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Fetch {
+    pub history: TermHistory,
+    pub commit_lsn: Lsn,
+    pub end_lsn: Lsn,
+    /// Zero asks for the state alone.
+    pub max_bytes: u32,
+}
+
+/// Asks for the upload lease at `epoch`. Answered by [`super::ReplyBody::Lease`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct LeaseRequest {
+    pub request_id: u64,
+    pub membership_version: MembershipVersion,
+    pub epoch: LeaseEpoch,
+    /// Asks whether the request would be granted, without a promise.
+    pub is_probe: bool,
+}
+
+/// Identifies the request that a refusal answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum RequestTag {
+    /// A `Vote`, `Elected` or `Append` of this term.
+    Write(Term),
+    /// A `Subscribe` with this epoch, or the stream that it started.
+    Stream(StreamEpoch),
+    /// A `Read` with this `request_id`.
+    Read(u64),
+    GetState,
+    Fetch,
+    Other,
+}
+
+impl RequestBody {
+    /// Returns the tag that a refusal of this request carries.
+    pub fn get_tag(&self) -> RequestTag {
+        match self {
+            Self::Vote(vote) => RequestTag::Write(vote.term),
+            Self::Elected(elected) => RequestTag::Write(elected.history.get_term()),
+            Self::Append(append) => RequestTag::Write(append.term),
+            Self::Subscribe(subscribe) => RequestTag::Stream(subscribe.epoch),
+            Self::Read(read) => RequestTag::Read(read.request_id),
+            Self::GetState => RequestTag::GetState,
+            Self::Fetch(_) => RequestTag::Fetch,
+            Self::Unsubscribe(_)
+            | Self::Credit(_)
+            | Self::Recover(_)
+            | Self::Lease(_)
+            | Self::Uploaded(_) => RequestTag::Other,
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Messages from a log node.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Alarm, Refusal, RequestTag};
+use crate::progress::{LeasePromise, NodeLoad, Progress};
+use crate::{
+    Generation, LogPosition, Lsn, MembershipVersion, NodeId, StreamEpoch, Term, TermHistory,
+    TimelineId, WriterId,
+};
+
+/// A message from a log node.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Response {
+    /// Disk generations that the node knows: all of them, its own included, at the start of a
+    /// session, and then each increase. It precedes every later vote, grant and acknowledgement.
+    Generations(Vec<(NodeId, Generation)>),
+    /// Sent on an idle session and at least once a second, while the disk accepts writes.
+    Heartbeat(Heartbeat),
+    Reply {
+        timeline: TimelineId,
+        body: ReplyBody,
+    },
+}
+
+/// The liveness signal of a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Heartbeat {
+    pub load: NodeLoad,
+    /// The node is about to exit: consumers move their streams, and peers may take its leases.
+    pub is_draining: bool,
+}
+
+/// A message from one replica.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum ReplyBody {
+    /// The vote for the state's `promise` is durable.
+    Voted(Box<ReplicaState>),
+    Flushed(Flushed),
+    Data(StreamData),
+    State(Box<ReplicaState>),
+    Read(ReadReply),
+    Fetched(Box<Fetched>),
+    Lease(LeaseReply),
+    Refused(Box<Refused>),
+}
+
+/// A term and the one candidate to which a replica may grant it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TermPromise {
+    pub term: Term,
+    /// `None` if the candidate is unknown, so that the replica grants only higher terms.
+    pub writer: Option<WriterId>,
+}
+
+/// The durable state of a replica.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
+pub struct ReplicaState {
+    pub progress: Progress,
+    pub membership_version: MembershipVersion,
+    pub history: TermHistory,
+    /// The highest promise to any candidate.
+    pub promise: TermPromise,
+    /// The highest promise to a candidate other than tail recovery.
+    pub writer_promise: TermPromise,
+    /// The highest LSN known to be committed, applied, uploaded or checkpointed anywhere. It may
+    /// exceed the replica's log. A log that ends below it has lost data.
+    pub witnessed_lsn: Lsn,
+    /// The highest streaming lease that the replica has seen.
+    pub stream_epoch: StreamEpoch,
+    /// Whether the replica is streaming under `stream_epoch`.
+    pub is_streaming: bool,
+    /// Whether a candidate or writer has used the replica within the tail recovery timeout.
+    pub is_writer_active: bool,
+    pub alarm: Option<Alarm>,
+}
+
+impl ReplicaState {
+    /// Returns the rank of the replica's log.
+    pub fn get_position(&self) -> LogPosition {
+        self.history.get_position(self.progress.flush_lsn)
+    }
+}
+
+/// The replica durably holds the log of `term` up to `flush_lsn`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Flushed {
+    pub term: Term,
+    pub flush_lsn: Lsn,
+}
+
+/// Committed bytes at `lsn`, contiguous with the previous message of the same `epoch`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct StreamData {
+    pub epoch: StreamEpoch,
+    /// The elected term whose log the source follows.
+    pub term: Term,
+    pub lsn: Lsn,
+    /// The end of the source's committed and flushed prefix.
+    pub commit_lsn: Lsn,
+    pub data: Bytes,
+}
+
+/// Committed bytes at the requested LSN. `data` may be shorter than requested, and is empty only
+/// if that LSN is at or above `commit_lsn`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ReadReply {
+    pub request_id: u64,
+    /// The end of this replica's committed prefix. Another replica may be further ahead.
+    pub commit_lsn: Lsn,
+    pub data: Bytes,
+}
+
+/// A donor's state, and its bytes at `lsn`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Fetched {
+    pub state: ReplicaState,
+    pub lsn: Lsn,
+    pub data: Bytes,
+}
+
+/// The answer to a [`super::LeaseRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct LeaseReply {
+    pub request_id: u64,
+    pub is_granted: bool,
+    pub promise: LeasePromise,
+    pub uploaded_lsn: Lsn,
+}
+
+/// A request had no effect on the log, or a stream has ended.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Refused {
+    pub tag: RequestTag,
+    pub refusal: Refusal,
+}

@@ -1,0 +1,1 @@
+//! On-disk log shared by all timelines of a log node.

@@ -1,0 +1,1 @@
+//! Wire protocol and transport of walbroker.

@@ -1,0 +1,1 @@
+//! Segments, checkpoints and catalog in an object store.

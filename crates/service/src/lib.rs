@@ -1,0 +1,1 @@
+//! Settings, logging, metrics and health endpoints shared by all nodes.
