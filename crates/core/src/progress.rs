@@ -73,3 +73,11 @@ pub struct NodeLoad {
     pub disk_used_bytes: u64,
     pub disk_budget_bytes: u64,
 }
+
+impl NodeLoad {
+    /// Returns whether the log node asks its page servers to checkpoint. It does from half of its
+    /// disk budget, which leaves time to offload tails before it must refuse a writer.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.disk_used_bytes > self.disk_budget_bytes / 2
+    }
+}

@@ -1,8 +1,9 @@
 //! The contract between a log node and its disk.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
-use crate::{Lsn, TimelineId};
+use crate::{Generation, Lsn, TimelineId};
 
 /// One change to the disk. A batch of operations is applied in order and atomically.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -45,4 +46,12 @@ pub struct StoredTimeline {
 pub struct StoredState {
     pub node_metadata: Option<Bytes>,
     pub timelines: Vec<StoredTimeline>,
+}
+
+/// Names an object in which one log node has offloaded incomplete segments of many timelines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TailId {
+    pub generation: Generation,
+    pub boot_count: u64,
+    pub sequence: u64,
 }
