@@ -1,1 +1,13 @@
-//! Wire protocol and transport of walbroker.
+//! The wire protocol of walbroker: gRPC messages, their conversions, and the [`Transport`].
+
+mod common;
+
+mod transport;
+
+pub use transport::*;
+
+/// The code generated from `proto/walbroker/v1`.
+#[allow(clippy::all)]
+pub mod v1 {
+    tonic::include_proto!("walbroker.v1");
+}

@@ -1,0 +1,30 @@
+//! Compiles every file of `proto/walbroker/v1` without a `protoc` binary.
+
+use std::error::Error;
+use std::path::PathBuf;
+use std::{env, fs};
+
+use prost::Message;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    println!("cargo:rerun-if-changed=proto");
+    let mut paths = fs::read_dir("proto/walbroker/v1")?
+        .map(|entry| Ok(entry?.path()))
+        .collect::<std::io::Result<Vec<_>>>()?;
+    paths.retain(|path| {
+        path.extension()
+            .is_some_and(|extension| extension == "proto")
+    });
+    paths.sort();
+    let descriptors = protox::compile(paths, ["proto"])?;
+    let output_directory = PathBuf::from(env::var("OUT_DIR")?);
+    fs::write(
+        output_directory.join("descriptors.bin"),
+        descriptors.encode_to_vec(),
+    )?;
+    tonic_prost_build::configure()
+        .bytes(".")
+        .build_transport(false)
+        .compile_fds(descriptors)?;
+    Ok(())
+}

@@ -1,0 +1,63 @@
+//! The files of a TLS directory.
+
+use std::fs;
+use std::path::Path;
+
+use rustls_pki_types::CertificateDer;
+use rustls_pki_types::pem::PemObject;
+use tonic::transport::{Certificate, ClientTlsConfig, Server, ServerTlsConfig};
+
+use super::{CONNECT_TIMEOUT, Identity, TransportError};
+
+pub(crate) const AUTHORITY_FILE: &str = "ca.pem";
+pub(crate) const CERTIFICATE_FILE: &str = "cert.pem";
+pub(crate) const KEY_FILE: &str = "key.pem";
+
+/// Has no `Debug` implementation, because it holds a private key.
+pub(super) struct Credentials {
+    pub(super) identity: Identity,
+    authority: Certificate,
+    certified_key: tonic::transport::Identity,
+}
+
+impl Credentials {
+    pub(super) fn load(directory: &Path) -> Result<Self, TransportError> {
+        let read_file = |name| {
+            let path = directory.join(name);
+            fs::read(&path).map_err(|source| TransportError::ReadFile { path, source })
+        };
+        let certificate = read_file(CERTIFICATE_FILE)?;
+        let identity = CertificateDer::from_pem_slice(&certificate)
+            .ok()
+            .and_then(|certificate| Identity::from_certificate(&certificate))
+            .ok_or_else(|| TransportError::NoIdentity(directory.join(CERTIFICATE_FILE)))?;
+        let credentials = Self {
+            identity,
+            authority: Certificate::from_pem(read_file(AUTHORITY_FILE)?),
+            certified_key: tonic::transport::Identity::from_pem(certificate, read_file(KEY_FILE)?),
+        };
+        // Reports an unusable key or authority at startup instead of at the first connection.
+        Server::builder()
+            .tls_config(credentials.build_server_config())
+            .map_err(|source| TransportError::InvalidCredentials {
+                directory: directory.to_owned(),
+                source,
+            })?;
+        Ok(credentials)
+    }
+
+    pub(super) fn build_server_config(&self) -> ServerTlsConfig {
+        ServerTlsConfig::new()
+            .identity(self.certified_key.clone())
+            .client_ca_root(self.authority.clone())
+            .timeout(CONNECT_TIMEOUT)
+    }
+
+    pub(super) fn build_client_config(&self, server: Identity) -> ClientTlsConfig {
+        ClientTlsConfig::new()
+            .identity(self.certified_key.clone())
+            .ca_certificate(self.authority.clone())
+            .domain_name(server.to_dns_name())
+            .timeout(CONNECT_TIMEOUT)
+    }
+}

@@ -1,0 +1,104 @@
+//! The role and id that a certificate names.
+
+use std::fmt;
+use std::str::FromStr;
+
+use rustls_pki_types::CertificateDer;
+use tonic::Status;
+use walbroker_core::protocol::SessionRole;
+use walbroker_core::{NodeId, TenantId};
+
+/// An identity is a DNS name under this suffix, so that any TLS library can verify it.
+const DNS_SUFFIX: &str = ".walbroker.internal";
+
+/// Who is at the other end of a connection.
+///
+/// The text forms are `admin`, `broker`, `log-node-ID`, `page-server-ID` and `writer-TENANT`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Identity {
+    /// The connection is plaintext, so nothing is authenticated. No certificate can name this.
+    Unrestricted,
+    Admin,
+    Broker,
+    LogNode(NodeId),
+    /// A page server or an external consumer.
+    PageServer(NodeId),
+    Writer(TenantId),
+}
+
+/// The text is not the name of an [`Identity`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "invalid identity {0:?}: expected admin, broker, log-node-ID, page-server-ID or writer-TENANT"
+)]
+pub struct ParseIdentityError(String);
+
+impl Identity {
+    /// Returns the subject alternative name of this identity's certificate.
+    pub fn to_dns_name(self) -> String {
+        format!("{self}{DNS_SUFFIX}")
+    }
+
+    /// Returns `None` unless `certificate` names exactly one identity. Verifies no signature.
+    pub(super) fn from_certificate(certificate: &CertificateDer<'_>) -> Option<Self> {
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let mut names = certificate
+            .valid_dns_names()
+            .filter_map(|name| name.strip_suffix(DNS_SUFFIX));
+        let identity = names.next()?.parse().ok()?;
+        names.next().is_none().then_some(identity)
+    }
+
+    /// Returns the role with which this identity may open a session that claims `role`. A writer's
+    /// claim to all tenants is narrowed to its own.
+    pub fn authorize_role(self, role: SessionRole) -> Result<SessionRole, Status> {
+        match (self, role) {
+            (Self::Unrestricted, _) | (Self::Admin, SessionRole::Client { .. }) => Ok(role),
+            (Self::Writer(own), SessionRole::Client { tenant })
+                if tenant.is_none_or(|tenant| tenant == own) =>
+            {
+                Ok(SessionRole::Client { tenant: Some(own) })
+            }
+            (Self::PageServer(own), SessionRole::Consumer { node })
+            | (Self::LogNode(own), SessionRole::Peer { node, .. })
+                if node == own =>
+            {
+                Ok(role)
+            }
+            _ => Err(Status::permission_denied(format!(
+                "the certificate of {self} does not permit the session role {role:?}"
+            ))),
+        }
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Unrestricted => formatter.write_str("unrestricted"),
+            Self::Admin => formatter.write_str("admin"),
+            Self::Broker => formatter.write_str("broker"),
+            Self::LogNode(node) => write!(formatter, "log-node-{node}"),
+            Self::PageServer(node) => write!(formatter, "page-server-{node}"),
+            Self::Writer(tenant) => write!(formatter, "writer-{tenant}"),
+        }
+    }
+}
+
+impl FromStr for Identity {
+    type Err = ParseIdentityError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIdentityError> {
+        let numbered = text
+            .rsplit_once('-')
+            .and_then(|(role, id)| Some((role, id.parse().ok()?)));
+        match (text, numbered) {
+            ("admin", _) => Ok(Self::Admin),
+            ("broker", _) => Ok(Self::Broker),
+            (_, Some(("log-node", id))) => Ok(Self::LogNode(NodeId(id))),
+            (_, Some(("page-server", id))) => Ok(Self::PageServer(NodeId(id))),
+            (_, Some(("writer", id))) => Ok(Self::Writer(TenantId(id))),
+            _ => Err(ParseIdentityError(text.to_owned())),
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Connections between processes: plaintext or mutual TLS, with one set of HTTP/2 parameters.
+
+pub(crate) mod credentials;
+mod identity;
+mod server;
+
+use std::error::Error;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io, iter};
+
+use serde::{Deserialize, Serialize};
+use tonic::transport::{Channel, Endpoint};
+
+use credentials::Credentials;
+pub use identity::{Identity, ParseIdentityError};
+
+/// The limit on a TCP handshake, and separately on a TLS handshake.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// HTTP/2 pings release the connections of vanished peers. Failover does not wait for them.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Bounds the unread bytes of one stream, and allows 2 GB/s at a round-trip time of 2 ms.
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 2 * STREAM_WINDOW_BYTES;
+
+/// `h2` makes one system call per data frame, so the default of 16 KiB would limit bulk transfers.
+const MAX_FRAME_BYTES: u32 = 256 << 10;
+
+/// How a process secures its connections.
+#[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args, Serialize, Deserialize)]
+#[serde(default)]
+pub struct TransportSettings {
+    /// Enables mutual TLS with this directory's ca.pem, cert.pem and key.pem (see `certs create`)
+    #[arg(long, env = "WALBROKER_TLS_DIRECTORY", value_name = "DIRECTORY")]
+    pub tls_directory: Option<PathBuf>,
+
+    /// Allows listening beyond loopback without TLS: anyone who reaches the port gets full access
+    #[arg(long, env = "WALBROKER_ALLOW_INSECURE")]
+    pub allow_insecure: bool,
+}
+
+/// Why a [`Transport`] could not be created, connect or serve.
+#[derive(Debug, thiserror::Error)]
+pub enum TransportError {
+    #[error("cannot read the TLS file {}", path.display())]
+    ReadFile { path: PathBuf, source: io::Error },
+    #[error("{} is not a PEM certificate that names exactly one walbroker identity", .0.display())]
+    NoIdentity(PathBuf),
+    #[error("invalid TLS files in {}", directory.display())]
+    InvalidCredentials {
+        directory: PathBuf,
+        source: tonic::transport::Error,
+    },
+    #[error("invalid address {0:?}: expected HOST:PORT")]
+    InvalidAddress(String),
+    #[error("cannot connect to {server} at {address}")]
+    Connect {
+        server: Identity,
+        address: String,
+        source: tonic::transport::Error,
+    },
+    #[error(
+        "refusing to listen on the non-loopback address {0} without TLS: set --tls-directory or --allow-insecure"
+    )]
+    InsecureListener(SocketAddr),
+    #[error("cannot listen on {address}")]
+    Bind {
+        address: SocketAddr,
+        source: io::Error,
+    },
+    #[error("the gRPC server failed")]
+    Serve(#[source] tonic::transport::Error),
+}
+
+/// Opens and accepts the gRPC connections of one process. The default is plaintext on loopback.
+#[derive(Clone, Default)]
+pub struct Transport {
+    credentials: Option<Arc<Credentials>>,
+    allow_insecure: bool,
+}
+
+impl Transport {
+    /// Reads and validates the files of `settings.tls_directory`, if it is set.
+    pub fn new(settings: &TransportSettings) -> Result<Self, TransportError> {
+        let credentials = settings
+            .tls_directory
+            .as_deref()
+            .map(Credentials::load)
+            .transpose()?;
+        Ok(Self {
+            credentials: credentials.map(Arc::new),
+            allow_insecure: settings.allow_insecure,
+        })
+    }
+
+    /// Returns the identity that this process presents.
+    pub fn get_own_identity(&self) -> Identity {
+        self.credentials
+            .as_ref()
+            .map_or(Identity::Unrestricted, |credentials| credentials.identity)
+    }
+
+    /// Connects to `address` (`host:port`). With TLS, its certificate must name `server`.
+    pub async fn connect_channel(
+        &self,
+        address: &str,
+        server: Identity,
+    ) -> Result<Channel, TransportError> {
+        let endpoint = self.build_endpoint(address, server)?;
+        endpoint
+            .connect()
+            .await
+            .map_err(|source| TransportError::Connect {
+                server,
+                address: address.to_owned(),
+                source,
+            })
+    }
+
+    /// Like [`Self::connect_channel`], but connects at the first request.
+    pub fn create_lazy_channel(
+        &self,
+        address: &str,
+        server: Identity,
+    ) -> Result<Channel, TransportError> {
+        Ok(self.build_endpoint(address, server)?.connect_lazy())
+    }
+
+    fn build_endpoint(&self, address: &str, server: Identity) -> Result<Endpoint, TransportError> {
+        let scheme = if self.credentials.is_some() {
+            "https"
+        } else {
+            "http"
+        };
+        let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))
+            .ok()
+            .filter(|endpoint| endpoint.uri().port().is_some() && !address.contains('/'))
+            .ok_or_else(|| TransportError::InvalidAddress(address.to_owned()))?
+            .connect_timeout(CONNECT_TIMEOUT)
+            .tcp_nodelay(true)
+            .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
+            .keep_alive_timeout(KEEPALIVE_TIMEOUT)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_frame_size(MAX_FRAME_BYTES);
+        match &self.credentials {
+            None => Ok(endpoint),
+            Some(credentials) => endpoint
+                .tls_config(credentials.build_client_config(server))
+                .map_err(|source| TransportError::Connect {
+                    server,
+                    address: address.to_owned(),
+                    source,
+                }),
+        }
+    }
+}
+
+impl fmt::Debug for Transport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Transport({})", self.get_own_identity())
+    }
+}
+
+/// Formats `error` and its sources on one line, omitting a source that the text already contains.
+pub fn format_error_chain(error: &(dyn Error + 'static)) -> String {
+    let sources = iter::successors(error.source(), |&source| source.source());
+    sources
+        .map(ToString::to_string)
+        .fold(error.to_string(), |text, source| {
+            if text.contains(&source) {
+                text
+            } else {
+                format!("{text}: {source}")
+            }
+        })
+}

@@ -1,0 +1,180 @@
+//! The accepting side of a [`Transport`].
+
+use std::io::{self, IoSlice};
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
+use tonic::service::Routes;
+use tonic::transport::Server;
+use tonic::transport::server::{Connected, TcpConnectInfo, TcpIncoming};
+use tonic::{Request, Status};
+
+use super::{
+    CONNECTION_WINDOW_BYTES, Identity, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_FRAME_BYTES,
+    STREAM_WINDOW_BYTES, Transport, TransportError,
+};
+
+const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
+
+/// A whole fleet reconnects at once after a restart, and a dropped SYN costs a second.
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// How long requests in flight may continue after the shutdown signal.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(200);
+
+impl Transport {
+    /// Listens on `address`. Refuses a non-loopback address without TLS or `allow_insecure`.
+    pub async fn bind_listener(&self, address: SocketAddr) -> Result<TcpListener, TransportError> {
+        let is_loopback = address.ip().to_canonical().is_loopback();
+        if !is_loopback && self.credentials.is_none() && !self.allow_insecure {
+            return Err(TransportError::InsecureListener(address));
+        }
+        bind_socket(address).map_err(|source| TransportError::Bind { address, source })
+    }
+
+    /// Serves `routes`, health checks and reflection until `shutdown` completes. Every connection
+    /// is closed at most 200 ms later, or as soon as this future is dropped.
+    pub async fn serve_routes(
+        &self,
+        listener: TcpListener,
+        routes: Routes,
+        shutdown: impl Future<Output = ()>,
+    ) -> Result<(), TransportError> {
+        let mut server = Server::builder()
+            .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
+            .http2_keepalive_timeout(Some(KEEPALIVE_TIMEOUT))
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_frame_size(MAX_FRAME_BYTES);
+        if let Some(credentials) = &self.credentials {
+            server = server
+                .tls_config(credentials.build_server_config())
+                .map_err(TransportError::Serve)?;
+        }
+        let (draining, closed) = (CancellationToken::new(), CancellationToken::new());
+        let _close_on_drop = closed.clone().drop_guard();
+        let connections =
+            TcpIncoming::from(listener)
+                .with_nodelay(Some(true))
+                .map_ok(move |stream| Connection {
+                    stream,
+                    closed: Box::pin(closed.child_token().cancelled_owned()),
+                });
+        let serving = server
+            .add_routes(add_standard_services(routes))
+            .serve_with_incoming_shutdown(connections, draining.cancelled());
+        let timeout = async {
+            shutdown.await;
+            draining.cancel();
+            tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
+        };
+        tokio::select! {
+            result = serving => result.map_err(TransportError::Serve),
+            () = timeout => Ok(()),
+        }
+    }
+
+    /// Returns the authenticated sender of a request that [`Self::serve_routes`] received.
+    pub fn get_identity<T>(&self, request: &Request<T>) -> Result<Identity, Status> {
+        if self.credentials.is_none() {
+            return Ok(Identity::Unrestricted);
+        }
+        request
+            .peer_certs()
+            .and_then(|chain| Identity::from_certificate(chain.first()?))
+            .ok_or_else(|| {
+                Status::unauthenticated(
+                    "the client certificate does not name exactly one walbroker identity",
+                )
+            })
+    }
+}
+
+fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+fn add_standard_services(routes: Routes) -> Routes {
+    const INVARIANT: &str = "the build script writes valid descriptors";
+    let configure_reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(DESCRIPTORS)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let (_, health) = tonic_health::server::health_reporter();
+    routes
+        .add_service(health)
+        .add_service(configure_reflection().build_v1().expect(INVARIANT))
+        // Python's grpcio-reflection speaks only this version.
+        .add_service(configure_reflection().build_v1alpha().expect(INVARIANT))
+}
+
+/// A socket whose reads end when the server stops. `tonic` detaches its connection tasks, so a
+/// long-lived stream would otherwise outlive the server.
+struct Connection {
+    stream: TcpStream,
+    closed: Pin<Box<WaitForCancellationFutureOwned>>,
+}
+
+impl Connected for Connection {
+    type ConnectInfo = TcpConnectInfo;
+
+    fn connect_info(&self) -> TcpConnectInfo {
+        self.stream.connect_info()
+    }
+}
+
+impl AsyncRead for Connection {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.closed.as_mut().poll(context).is_ready() {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Connection {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        data: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, data)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
