@@ -1,7 +1,39 @@
 //! The catalog: the only authority for nodes, timelines, replica sets and page shards.
+//!
+//! A [`Change`] is validated against one version and becomes part of a [`Batch`], which holds only
+//! the resulting entries. A follower applies batches without validation, so it needs no entry
+//! outside its [`CatalogScope`].
+//!
+//! ```
+//! use walbroker_core::catalog::{Catalog, Change, NodeRegistration, TimelineRequest};
+//! use walbroker_core::{NodeId, progress::NodeRole};
+//!
+//! let mut catalog = Catalog::new(1.into());
+//! catalog.apply_changes((1..=4).map(|id| {
+//!     Change::RegisterNode(NodeRegistration {
+//!         id: NodeId(id),
+//!         role: if id < 4 { NodeRole::LogNode } else { NodeRole::PageServer },
+//!         rack: format!("rack-{id}"),
+//!         address: format!("node-{id}:7000"),
+//!     })
+//! }))?;
+//! let specs = catalog.place_timelines(&[TimelineRequest::new(7.into())])?;
+//! catalog.apply_changes(specs.iter().copied().map(Change::CreateTimeline))?;
+//! assert_eq!(catalog.get_consumer_node(specs[0].consumer), Some(NodeId(4)));
+//! # Ok::<(), walbroker_core::catalog::CatalogError>(())
+//! ```
 
+mod batch;
+mod change;
+mod error;
+mod placement;
+mod ring;
 mod specs;
 mod state;
 
+pub use batch::{Batch, BatchError};
+pub use change::{Change, SHARDS_PER_PAGE_SERVER};
+pub use error::CatalogError;
+pub use placement::TimelineRequest;
 pub use specs::*;
-pub use state::Catalog;
+pub use state::{Catalog, CatalogScope};

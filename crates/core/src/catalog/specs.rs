@@ -1,5 +1,7 @@
 //! The entries of the catalog.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::progress::NodeRole;
@@ -14,6 +16,50 @@ pub struct NodeSpec {
     /// The `host:port` at which other processes reach the node.
     pub address: String,
     pub generation: Generation,
+    pub state: NodeState,
+}
+
+/// A node's administrative state. It says nothing about whether the process runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// Receives new replicas or shards.
+    #[default]
+    Active,
+    /// Serves its replicas or shards, and receives no new ones.
+    Draining,
+    /// Holds nothing. The state is final, so that the id is never reused.
+    Removed,
+}
+
+impl fmt::Display for NodeState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Active => "active",
+            Self::Draining => "draining",
+            Self::Removed => "removed",
+        })
+    }
+}
+
+/// What a node declares about itself at each start.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NodeRegistration {
+    pub id: NodeId,
+    pub role: NodeRole,
+    pub rack: String,
+    /// The `host:port` at which other processes reach the node.
+    pub address: String,
+}
+
+/// A page shard. Shards are never deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ShardSpec {
+    pub id: ShardId,
+    pub owner: NodeId,
+    /// The page server for which the shard was created. Rebalancing prefers to return the shard
+    /// there, because its replicas lie in that page server's neighbourhood of log nodes.
+    pub first_owner: NodeId,
 }
 
 /// Who streams a timeline and reports its `page_durable_lsn`.
