@@ -6,6 +6,16 @@ use std::{env, fs};
 
 use prost::Message;
 
+/// Large and rare variants, boxed to keep the frequent messages small.
+const BOXED_FIELDS: [&str; 6] = [
+    ".walbroker.v1.LogRequest.body.elected",
+    ".walbroker.v1.LogRequest.body.fetch",
+    ".walbroker.v1.LogResponse.body.voted",
+    ".walbroker.v1.LogResponse.body.state",
+    ".walbroker.v1.LogResponse.body.fetched",
+    ".walbroker.v1.LogResponse.body.refused",
+];
+
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo:rerun-if-changed=proto");
     let mut paths = fs::read_dir("proto/walbroker/v1")?
@@ -22,7 +32,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         output_directory.join("descriptors.bin"),
         descriptors.encode_to_vec(),
     )?;
-    tonic_prost_build::configure()
+    BOXED_FIELDS
+        .iter()
+        .fold(tonic_prost_build::configure(), |builder, field| {
+            builder.boxed(field)
+        })
         .bytes(".")
         .build_transport(false)
         .compile_fds(descriptors)?;

@@ -2,6 +2,8 @@
 
 mod common;
 
+pub mod log;
+
 mod transport;
 
 pub use transport::*;

@@ -1,0 +1,124 @@
+//! Splits requests and responses into gRPC messages.
+
+use std::collections::VecDeque;
+
+use walbroker_core::TermHistory;
+use walbroker_core::protocol::{
+    MAX_CHUNK_BYTES, Refusal, ReplyBody, Request, RequestBody, Response,
+};
+
+use super::{Convert, MalformedMessage};
+use crate::v1;
+
+/// The limit on one encoded batch. A larger one ends its session with `OUT_OF_RANGE`.
+pub const MAX_MESSAGE_BYTES: usize = 2 * MAX_CHUNK_BYTES;
+
+/// The limit on a batch of several items. Every session keeps a buffer as large as its largest
+/// batch, and a system call is already negligible at this size.
+const TARGET_BATCH_BYTES: usize = 128 << 10;
+
+// Upper bounds on the encoded fixed-size fields of each kind of item.
+const ITEM_BYTES: usize = 96;
+const LARGE_ITEM_BYTES: usize = 320;
+const ENTRY_BYTES: usize = 24;
+
+/// A [`Request`] or a [`Response`].
+pub trait BatchItem: Sized {
+    /// The gRPC message that carries such items.
+    type Batch;
+
+    /// Returns an upper bound on the bytes that this item adds to a batch.
+    fn get_size_bound(&self) -> usize;
+
+    /// Builds one batch, whatever its size.
+    fn encode_batch(items: impl Iterator<Item = Self>) -> Self::Batch;
+
+    /// Validates a batch and returns its items.
+    fn decode_batch(batch: Self::Batch) -> Result<Vec<Self>, MalformedMessage>;
+}
+
+/// Removes the next batch from `items` and returns it with its size bound, or `None` if `items` is
+/// empty. The batch is within [`MAX_MESSAGE_BYTES`] unless it is a single item above that limit.
+pub fn take_batch<T: BatchItem>(items: &mut VecDeque<T>) -> Option<(T::Batch, usize)> {
+    let (mut item_count, mut byte_count) = (0, 0);
+    for item_bytes in items.iter().map(T::get_size_bound) {
+        if item_count > 0 && byte_count + item_bytes > TARGET_BATCH_BYTES {
+            break;
+        }
+        item_count += 1;
+        byte_count += item_bytes;
+    }
+    (item_count > 0).then(|| (T::encode_batch(items.drain(..item_count)), byte_count))
+}
+
+fn get_history_item_bytes(history: &TermHistory) -> usize {
+    LARGE_ITEM_BYTES + history.as_slice().len() * ENTRY_BYTES
+}
+
+impl BatchItem for Request {
+    type Batch = v1::LogRequestBatch;
+
+    fn get_size_bound(&self) -> usize {
+        match &self.body {
+            RequestBody::Append(append) => ITEM_BYTES + append.data.len(),
+            RequestBody::Elected(elected) => get_history_item_bytes(&elected.history),
+            RequestBody::Fetch(fetch) => get_history_item_bytes(&fetch.history),
+            _ => ITEM_BYTES,
+        }
+    }
+
+    fn encode_batch(items: impl Iterator<Item = Self>) -> Self::Batch {
+        v1::LogRequestBatch {
+            hello: None,
+            requests: items.map(Convert::into_wire).collect(),
+        }
+    }
+
+    fn decode_batch(batch: Self::Batch) -> Result<Vec<Self>, MalformedMessage> {
+        match batch.hello {
+            None => Convert::from_wire(batch.requests),
+            Some(_) => Err(MalformedMessage::RepeatedHello),
+        }
+    }
+}
+
+impl BatchItem for Response {
+    type Batch = v1::LogResponseBatch;
+
+    fn get_size_bound(&self) -> usize {
+        match self {
+            Self::Generations(entries) => ITEM_BYTES + entries.len() * ENTRY_BYTES,
+            Self::Heartbeat(_) => ITEM_BYTES,
+            Self::Reply { body, .. } => get_reply_bytes(body),
+        }
+    }
+
+    fn encode_batch(items: impl Iterator<Item = Self>) -> Self::Batch {
+        v1::LogResponseBatch {
+            responses: items.map(Convert::into_wire).collect(),
+        }
+    }
+
+    fn decode_batch(batch: Self::Batch) -> Result<Vec<Self>, MalformedMessage> {
+        Convert::from_wire(batch.responses)
+    }
+}
+
+fn get_reply_bytes(body: &ReplyBody) -> usize {
+    match body {
+        ReplyBody::Flushed(_) | ReplyBody::Lease(_) => ITEM_BYTES,
+        ReplyBody::Data(chunk) => ITEM_BYTES + chunk.data.len(),
+        ReplyBody::Read(read) => ITEM_BYTES + read.data.len(),
+        ReplyBody::Voted(state) | ReplyBody::State(state) => get_history_item_bytes(&state.history),
+        ReplyBody::Fetched(fetched) => {
+            get_history_item_bytes(&fetched.state.history) + fetched.data.len()
+        }
+        ReplyBody::Refused(refused) => match &refused.refusal {
+            // The cause is in both `message` and `reason`.
+            Refusal::Malformed(cause) | Refusal::Unavailable(cause) => {
+                LARGE_ITEM_BYTES + 2 * cause.len()
+            }
+            _ => LARGE_ITEM_BYTES,
+        },
+    }
+}

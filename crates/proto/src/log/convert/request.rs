@@ -1,0 +1,91 @@
+//! Conversions of the messages to a log node.
+
+use std::time::Duration;
+
+use walbroker_core::protocol::{
+    Append, Candidacy, Elected, Fetch, Hello, LeaseRequest, Read, Request, RequestBody,
+    SessionRole, Subscribe, Vote,
+};
+
+use super::{Convert, MalformedMessage};
+use crate::v1::log_hello::{Client, Role};
+use crate::v1::{self, log_request};
+
+convert_structs! {
+    Request => v1::LogRequest { timeline, body }
+    Vote => log_request::Vote { membership_version, term, writer, candidacy }
+    Elected => log_request::Elected { membership_version, writer, candidacy, history }
+    Append => log_request::Append { membership_version, term, lsn, commit_lsn, data }
+    Subscribe => log_request::Subscribe { epoch, lsn, term }
+    Read => log_request::Read { request_id, lsn, max_bytes }
+    Fetch => log_request::Fetch { history, commit_lsn, end_lsn, max_bytes }
+    LeaseRequest => log_request::Lease { request_id, membership_version, epoch, is_probe }
+}
+
+convert_variants! {
+    RequestBody => log_request::Body {
+        unit: GetState;
+        tuple: Vote, Elected, Append, Subscribe, Unsubscribe, Credit, Recover, Read, Fetch, Lease,
+            Uploaded
+    }
+}
+
+convert_variants! {
+    Candidacy => v1::log_candidacy::Kind { unit: Open, TailRecovery; tuple: Reopen }
+}
+convert_with! {
+    Candidacy => v1::LogCandidacy,
+    |candidacy| v1::LogCandidacy { kind: candidacy.into_wire() },
+    |wire| Self::from_wire(wire.kind)?
+}
+convert_required!(Candidacy => v1::LogCandidacy);
+
+impl Convert<Role> for SessionRole {
+    fn into_wire(self) -> Role {
+        match self {
+            Self::Client { tenant } => Role::Client(Client {
+                tenant: tenant.into_wire(),
+            }),
+            Self::Consumer { node } => Role::Consumer(node.0),
+            Self::Peer { node, generation } => Role::Peer((node, generation).into_wire()),
+        }
+    }
+
+    fn from_wire(wire: Role) -> Result<Self, MalformedMessage> {
+        Ok(match wire {
+            Role::Client(client) => Self::Client {
+                tenant: Convert::from_wire(client.tenant)?,
+            },
+            Role::Consumer(node) => Self::Consumer {
+                node: Convert::from_wire(node)?,
+            },
+            Role::Peer(peer) => {
+                let (node, generation) = Convert::from_wire(peer)?;
+                Self::Peer { node, generation }
+            }
+        })
+    }
+}
+convert_required!(SessionRole => Role);
+
+impl Convert<v1::LogHello> for Hello {
+    fn into_wire(self) -> v1::LogHello {
+        let micros = self.heartbeat_interval.as_micros();
+        v1::LogHello {
+            cluster: self.cluster.into_wire(),
+            target: self.target.0,
+            heartbeat_interval_micros: micros.try_into().unwrap_or(u64::MAX),
+            role: self.role.into_wire(),
+        }
+    }
+
+    fn from_wire(wire: v1::LogHello) -> Result<Self, MalformedMessage> {
+        Ok(Self {
+            cluster: Convert::from_wire(wire.cluster)?,
+            target: Convert::from_wire(wire.target)?,
+            role: Convert::from_wire(wire.role)?,
+            heartbeat_interval: Duration::from_micros(wire.heartbeat_interval_micros),
+        })
+    }
+}
+convert_required!(Hello => v1::LogHello);

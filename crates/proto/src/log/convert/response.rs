@@ -1,0 +1,107 @@
+//! Conversions of the messages from a log node.
+
+use walbroker_core::progress::Progress;
+use walbroker_core::protocol::{
+    Alarm, Fetched, Flushed, Heartbeat, LeaseReply, ReadReply, ReplicaState, ReplyBody, Response,
+    StreamData,
+};
+
+use super::{Convert, MalformedMessage};
+use crate::v1::log_response::{self, Body};
+use crate::v1::{self, log_replica_state};
+
+convert_structs! {
+    Heartbeat => log_response::Heartbeat { load, is_draining }
+    Flushed => log_response::Flushed { term, flush_lsn }
+    StreamData => log_response::Data { epoch, term, lsn, commit_lsn, data }
+    ReadReply => log_response::Read { request_id, commit_lsn, data }
+    Fetched => log_response::Fetched { state, lsn, data }
+    LeaseReply => log_response::Lease { request_id, is_granted, promise, uploaded_lsn }
+    Progress => log_replica_state::Progress {
+        flush_lsn, commit_lsn, uploaded_lsn, page_durable_lsn, start_lsn, term, lease, is_verified
+    }
+    ReplicaState => v1::LogReplicaState {
+        progress, membership_version, history, promise, writer_promise, witnessed_lsn,
+        stream_epoch, is_streaming, is_writer_active, alarm
+    }
+}
+
+impl Convert<i32> for Option<Alarm> {
+    fn into_wire(self) -> i32 {
+        i32::from(match self {
+            None => log_replica_state::Alarm::None,
+            Some(Alarm::SegmentMismatch) => log_replica_state::Alarm::SegmentMismatch,
+            Some(Alarm::LogLost) => log_replica_state::Alarm::LogLost,
+        })
+    }
+
+    fn from_wire(value: i32) -> Result<Self, MalformedMessage> {
+        match value.try_into() {
+            Ok(log_replica_state::Alarm::None) => Ok(None),
+            Ok(log_replica_state::Alarm::SegmentMismatch) => Ok(Some(Alarm::SegmentMismatch)),
+            Ok(log_replica_state::Alarm::LogLost) => Ok(Some(Alarm::LogLost)),
+            Err(_) => Err(MalformedMessage::UnknownEnum {
+                name: "Alarm",
+                value,
+            }),
+        }
+    }
+}
+
+impl Convert<v1::LogResponse> for Response {
+    #[inline]
+    fn into_wire(self) -> v1::LogResponse {
+        let (timeline, body) = match self {
+            Self::Generations(entries) => {
+                let entries = entries.into_wire();
+                (
+                    None,
+                    Body::Generations(log_response::Generations { entries }),
+                )
+            }
+            Self::Heartbeat(heartbeat) => (None, Body::Heartbeat(heartbeat.into_wire())),
+            Self::Reply { timeline, body } => (timeline.into_wire(), encode_reply(body)),
+        };
+        v1::LogResponse {
+            timeline,
+            body: Some(body),
+        }
+    }
+
+    #[inline]
+    fn from_wire(wire: v1::LogResponse) -> Result<Self, MalformedMessage> {
+        let body = match wire
+            .body
+            .ok_or(MalformedMessage::Missing("response body"))?
+        {
+            Body::Generations(inner) => {
+                return Vec::from_wire(inner.entries).map(Self::Generations);
+            }
+            Body::Heartbeat(inner) => return Heartbeat::from_wire(inner).map(Self::Heartbeat),
+            Body::Voted(inner) => ReplyBody::Voted(Convert::from_wire(inner)?),
+            Body::Flushed(inner) => ReplyBody::Flushed(Convert::from_wire(inner)?),
+            Body::Data(inner) => ReplyBody::Data(Convert::from_wire(inner)?),
+            Body::State(inner) => ReplyBody::State(Convert::from_wire(inner)?),
+            Body::Read(inner) => ReplyBody::Read(Convert::from_wire(inner)?),
+            Body::Fetched(inner) => ReplyBody::Fetched(Convert::from_wire(inner)?),
+            Body::Lease(inner) => ReplyBody::Lease(Convert::from_wire(inner)?),
+            Body::Refused(inner) => ReplyBody::Refused(Convert::from_wire(inner)?),
+        };
+        let timeline = Convert::from_wire(wire.timeline)?;
+        Ok(Self::Reply { timeline, body })
+    }
+}
+
+#[inline]
+fn encode_reply(body: ReplyBody) -> Body {
+    match body {
+        ReplyBody::Voted(inner) => Body::Voted(inner.into_wire()),
+        ReplyBody::Flushed(inner) => Body::Flushed(inner.into_wire()),
+        ReplyBody::Data(inner) => Body::Data(inner.into_wire()),
+        ReplyBody::State(inner) => Body::State(inner.into_wire()),
+        ReplyBody::Read(inner) => Body::Read(inner.into_wire()),
+        ReplyBody::Fetched(inner) => Body::Fetched(inner.into_wire()),
+        ReplyBody::Lease(inner) => Body::Lease(inner.into_wire()),
+        ReplyBody::Refused(inner) => Body::Refused(inner.into_wire()),
+    }
+}

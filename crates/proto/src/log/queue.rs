@@ -1,0 +1,142 @@
+//! The byte-bounded send queue of one direction of a session.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use futures::Stream;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tonic::Status;
+
+use super::{BatchItem, take_batch};
+
+/// The limit on the unsent bytes of one direction of a session. Exceeding it closes the session.
+pub const MAX_QUEUED_BYTES: usize = 64 << 20;
+
+/// The session is closed, and the items were discarded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the session is closed")]
+pub struct SessionClosed;
+
+#[derive(Debug)]
+struct Queue<T> {
+    items: VecDeque<T>,
+    byte_count: usize,
+    waker: Option<Waker>,
+    /// `None` once the queue is closed. The stream is not polled while the peer reads nothing, so
+    /// the closure needs a signal of its own.
+    close_signal: Option<oneshot::Sender<Status>>,
+    /// The stream's last item.
+    close_status: Option<Status>,
+}
+
+impl<T> Queue<T> {
+    fn close(&mut self, status: Status) {
+        if let Some(signal) = self.close_signal.take() {
+            self.items = VecDeque::new();
+            self.byte_count = 0;
+            self.close_status = Some(status.clone());
+            _ = signal.send(status);
+            self.wake_stream();
+        }
+    }
+
+    fn wake_stream(&mut self) {
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
+}
+
+impl<T: BatchItem> Queue<T> {
+    fn poll_batch(&mut self, context: &Context<'_>) -> Poll<Option<Result<T::Batch, Status>>> {
+        if self.close_signal.is_none() {
+            return Poll::Ready(self.close_status.take().map(Err));
+        }
+        let Some((batch, byte_count)) = take_batch(&mut self.items) else {
+            self.waker = Some(context.waker().clone());
+            return Poll::Pending;
+        };
+        self.byte_count -= byte_count;
+        Poll::Ready(Some(Ok(batch)))
+    }
+}
+
+/// Sends items on a session without waiting. Dropping it closes the session and discards the items
+/// that are still queued.
+#[derive(Debug)]
+pub struct BatchSender<T>(Arc<Mutex<Queue<T>>>);
+
+impl<T: BatchItem> BatchSender<T> {
+    /// Queues `items`, or closes the session if that would exceed [`MAX_QUEUED_BYTES`].
+    pub fn send_batch(&self, items: Vec<T>) -> Result<(), SessionClosed> {
+        let byte_count: usize = items.iter().map(T::get_size_bound).sum();
+        let mut queue = self.0.lock();
+        if queue.byte_count + byte_count > MAX_QUEUED_BYTES {
+            queue.close(Status::resource_exhausted(format!(
+                "the session's send queue exceeded its limit of {MAX_QUEUED_BYTES} bytes"
+            )));
+        }
+        if queue.close_signal.is_none() {
+            return Err(SessionClosed);
+        }
+        queue.byte_count += byte_count;
+        if queue.items.is_empty() {
+            queue.items = items.into();
+        } else {
+            queue.items.extend(items);
+        }
+        queue.wake_stream();
+        Ok(())
+    }
+
+    /// Returns the bytes that wait for the connection, so that the caller can defer bulk data.
+    pub fn get_queued_bytes(&self) -> usize {
+        self.0.lock().byte_count
+    }
+}
+
+impl<T> BatchSender<T> {
+    /// Not `Clone`, because dropping any handle closes the session.
+    pub(super) fn clone_handle(&self) -> Self {
+        Self(self.0.clone())
+    }
+
+    pub(super) fn close_session(&self, status: Status) {
+        self.0.lock().close(status);
+    }
+}
+
+impl<T> Drop for BatchSender<T> {
+    fn drop(&mut self) {
+        self.close_session(Status::unavailable("the session was closed"));
+    }
+}
+
+/// The ends of a new send queue. Dropping `sender` or `batches` closes it.
+pub(super) struct QueueEnds<T, S> {
+    pub(super) sender: BatchSender<T>,
+    pub(super) batches: S,
+    pub(super) closed: oneshot::Receiver<Status>,
+}
+
+pub(super) fn create_queue<T: BatchItem>()
+-> QueueEnds<T, impl Stream<Item = Result<T::Batch, Status>>> {
+    let (close_signal, closed) = oneshot::channel();
+    let queue = Arc::new(Mutex::new(Queue {
+        items: VecDeque::new(),
+        byte_count: 0,
+        waker: None,
+        close_signal: Some(close_signal),
+        close_status: None,
+    }));
+    let stream_handle = BatchSender::<T>(queue.clone());
+    QueueEnds {
+        sender: BatchSender(queue),
+        batches: futures::stream::poll_fn(move |context| {
+            stream_handle.0.lock().poll_batch(context)
+        }),
+        closed,
+    }
+}

@@ -1,0 +1,262 @@
+//! The log node's end of a session: authenticates it and turns it into events.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tonic::service::Routes;
+use tonic::{Code, Status, Streaming};
+use walbroker_core::protocol::{Hello, Request, Response, SessionError, SessionRole};
+
+use super::queue::create_queue;
+use super::{BatchItem, BatchSender, Convert, MAX_MESSAGE_BYTES};
+use crate::Transport;
+use crate::v1::log_server::{Log, LogServer};
+use crate::v1::{LogRequestBatch, LogResponseBatch};
+
+const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The limit on the bytes in one [`SessionEvents`]. At the limit, sessions stop reading and HTTP/2
+/// flow control stops their senders.
+const MAX_EVENT_BYTES: usize = 8 << 20;
+
+/// What an event counts toward [`MAX_EVENT_BYTES`] besides its requests.
+const EVENT_OVERHEAD_BYTES: usize = 128;
+
+/// Sends the responses of one session.
+pub type ResponseSender = BatchSender<Response>;
+
+impl ResponseSender {
+    /// Ends the session with the status code that `log.proto` assigns to `error`.
+    pub fn refuse_session(self, error: SessionError) {
+        let code = match error {
+            SessionError::WrongCluster { .. } => Code::FailedPrecondition,
+            SessionError::WrongNode { .. } => Code::NotFound,
+            SessionError::StaleGeneration { .. } => Code::Aborted,
+            SessionError::TooManySessions { .. } => Code::ResourceExhausted,
+        };
+        self.close_session(Status::new(code, error.to_string()));
+    }
+}
+
+/// Each session yields `Opened`, any number of `Requests`, and `Closed`, even if the log node
+/// refused or closed it. Session numbers are never reused by one [`LogService`].
+#[derive(Debug)]
+pub enum SessionEvent {
+    /// `hello.role` is authenticated, and narrowed to the tenant of a writer's certificate.
+    Opened {
+        session: u64,
+        hello: Hello,
+        responses: ResponseSender,
+    },
+    /// The log bytes share the batch's receive buffer: copy small ones that are kept for long.
+    Requests {
+        session: u64,
+        requests: Vec<Request>,
+    },
+    Closed {
+        session: u64,
+    },
+}
+
+/// The events of one class of sessions.
+#[derive(Debug)]
+pub struct SessionEvents {
+    events: mpsc::UnboundedReceiver<(SessionEvent, usize)>,
+    capacity: Arc<Semaphore>,
+}
+
+impl SessionEvents {
+    /// Returns the next event, or `None` once the service and its sessions have ended. Cancel-safe.
+    pub async fn next_event(&mut self) -> Option<SessionEvent> {
+        let entry = self.events.recv().await?;
+        Some(self.release_capacity(entry))
+    }
+
+    /// Returns the next event if one is ready.
+    pub fn try_next_event(&mut self) -> Option<SessionEvent> {
+        let entry = self.events.try_recv().ok()?;
+        Some(self.release_capacity(entry))
+    }
+
+    fn release_capacity(&self, (event, byte_count): (SessionEvent, usize)) -> SessionEvent {
+        self.capacity.add_permits(byte_count);
+        event
+    }
+}
+
+impl Drop for SessionEvents {
+    fn drop(&mut self) {
+        self.capacity.close();
+    }
+}
+
+#[derive(Clone)]
+struct EventSender {
+    /// Bounded by `capacity`.
+    events: mpsc::UnboundedSender<(SessionEvent, usize)>,
+    capacity: Arc<Semaphore>,
+}
+
+impl EventSender {
+    async fn send_event(&self, event: SessionEvent) -> Result<(), Status> {
+        let request_bytes = match &event {
+            SessionEvent::Requests { requests, .. } => {
+                requests.iter().map(Request::get_size_bound).sum()
+            }
+            SessionEvent::Opened { .. } | SessionEvent::Closed { .. } => 0,
+        };
+        let byte_count = MAX_EVENT_BYTES.min(EVENT_OVERHEAD_BYTES + request_bytes);
+        let build_status = || Status::unavailable("the log node is shutting down");
+        let permit = self.capacity.acquire_many(byte_count as u32).await;
+        permit.map_err(|_| build_status())?.forget();
+        self.events
+            .send((event, byte_count))
+            .map_err(|_| build_status())
+    }
+}
+
+fn create_event_channel() -> (EventSender, SessionEvents) {
+    let (sender, events) = mpsc::unbounded_channel();
+    let capacity = Arc::new(Semaphore::new(MAX_EVENT_BYTES));
+    (
+        EventSender {
+            events: sender,
+            capacity: capacity.clone(),
+        },
+        SessionEvents { events, capacity },
+    )
+}
+
+/// The gRPC service of a log node and the events that it produces.
+#[derive(Debug)]
+pub struct LogService {
+    /// For [`Transport::serve_routes`].
+    pub routes: Routes,
+    /// Writers and readers. A log node stops reading these while its disk is behind.
+    pub client_events: SessionEvents,
+    /// Consumers and peers.
+    pub node_events: SessionEvents,
+}
+
+/// Creates the service of a log node that listens on `transport`.
+pub fn create_log_service(transport: Transport) -> LogService {
+    let (clients, client_events) = create_event_channel();
+    let (nodes, node_events) = create_event_channel();
+    let acceptor = SessionAcceptor {
+        transport,
+        clients,
+        nodes,
+        next_session: AtomicU64::new(1),
+    };
+    let server = LogServer::new(acceptor).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    LogService {
+        routes: Routes::new(server),
+        client_events,
+        node_events,
+    }
+}
+
+struct SessionAcceptor {
+    transport: Transport,
+    clients: EventSender,
+    nodes: EventSender,
+    next_session: AtomicU64,
+}
+
+#[tonic::async_trait]
+impl Log for SessionAcceptor {
+    type SessionStream = BoxStream<'static, Result<LogResponseBatch, Status>>;
+
+    async fn session(
+        &self,
+        request: tonic::Request<Streaming<LogRequestBatch>>,
+    ) -> Result<tonic::Response<Self::SessionStream>, Status> {
+        let identity = self.transport.get_identity(&request)?;
+        let mut batches = request.into_inner();
+        let mut first_batch = tokio::time::timeout(HELLO_TIMEOUT, batches.message())
+            .await
+            .map_err(|_| Status::deadline_exceeded(format!("no hello within {HELLO_TIMEOUT:?}")))??
+            .unwrap_or_default();
+        let mut hello = Hello::from_wire(first_batch.hello.take())?;
+        hello.role = identity.authorize_role(hello.role)?;
+        let events = match hello.role {
+            SessionRole::Client { .. } => self.clients.clone(),
+            SessionRole::Consumer { .. } | SessionRole::Peer { .. } => self.nodes.clone(),
+        };
+        let session = self.next_session.fetch_add(1, Ordering::Relaxed);
+        let queue = create_queue::<Response>();
+        let reader = SessionReader {
+            session,
+            batches,
+            events,
+        };
+        tokio::spawn(reader.run_session(hello, first_batch, queue.sender, queue.closed));
+        Ok(tonic::Response::new(queue.batches.boxed()))
+    }
+}
+
+struct SessionReader {
+    session: u64,
+    batches: Streaming<LogRequestBatch>,
+    events: EventSender,
+}
+
+impl SessionReader {
+    async fn run_session(
+        mut self,
+        hello: Hello,
+        first_batch: LogRequestBatch,
+        responses: ResponseSender,
+        closed: oneshot::Receiver<Status>,
+    ) {
+        let session = self.session;
+        let own_handle = responses.clone_handle();
+        if self
+            .events
+            .send_event(SessionEvent::Opened {
+                session,
+                hello,
+                responses,
+            })
+            .await
+            .is_err()
+        {
+            return;
+        }
+        let status = tokio::select! {
+            biased;
+            Ok(status) = closed => status,
+            Err(status) = self.forward_requests(first_batch) => status,
+        };
+        tracing::debug!(session, role = ?hello.role, cause = status.message(), "session closed");
+        own_handle.close_session(status);
+        _ = self
+            .events
+            .send_event(SessionEvent::Closed { session })
+            .await;
+    }
+
+    async fn forward_requests(
+        &mut self,
+        mut batch: LogRequestBatch,
+    ) -> Result<std::convert::Infallible, Status> {
+        let session = self.session;
+        loop {
+            let requests = Request::decode_batch(batch)?;
+            if !requests.is_empty() {
+                self.events
+                    .send_event(SessionEvent::Requests { session, requests })
+                    .await?;
+            }
+            batch = self
+                .batches
+                .message()
+                .await?
+                .ok_or_else(|| Status::unavailable("the client ended the session"))?;
+        }
+    }
+}
