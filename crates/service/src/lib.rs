@@ -1,1 +1,19 @@
 //! Settings, logging, metrics and health endpoints shared by all nodes.
+//!
+//! A node declares each setting once, as a field of a [`clap::Args`] struct that flattens
+//! [`NodeSettings`]. [`load_settings`] derives the environment variable and the TOML key from it.
+
+mod context;
+mod endpoints;
+mod event_log;
+mod loader;
+mod logging;
+mod settings;
+mod shutdown;
+
+pub use context::{Readiness, ServiceContext};
+pub use event_log::{EventLog, EventRecord, get_monotonic_nanos};
+pub use loader::{SettingsError, load_settings};
+pub use logging::{LogFormat, initialize_logging};
+pub use settings::{FleetSettings, NodeSettings};
+pub use shutdown::listen_for_shutdown;

@@ -1,0 +1,43 @@
+//! Standard output as text or JSON.
+#![allow(dead_code)]
+
+use std::io::{ErrorKind, Write};
+
+use serde::Serialize;
+
+/// The reader of standard output has exited, as `head` does. The command ends successfully.
+#[derive(Debug, thiserror::Error)]
+#[error("standard output is closed")]
+pub(crate) struct OutputClosed;
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub(crate) struct OutputArguments {
+    /// Print JSON instead of text
+    #[arg(long)]
+    pub(crate) json: bool,
+}
+
+impl OutputArguments {
+    /// Prints `value` as one line of JSON, or the result of `format_text`.
+    pub(crate) fn print_value<T: Serialize>(
+        self,
+        value: &T,
+        format_text: impl FnOnce(&T) -> String,
+    ) -> anyhow::Result<()> {
+        let mut text = if self.json {
+            serde_json::to_string(value)?
+        } else {
+            format_text(value)
+        };
+        text.push('\n');
+        write_output(text.as_bytes())
+    }
+}
+
+pub(crate) fn write_output(data: &[u8]) -> anyhow::Result<()> {
+    let mut stdout = std::io::stdout().lock();
+    match stdout.write_all(data).and_then(|()| stdout.flush()) {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Err(OutputClosed.into()),
+        result => Ok(result?),
+    }
+}

@@ -1,0 +1,95 @@
+//! The process-wide resources that a node receives at start.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::Context;
+use axum::Router;
+use axum::extract::Request;
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+use tower::ServiceExt;
+use walbroker_proto::Transport;
+
+use crate::{EventLog, NodeSettings, endpoints, initialize_logging, listen_for_shutdown};
+
+/// The answer of `/readyz`. It starts as not ready.
+#[derive(Clone, Debug, Default)]
+pub struct Readiness(Arc<AtomicBool>);
+
+impl Readiness {
+    /// Declares whether the node serves requests.
+    pub fn set_ready(&self, is_ready: bool) {
+        self.0.store(is_ready, Ordering::Release);
+    }
+
+    /// Returns the last value given to [`Self::set_ready`].
+    pub fn is_ready(&self) -> bool {
+        self.0.load(Ordering::Acquire)
+    }
+}
+
+/// The process-wide resources that a node receives at start.
+#[derive(Clone)]
+pub struct ServiceContext {
+    pub transport: Transport,
+    /// The registry behind `/metrics`. It prefixes each name with `walbroker_`.
+    pub metrics: Arc<Mutex<Registry>>,
+    /// The node sets it once it is registered and listening.
+    pub readiness: Readiness,
+    /// Cancelled by SIGTERM or Ctrl-C. The node then drains and returns.
+    pub shutdown: CancellationToken,
+    pub event_log: EventLog,
+    node_routes: Arc<Mutex<Router>>,
+}
+
+impl ServiceContext {
+    /// Creates a context without signal handlers, endpoints or event log, for an embedded node.
+    pub fn new(transport: Transport) -> Self {
+        Self {
+            transport,
+            metrics: Arc::new(Mutex::new(Registry::with_prefix("walbroker"))),
+            readiness: Readiness::default(),
+            shutdown: CancellationToken::new(),
+            event_log: EventLog::default(),
+            node_routes: Arc::default(),
+        }
+    }
+
+    /// Installs logging and signal handlers, opens the event log and serves the HTTP endpoints.
+    pub async fn start(settings: &NodeSettings) -> anyhow::Result<Self> {
+        initialize_logging(settings.log_format, settings.log_level.clone());
+        let mut context = Self::new(Transport::new(&settings.transport)?);
+        context.shutdown = listen_for_shutdown()?;
+        if let Some(path) = &settings.event_log {
+            context.event_log = EventLog::open(path)
+                .with_context(|| format!("cannot open event_log {}", path.display()))?;
+        }
+        if let Some(address) = settings.metrics_listen {
+            context
+                .serve_endpoints(address)
+                .await
+                .with_context(|| format!("cannot bind metrics_listen {address}"))?;
+        }
+        Ok(context)
+    }
+
+    /// Serves the HTTP endpoints in the background, and returns the bound address.
+    pub async fn serve_endpoints(&self, address: SocketAddr) -> std::io::Result<SocketAddr> {
+        let listener = TcpListener::bind(address).await?;
+        let local_address = listener.local_addr()?;
+        let node_routes = self.node_routes.clone();
+        let router = endpoints::create_router(self.clone())
+            .fallback(move |request: Request| node_routes.lock().clone().oneshot(request));
+        tokio::spawn(axum::serve(listener, router).into_future());
+        Ok(local_address)
+    }
+
+    /// Serves the node's own `routes` beside the metrics and health endpoints.
+    pub fn set_http_routes(&self, routes: Router) {
+        *self.node_routes.lock() = routes;
+    }
+}
