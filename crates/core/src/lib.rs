@@ -5,6 +5,8 @@
 
 pub mod catalog;
 
+pub mod consumer;
+
 mod history;
 
 mod ids;

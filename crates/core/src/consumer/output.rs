@@ -1,0 +1,70 @@
+//! What a consumer yields to its caller.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Lsn, NodeId, StreamEpoch, Term, TimelineId};
+
+/// Committed bytes at `lsn`, contiguous with the timeline's previous chunk. `data` is not empty,
+/// and neither `term` nor `epoch` ever decreases.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Chunk {
+    pub timeline: TimelineId,
+    pub lsn: Lsn,
+    /// The elected term whose log `source` follows.
+    pub term: Term,
+    pub source: NodeId,
+    pub epoch: StreamEpoch,
+    pub data: Bytes,
+}
+
+/// Why a stream needed a new lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeReason {
+    /// The timeline had no source yet.
+    Initial,
+    /// The caller had paused the stream.
+    Resumed,
+    /// The source's session was open but silent.
+    Silent,
+    /// The source's session closed.
+    Disconnected,
+    /// The source announced its exit.
+    Draining,
+    /// The source did not deliver bytes that another replica had committed.
+    Lagging,
+    /// The source left the replica set.
+    Membership,
+    /// The source ended the stream.
+    Refused,
+    /// The source sent data of a superseded term.
+    StaleTerm,
+    /// The source sent data that was not contiguous or not committed.
+    InvalidData,
+}
+
+/// An event for the audit log and for metrics.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum ConsumerEvent {
+    /// The chunks from `lsn` on come from `source` under `epoch`.
+    SourceChanged {
+        timeline: TimelineId,
+        /// `None` for the first lease. Equal to `source` if only the epoch changed.
+        previous: Option<NodeId>,
+        source: NodeId,
+        epoch: StreamEpoch,
+        term: Term,
+        lsn: Lsn,
+        source_commit_lsn: Lsn,
+        reason: ChangeReason,
+    },
+    /// No replica accepted the stream. It is emitted once per outage, and retries continue.
+    SourceUnavailable { timeline: TimelineId, cause: String },
+    /// A consumer with a higher claim holds `epoch`. The stream has stopped.
+    Fenced {
+        timeline: TimelineId,
+        epoch: StreamEpoch,
+    },
+}

@@ -1,0 +1,129 @@
+//! The consumer's policies and timeouts.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// How long a link must be silent before it is suspected.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Detection {
+    /// For [`ConsumerSettings::suspicion_timeout`].
+    #[default]
+    Fixed,
+    /// For 1.5 times the longest recent silence from which any link recovered, within
+    /// [`ConsumerSettings::suspicion_timeout`] and [`ConsumerSettings::failure_timeout`].
+    Adaptive,
+}
+
+/// When a stream leaves a suspected source.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Handover {
+    /// As soon as another replica confirms the subscription.
+    Immediate,
+    /// When a second stream delivers new bytes first, or at [`ConsumerSettings::failure_timeout`].
+    /// A false suspicion then moves only the timelines whose delivery was delayed.
+    #[default]
+    Hedged,
+}
+
+/// How a source is chosen among the eligible replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Selection {
+    /// By rendezvous hash, weighted against nodes with many streams.
+    #[default]
+    LoadWeighted,
+    /// By the highest reported `commit_lsn`.
+    MostAdvanced,
+}
+
+/// The policies and timeouts of a [`super::Consumer`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ConsumerSettings {
+    pub detection: Detection,
+    pub handover: Handover,
+    pub selection: Selection,
+    /// The idle time after which a log node sends a heartbeat.
+    pub heartbeat_interval: Duration,
+    /// The silence after which a link's streams subscribe to other replicas.
+    pub suspicion_timeout: Duration,
+    /// The silence after which even a link's idle streams leave it.
+    pub failure_timeout: Duration,
+    /// The time that a source has to reach a `commit_lsn` that another replica reported.
+    pub lag_timeout: Duration,
+    /// The time that a responsive source has to deliver any of the bytes that it announced.
+    pub stall_timeout: Duration,
+    /// The interval between polls of the log nodes whose reports do not arrive from a broker.
+    pub poll_interval: Duration,
+    /// The interval between publications of the applied positions.
+    pub report_interval: Duration,
+}
+
+impl Default for ConsumerSettings {
+    fn default() -> Self {
+        Self {
+            detection: Detection::default(),
+            handover: Handover::default(),
+            selection: Selection::default(),
+            heartbeat_interval: Duration::from_millis(100),
+            suspicion_timeout: Duration::from_millis(300),
+            failure_timeout: Duration::from_secs(1),
+            lag_timeout: Duration::from_secs(1),
+            stall_timeout: Duration::from_secs(4),
+            poll_interval: Duration::from_millis(2500),
+            report_interval: Duration::from_secs(1),
+        }
+    }
+}
+
+/// The timeouts contradict each other, or cannot resume a stream within 10 s.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "invalid consumer settings: {name} is {value:?}, but must be below {limit_name} ({limit:?})"
+)]
+pub struct ConsumerSettingsError {
+    name: &'static str,
+    value: Duration,
+    limit_name: &'static str,
+    limit: Duration,
+}
+
+impl ConsumerSettings {
+    /// Checks the order of the timeouts, and that they resume a stream within 10 s.
+    pub fn validate_timeouts(&self) -> Result<(), ConsumerSettingsError> {
+        let heartbeats = (
+            "2 * heartbeat_interval",
+            self.heartbeat_interval.saturating_mul(2),
+        );
+        let suspicion = ("suspicion_timeout", self.suspicion_timeout);
+        let failure = ("failure_timeout", self.failure_timeout);
+        let stall = ("stall_timeout", self.stall_timeout);
+        // One interval reveals that reports have stopped, and the next one ends with a poll.
+        let poll_delay = self.poll_interval.saturating_mul(2);
+        let slowest_detection = (
+            "2 * poll_interval + stall_timeout",
+            poll_delay.saturating_add(self.stall_timeout),
+        );
+        let resume_limit = ("the limit for resuming a stream", Duration::from_secs(10));
+        for ((name, value), (limit_name, limit)) in [
+            (heartbeats, suspicion),
+            (suspicion, failure),
+            (failure, stall),
+            (("lag_timeout", self.lag_timeout), stall),
+            (slowest_detection, resume_limit),
+        ] {
+            if value >= limit {
+                return Err(ConsumerSettingsError {
+                    name,
+                    value,
+                    limit_name,
+                    limit,
+                });
+            }
+        }
+        Ok(())
+    }
+}
