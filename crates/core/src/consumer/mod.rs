@@ -11,6 +11,8 @@ mod load;
 mod output;
 mod settings;
 mod stream;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

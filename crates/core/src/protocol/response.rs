@@ -55,7 +55,7 @@ pub struct TermPromise {
 }
 
 /// The durable state of a replica.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize)]
 pub struct ReplicaState {
     pub progress: Progress,
     pub membership_version: MembershipVersion,

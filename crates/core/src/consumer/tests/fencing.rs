@@ -1,0 +1,105 @@
+use super::*;
+
+/// Returns the message that `source` would send for the next 10 bytes.
+fn build_next_message(fixture: &Fixture, source: NodeId) -> StreamData {
+    let (epoch, lsn) = fixture.nodes[&source].streams[&(0, TIMELINE)];
+    StreamData {
+        epoch,
+        term: Term(0),
+        lsn,
+        commit_lsn: lsn + 10,
+        data: build_data(lsn.0, lsn.0 + 10),
+    }
+}
+
+fn inject_message(fixture: &mut Fixture, source: NodeId, message: StreamData) -> Vec<Chunk> {
+    let response = Response::Reply {
+        timeline: TIMELINE,
+        body: ReplyBody::Data(message),
+    };
+    fixture.consumers[0].handle_link_event(source, LinkEvent::Responses(vec![response]));
+    fixture.consumers[0].take_chunks()
+}
+
+#[test]
+fn only_contiguous_committed_data_of_the_current_epoch_is_delivered() {
+    let count_chunks = |modify_message: fn(&mut StreamData)| {
+        let (mut fixture, source, _) = start_stream();
+        let mut message = build_next_message(&fixture, source);
+        modify_message(&mut message);
+        inject_message(&mut fixture, source, message).len()
+    };
+    assert_eq!(count_chunks(|_| {}), 1);
+    assert_eq!(count_chunks(|message| message.epoch.counter -= 1), 0);
+    assert_eq!(count_chunks(|message| message.epoch.claim -= 1), 0);
+    assert_eq!(count_chunks(|message| message.lsn = Lsn(99)), 0);
+    assert_eq!(
+        count_chunks(|message| (message.lsn, message.commit_lsn) = (Lsn(101), Lsn(111))),
+        0
+    );
+    assert_eq!(count_chunks(|message| message.commit_lsn = Lsn(109)), 0);
+}
+
+#[test]
+fn data_of_a_lower_term_is_requested_again_from_the_same_source() {
+    let (mut fixture, source, others) = start_stream();
+    for node in fixture.nodes.values_mut() {
+        node.term = Term(2);
+    }
+    let report = fixture.build_report(TIMELINE, others[0]);
+    fixture.consumers[0].handle_report(&report);
+    let message = build_next_message(&fixture, source);
+    assert_eq!(inject_message(&mut fixture, source, message), []);
+    fixture.commit_bytes(10);
+    fixture.run_millis(20);
+    assert_eq!(fixture.applied_lsns[&TIMELINE], Lsn(110));
+    assert_eq!(fixture.get_move_reasons(), []);
+}
+
+#[test]
+fn higher_claim_stops_the_stream_and_an_equal_one_raises_the_counter() {
+    for claim in [CLAIM, CLAIM + 1] {
+        let epoch = StreamEpoch {
+            claim,
+            counter: 1000,
+        };
+        let mut fixture = Fixture::new(ConsumerSettings::default(), 1);
+        fixture.add_timeline(TIMELINE, [0, 1, 2]);
+        for (refusal, millis) in [(Some(Refusal::StaleEpoch(epoch)), 20), (None, 10_000)] {
+            for node in [0, 1, 2].map(NodeId) {
+                fixture.get_node(node).refusal = refusal.clone();
+            }
+            fixture.run_millis(millis);
+        }
+        if claim > CLAIM {
+            assert_eq!(
+                fixture.events,
+                [ConsumerEvent::Fenced {
+                    timeline: TIMELINE,
+                    epoch
+                }]
+            );
+        } else {
+            assert!(
+                matches!(fixture.events[..], [ConsumerEvent::SourceChanged { epoch: granted, .. }] if granted > epoch)
+            );
+        }
+    }
+}
+
+#[test]
+fn discarded_bytes_are_returned_as_credit() {
+    let (mut fixture, source, _) = start_stream();
+    let message = StreamData {
+        data: build_data(0, CREDIT_UNIT_BYTES),
+        ..build_next_message(&fixture, source)
+    };
+    fixture.consumers[0].remove_timeline(TIMELINE);
+    assert_eq!(inject_message(&mut fixture, source, message), []);
+    fixture.run_millis(20);
+    assert!(
+        fixture.nodes[&source]
+            .handled_requests
+            .contains(&RequestBody::Credit(100 + CREDIT_UNIT_BYTES))
+    );
+}
