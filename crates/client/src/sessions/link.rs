@@ -1,0 +1,207 @@
+//! The task that keeps a session with one log node open.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
+use tonic::{Code, Status};
+use walbroker_core::NodeId;
+use walbroker_core::catalog::Catalog;
+use walbroker_core::protocol::{Hello, Request, Response};
+use walbroker_proto::log::{BatchSender, ResponseReceiver, open_session};
+use walbroker_proto::{Identity, Transport, format_error_chain};
+
+use super::silence::SilenceTimer;
+use super::{PoolEvent, SessionOptions};
+
+/// The limit on connecting, the hello and the first response together.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
+
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+
+/// Why there is no session with a log node.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LinkError {
+    #[error("the first connection attempt has not completed")]
+    Connecting,
+    #[error("the node is removed or is not in the catalog")]
+    NotInCatalog,
+    #[error("the node's address has changed")]
+    AddressChanged,
+    #[error("{0}")]
+    Connection(String),
+    #[error("no response within {0:?}")]
+    Timeout(Duration),
+    /// The log node ended the session with one of the codes that `log.proto` lists.
+    #[error("{message} ({code:?})")]
+    Ended { code: Code, message: String },
+}
+
+impl LinkError {
+    /// Returns whether the log node refused this process's certificate for the session's role.
+    pub fn is_permission_denied(&self) -> bool {
+        matches!(
+            self,
+            Self::Ended {
+                code: Code::PermissionDenied | Code::Unauthenticated,
+                ..
+            }
+        )
+    }
+}
+
+impl From<Status> for LinkError {
+    fn from(status: Status) -> Self {
+        match std::error::Error::source(&status) {
+            Some(source) => Self::Connection(format_error_chain(source)),
+            None => Self::Ended {
+                code: status.code(),
+                message: status.message().to_owned(),
+            },
+        }
+    }
+}
+
+/// What the link tasks of one pool share.
+pub(super) struct LinkContext {
+    pub(super) transport: Transport,
+    pub(super) catalog: watch::Receiver<Arc<Catalog>>,
+    pub(super) options: SessionOptions,
+    pub(super) events: mpsc::Sender<(NodeId, PoolEvent)>,
+    /// Has an entry for each link task, which is `None` while its session is open.
+    pub(super) errors: Mutex<FxHashMap<NodeId, Option<LinkError>>>,
+    pub(super) start_time: Instant,
+}
+
+impl LinkContext {
+    pub(super) async fn run_link(self: Arc<Self>, node: NodeId) {
+        loop {
+            let address = find_address(&self.catalog.borrow(), node).map(str::to_owned);
+            let changed = self.wait_for_address_change(node, address.as_deref());
+            let Some(address) = &address else {
+                self.errors
+                    .lock()
+                    .insert(node, Some(LinkError::NotInCatalog));
+                changed.await;
+                continue;
+            };
+            let mut link = Link {
+                context: &self,
+                node,
+                address,
+                is_open: false,
+            };
+            tokio::select! {
+                () = changed => link.close_session(LinkError::AddressChanged).await,
+                never = link.run_sessions() => match never {},
+            }
+        }
+    }
+
+    async fn wait_for_address_change(&self, node: NodeId, address: Option<&str>) {
+        let mut catalog = self.catalog.clone();
+        let is_final = catalog
+            .wait_for(|catalog| find_address(catalog, node) != address)
+            .await
+            .is_err();
+        if is_final {
+            std::future::pending().await
+        }
+    }
+}
+
+fn find_address(catalog: &Catalog, node: NodeId) -> Option<&str> {
+    Some(&catalog.require_node(node).ok()?.address)
+}
+
+struct Link<'a> {
+    context: &'a LinkContext,
+    node: NodeId,
+    address: &'a str,
+    /// Whether an `Opened` event still needs its `Closed` event.
+    is_open: bool,
+}
+
+impl Link<'_> {
+    async fn run_sessions(&mut self) -> Infallible {
+        let mut delay = MIN_RECONNECT_DELAY;
+        loop {
+            let start_time = Instant::now();
+            let Err(error) = self.run_session().await;
+            // A session that fails right after it opens must not restart the backoff.
+            if self.is_open && start_time.elapsed() > MAX_RECONNECT_DELAY {
+                delay = MIN_RECONNECT_DELAY;
+            }
+            self.close_session(error).await;
+            tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
+            delay = MAX_RECONNECT_DELAY.min(delay * 2);
+        }
+    }
+
+    async fn run_session(&mut self) -> Result<Infallible, LinkError> {
+        let (sender, mut receiver, mut responses) =
+            tokio::time::timeout(OPEN_TIMEOUT, self.connect_session())
+                .await
+                .map_err(|_| LinkError::Timeout(OPEN_TIMEOUT))??;
+        self.context.errors.lock().insert(self.node, None);
+        self.send_event(PoolEvent::Opened(sender)).await;
+        self.is_open = true;
+        let timeout = self.context.options.silence_timeout;
+        let mut silence = SilenceTimer::new(timeout, self.context.start_time);
+        loop {
+            self.send_event(PoolEvent::Responses(responses)).await;
+            responses = tokio::select! {
+                biased;
+                batch = receiver.next_batch() => batch?,
+                () = silence.wait_for_timeout() => return Err(LinkError::Timeout(timeout)),
+            };
+        }
+    }
+
+    /// Returns the session with its first responses, which show that the log node accepted it.
+    async fn connect_session(
+        &self,
+    ) -> Result<(BatchSender<Request>, ResponseReceiver, Vec<Response>), LinkError> {
+        let LinkContext {
+            transport,
+            catalog,
+            options,
+            ..
+        } = self.context;
+        let hello = Hello {
+            cluster: catalog.borrow().get_cluster_id(),
+            target: self.node,
+            role: options.role,
+            heartbeat_interval: options.heartbeat_interval,
+        };
+        let channel = transport
+            .connect_channel(self.address, Identity::LogNode(self.node))
+            .await
+            .map_err(|error| LinkError::Connection(format_error_chain(&error)))?;
+        let (sender, mut receiver) = open_session(channel, hello).await?;
+        let responses = receiver.next_batch().await?;
+        Ok((sender, receiver, responses))
+    }
+
+    async fn close_session(&mut self, error: LinkError) {
+        let node = self.node;
+        self.context.errors.lock().insert(node, Some(error.clone()));
+        if self.is_open {
+            tracing::info!(%node, %error, "the session with a log node closed");
+            self.send_event(PoolEvent::Closed).await;
+            self.is_open = false;
+        } else {
+            tracing::debug!(%node, %error, "cannot open a session with a log node");
+        }
+    }
+
+    /// Fails only after the pool is dropped, which also aborts this task.
+    async fn send_event(&self, event: PoolEvent) {
+        _ = self.context.events.send((self.node, event)).await;
+    }
+}
