@@ -15,6 +15,8 @@ pub mod links;
 
 mod membership;
 
+pub mod page;
+
 pub mod progress;
 
 pub mod protocol;
