@@ -3,6 +3,8 @@
 //! Each state machine takes inputs through `handle_*` methods and yields outputs through `poll_*`
 //! methods. The caller supplies the time as an [`Instant`] that never decreases.
 
+pub mod broker;
+
 pub mod catalog;
 
 pub mod consumer;

@@ -1,0 +1,147 @@
+//! Merges the reports of all brokers by report order, and conflates those not yet taken.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use smallvec::SmallVec;
+
+use crate::broker::rows::{Source, Version};
+use crate::progress::{Incarnation, NodeLoad, Report};
+use crate::{NodeId, TimelineId};
+
+/// What a client has received. It holds at most one report per timeline and node, and one load per
+/// node, however rarely the caller takes it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Updates {
+    /// Other nodes' reports. None is older than an earlier one of the same timeline and node.
+    pub reports: Vec<Report>,
+    /// The loads of log nodes, which only page servers and observers receive. Loads are hints, and
+    /// have no order across brokers.
+    pub loads: Vec<(NodeId, NodeLoad)>,
+}
+
+/// The order of the newest report of one node on one timeline. It outlives every session, so that
+/// a stale broker cannot move the view backwards.
+#[derive(Clone, Debug)]
+struct Watermark {
+    node: NodeId,
+    order: (Incarnation, u64),
+    /// Whether a report at exactly `order` is accepted.
+    is_repeatable: bool,
+    /// The index of the report in [`Inbox::reports`], if the report there matches.
+    report_index: u32,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Subscription {
+    timeline: Option<TimelineId>,
+    watermarks: SmallVec<[Watermark; 3]>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Inbox {
+    /// Indexed by handle.
+    subscriptions: Vec<Subscription>,
+    reports: Vec<Report>,
+    /// The handle of each element of `reports`.
+    report_handles: Vec<u32>,
+    loads: BTreeMap<NodeId, NodeLoad>,
+}
+
+impl Inbox {
+    pub(super) fn add_timeline(&mut self, handle: u32, timeline: TimelineId) {
+        let handle_count = self.subscriptions.len().max(handle as usize + 1);
+        (self.subscriptions).resize_with(handle_count, Subscription::default);
+        self.subscriptions[handle as usize].timeline = Some(timeline);
+    }
+
+    pub(super) fn remove_timeline(&mut self, handle: u32) {
+        while let Some(watermark) = self.subscriptions[handle as usize].watermarks.pop() {
+            self.discard_report(handle, &watermark);
+        }
+        self.subscriptions[handle as usize] = Subscription::default();
+    }
+
+    pub(super) fn get_timeline(&self, handle: u32) -> Option<TimelineId> {
+        self.subscriptions[handle as usize].timeline
+    }
+
+    /// Accepts each node's newest report once more.
+    pub(super) fn allow_repetition(&mut self, handle: u32) {
+        for watermark in &mut self.subscriptions[handle as usize].watermarks {
+            watermark.is_repeatable = true;
+        }
+    }
+
+    #[inline]
+    pub(super) fn merge_report(&mut self, handle: u32, source: &Source, version: &Version) {
+        let subscription = &mut self.subscriptions[handle as usize];
+        let Some(timeline) = subscription.timeline else {
+            return;
+        };
+        let (node, order) = (source.node, (source.incarnation, version.sequence));
+        let watermarks = &mut subscription.watermarks;
+        let index = (watermarks.iter().position(|known| known.node == node)).unwrap_or_else(|| {
+            watermarks.push(Watermark {
+                node,
+                order,
+                is_repeatable: true,
+                report_index: u32::MAX,
+            });
+            watermarks.len() - 1
+        });
+        let watermark = &mut watermarks[index];
+        if order < watermark.order || (order == watermark.order && !watermark.is_repeatable) {
+            return;
+        }
+        (watermark.order, watermark.is_repeatable) = (order, false);
+        let report = Report {
+            timeline,
+            node,
+            role: source.role,
+            progress: version.progress,
+        };
+        match self.reports.get_mut(watermark.report_index as usize) {
+            Some(older) if older.timeline == timeline && older.node == node => *older = report,
+            _ => {
+                watermark.report_index = self.reports.len() as u32;
+                self.reports.push(report);
+                self.report_handles.push(handle);
+            }
+        }
+    }
+
+    pub(super) fn merge_loads(&mut self, loads: &[(NodeId, NodeLoad)]) {
+        self.loads.extend(loads.iter().copied());
+    }
+
+    pub(super) fn take_updates(&mut self) -> Option<Updates> {
+        if self.reports.is_empty() && self.loads.is_empty() {
+            return None;
+        }
+        self.report_handles.clear();
+        let next_reports = Vec::with_capacity(self.reports.len().next_power_of_two());
+        Some(Updates {
+            reports: mem::replace(&mut self.reports, next_reports),
+            loads: mem::take(&mut self.loads).into_iter().collect(),
+        })
+    }
+
+    fn discard_report(&mut self, handle: u32, watermark: &Watermark) {
+        let index = watermark.report_index as usize;
+        if self.report_handles.get(index) != Some(&handle)
+            || self.reports[index].node != watermark.node
+        {
+            return;
+        }
+        self.reports.swap_remove(index);
+        self.report_handles.swap_remove(index);
+        if let Some(moved) = self.reports.get(index) {
+            let watermarks =
+                &mut self.subscriptions[self.report_handles[index] as usize].watermarks;
+            for watermark in (watermarks.iter_mut()).filter(|known| known.node == moved.node) {
+                watermark.report_index = index as u32;
+            }
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! A client's session with one broker.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use slab::Slab;
+use smallvec::SmallVec;
+
+use super::Timeline;
+use super::inbox::Inbox;
+use crate::Instant;
+use crate::broker::flow::{BATCH_BYTES, BROKER_SILENCE_TIMEOUT, Backlog, Flow};
+use crate::broker::rows::{Delta, MAX_HANDLE_COUNT, RowWriter, Source, Version};
+use crate::broker::{BrokerMessage, ClientMessage, ProtocolError, Registration, Rows};
+use crate::progress::NodeLoad;
+
+/// Limits a caller that publishes continuously to 100 messages a second.
+const FLUSH_INTERVAL: Duration = Duration::from_millis(10);
+/// How long after a refusal the client registers its timelines again.
+const REFUSAL_RETRY_DELAY: Duration = Duration::from_secs(10);
+
+/// What the broker has been told about one handle.
+#[derive(Clone, Debug, Default)]
+struct Outgoing {
+    is_queued: bool,
+    is_registered: bool,
+    sent: Option<Version>,
+}
+
+/// The last row received from one publisher: the base of its next delta.
+#[derive(Clone, Debug)]
+struct Incoming {
+    slot: u8,
+    source: Source,
+    version: Version,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Link {
+    flow: Flow,
+    /// Indexed by handle.
+    outgoing: Vec<Outgoing>,
+    /// Indexed by handle.
+    incoming: Vec<SmallVec<[Incoming; 3]>>,
+    /// The handles with an unsent change, each at most once. FIFO order starves no timeline.
+    queue: VecDeque<u32>,
+    /// Whether the last message left part of `queue` unsent.
+    has_remainder: bool,
+    writer: RowWriter,
+    sent_load: Option<NodeLoad>,
+    retry_at: Option<Instant>,
+}
+
+impl Link {
+    pub(super) fn new(timelines: &Slab<Timeline>) -> Self {
+        let mut link = Self {
+            outgoing: Vec::with_capacity(timelines.len()),
+            incoming: Vec::with_capacity(timelines.len()),
+            ..Self::default()
+        };
+        link.reset_handles(timelines);
+        link
+    }
+
+    /// Queues the handle's registration, or its removal if it is vacant when the message is built.
+    pub(super) fn reset_handle(&mut self, handle: u32) {
+        let index = handle as usize;
+        if index >= self.outgoing.len() {
+            self.outgoing.resize_with(index + 1, Outgoing::default);
+            self.incoming.resize_with(index + 1, SmallVec::new);
+        }
+        self.outgoing[index].is_registered = false;
+        self.outgoing[index].sent = None;
+        self.incoming[index].clear();
+        self.enqueue_handle(handle);
+    }
+
+    pub(super) fn enqueue_handle(&mut self, handle: u32) {
+        if !std::mem::replace(&mut self.outgoing[handle as usize].is_queued, true) {
+            self.queue.push_back(handle);
+        }
+    }
+
+    pub(super) fn replay_reports(&self, handle: u32, inbox: &mut Inbox) {
+        for incoming in &self.incoming[handle as usize] {
+            inbox.merge_report(handle, &incoming.source, &incoming.version);
+        }
+    }
+
+    pub(super) fn is_silent(&self, now: Instant) -> bool {
+        self.flow.is_peer_silent(now, BROKER_SILENCE_TIMEOUT)
+    }
+
+    pub(super) fn get_deadline(&self, load: Option<NodeLoad>) -> Instant {
+        let backlog = if self.has_remainder {
+            Backlog::FullBatch
+        } else if !self.queue.is_empty() || self.sent_load != load {
+            Backlog::PartialBatch
+        } else {
+            Backlog::Empty
+        };
+        self.flow.get_deadline(backlog, FLUSH_INTERVAL)
+    }
+
+    pub(super) fn build_message(
+        &mut self,
+        now: Instant,
+        timelines: &Slab<Timeline>,
+        load: Option<NodeLoad>,
+    ) -> ClientMessage {
+        if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
+            self.reset_handles(timelines);
+        }
+        let mut message = ClientMessage::default();
+        if self.flow.has_credit() {
+            while message.get_cost() + self.writer.get_byte_count() < BATCH_BYTES
+                && let Some(handle) = self.queue.pop_front()
+            {
+                self.write_change(handle, timelines.get(handle as usize), &mut message);
+            }
+            self.has_remainder = !self.queue.is_empty();
+            message.rows = self.writer.take_rows();
+            message.load = load.filter(|_| self.sent_load != load);
+            self.sent_load = load;
+        }
+        message.acknowledged_cost = self.flow.record_sent(now, message.get_cost());
+        message
+    }
+
+    pub(super) fn handle_message(
+        &mut self,
+        now: Instant,
+        message: &BrokerMessage,
+        inbox: &mut Inbox,
+    ) -> Result<(), ProtocolError> {
+        (self.flow).record_received(now, message.get_cost(), message.acknowledged_cost)?;
+        if message.refusal.is_some() {
+            self.retry_at.get_or_insert(now + REFUSAL_RETRY_DELAY);
+        }
+        inbox.merge_loads(&message.loads);
+        self.apply_rows(&message.rows, inbox)
+    }
+
+    fn reset_handles(&mut self, timelines: &Slab<Timeline>) {
+        for (handle, _) in timelines {
+            self.reset_handle(handle as u32);
+        }
+    }
+
+    fn write_change(
+        &mut self,
+        handle: u32,
+        timeline: Option<&Timeline>,
+        message: &mut ClientMessage,
+    ) {
+        let outgoing = &mut self.outgoing[handle as usize];
+        outgoing.is_queued = false;
+        let Some(timeline) = timeline else {
+            message.removed_handles.push(handle);
+            return;
+        };
+        if !std::mem::replace(&mut outgoing.is_registered, true) {
+            message.registrations.push(Registration {
+                handle,
+                timeline: timeline.id,
+                is_publisher: timeline.is_publisher,
+                tenant: timeline.tenant,
+            });
+        }
+        // A key cannot address a higher handle, and the broker refuses its registration.
+        if let Some(latest) = &timeline.latest
+            && (handle as usize) < MAX_HANDLE_COUNT
+        {
+            match (outgoing.sent.as_ref()).and_then(|sent| Delta::compute(sent, latest)) {
+                Some(delta) => self.writer.write_delta(handle, 0, &delta),
+                None => self.writer.write_publication(handle, latest),
+            }
+            outgoing.sent = Some(*latest);
+        }
+    }
+
+    /// Rows of a handle's previous timeline may still be in flight. Their full rows name another
+    /// timeline and leave the slot without a base, so their deltas are discarded too.
+    fn apply_rows(&mut self, rows: &Rows, inbox: &mut Inbox) -> Result<(), ProtocolError> {
+        let mut values = rows.read_values()?;
+        for key in rows.iter_keys() {
+            let (handle, slot) = (key.get_handle(), key.get_slot());
+            let bases =
+                (self.incoming.get_mut(handle as usize)).ok_or(ProtocolError::MalformedRows)?;
+            if key.get_step() == 0 {
+                let (timeline, source, version) = values.read_delivery()?;
+                bases.retain(|base| base.slot != slot);
+                if inbox.get_timeline(handle) == Some(timeline) {
+                    inbox.merge_report(handle, &source, &version);
+                    // A node that reconnects may get another slot.
+                    bases.retain(|base| base.source.node != source.node);
+                    bases.push(Incoming {
+                        slot,
+                        source,
+                        version,
+                    });
+                }
+            } else {
+                let delta = values.read_delta(key.get_step())?;
+                if let Some(base) = bases.iter_mut().find(|base| base.slot == slot) {
+                    base.version.apply_delta(&delta);
+                    inbox.merge_report(handle, &base.source, &base.version);
+                }
+            }
+        }
+        values.check_end()
+    }
+}

@@ -1,0 +1,201 @@
+//! The client side: handles, republishing, and the merge of several brokers' reports.
+
+mod inbox;
+mod link;
+
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use self::inbox::Inbox;
+pub use self::inbox::Updates;
+use self::link::Link;
+use super::rows::Version;
+use super::{BrokerMessage, ClientMessage, ProtocolError};
+use crate::progress::{NodeLoad, Progress};
+use crate::{Instant, TenantId, TimelineId};
+
+#[derive(Clone, Debug)]
+struct Timeline {
+    id: TimelineId,
+    is_publisher: bool,
+    tenant: Option<TenantId>,
+    latest: Option<Version>,
+}
+
+/// A node's registrations and latest values, and its sessions with any number of brokers.
+///
+/// Brokers are numbered from zero. For each one the driver calls [`Self::open_session`] once the
+/// broker has accepted the session, then [`Self::poll_message`] until it returns `None` after each
+/// input and at [`Self::get_deadline`]. It reconnects when the stream fails, when
+/// [`Self::handle_message`] fails, or when [`Self::is_broker_silent`] returns true.
+#[derive(Clone, Debug)]
+pub struct ClientState {
+    handles: FxHashMap<TimelineId, u32>,
+    /// Indexed by handle.
+    timelines: Slab<Timeline>,
+    load: Option<NodeLoad>,
+    /// At least every sequence used so far, so that a timeline that is registered again continues
+    /// above its earlier values.
+    highest_sequence: u64,
+    links: Vec<Option<Link>>,
+    inbox: Inbox,
+}
+
+impl ClientState {
+    /// Creates a client whose reports have sequences above `initial_sequence`.
+    pub fn new(broker_count: usize, initial_sequence: u64) -> Self {
+        Self {
+            handles: FxHashMap::default(),
+            timelines: Slab::new(),
+            load: None,
+            highest_sequence: initial_sequence,
+            links: vec![None; broker_count],
+            inbox: Inbox::default(),
+        }
+    }
+
+    /// Subscribes to `timeline` and allows publishing on it. Writers of `tenant` may read the
+    /// published reports. The client must have a [`Reporter`](super::Reporter).
+    pub fn register_timeline(&mut self, timeline: TimelineId, tenant: Option<TenantId>) {
+        self.subscribe_timeline(timeline);
+        let handle = self.handles[&timeline];
+        let entry = &mut self.timelines[handle as usize];
+        if !entry.is_publisher || entry.tenant != tenant {
+            (entry.is_publisher, entry.tenant) = (true, tenant);
+            self.reset_handle(handle);
+        }
+    }
+
+    /// Subscribes to `timeline` unless it is registered already.
+    pub fn subscribe_timeline(&mut self, timeline: TimelineId) {
+        if !self.handles.contains_key(&timeline) {
+            let handle = self.timelines.insert(Timeline {
+                id: timeline,
+                is_publisher: false,
+                tenant: None,
+                latest: None,
+            }) as u32;
+            self.handles.insert(timeline, handle);
+            self.inbox.add_timeline(handle, timeline);
+            self.reset_handle(handle);
+        }
+    }
+
+    /// Withdraws the node's report and ends the subscription. No further report of `timeline` is
+    /// yielded.
+    pub fn unregister_timeline(&mut self, timeline: TimelineId) {
+        if let Some(handle) = self.handles.remove(&timeline) {
+            self.timelines.remove(handle as usize);
+            self.inbox.remove_timeline(handle);
+            self.reset_handle(handle);
+        }
+    }
+
+    /// Replaces the node's report. Does nothing if `progress` is unchanged, or if `timeline` was
+    /// not passed to [`Self::register_timeline`].
+    pub fn publish_progress(&mut self, timeline: TimelineId, progress: Progress) {
+        let highest_sequence = self.highest_sequence;
+        self.replace_version(timeline, progress, |latest| match latest {
+            Some(latest) if latest.progress == progress => None,
+            Some(latest) => latest.sequence.checked_add(1),
+            None => highest_sequence.checked_add(1),
+        });
+    }
+
+    /// Replaces the node's report unless its sequence is at least `sequence`. It serves a gateway
+    /// whose publisher orders its own reports.
+    pub fn publish_sequenced(&mut self, timeline: TimelineId, progress: Progress, sequence: u64) {
+        self.replace_version(timeline, progress, |latest| {
+            (latest.is_none_or(|latest| latest.sequence < sequence)).then_some(sequence)
+        });
+    }
+
+    /// Replaces the node's load. The client must have a [`Reporter`](super::Reporter).
+    pub fn publish_load(&mut self, load: NodeLoad) {
+        self.load = Some(load);
+    }
+
+    /// Yields the current reports of `timeline` once more, as soon as a broker has sent them.
+    pub fn replay_reports(&mut self, timeline: TimelineId) {
+        if let Some(&handle) = self.handles.get(&timeline) {
+            self.inbox.allow_repetition(handle);
+            for link in self.links.iter().flatten() {
+                link.replay_reports(handle, &mut self.inbox);
+            }
+        }
+    }
+
+    /// Returns the reports and loads that arrived since the last call.
+    pub fn poll_updates(&mut self) -> Option<Updates> {
+        self.inbox.take_updates()
+    }
+
+    /// Starts a session with `broker`, on which everything is registered and published again.
+    pub fn open_session(&mut self, broker: usize) {
+        self.links[broker] = Some(Link::new(&self.timelines));
+    }
+
+    /// Ends the session with `broker`.
+    pub fn close_session(&mut self, broker: usize) {
+        self.links[broker] = None;
+    }
+
+    /// Applies a message of the open session with `broker`.
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        broker: usize,
+        message: &BrokerMessage,
+    ) -> Result<(), ProtocolError> {
+        match &mut self.links[broker] {
+            Some(link) => link.handle_message(now, message, &mut self.inbox),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the next message for `broker` if one is due.
+    pub fn poll_message(&mut self, now: Instant, broker: usize) -> Option<ClientMessage> {
+        let link = self.links[broker].as_mut()?;
+        (link.get_deadline(self.load) <= now)
+            .then(|| link.build_message(now, &self.timelines, self.load))
+    }
+
+    /// Returns when the next message for `broker` is due, or `None` without a session.
+    pub fn get_deadline(&self, broker: usize) -> Option<Instant> {
+        Some(self.links[broker].as_ref()?.get_deadline(self.load))
+    }
+
+    /// Returns whether `broker` has acknowledged nothing for
+    /// [`BROKER_SILENCE_TIMEOUT`](super::BROKER_SILENCE_TIMEOUT). Acknowledgements pass through the
+    /// router and share the stream with reports, so this detects a failure in either direction.
+    pub fn is_broker_silent(&self, now: Instant, broker: usize) -> bool {
+        (self.links[broker].as_ref()).is_some_and(|link| link.is_silent(now))
+    }
+
+    fn reset_handle(&mut self, handle: u32) {
+        for link in self.links.iter_mut().flatten() {
+            link.reset_handle(handle);
+        }
+    }
+
+    fn replace_version(
+        &mut self,
+        timeline: TimelineId,
+        progress: Progress,
+        choose_sequence: impl FnOnce(Option<&Version>) -> Option<u64>,
+    ) {
+        let Some(&handle) = self.handles.get(&timeline) else {
+            return;
+        };
+        let entry = &mut self.timelines[handle as usize];
+        if entry.is_publisher
+            && let Some(sequence) = choose_sequence(entry.latest.as_ref())
+        {
+            entry.latest = Some(Version { sequence, progress });
+            self.highest_sequence = self.highest_sequence.max(sequence);
+            for link in self.links.iter_mut().flatten() {
+                link.enqueue_handle(handle);
+            }
+        }
+    }
+}

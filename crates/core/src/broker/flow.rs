@@ -1,0 +1,92 @@
+//! Flow control, pacing and heartbeats, identical at both ends of a session.
+//!
+//! The window is far smaller than the transport's buffers. A backlog therefore stays with the
+//! sender, where newer values replace older ones, instead of ageing in a queue.
+
+use std::time::Duration;
+
+use super::ProtocolError;
+use crate::Instant;
+
+/// Each end sends a message at least this often.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// A client ends a session whose broker acknowledges nothing for this long.
+pub const BROKER_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A broker ends a session whose client sends nothing for this long. It is long, so that an
+/// operator can still see the last positions of a node that stopped.
+pub const CLIENT_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A sender with this much unacknowledged cost sends only acknowledgements and heartbeats.
+const WINDOW_COST: u64 = 256 << 10;
+/// A backlog of this size amortizes a system call, so it is sent without pacing.
+pub(super) const BATCH_BYTES: usize = 32 << 10;
+
+/// How much a sender has to send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Backlog {
+    Empty,
+    PartialBatch,
+    FullBatch,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Flow {
+    sent_cost: u64,
+    /// The part of `sent_cost` that the peer has acknowledged.
+    acknowledged_cost: u64,
+    received_cost: u64,
+    /// The part of `received_cost` that this end has acknowledged.
+    reported_cost: u64,
+    last_sent_at: Option<Instant>,
+    /// Since when the peer has owed an acknowledgement without sending one.
+    waiting_since: Option<Instant>,
+}
+
+impl Flow {
+    pub(super) fn has_credit(&self) -> bool {
+        self.sent_cost - self.acknowledged_cost < WINDOW_COST
+    }
+
+    /// Returns when the next message is due. An idle sender's deadline has already passed.
+    pub(super) fn get_deadline(&self, backlog: Backlog, flush_interval: Duration) -> Instant {
+        let delay = match backlog {
+            _ if self.received_cost - self.reported_cost >= WINDOW_COST / 2 => Duration::ZERO,
+            Backlog::FullBatch if self.has_credit() => Duration::ZERO,
+            Backlog::PartialBatch if self.has_credit() => flush_interval.min(HEARTBEAT_INTERVAL),
+            _ => HEARTBEAT_INTERVAL,
+        };
+        self.last_sent_at
+            .map_or(Instant::ZERO, |sent_at| sent_at + delay)
+    }
+
+    pub(super) fn is_peer_silent(&self, now: Instant, timeout: Duration) -> bool {
+        self.waiting_since
+            .is_some_and(|since| now - since >= timeout)
+    }
+
+    /// Records an outgoing message and returns the `acknowledged_cost` that it must carry.
+    pub(super) fn record_sent(&mut self, now: Instant, cost: usize) -> u64 {
+        self.sent_cost += cost as u64;
+        self.last_sent_at = Some(now);
+        self.waiting_since.get_or_insert(now);
+        self.reported_cost = self.received_cost;
+        self.reported_cost
+    }
+
+    pub(super) fn record_received(
+        &mut self,
+        now: Instant,
+        cost: usize,
+        acknowledged_cost: u64,
+    ) -> Result<(), ProtocolError> {
+        if !(self.acknowledged_cost..=self.sent_cost).contains(&acknowledged_cost) {
+            return Err(ProtocolError::InvalidAcknowledgement(acknowledged_cost));
+        }
+        if acknowledged_cost > self.acknowledged_cost {
+            self.acknowledged_cost = acknowledged_cost;
+            self.waiting_since = (acknowledged_cost < self.sent_cost).then_some(now);
+        }
+        self.received_cost += cost as u64;
+        Ok(())
+    }
+}

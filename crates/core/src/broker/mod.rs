@@ -1,0 +1,23 @@
+//! The progress broker and its client, as state machines.
+//!
+//! A [`ClientState`] keeps one session with each broker's [`Router`]. A session is an ordered,
+//! reliable stream of [`ClientMessage`]s in one direction and [`BrokerMessage`]s in the other. It
+//! may end at any point, but it must not lose, repeat or reorder a message, because most rows are
+//! deltas against the previous row.
+
+mod client;
+mod flow;
+mod messages;
+mod router;
+mod rows;
+
+pub use client::{ClientState, Updates};
+pub use flow::{BROKER_SILENCE_TIMEOUT, CLIENT_SILENCE_TIMEOUT, HEARTBEAT_INTERVAL};
+pub use messages::{
+    BrokerMessage, ClientMessage, Participant, ProtocolError, Registration, Reporter,
+};
+pub use router::{
+    LagMetric, LagRanking, LagScan, NodeView, ReportView, Router, RouterSettings, RouterStatistics,
+    SessionError, SessionId, TimelineView,
+};
+pub use rows::{MAX_HANDLE_COUNT, MAX_PUBLISHER_COUNT, Rows};

@@ -1,0 +1,329 @@
+//! The broker side: sessions, quotas and the routing of reports to subscribers.
+
+mod outbox;
+mod session;
+mod table;
+mod views;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use slab::Slab;
+
+use self::session::{Cluster, Session};
+pub use self::session::{SessionError, SessionId};
+use self::table::RoutingTable;
+pub use self::views::{LagMetric, LagRanking, LagScan, NodeView, ReportView, TimelineView};
+use super::flow::CLIENT_SILENCE_TIMEOUT;
+use super::rows::MAX_HANDLE_COUNT;
+use super::{BrokerMessage, ClientMessage, Participant, ProtocolError, Registration};
+use crate::{ClusterId, Instant, TenantId};
+
+const MAX_RACK_BYTES: usize = 255;
+/// Sessions that are restricted to a tenant together get this fraction of each quota, so that
+/// tenants cannot lock the fleet's nodes out.
+const TENANT_QUOTA_DIVISOR: usize = 10;
+
+/// The pacing and the quotas of a [`Router`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RouterSettings {
+    /// The least time between two partial batches to one subscriber.
+    pub flush_interval: Duration,
+    pub max_sessions: u16,
+    /// Values above [`MAX_HANDLE_COUNT`] have the effect of that limit.
+    pub max_session_timelines: usize,
+    /// The limit on the sum of all sessions' timelines. It bounds the router's memory.
+    pub max_registrations: usize,
+}
+
+impl Default for RouterSettings {
+    fn default() -> Self {
+        Self {
+            flush_interval: Duration::from_millis(20),
+            max_sessions: 4096,
+            max_session_timelines: 1_000_000,
+            max_registrations: 12_000_000,
+        }
+    }
+}
+
+/// The size of a router's state, and its counters since it was created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RouterStatistics {
+    pub cluster_count: usize,
+    pub session_count: usize,
+    pub timeline_count: usize,
+    pub registration_count: usize,
+    pub opened_session_count: u64,
+    pub expired_session_count: u64,
+    /// Sessions and registrations that a quota refused.
+    pub refusal_count: u64,
+    /// Reports received from publishers.
+    pub update_count: u64,
+    /// Reports sent to subscribers.
+    pub delivery_count: u64,
+    /// Deliveries that a newer report replaced before they were sent.
+    pub conflated_count: u64,
+    pub received_bytes: u64,
+    pub sent_bytes: u64,
+}
+
+/// What a class of sessions uses of the quotas.
+#[derive(Clone, Copy, Debug, Default)]
+struct Usage {
+    session_count: usize,
+    handle_count: usize,
+}
+
+/// Keeps the latest report per timeline and node, and routes it to the timeline's subscribers.
+///
+/// All state belongs to a session and ends with it. The driver calls [`Self::poll_message`] for a
+/// session until it returns `None`: after each of the session's messages, at
+/// [`Self::get_deadline`], and when [`Self::poll_woken_session`] names the session. It also calls
+/// [`Self::expire_session`] about once a second. After any error the session is closed.
+#[derive(Clone, Debug, Default)]
+pub struct Router {
+    settings: RouterSettings,
+    sessions: Slab<Session>,
+    clusters: BTreeMap<ClusterId, Cluster>,
+    table: RoutingTable,
+    total_usage: Usage,
+    tenant_usage: Usage,
+    counters: RouterStatistics,
+}
+
+impl Router {
+    /// Creates a router without sessions.
+    pub fn new(settings: RouterSettings) -> Self {
+        Self {
+            settings,
+            ..Self::default()
+        }
+    }
+
+    /// Opens a session, which replaces any session of the same node with at most its incarnation.
+    /// With `tenant`, it receives only the reports that were registered for that tenant.
+    pub fn open_session(
+        &mut self,
+        now: Instant,
+        participant: Participant,
+        tenant: Option<TenantId>,
+    ) -> Result<SessionId, SessionError> {
+        self.close_predecessor(&participant)?;
+        let limit = self.settings.max_sessions.into();
+        self.check_quota("max_sessions", limit, tenant, |usage| {
+            usage.session_count + 1
+        })
+        .inspect_err(|_| self.counters.refusal_count += 1)?;
+        self.update_usage(tenant, |usage| usage.session_count += 1);
+        self.counters.opened_session_count += 1;
+        let id = SessionId {
+            index: self.sessions.vacant_key() as u16,
+            serial: self.counters.opened_session_count,
+        };
+        let cluster = self.clusters.entry(participant.cluster).or_default();
+        cluster.add_session(id, participant.reporter.as_ref());
+        self.table.add_session(id.index, &participant, tenant);
+        (self.sessions).insert(Session::new(now, id, participant, tenant));
+        Ok(id)
+    }
+
+    /// Removes a session with its reports and subscriptions, unless it is closed already.
+    pub fn close_session(&mut self, id: SessionId) {
+        if self.get_session(id).is_err() {
+            return;
+        }
+        let session = self.sessions.remove(id.index.into());
+        let handle_count = self.table.get_handle_count(id.index);
+        self.update_usage(session.tenant, |usage| {
+            usage.session_count -= 1;
+            usage.handle_count -= handle_count;
+        });
+        self.table.remove_session(id.index);
+        let Participant { cluster, reporter } = session.participant;
+        if let Some(state) = self.clusters.get_mut(&cluster)
+            && state.remove_session(reporter.as_ref()) == 0
+        {
+            self.clusters.remove(&cluster);
+        }
+    }
+
+    /// Closes one session that has been silent for [`CLIENT_SILENCE_TIMEOUT`], and returns it.
+    /// Closing takes milliseconds, so the driver can route between calls.
+    pub fn expire_session(&mut self, now: Instant) -> Option<SessionId> {
+        let (_, session) = (self.sessions.iter())
+            .find(|(_, session)| now - session.last_heard_at >= CLIENT_SILENCE_TIMEOUT)?;
+        let id = session.id;
+        self.close_session(id);
+        self.counters.expired_session_count += 1;
+        Some(id)
+    }
+
+    /// Applies a client's message.
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        message: &ClientMessage,
+    ) -> Result<(), SessionError> {
+        self.get_session(id)?;
+        self.apply_message(now, id.index, message)
+            .inspect_err(|_| self.close_session(id))
+            .map_err(SessionError::Protocol)
+    }
+
+    /// Returns the next message for a session if one is due.
+    pub fn poll_message(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+    ) -> Result<Option<BrokerMessage>, SessionError> {
+        if now < self.get_deadline(id)? {
+            self.table.outboxes.get_mut(id.index).arm_wakeup();
+            return Ok(None);
+        }
+        let session = &mut self.sessions[id.index.into()];
+        let mut message = BrokerMessage::default();
+        if session.flow.has_credit() {
+            message.rows = self.table.take_rows(id.index);
+            message.loads =
+                session.collect_loads(now, &self.clusters[&session.participant.cluster]);
+            message.refusal = session.refusal.take().map(|error| error.to_string());
+        }
+        message.acknowledged_cost = session.flow.record_sent(now, message.get_cost());
+        self.counters.delivery_count += message.rows.get_row_count() as u64;
+        self.counters.sent_bytes += message.rows.get_byte_count() as u64;
+        Ok(Some(message))
+    }
+
+    /// Returns when the next message for a session is due.
+    pub fn get_deadline(&self, id: SessionId) -> Result<Instant, SessionError> {
+        let session = self.get_session(id)?;
+        let backlog = self.table.outboxes.get(id.index).get_backlog();
+        Ok(session.get_deadline(backlog, self.settings.flush_interval))
+    }
+
+    /// Returns a session whose deadline another session's reports have moved earlier.
+    pub fn poll_woken_session(&mut self) -> Option<SessionId> {
+        let index = self.table.outboxes.pop_woken_session()?;
+        Some(self.sessions[index.into()].id)
+    }
+
+    /// Returns the size of the state and the counters.
+    pub fn get_statistics(&self) -> RouterStatistics {
+        RouterStatistics {
+            cluster_count: self.clusters.len(),
+            session_count: self.sessions.len(),
+            timeline_count: self.table.get_timeline_count(),
+            registration_count: (self.sessions.iter())
+                .map(|(index, _)| self.table.get_entry_counts(index as u16))
+                .map(|counts| counts.registration_count as usize)
+                .sum(),
+            conflated_count: self.table.outboxes.conflated_count,
+            ..self.counters
+        }
+    }
+
+    fn get_session(&self, id: SessionId) -> Result<&Session, SessionError> {
+        (self.sessions.get(id.index.into()))
+            .filter(|session| session.id == id)
+            .ok_or(SessionError::Closed)
+    }
+
+    fn close_predecessor(&mut self, participant: &Participant) -> Result<(), SessionError> {
+        let Some(reporter) = &participant.reporter else {
+            return Ok(());
+        };
+        if reporter.rack.len() > MAX_RACK_BYTES {
+            return Err(SessionError::RackTooLong(reporter.rack.len()));
+        }
+        let cluster = self.clusters.get(&participant.cluster);
+        if let Some(predecessor) = cluster.and_then(|cluster| cluster.nodes.get(&reporter.node)) {
+            if reporter.incarnation < predecessor.reporter.incarnation {
+                return Err(SessionError::StaleIncarnation {
+                    node: reporter.node,
+                    current: predecessor.reporter.incarnation,
+                });
+            }
+            self.close_session(predecessor.session);
+        }
+        Ok(())
+    }
+
+    fn apply_message(
+        &mut self,
+        now: Instant,
+        index: u16,
+        message: &ClientMessage,
+    ) -> Result<(), ProtocolError> {
+        let session = &mut self.sessions[index.into()];
+        session.last_heard_at = now;
+        (session.flow).record_received(now, message.get_cost(), message.acknowledged_cost)?;
+        let cluster = session.participant.cluster;
+        let node = (session.participant.reporter.as_ref()).map(|reporter| reporter.node);
+        for &handle in &message.removed_handles {
+            self.table.remove_registration(index, handle);
+        }
+        for registration in &message.registrations {
+            if registration.is_publisher && node.is_none() {
+                return Err(ProtocolError::MissingReporter);
+            }
+            if let Err(error) = self.add_registration(index, registration) {
+                self.counters.refusal_count += 1;
+                self.sessions[index.into()].refusal = Some(error);
+            }
+        }
+        self.table.route_rows(now, index, &message.rows)?;
+        self.counters.update_count += message.rows.get_row_count() as u64;
+        self.counters.received_bytes += message.rows.get_byte_count() as u64;
+        if let (Some(load), Some(cluster)) = (message.load, self.clusters.get_mut(&cluster)) {
+            cluster.set_load(node.ok_or(ProtocolError::MissingReporter)?, load);
+        }
+        Ok(())
+    }
+
+    fn add_registration(
+        &mut self,
+        index: u16,
+        registration: &Registration,
+    ) -> Result<(), SessionError> {
+        let handle_count = registration.handle as usize + 1;
+        let added_count = handle_count.saturating_sub(self.table.get_handle_count(index));
+        if added_count > 0 {
+            let tenant = self.sessions[index.into()].tenant;
+            let limit = self.settings.max_session_timelines.min(MAX_HANDLE_COUNT);
+            self.check_quota("max_session_timelines", limit, None, |_| handle_count)?;
+            let limit = self.settings.max_registrations;
+            self.check_quota("max_registrations", limit, tenant, |usage| {
+                usage.handle_count + added_count
+            })?;
+            self.update_usage(tenant, |usage| usage.handle_count += added_count);
+            self.table.grow_handles(index, handle_count);
+        }
+        self.table.add_registration(index, registration)
+    }
+
+    fn check_quota(
+        &self,
+        quota: &'static str,
+        limit: usize,
+        tenant: Option<TenantId>,
+        get_demand: impl Fn(&Usage) -> usize,
+    ) -> Result<(), SessionError> {
+        if get_demand(&self.total_usage) > limit {
+            return Err(SessionError::QuotaExceeded { quota, limit });
+        }
+        let limit = limit.div_ceil(TENANT_QUOTA_DIVISOR);
+        if tenant.is_some() && get_demand(&self.tenant_usage) > limit {
+            return Err(SessionError::TenantQuotaExceeded { quota, limit });
+        }
+        Ok(())
+    }
+
+    fn update_usage(&mut self, tenant: Option<TenantId>, update: impl Fn(&mut Usage)) {
+        update(&mut self.total_usage);
+        if tenant.is_some() {
+            update(&mut self.tenant_usage);
+        }
+    }
+}

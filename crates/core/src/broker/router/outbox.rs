@@ -1,0 +1,135 @@
+//! What each subscriber has yet to be sent.
+//!
+//! A report is appended to the subscriber's buffer as the publisher encoded it. When the buffer is
+//! full, the report sets a dirty bit instead. Later deltas then have no base, so they are conflated
+//! until a full row with the latest value clears the bit.
+
+use std::collections::VecDeque;
+
+use crate::broker::flow::{BATCH_BYTES, Backlog};
+use crate::broker::rows::RowWriter;
+
+/// The limit of a subscriber's buffer. It holds a second of a reference page server's reports, so
+/// that simultaneous bursts of all publishers are not conflated.
+const MAX_BUFFERED_BYTES: usize = 192 << 10;
+/// The typical size of the full rows of one dirty handle.
+const DIRTY_HANDLE_BYTES: usize = 128;
+
+#[derive(Clone, Debug, Default)]
+#[repr(align(64))]
+pub(super) struct Outbox {
+    pub(super) writer: RowWriter,
+    /// The buffer size at which the session's deadline moves earlier.
+    wakeup_bytes: usize,
+    /// The handles with a nonzero mask, each once. FIFO order starves no timeline.
+    dirty_handles: VecDeque<u32>,
+    /// For each handle, one dirty bit per publisher slot.
+    dirty_masks: Vec<u16>,
+    /// Whether the session is in [`Outboxes::woken_sessions`].
+    is_woken: bool,
+}
+
+impl Outbox {
+    pub(super) fn grow_handles(&mut self, handle_count: usize) {
+        self.dirty_masks.resize(handle_count, 0);
+    }
+
+    pub(super) fn mark_dirty(&mut self, handle: u32, slot_mask: u16) {
+        let mask = &mut self.dirty_masks[handle as usize];
+        if *mask == 0 && slot_mask != 0 {
+            self.dirty_handles.push_back(handle);
+        }
+        *mask |= slot_mask;
+    }
+
+    /// Returns the handle that has been dirty for longest, and clears its mask.
+    pub(super) fn pop_dirty(&mut self) -> Option<(u32, u16)> {
+        let handle = self.dirty_handles.pop_front()?;
+        let mask = std::mem::take(&mut self.dirty_masks[handle as usize]);
+        Some((handle, mask))
+    }
+
+    pub(super) fn count_dirty_handles(&self) -> usize {
+        self.dirty_handles.len()
+    }
+
+    pub(super) fn get_backlog(&self) -> Backlog {
+        match self.get_backlog_bytes() {
+            0 => Backlog::Empty,
+            1..BATCH_BYTES => Backlog::PartialBatch,
+            _ => Backlog::FullBatch,
+        }
+    }
+
+    /// Requests a wake-up at the next change of [`Self::get_backlog`].
+    pub(super) fn arm_wakeup(&mut self) {
+        self.wakeup_bytes = match self.get_backlog() {
+            Backlog::Empty => 1,
+            Backlog::PartialBatch => BATCH_BYTES,
+            Backlog::FullBatch => usize::MAX,
+        };
+    }
+
+    fn get_backlog_bytes(&self) -> usize {
+        self.writer.get_byte_count() + self.dirty_handles.len() * DIRTY_HANDLE_BYTES
+    }
+}
+
+/// The outboxes of all sessions.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Outboxes {
+    /// Indexed by session.
+    outboxes: Vec<Outbox>,
+    woken_sessions: Vec<u16>,
+    pub(super) conflated_count: u64,
+}
+
+impl Outboxes {
+    pub(super) fn get(&self, session: u16) -> &Outbox {
+        &self.outboxes[usize::from(session)]
+    }
+
+    pub(super) fn get_mut(&mut self, session: u16) -> &mut Outbox {
+        &mut self.outboxes[usize::from(session)]
+    }
+
+    pub(super) fn reset_session(&mut self, session: u16) {
+        let session_count = self.outboxes.len().max(usize::from(session) + 1);
+        self.outboxes.resize_with(session_count, Outbox::default);
+        *self.get_mut(session) = Outbox::default();
+        self.woken_sessions.retain(|woken| *woken != session);
+    }
+
+    pub(super) fn pop_woken_session(&mut self) -> Option<u16> {
+        let session = self.woken_sessions.pop()?;
+        self.get_mut(session).is_woken = false;
+        Some(session)
+    }
+
+    /// Appends a row by calling `write_row`, or conflates it.
+    #[inline(always)]
+    pub(super) fn deliver_row(
+        &mut self,
+        session: u16,
+        handle: u32,
+        slot: u8,
+        write_row: impl FnOnce(&mut RowWriter),
+    ) {
+        let outbox = &mut self.outboxes[usize::from(session)];
+        // The first condition spares a current subscriber the cache miss on its masks.
+        if !outbox.dirty_handles.is_empty() && outbox.dirty_masks[handle as usize] & 1 << slot != 0
+        {
+            self.conflated_count += 1;
+        } else if outbox.writer.get_byte_count() < MAX_BUFFERED_BYTES {
+            write_row(&mut outbox.writer);
+        } else {
+            outbox.mark_dirty(handle, 1 << slot);
+        }
+        if outbox.get_backlog_bytes() >= outbox.wakeup_bytes {
+            outbox.wakeup_bytes = usize::MAX;
+            if !std::mem::replace(&mut outbox.is_woken, true) {
+                self.woken_sessions.push(session);
+            }
+        }
+    }
+}

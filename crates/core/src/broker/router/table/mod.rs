@@ -1,0 +1,274 @@
+//! Who is registered for which timeline, and each publisher's latest report.
+//!
+//! A report is stored with its publisher's session, at the index of its handle, together with a
+//! copy of its routes. Routing therefore needs no hash lookup, and reads a timeline's topic only
+//! after the topic's members have changed.
+
+mod entry;
+mod routing;
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use smallvec::SmallVec;
+
+use self::entry::{Entry, EntryDetails, EntryState};
+use super::SessionError;
+use super::outbox::Outboxes;
+use crate::broker::rows::{MAX_PUBLISHER_COUNT, Source, Version};
+use crate::broker::{Participant, Registration};
+use crate::{ClusterId, Instant, TenantId, TimelineId};
+
+/// A registration, as its timeline lists it.
+#[derive(Clone, Copy, Debug)]
+struct Member {
+    handle: u32,
+    session: u16,
+    /// `None` for a member that only subscribes.
+    slot: Option<u8>,
+}
+
+/// A timeline of one cluster with at least one registration.
+#[derive(Clone, Debug)]
+pub(super) struct Topic {
+    pub(super) timeline: TimelineId,
+    /// At most one per session. Publishers come first.
+    members: SmallVec<[Member; 4]>,
+}
+
+impl Topic {
+    fn iter_publishers(&self) -> impl Iterator<Item = (&Member, u8)> {
+        (self.members.iter()).map_while(|member| Some((member, member.slot?)))
+    }
+
+    fn get_slot_mask(&self) -> u16 {
+        (self.iter_publishers()).fold(0, |mask, (_, slot)| mask | 1 << slot)
+    }
+}
+
+/// The registrations of one session.
+#[derive(Clone, Debug, Default)]
+struct HandleTable {
+    cluster: ClusterId,
+    source: Option<Source>,
+    /// The tenant to which the session is restricted.
+    tenant: Option<TenantId>,
+    /// Indexed by handle.
+    entries: Vec<Entry>,
+    /// Indexed by handle.
+    details: Vec<EntryDetails>,
+    counts: EntryCounts,
+}
+
+/// How many of a session's entries are in use.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct EntryCounts {
+    pub(super) registration_count: u32,
+    pub(super) report_count: u32,
+}
+
+/// A publisher's latest report.
+pub(super) struct StoredReport<'a> {
+    pub(super) session: u16,
+    pub(super) source: &'a Source,
+    entry: &'a Entry,
+    details: &'a EntryDetails,
+}
+
+impl<'a> StoredReport<'a> {
+    /// Returns the report of `member`, if it has one that is visible to `tenant`.
+    fn find(tables: &'a [HandleTable], member: &Member, tenant: Option<TenantId>) -> Option<Self> {
+        let table = &tables[usize::from(member.session)];
+        let report = Self {
+            session: member.session,
+            source: table.source.as_ref()?,
+            entry: &table.entries[member.handle as usize],
+            details: &table.details[member.handle as usize],
+        };
+        (report.entry.has_value() && report.details.is_visible(tenant)).then_some(report)
+    }
+
+    pub(super) fn get_version(&self) -> Version {
+        self.entry.get_version(self.details)
+    }
+
+    pub(super) fn get_age(&self, now: Instant) -> std::time::Duration {
+        self.entry.get_age(now)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct RoutingTable {
+    /// Indexed by session.
+    tables: Vec<HandleTable>,
+    topics: Slab<Topic>,
+    topic_indexes: BTreeMap<ClusterId, FxHashMap<TimelineId, u32>>,
+    pub(super) outboxes: Outboxes,
+}
+
+impl RoutingTable {
+    pub(super) fn add_session(
+        &mut self,
+        session: u16,
+        participant: &Participant,
+        tenant: Option<TenantId>,
+    ) {
+        let session_count = self.tables.len().max(usize::from(session) + 1);
+        self.tables.resize_with(session_count, HandleTable::default);
+        self.tables[usize::from(session)] = HandleTable {
+            cluster: participant.cluster,
+            source: participant.reporter.as_ref().map(|reporter| Source {
+                node: reporter.node,
+                role: reporter.role,
+                incarnation: reporter.incarnation,
+            }),
+            tenant,
+            ..HandleTable::default()
+        };
+        self.outboxes.reset_session(session);
+    }
+
+    pub(super) fn remove_session(&mut self, session: u16) {
+        for handle in 0..self.get_handle_count(session) {
+            self.remove_registration(session, handle as u32);
+        }
+        self.tables[usize::from(session)] = HandleTable::default();
+        self.outboxes.reset_session(session);
+    }
+
+    pub(super) fn get_handle_count(&self, session: u16) -> usize {
+        self.tables[usize::from(session)].entries.len()
+    }
+
+    pub(super) fn get_entry_counts(&self, session: u16) -> EntryCounts {
+        self.tables[usize::from(session)].counts
+    }
+
+    pub(super) fn grow_handles(&mut self, session: u16, handle_count: usize) {
+        let table = &mut self.tables[usize::from(session)];
+        table.entries.resize_with(handle_count, Entry::default);
+        (table.details).resize_with(handle_count, EntryDetails::default);
+        self.outboxes.get_mut(session).grow_handles(handle_count);
+    }
+
+    /// Adds a registration, whose handle is below [`Self::get_handle_count`], and queues its
+    /// snapshot. After an error the handle is vacant.
+    pub(super) fn add_registration(
+        &mut self,
+        session: u16,
+        registration: &Registration,
+    ) -> Result<(), SessionError> {
+        let handle = registration.handle;
+        self.remove_registration(session, handle);
+        let mut topic_index = self.find_or_insert_topic(session, registration.timeline);
+        let members = &self.topics[topic_index as usize].members;
+        if let Some(duplicate) = members.iter().find(|member| member.session == session) {
+            self.remove_registration(session, duplicate.handle);
+            topic_index = self.find_or_insert_topic(session, registration.timeline);
+        }
+        let topic = &mut self.topics[topic_index as usize];
+        let slot_mask = topic.get_slot_mask();
+        let slot = (registration.is_publisher).then_some(slot_mask.trailing_ones() as u8);
+        if slot == Some(MAX_PUBLISHER_COUNT as u8) {
+            return Err(SessionError::TooManyPublishers(registration.timeline));
+        }
+        invalidate_routes(&mut self.tables, topic);
+        let (member_index, state) = match slot {
+            Some(_) => (slot_mask.count_ones() as usize, EntryState::Unpublished),
+            None => (topic.members.len(), EntryState::Subscriber),
+        };
+        let member = Member {
+            handle,
+            session,
+            slot,
+        };
+        topic.members.insert(member_index, member);
+        let table = &mut self.tables[usize::from(session)];
+        let entry = &mut table.entries[handle as usize];
+        (entry.state, entry.slot) = (state, slot.unwrap_or_default());
+        table.details[handle as usize] = EntryDetails::new(topic_index, registration.tenant);
+        table.counts.registration_count += 1;
+        self.outboxes.get_mut(session).mark_dirty(handle, slot_mask);
+        Ok(())
+    }
+
+    pub(super) fn remove_registration(&mut self, session: u16, handle: u32) {
+        let table = &mut self.tables[usize::from(session)];
+        let entry = table.entries.get_mut(handle as usize);
+        let Some(entry) = entry.filter(|entry| entry.state != EntryState::Vacant) else {
+            return;
+        };
+        table.counts.registration_count -= 1;
+        table.counts.report_count -= u32::from(entry.has_value());
+        entry.state = EntryState::Vacant;
+        let (cluster, topic_index) = (table.cluster, table.details[handle as usize].topic as usize);
+        let topic = &mut self.topics[topic_index];
+        topic.members.retain(|member| member.session != session);
+        if topic.members.len() == topic.members.inline_size() {
+            topic.members.shrink_to_fit();
+        }
+        invalidate_routes(&mut self.tables, topic);
+        if topic.members.is_empty()
+            && let Some(indexes) = self.topic_indexes.get_mut(&cluster)
+        {
+            indexes.remove(&self.topics.remove(topic_index).timeline);
+            if indexes.is_empty() {
+                self.topic_indexes.remove(&cluster);
+            }
+        }
+    }
+
+    pub(super) fn get_timeline_count(&self) -> usize {
+        self.topics.len()
+    }
+
+    pub(super) fn count_cluster_timelines(&self, cluster: ClusterId) -> usize {
+        self.topic_indexes.get(&cluster).map_or(0, FxHashMap::len)
+    }
+
+    pub(super) fn find_topic(&self, cluster: ClusterId, timeline: TimelineId) -> Option<&Topic> {
+        let index = self.topic_indexes.get(&cluster)?.get(&timeline)?;
+        Some(&self.topics[*index as usize])
+    }
+
+    /// Returns an upper bound of the indexes of topics. A topic keeps its index.
+    pub(super) fn get_topic_capacity(&self) -> usize {
+        self.topics.capacity()
+    }
+
+    /// Returns the topic at `index` if it belongs to `cluster`.
+    pub(super) fn get_topic(&self, cluster: ClusterId, index: usize) -> Option<&Topic> {
+        (self.topics.get(index))
+            .filter(|topic| self.tables[usize::from(topic.members[0].session)].cluster == cluster)
+    }
+
+    /// Iterates over the reports on `topic` that are visible to `tenant`.
+    pub(super) fn iter_reports<'a>(
+        &'a self,
+        topic: &'a Topic,
+        tenant: Option<TenantId>,
+    ) -> impl Iterator<Item = StoredReport<'a>> {
+        (topic.iter_publishers())
+            .filter_map(move |(member, _)| StoredReport::find(&self.tables, member, tenant))
+    }
+
+    fn find_or_insert_topic(&mut self, session: u16, timeline: TimelineId) -> u32 {
+        let cluster = self.tables[usize::from(session)].cluster;
+        let indexes = self.topic_indexes.entry(cluster).or_default();
+        *indexes.entry(timeline).or_insert_with(|| {
+            let members = SmallVec::new();
+            self.topics.insert(Topic { timeline, members }) as u32
+        })
+    }
+}
+
+/// Makes each publisher of `topic` read the topic's members when it routes its next row.
+fn invalidate_routes(tables: &mut [HandleTable], topic: &Topic) {
+    for (member, _) in topic.iter_publishers() {
+        let entry = &mut tables[usize::from(member.session)].entries[member.handle as usize];
+        if entry.state == EntryState::InlineRoutes {
+            entry.state = EntryState::TopicRoutes;
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! The data path: from a publisher's rows to the subscribers' rows.
+
+use std::mem;
+
+use super::entry::{Entry, EntryState, INLINE_ROUTE_COUNT, convert_to_tick};
+use super::{RoutingTable, StoredReport};
+use crate::Instant;
+use crate::broker::flow::BATCH_BYTES;
+use crate::broker::rows::{RowWriter, encode_delivery};
+use crate::broker::{ProtocolError, Rows};
+
+impl RoutingTable {
+    /// Stores the rows of `session` and appends them to the subscribers' outboxes.
+    pub(in crate::broker::router) fn route_rows(
+        &mut self,
+        now: Instant,
+        session: u16,
+        rows: &Rows,
+    ) -> Result<(), ProtocolError> {
+        // Routing changes these entries while it reads the other sessions' tables.
+        let mut entries = mem::take(&mut self.tables[usize::from(session)].entries);
+        let result = self.apply_rows(convert_to_tick(now), session, &mut entries, rows);
+        self.tables[usize::from(session)].entries = entries;
+        result
+    }
+
+    /// Returns the buffered rows of `session`, followed by a batch of its dirty reports.
+    pub(in crate::broker::router) fn take_rows(&mut self, session: u16) -> Rows {
+        let outbox = self.outboxes.get_mut(session);
+        let table = &self.tables[usize::from(session)];
+        let byte_limit = outbox.writer.get_byte_count() + BATCH_BYTES;
+        let mut buffer = Vec::new();
+        while outbox.writer.get_byte_count() < byte_limit
+            && let Some((handle, slot_mask)) = outbox.pop_dirty()
+        {
+            // A dirty bit may outlive its registration or its publisher.
+            if table.entries[handle as usize].state == EntryState::Vacant {
+                continue;
+            }
+            let topic = &self.topics[table.details[handle as usize].topic as usize];
+            for (member, slot) in topic.iter_publishers() {
+                if slot_mask & 1 << slot != 0
+                    && member.session != session
+                    && let Some(report) = StoredReport::find(&self.tables, member, table.tenant)
+                {
+                    let version = report.get_version();
+                    encode_delivery(&mut buffer, topic.timeline, report.source, &version);
+                    outbox.writer.write_delivery(handle, slot, &buffer);
+                }
+            }
+        }
+        outbox.writer.take_rows()
+    }
+
+    fn apply_rows(
+        &mut self,
+        tick: u32,
+        session: u16,
+        entries: &mut [Entry],
+        rows: &Rows,
+    ) -> Result<(), ProtocolError> {
+        let mut values = rows.read_values()?;
+        let mut buffer = Vec::new();
+        for key in rows.iter_keys() {
+            let handle = key.get_handle();
+            // The client publishes on a refused handle too, because it does not know which it is.
+            let entry = (entries.get_mut(handle as usize))
+                .filter(|entry| entry.state != EntryState::Vacant);
+            if key.get_step() != 0 {
+                let delta = values.read_delta(key.get_step())?;
+                let Some(entry) = entry else { continue };
+                if !entry.has_value() {
+                    return Err(ProtocolError::MissingBase(handle));
+                }
+                entry.apply_delta(tick, &delta);
+                self.forward_row(session, handle, entry, |writer, handle, slot| {
+                    writer.write_delta(handle, slot, &delta);
+                });
+            } else {
+                let version = values.read_version()?;
+                let Some(entry) = entry else { continue };
+                let table = &mut self.tables[usize::from(session)];
+                let source = (table.source)
+                    .filter(|_| entry.state != EntryState::Subscriber)
+                    .ok_or(ProtocolError::NotPublisher(handle))?;
+                let details = &mut table.details[handle as usize];
+                table.counts.report_count += u32::from(!entry.has_value());
+                entry.set_version(details, tick, &version);
+                let timeline = self.topics[details.topic as usize].timeline;
+                encode_delivery(&mut buffer, timeline, &source, &version);
+                self.forward_row(session, handle, entry, |writer, handle, slot| {
+                    writer.write_delivery(handle, slot, &buffer);
+                });
+            }
+        }
+        values.check_end()
+    }
+
+    #[inline(always)]
+    fn forward_row(
+        &mut self,
+        publisher: u16,
+        handle: u32,
+        entry: &mut Entry,
+        write_row: impl Fn(&mut RowWriter, u32, u8),
+    ) {
+        if entry.state != EntryState::InlineRoutes {
+            return self.forward_by_topic(publisher, handle, entry, write_row);
+        }
+        let slot = entry.slot;
+        for (session, handle) in entry.route_sessions.into_iter().zip(entry.route_handles) {
+            if session != publisher {
+                (self.outboxes).deliver_row(session, handle, slot, |writer| {
+                    write_row(writer, handle, slot)
+                });
+            }
+        }
+    }
+
+    /// Forwards a row to the topic's members, and copies them to the entry's routes if they fit.
+    #[inline(never)]
+    fn forward_by_topic(
+        &mut self,
+        publisher: u16,
+        handle: u32,
+        entry: &mut Entry,
+        write_row: impl Fn(&mut RowWriter, u32, u8),
+    ) {
+        let details = &self.tables[usize::from(publisher)].details[handle as usize];
+        let slot = entry.slot;
+        let mut route_count = 0;
+        entry.route_sessions.fill(publisher);
+        for member in &self.topics[details.topic as usize].members {
+            let (session, handle) = (member.session, member.handle);
+            if session == publisher || !details.is_visible(self.tables[usize::from(session)].tenant)
+            {
+                continue;
+            }
+            (self.outboxes).deliver_row(session, handle, slot, |writer| {
+                write_row(writer, handle, slot)
+            });
+            if route_count < INLINE_ROUTE_COUNT {
+                entry.route_sessions[route_count] = session;
+                entry.route_handles[route_count] = handle;
+            }
+            route_count += 1;
+        }
+        if route_count <= INLINE_ROUTE_COUNT {
+            entry.state = EntryState::InlineRoutes;
+        }
+    }
+}

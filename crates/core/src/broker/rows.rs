@@ -1,0 +1,336 @@
+//! The packed encoding of reports. `docs/broker.md` specifies the bytes.
+//!
+//! A delta row does not depend on its receiver, so the broker copies a publisher's bytes to each
+//! subscriber without encoding them again.
+
+use bytes::Bytes;
+
+use super::ProtocolError::{self, MalformedRows};
+use crate::progress::{Incarnation, LeasePromise, NodeRole, Progress};
+use crate::{Generation, LeaseEpoch, Lsn, NodeId, Term, TimelineId};
+
+const STEP_BITS: u32 = 6;
+const SLOT_BITS: u32 = 4;
+/// The number of handles that a row key can address.
+pub const MAX_HANDLE_COUNT: usize = 1 << (32 - SLOT_BITS - STEP_BITS);
+/// The number of nodes that can publish on one timeline at once.
+pub const MAX_PUBLISHER_COUNT: usize = 1 << SLOT_BITS;
+/// The byte count of a position delta, by its 2-bit width code.
+const DELTA_WIDTHS: [usize; 4] = [0, 1, 2, 4];
+const DELTA_MASKS: [u32; 4] = [0, 0xff, 0xffff, u32::MAX];
+const MAX_DELTA_BYTES: usize = 17;
+
+/// A batch of reports in two columns.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Rows {
+    /// One little-endian 32-bit key per row.
+    pub keys: Bytes,
+    /// The rows' variable-length values, in the order of `keys`.
+    pub values: Bytes,
+}
+
+impl Rows {
+    /// Returns the number of reports.
+    pub fn get_row_count(&self) -> usize {
+        self.keys.len() / size_of::<Key>()
+    }
+
+    /// Returns the size of both columns.
+    pub fn get_byte_count(&self) -> usize {
+        self.keys.len() + self.values.len()
+    }
+
+    pub(super) fn iter_keys(&self) -> impl Iterator<Item = Key> + Clone {
+        let (keys, _) = self.keys.as_chunks();
+        keys.iter().map(|bytes| Key(u32::from_le_bytes(*bytes)))
+    }
+
+    pub(super) fn read_values(&self) -> Result<ValueReader<'_>, ProtocolError> {
+        let is_aligned = self.keys.len().is_multiple_of(size_of::<Key>());
+        is_aligned
+            .then_some(ValueReader(&self.values))
+            .ok_or(MalformedRows)
+    }
+}
+
+/// From the highest bits: the handle, the publisher's slot in the timeline, and the sequence step.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Key(u32);
+
+impl Key {
+    pub(super) fn new(handle: u32, slot: u8, step: u8) -> Self {
+        Self((handle << SLOT_BITS | u32::from(slot)) << STEP_BITS | u32::from(step))
+    }
+
+    pub(super) fn get_handle(self) -> u32 {
+        self.0 >> (SLOT_BITS + STEP_BITS)
+    }
+
+    pub(super) fn get_slot(self) -> u8 {
+        (self.0 >> STEP_BITS) as u8 % (1 << SLOT_BITS)
+    }
+
+    /// Returns by how much a delta row advances the sequence. Zero marks a full row.
+    pub(super) fn get_step(self) -> u8 {
+        self.0 as u8 % (1 << STEP_BITS)
+    }
+}
+
+/// A [`Progress`] value and its order among one incarnation's values on one timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Version {
+    pub(super) sequence: u64,
+    pub(super) progress: Progress,
+}
+
+impl Version {
+    pub(super) fn get_positions(&self) -> [u64; 4] {
+        let progress = &self.progress;
+        [
+            progress.flush_lsn.0,
+            progress.commit_lsn.0,
+            progress.uploaded_lsn.0,
+            progress.page_durable_lsn.0,
+        ]
+    }
+
+    #[inline]
+    pub(super) fn apply_delta(&mut self, delta: &Delta) {
+        let [flush, commit, uploaded, durable] = delta.increments.map(u64::from);
+        let progress = &mut self.progress;
+        progress.flush_lsn = progress.flush_lsn + flush;
+        progress.commit_lsn = progress.commit_lsn + commit;
+        progress.uploaded_lsn = progress.uploaded_lsn + uploaded;
+        progress.page_durable_lsn = progress.page_durable_lsn + durable;
+        self.sequence = self.sequence.saturating_add(delta.step.into());
+    }
+}
+
+/// The publisher of a delivered row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Source {
+    pub(super) node: NodeId,
+    pub(super) role: NodeRole,
+    pub(super) incarnation: Incarnation,
+}
+
+/// An advance of the four positions, both decoded and encoded.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Delta {
+    pub(super) step: u8,
+    pub(super) increments: [u32; 4],
+    /// Only the first `byte_count` bytes are significant. Copying a fixed size needs no branch.
+    bytes: [u8; MAX_DELTA_BYTES],
+    byte_count: usize,
+}
+
+impl Delta {
+    /// Returns the delta from `base` to `target`, or `None` if the change needs a full row.
+    pub(super) fn compute(base: &Version, target: &Version) -> Option<Self> {
+        let step = target.sequence.wrapping_sub(base.sequence);
+        let mut delta = Self {
+            step: (1..1 << STEP_BITS).contains(&step).then_some(step as u8)?,
+            increments: [0; 4],
+            bytes: [0; MAX_DELTA_BYTES],
+            byte_count: 1,
+        };
+        let (from, to) = (base.get_positions(), target.get_positions());
+        for index in 0..4 {
+            let increment = to[index].wrapping_sub(from[index]) as u32;
+            let code = DELTA_MASKS.iter().filter(|mask| increment > **mask).count();
+            delta.increments[index] = increment;
+            delta.bytes[0] |= (code as u8) << (2 * index);
+            delta.bytes[delta.byte_count..][..4].copy_from_slice(&increment.to_le_bytes());
+            delta.byte_count += DELTA_WIDTHS[code];
+        }
+        // The comparison rejects decreases, large increments and changes of any other field.
+        let mut result = *base;
+        result.apply_delta(&delta);
+        (result == *target).then_some(delta)
+    }
+}
+
+/// Builds [`Rows`].
+#[derive(Clone, Debug, Default)]
+pub(super) struct RowWriter {
+    keys: Vec<u8>,
+    values: Vec<u8>,
+}
+
+impl RowWriter {
+    pub(super) fn get_byte_count(&self) -> usize {
+        self.keys.len() + self.values.len()
+    }
+
+    #[inline]
+    pub(super) fn write_delta(&mut self, handle: u32, slot: u8, delta: &Delta) {
+        self.write_key(Key::new(handle, slot, delta.step));
+        let end = self.values.len() + delta.byte_count;
+        self.values.extend_from_slice(&delta.bytes);
+        self.values.truncate(end);
+    }
+
+    /// Writes a full row from a client.
+    pub(super) fn write_publication(&mut self, handle: u32, version: &Version) {
+        self.write_key(Key::new(handle, 0, 0));
+        encode_version(&mut self.values, version);
+    }
+
+    /// Writes a full row from a broker, whose `value` comes from [`encode_delivery`].
+    pub(super) fn write_delivery(&mut self, handle: u32, slot: u8, value: &[u8]) {
+        self.write_key(Key::new(handle, slot, 0));
+        self.values.extend_from_slice(value);
+    }
+
+    /// Returns the rows in one allocation, and keeps a batch's worth of capacity for the next.
+    pub(super) fn take_rows(&mut self) -> Rows {
+        let mut values = Bytes::from([&self.keys[..], &self.values].concat());
+        let keys = values.split_to(self.keys.len());
+        for column in [&mut self.keys, &mut self.values] {
+            column.clear();
+            column.shrink_to(2 * super::flow::BATCH_BYTES);
+        }
+        Rows { keys, values }
+    }
+
+    #[inline]
+    fn write_key(&mut self, key: Key) {
+        self.keys.extend_from_slice(&key.0.to_le_bytes());
+    }
+}
+
+/// Replaces `buffer` with the value of a full row from a broker. The value names its timeline, so
+/// that a row in flight cannot be attributed to the next timeline that uses the handle.
+pub(super) fn encode_delivery(
+    buffer: &mut Vec<u8>,
+    timeline: TimelineId,
+    source: &Source,
+    version: &Version,
+) {
+    buffer.clear();
+    buffer.extend_from_slice(&u128::from(timeline).to_be_bytes());
+    let fields = [
+        source.node.0.into(),
+        (source.role == NodeRole::PageServer).into(),
+        source.incarnation.generation.0,
+        source.incarnation.boot_count,
+    ];
+    encode_varints(buffer, &fields);
+    encode_version(buffer, version);
+}
+
+fn encode_version(buffer: &mut Vec<u8>, version: &Version) {
+    let progress = &version.progress;
+    encode_varints(buffer, &version.get_positions());
+    let fields = [
+        progress.start_lsn.0,
+        progress.term.0,
+        progress.lease.epoch.0,
+        (progress.lease.holder).map_or(0, |holder| u64::from(holder.0) + 1),
+        progress.is_verified.into(),
+        version.sequence,
+    ];
+    encode_varints(buffer, &fields);
+}
+
+fn encode_varints(buffer: &mut Vec<u8>, values: &[u64]) {
+    for mut value in values.iter().copied() {
+        while value >= 0x80 {
+            buffer.push(value as u8 | 0x80);
+            value >>= 7;
+        }
+        buffer.push(value as u8);
+    }
+}
+
+/// The unread part of a values column.
+pub(super) struct ValueReader<'a>(&'a [u8]);
+
+impl ValueReader<'_> {
+    #[inline]
+    pub(super) fn read_delta(&mut self, step: u8) -> Result<Delta, ProtocolError> {
+        let mut padded = [0; MAX_DELTA_BYTES];
+        let bytes = self.0.first_chunk().unwrap_or_else(|| {
+            padded[..self.0.len()].copy_from_slice(self.0);
+            &padded
+        });
+        let mut byte_count = 1;
+        let mut increments = [0; 4];
+        for (index, increment) in increments.iter_mut().enumerate() {
+            let code = usize::from(bytes[0] >> (2 * index)) % 4;
+            let word = bytes[byte_count..].first_chunk().ok_or(MalformedRows)?;
+            *increment = u32::from_le_bytes(*word) & DELTA_MASKS[code];
+            byte_count += DELTA_WIDTHS[code];
+        }
+        self.0 = self.0.get(byte_count..).ok_or(MalformedRows)?;
+        Ok(Delta {
+            step,
+            increments,
+            bytes: *bytes,
+            byte_count,
+        })
+    }
+
+    pub(super) fn read_version(&mut self) -> Result<Version, ProtocolError> {
+        let progress = Progress {
+            flush_lsn: Lsn(self.read_varint()?),
+            commit_lsn: Lsn(self.read_varint()?),
+            uploaded_lsn: Lsn(self.read_varint()?),
+            page_durable_lsn: Lsn(self.read_varint()?),
+            start_lsn: Lsn(self.read_varint()?),
+            term: Term(self.read_varint()?),
+            lease: LeasePromise {
+                epoch: LeaseEpoch(self.read_varint()?),
+                holder: (self.read_varint()?.checked_sub(1).map(convert_node_id)).transpose()?,
+            },
+            is_verified: self.read_flag()?,
+        };
+        let sequence = self.read_varint()?;
+        Ok(Version { sequence, progress })
+    }
+
+    pub(super) fn read_delivery(&mut self) -> Result<(TimelineId, Source, Version), ProtocolError> {
+        let (timeline, rest) = self.0.split_first_chunk().ok_or(MalformedRows)?;
+        self.0 = rest;
+        let source = Source {
+            node: convert_node_id(self.read_varint()?)?,
+            role: match self.read_flag()? {
+                false => NodeRole::LogNode,
+                true => NodeRole::PageServer,
+            },
+            incarnation: Incarnation {
+                generation: Generation(self.read_varint()?),
+                boot_count: self.read_varint()?,
+            },
+        };
+        let timeline = u128::from_be_bytes(*timeline).into();
+        Ok((timeline, source, self.read_version()?))
+    }
+
+    pub(super) fn check_end(self) -> Result<(), ProtocolError> {
+        self.0.is_empty().then_some(()).ok_or(MalformedRows)
+    }
+
+    fn read_flag(&mut self) -> Result<bool, ProtocolError> {
+        let value = self.read_varint()?;
+        (value <= 1).then_some(value == 1).ok_or(MalformedRows)
+    }
+
+    #[inline]
+    fn read_varint(&mut self) -> Result<u64, ProtocolError> {
+        let mut value = 0;
+        for (index, byte) in self.0.iter().take(10).enumerate() {
+            value |= u64::from(byte & 0x7f) << (7 * index);
+            // The tenth byte holds only bit 63.
+            if *byte < if index < 9 { 0x80 } else { 2 } {
+                self.0 = &self.0[index + 1..];
+                return Ok(value);
+            }
+        }
+        Err(MalformedRows)
+    }
+}
+
+fn convert_node_id(value: u64) -> Result<NodeId, ProtocolError> {
+    value.try_into().map(NodeId).map_err(|_| MalformedRows)
+}
