@@ -1,9 +1,9 @@
 //! Page records, and the decisions of a page server.
 
-mod applied;
+mod applied_log;
 mod record;
 
-pub use applied::AppliedRange;
+pub use applied_log::{AppliedLogDecoder, AppliedLogEncoder, AppliedLogError, AppliedRange};
 pub use record::{MAX_RECORD_BYTES, RECORD_OVERHEAD_BYTES, Record, RecordDecoder, RecordError};
 
 /// The size of a page in bytes. A page that no record has changed is all zeros.
