@@ -9,11 +9,15 @@ pub mod catalog;
 
 pub mod consumer;
 
+mod generations;
+
 mod history;
 
 mod ids;
 
 pub mod links;
+
+pub mod log_node;
 
 mod membership;
 
@@ -23,9 +27,13 @@ pub mod progress;
 
 pub mod protocol;
 
+pub mod rules;
+
 pub mod storage;
 
 mod time;
+
+pub mod writer;
 
 pub use history::{LogPosition, TermHistory, TermStart};
 pub use ids::*;

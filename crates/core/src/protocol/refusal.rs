@@ -1,6 +1,6 @@
 //! The errors that a log node returns.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use super::{MAX_CHUNK_BYTES, TermPromise};
@@ -27,7 +27,7 @@ pub enum SessionError {
 }
 
 /// What prevents a replica from trimming more of its log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Error, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Error, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TrimBlocker {
     #[error("a complete segment is not uploaded to the object store")]
@@ -39,7 +39,7 @@ pub enum TrimBlocker {
 }
 
 /// A condition that stops part of a timeline's work until an operator resolves it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Error, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Error, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Alarm {
     #[error("a stored segment differs from the committed log, so trimming is stopped")]

@@ -74,7 +74,7 @@ pub const STREAM_WINDOW_BYTES: u64 = 16 << 20;
 pub enum Candidacy {
     /// A new writer, which fences every earlier one.
     Open,
-    /// A writer that won this term earlier, and continues unless another writer has stood since.
+    /// A writer that opened at this term, and continues unless another writer has stood since.
     Reopen(Term),
     /// A replica that commits the tail of a silent writer and appends nothing.
     TailRecovery,

@@ -46,6 +46,17 @@ pub enum ReplyBody {
     Refused(Box<Refused>),
 }
 
+impl ReplyBody {
+    /// Returns whether this answers a `Vote`, `Elected` or `Append`.
+    pub fn answers_writer(&self) -> bool {
+        match self {
+            Self::Voted(_) | Self::Flushed(_) => true,
+            Self::Refused(refused) => matches!(refused.tag, RequestTag::Write(_)),
+            _ => false,
+        }
+    }
+}
+
 /// A term and the one candidate to which a replica may grant it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TermPromise {
@@ -62,7 +73,7 @@ pub struct ReplicaState {
     pub history: TermHistory,
     /// The highest promise to any candidate.
     pub promise: TermPromise,
-    /// The highest promise to a candidate other than tail recovery.
+    /// The highest promise to a [`super::Candidacy::Open`] candidate.
     pub writer_promise: TermPromise,
     /// The highest LSN known to be committed, applied, uploaded or checkpointed anywhere. It may
     /// exceed the replica's log. A log that ends below it has lost data.
@@ -86,6 +97,8 @@ impl ReplicaState {
 /// The replica durably holds the log of `term` up to `flush_lsn`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Flushed {
+    /// The replica's version, which may be one below the writer's.
+    pub membership_version: MembershipVersion,
     pub term: Term,
     pub flush_lsn: Lsn,
 }

@@ -1,0 +1,180 @@
+//! What a log node asks of its driver, and the driver's answers.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::progress::{NodeLoad, Progress};
+use crate::protocol::Alarm;
+use crate::storage::TailId;
+use crate::{Generation, LeaseEpoch, Lsn, SegmentIndex, SegmentSize, TenantId, Term, TimelineId};
+
+/// Names an incoming session. The driver never uses one id twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SessionId(pub u64);
+
+/// Pairs an [`Action`] with its [`Completion`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TaskId(pub u64);
+
+/// Where a contiguous piece of a log is stored.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReadPart {
+    Disk(Range<Lsn>),
+    /// A range within one uploaded segment.
+    Segment(Range<Lsn>),
+    /// A byte range of one of this node's tail objects.
+    Tail(TailId, Range<u64>),
+}
+
+/// A range of a log, as the concatenation of `parts`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReadPlan {
+    pub timeline: TimelineId,
+    pub segment_size: SegmentSize,
+    pub range: Range<Lsn>,
+    pub parts: Vec<ReadPart>,
+}
+
+impl ReadPlan {
+    /// Returns the length of the range.
+    pub fn get_byte_count(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+}
+
+/// Work for the driver. Each variant with a [`Completion`] of the same name must be completed
+/// exactly once, with a failure after a timeout if necessary.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    Read {
+        task: TaskId,
+        plan: ReadPlan,
+    },
+    /// Read one segment and create it in the object store if it is absent.
+    Upload {
+        plan: ReadPlan,
+        segment: SegmentIndex,
+        epoch: LeaseEpoch,
+    },
+    /// Store the concatenation of `plans` as a tail object.
+    Offload {
+        tail: TailId,
+        plans: Vec<ReadPlan>,
+    },
+    ListTails,
+    /// Test whether the object store accepts this node's writes.
+    ProbeStore,
+    /// A failure needs no report: the next listing finds the object again.
+    DeleteTail(TailId),
+    /// Look for a newer catalog now.
+    RefreshCatalog,
+    /// Subscribe to the timeline at the broker. It precedes every `PublishProgress`.
+    RegisterTimeline(TimelineId, TenantId),
+    UnregisterTimeline(TimelineId),
+    PublishProgress(TimelineId, Progress),
+    PublishLoad(NodeLoad),
+    RecordEvent(Event),
+    /// Another process has taken this generation for the node's id. This one must exit.
+    Exit(Generation),
+}
+
+/// The result of an [`Action::Upload`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UploadOutcome {
+    /// The object was created, or was read back and has the same content.
+    Stored,
+    Mismatch,
+    Failed,
+}
+
+/// The result of an [`Action`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Completion {
+    Read {
+        task: TaskId,
+        result: Result<Bytes, String>,
+    },
+    Upload {
+        timeline: TimelineId,
+        segment: SegmentIndex,
+        outcome: UploadOutcome,
+    },
+    Offload {
+        is_stored: bool,
+    },
+    /// `None` if the listing failed.
+    ListTails(Option<Vec<TailId>>),
+    ProbeStore {
+        is_writable: bool,
+    },
+}
+
+/// A decision, for the audit log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// The replica has durably discarded its log below `lsn`.
+    Trimmed {
+        timeline: TimelineId,
+        lsn: Lsn,
+    },
+    /// The replica has moved its log below `lsn` to a tail object.
+    Offloaded {
+        timeline: TimelineId,
+        lsn: Lsn,
+    },
+    /// A quorum has granted `epoch`, for the first time in this process, while `segment` waited.
+    LeaseAcquired {
+        timeline: TimelineId,
+        epoch: LeaseEpoch,
+        segment: SegmentIndex,
+    },
+    UploadStarted {
+        timeline: TimelineId,
+        epoch: LeaseEpoch,
+        segment: SegmentIndex,
+    },
+    UploadFinished {
+        timeline: TimelineId,
+        segment: SegmentIndex,
+        outcome: UploadOutcome,
+    },
+    /// The replica has completed its reconciliation.
+    Verified {
+        timeline: TimelineId,
+        lsn: Lsn,
+    },
+    TailRecovered {
+        timeline: TimelineId,
+        term: Term,
+        lsn: Lsn,
+    },
+    AlarmRaised {
+        timeline: TimelineId,
+        alarm: Alarm,
+    },
+}
+
+/// The state of the disk, as the driver measures it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskUsage {
+    /// The size of the node's files.
+    pub used_bytes: u64,
+    /// The part of `used_bytes` that compaction cannot free.
+    pub live_bytes: u64,
+    pub budget_bytes: u64,
+}
+
+/// Gauges over all replicas, at most a sweep old.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct NodeStatistics {
+    pub load: NodeLoad,
+    /// Verified replicas that are behind a known commit.
+    pub lagging_count: u32,
+    pub retained_bytes: u64,
+    /// The longest time for which a timeline has had a segment waiting without upload progress.
+    pub max_upload_wait: std::time::Duration,
+}

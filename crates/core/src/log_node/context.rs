@@ -1,0 +1,191 @@
+//! The state that all replicas of a node share.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::disk_queue::{BatchNumber, DiskQueue, Output};
+use super::health::{PeerHealth, StoreHealth};
+use super::sessions::Sessions;
+use super::transfers::{PendingRead, TransferQueue};
+use super::{Action, DiskUsage, Event, LogNodeSettings, ReadPlan, SessionId, TaskId};
+use crate::protocol::{Refusal, Refused, ReplyBody, RequestTag, Response};
+use crate::storage::TailId;
+use crate::writer::{Writer, WriterSettings};
+use crate::{Generation, Instant, Lsn, NodeId, SegmentIndex, TimelineId};
+
+const MAX_READ_COUNT: usize = 1024;
+const MAX_FETCH_COUNT: usize = 1024;
+const MAX_UPLOAD_COUNT: usize = 64;
+
+/// One append in a replica's cache.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct CacheEntry {
+    pub(super) timeline: TimelineId,
+    pub(super) lsn: Lsn,
+    pub(super) byte_count: u64,
+    pub(super) insert_time: Instant,
+}
+
+#[derive(Debug)]
+pub(super) struct Context {
+    pub(super) settings: LogNodeSettings,
+    pub(super) node: NodeId,
+    pub(super) now: Instant,
+    pub(super) sessions: Sessions,
+    /// Runs tail recovery. Its links and generations serve all other peer traffic too.
+    pub(super) writer: Writer,
+    pub(super) actions: VecDeque<Action>,
+    pub(super) disk: DiskQueue,
+    pub(super) disk_usage: DiskUsage,
+    /// The batch with the newest node metadata. Every reply waits for it, so that a peer's new
+    /// generation is durable before its reconciliation is answered.
+    pub(super) metadata_batch: BatchNumber,
+    pub(super) peers: PeerHealth,
+    pub(super) store: StoreHealth,
+    pub(super) reads: TransferQueue<TaskId, PendingRead, (PendingRead, ReadPlan)>,
+    pub(super) fetches: TransferQueue<TimelineId, TimelineId>,
+    pub(super) uploads: TransferQueue<(TimelineId, SegmentIndex), TimelineId>,
+    /// Cached appends, oldest first.
+    pub(super) cache_entries: VecDeque<CacheEntry>,
+    pub(super) cache_bytes: u64,
+    pub(super) gap_bytes: u64,
+    /// The number of extents in each tail object.
+    pub(super) tail_references: BTreeMap<TailId, usize>,
+    pub(super) needs_catalog: bool,
+    pub(super) is_draining: bool,
+    last_id: u64,
+}
+
+impl Context {
+    pub(super) fn new(
+        settings: LogNodeSettings,
+        node: NodeId,
+        now: Instant,
+        disk_usage: DiskUsage,
+        first_id: u64,
+    ) -> Self {
+        Self {
+            settings,
+            node,
+            now,
+            sessions: Sessions::default(),
+            writer: Writer::new(WriterSettings::default()),
+            actions: VecDeque::new(),
+            disk: DiskQueue::default(),
+            disk_usage,
+            metadata_batch: BatchNumber::default(),
+            peers: PeerHealth::default(),
+            store: StoreHealth::default(),
+            reads: TransferQueue::new(MAX_READ_COUNT, settings.transfer_bytes),
+            fetches: TransferQueue::new(MAX_FETCH_COUNT, settings.transfer_bytes),
+            uploads: TransferQueue::new(MAX_UPLOAD_COUNT, settings.transfer_bytes),
+            cache_entries: VecDeque::new(),
+            cache_bytes: 0,
+            gap_bytes: 0,
+            tail_references: BTreeMap::new(),
+            needs_catalog: false,
+            is_draining: false,
+            last_id: first_id,
+        }
+    }
+
+    pub(super) fn allocate_id(&mut self) -> u64 {
+        self.last_id = self.last_id.wrapping_add(1);
+        self.last_id
+    }
+
+    pub(super) fn is_disk_stalled(&self) -> bool {
+        self.disk
+            .get_write_start()
+            .is_some_and(|start| self.now - start > self.settings.disk_stall_timeout)
+    }
+
+    /// Emits `output` once `batch` and the node's metadata are durable.
+    pub(super) fn emit_after(&mut self, batch: BatchNumber, output: Output) {
+        match self
+            .disk
+            .find_waiting_outputs(batch.max(self.metadata_batch))
+        {
+            Some(outputs) => outputs.push(output),
+            None => self.emit_output(output),
+        }
+    }
+
+    pub(super) fn emit_output(&mut self, output: Output) {
+        match output {
+            Output::Reply(session, timeline, body) => self.send_reply(session, timeline, body),
+            Output::Request(peer, timeline, body) => {
+                self.writer.links_mut().send_request(peer, timeline, body);
+            }
+            Output::Action(action) => self.actions.push_back(action),
+        }
+    }
+
+    pub(super) fn send_reply(&mut self, session: SessionId, timeline: TimelineId, body: ReplyBody) {
+        self.sessions
+            .send_response(session, Response::Reply { timeline, body });
+    }
+
+    pub(super) fn send_refusal(
+        &mut self,
+        session: SessionId,
+        timeline: TimelineId,
+        tag: RequestTag,
+        refusal: Refusal,
+    ) {
+        self.send_reply(
+            session,
+            timeline,
+            ReplyBody::Refused(Box::new(Refused { tag, refusal })),
+        );
+    }
+
+    pub(super) fn record_event(&mut self, event: Event) {
+        self.actions.push_back(Action::RecordEvent(event));
+    }
+
+    pub(super) fn save_metadata(&mut self) {
+        self.metadata_batch = self.disk.get_open_number();
+    }
+
+    pub(super) fn raise_generations(
+        &mut self,
+        entries: impl IntoIterator<Item = (NodeId, Generation)>,
+    ) {
+        let raised = entries
+            .into_iter()
+            .filter(|&(node, generation)| self.writer.raise_generation(node, generation))
+            .collect();
+        self.announce_generations(raised);
+    }
+
+    /// Tells every client of `raised` before any later reply, so that no quorum combines that
+    /// reply with one from a superseded disk.
+    pub(super) fn announce_generations(&mut self, raised: Vec<(NodeId, Generation)>) {
+        if !raised.is_empty() {
+            self.save_metadata();
+            self.sessions
+                .broadcast_response(&Response::Generations(raised));
+        }
+    }
+
+    /// Drops one extent of `tail`, and deletes the object once no durable metadata refers to it.
+    pub(super) fn release_tail(&mut self, tail: TailId) {
+        let count = self
+            .tail_references
+            .get_mut(&tail)
+            .expect("every extent is counted");
+        *count -= 1;
+        if *count == 0 {
+            self.tail_references.remove(&tail);
+            self.delete_tail(tail);
+        }
+    }
+
+    pub(super) fn delete_tail(&mut self, tail: TailId) {
+        self.save_metadata();
+        self.emit_after(
+            self.metadata_batch,
+            Output::Action(Action::DeleteTail(tail)),
+        );
+    }
+}

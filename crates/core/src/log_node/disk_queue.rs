@@ -1,0 +1,78 @@
+//! Group commit: one batch is written while the next accumulates.
+
+use super::{Action, SessionId};
+use crate::protocol::{ReplyBody, RequestBody};
+use crate::storage::WriteOperation;
+use crate::{Instant, NodeId, TimelineId};
+
+/// An output that describes state, and so may leave only once that state is durable.
+#[derive(Debug)]
+pub(super) enum Output {
+    Reply(SessionId, TimelineId, ReplyBody),
+    Request(NodeId, TimelineId, RequestBody),
+    Action(Action),
+}
+
+/// The number of a batch. Zero is always durable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct BatchNumber(u64);
+
+#[derive(Debug, Default)]
+pub(super) struct Batch {
+    pub(super) operations: Vec<WriteOperation>,
+    pub(super) timelines: Vec<TimelineId>,
+    pub(super) outputs: Vec<Output>,
+    pub(super) byte_count: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct DiskQueue {
+    pub(super) open_batch: Batch,
+    writing_batch: Option<(Instant, Batch)>,
+    sealed_count: u64,
+}
+
+impl DiskQueue {
+    pub(super) fn get_open_number(&self) -> BatchNumber {
+        BatchNumber(self.sealed_count + 1)
+    }
+
+    pub(super) fn get_unsynced_bytes(&self) -> u64 {
+        self.open_batch.byte_count
+            + self
+                .writing_batch
+                .as_ref()
+                .map_or(0, |(_, batch)| batch.byte_count)
+    }
+
+    pub(super) fn get_write_start(&self) -> Option<Instant> {
+        self.writing_batch.as_ref().map(|(start, _)| *start)
+    }
+
+    /// Returns the outputs that wait for batch `number`, or `None` if it is durable.
+    pub(super) fn find_waiting_outputs(&mut self, number: BatchNumber) -> Option<&mut Vec<Output>> {
+        if number.0 > self.sealed_count {
+            return Some(&mut self.open_batch.outputs);
+        }
+        let (_, batch) = self
+            .writing_batch
+            .as_mut()
+            .filter(|_| number.0 == self.sealed_count)?;
+        Some(&mut batch.outputs)
+    }
+
+    pub(super) fn seal_batch(&mut self, now: Instant) -> Vec<WriteOperation> {
+        let mut batch = std::mem::take(&mut self.open_batch);
+        let operations = std::mem::take(&mut batch.operations);
+        self.sealed_count += 1;
+        self.writing_batch = Some((now, batch));
+        operations
+    }
+
+    pub(super) fn finish_batch(&mut self) -> Batch {
+        self.writing_batch
+            .take()
+            .expect("a batch is being written")
+            .1
+    }
+}

@@ -1,0 +1,259 @@
+//! Routing of sessions, requests, peer replies and broker reports to replicas.
+
+use super::context::Context;
+use super::replica::Replica;
+use super::{LogNode, SessionId};
+use crate::links::LinkEvent;
+use crate::progress::{NodeRole, Report};
+use crate::protocol::{
+    Candidacy, Hello, Refusal, ReplyBody, Request, RequestBody, Response, STREAM_WINDOW_BYTES,
+    SessionError, SessionRole,
+};
+use crate::{Instant, NodeId};
+
+impl LogNode {
+    /// Accepts or refuses an incoming session.
+    pub fn open_session(
+        &mut self,
+        now: Instant,
+        session: SessionId,
+        hello: &Hello,
+    ) -> Result<(), SessionError> {
+        let context = &mut self.context;
+        context.now = now;
+        if hello.cluster != self.identity.cluster {
+            return Err(SessionError::WrongCluster {
+                expected: hello.cluster,
+                actual: self.identity.cluster,
+            });
+        }
+        if hello.target != context.node {
+            return Err(SessionError::WrongNode {
+                expected: hello.target,
+                actual: context.node,
+            });
+        }
+        let limit = context.settings.max_session_count;
+        match hello.role {
+            // Clients must not be able to exclude the fleet's own nodes.
+            SessionRole::Client { .. } if context.sessions.get_session_count() >= limit => {
+                return Err(SessionError::TooManySessions { limit });
+            }
+            SessionRole::Peer { node, generation } => {
+                let current = context.writer.generations().get_generation(node);
+                if generation < current {
+                    return Err(SessionError::StaleGeneration {
+                        node,
+                        generation,
+                        current,
+                    });
+                }
+                context.raise_generations([(node, generation)]);
+            }
+            _ => {}
+        }
+        context.sessions.insert_session(now, session, hello);
+        context.sessions.send_response(
+            session,
+            Response::Generations(context.writer.generations().to_entries()),
+        );
+        Ok(())
+    }
+
+    /// Forgets a session and ends its streams.
+    pub fn close_session(&mut self, session: SessionId) {
+        if self
+            .context
+            .sessions
+            .remove_session(session)
+            .is_some_and(|closed| matches!(closed.role, SessionRole::Consumer { .. }))
+        {
+            for replica in self.replicas.values_mut() {
+                replica.close_stream(session);
+            }
+        }
+    }
+
+    /// Handles a batch of requests from an open session.
+    pub fn handle_requests(&mut self, now: Instant, session: SessionId, requests: Vec<Request>) {
+        self.context.now = now;
+        let Some(state) = self.context.sessions.get_session_mut(session) else {
+            return;
+        };
+        state.last_request_time = now;
+        let role = state.role;
+        if matches!(role, SessionRole::Peer { node, generation } if generation < self.context.writer.generations().get_generation(node))
+        {
+            return;
+        }
+        for Request { timeline, body } in requests {
+            if let RequestBody::Credit(byte_count) = body {
+                self.add_credit(session, byte_count);
+                continue;
+            }
+            let (context, tag) = (&mut self.context, body.get_tag());
+            let replica = self
+                .replicas
+                .get_mut(&timeline)
+                .ok_or(Refusal::UnknownTimeline);
+            if let Err(refusal) =
+                replica.and_then(|replica| dispatch_request(replica, context, session, role, body))
+            {
+                context.needs_catalog |= refusal == Refusal::UnknownTimeline;
+                context.send_refusal(session, timeline, tag, refusal);
+            }
+        }
+    }
+
+    /// Handles an event of the session that this node has opened with `peer`.
+    pub fn handle_link_event(&mut self, now: Instant, peer: NodeId, event: LinkEvent) {
+        self.context.now = now;
+        let mut responses = Vec::new();
+        self.context
+            .writer
+            .route_link_event(now, peer, event, |response| responses.push(response));
+        if !responses.is_empty() {
+            self.context.peers.track_peer(now, peer).last_response_time = now;
+        }
+        for response in responses {
+            match response {
+                Response::Generations(raised) => self.context.announce_generations(raised),
+                Response::Heartbeat(heartbeat) => {
+                    self.context.peers.track_peer(now, peer).is_draining = heartbeat.is_draining
+                }
+                Response::Reply { timeline, body } => {
+                    self.update_replica(timeline, |replica, context| match body {
+                        ReplyBody::Fetched(fetched) => {
+                            replica.handle_fetched(context, peer, *fetched)
+                        }
+                        ReplyBody::Lease(reply) => replica.handle_lease_reply(context, peer, reply),
+                        ReplyBody::Refused(refused) => {
+                            replica.handle_peer_refusal(context, peer, &refused)
+                        }
+                        _ => {}
+                    })
+                }
+            }
+        }
+        while let Some((timeline, event)) = self.context.writer.poll_event() {
+            self.update_replica(timeline, |replica, context| {
+                replica.finish_tail_recovery(context, &event)
+            });
+        }
+    }
+
+    /// Handles a report from the broker. It may be arbitrarily old.
+    pub fn handle_report(&mut self, now: Instant, report: &Report) {
+        self.context.now = now;
+        self.context.needs_catalog |= !self.route_report(report);
+    }
+
+    /// Returns false if the report must wait for a newer catalog.
+    pub(super) fn route_report(&mut self, report: &Report) -> bool {
+        let Some(replica) = self.replicas.get_mut(&report.timeline) else {
+            return true;
+        };
+        match report.role {
+            NodeRole::LogNode if replica.spec.membership.contains(report.node) => {
+                replica.learn_peer_progress(&mut self.context, &report.progress)
+            }
+            NodeRole::LogNode => {}
+            NodeRole::PageServer if replica.consumer_node == Some(report.node) => {
+                replica.learn_consumer_progress(&mut self.context, &report.progress)
+            }
+            // The broker does not repeat the last report of an idle timeline.
+            NodeRole::PageServer => {
+                self.deferred_reports
+                    .insert((report.timeline, report.node), *report);
+                return false;
+            }
+        }
+        true
+    }
+
+    fn add_credit(&mut self, session: SessionId, byte_count: u64) {
+        let Some(session) = self.context.sessions.get_session_mut(session) else {
+            return;
+        };
+        session.credit_bytes = session
+            .credit_bytes
+            .saturating_add(byte_count)
+            .min(STREAM_WINDOW_BYTES);
+        for timeline in std::mem::take(&mut session.waiting_streams) {
+            self.update_replica(timeline, Replica::resume_stream);
+        }
+    }
+}
+
+fn dispatch_request(
+    replica: &mut Replica,
+    context: &mut Context,
+    session: SessionId,
+    role: SessionRole,
+    body: RequestBody,
+) -> Result<(), Refusal> {
+    let unassigned_node = match (role, &body) {
+        (
+            SessionRole::Client {
+                tenant: Some(tenant),
+            },
+            _,
+        ) if tenant != replica.spec.tenant => return Err(Refusal::PermissionDenied),
+        (SessionRole::Peer { node, .. }, _) if !replica.spec.membership.contains(node) => {
+            Some(node)
+        }
+        (SessionRole::Consumer { node }, RequestBody::Subscribe(_) | RequestBody::Recover(_))
+            if replica.consumer_node != Some(node) =>
+        {
+            Some(node)
+        }
+        _ => None,
+    };
+    if let Some(node) = unassigned_node {
+        context.needs_catalog = true;
+        return Err(Refusal::Unavailable(format!(
+            "its catalog does not assign the timeline to node {node}"
+        )));
+    }
+    // A peer writes only as tail recovery, which appends nothing.
+    let may_write = |is_recovery: bool| match role {
+        SessionRole::Client { .. } => true,
+        SessionRole::Peer { .. } => is_recovery,
+        SessionRole::Consumer { .. } => false,
+    };
+    match (body, role) {
+        (RequestBody::Append(append), _) if may_write(append.data.is_empty()) => {
+            replica.handle_append(context, session, append)?
+        }
+        (RequestBody::Vote(vote), _) if may_write(vote.candidacy == Candidacy::TailRecovery) => {
+            replica.handle_vote(context, session, &vote)?
+        }
+        (RequestBody::Elected(elected), _)
+            if may_write(elected.candidacy == Candidacy::TailRecovery) =>
+        {
+            replica.handle_elected(context, session, &elected)?
+        }
+        (RequestBody::GetState, _) => replica.send_state(context, session, ReplyBody::State),
+        (RequestBody::Read(read), _) => replica.handle_read(context, session, read)?,
+        (RequestBody::Subscribe(subscribe), SessionRole::Consumer { .. }) => {
+            replica.handle_subscribe(context, session, subscribe)?
+        }
+        (RequestBody::Unsubscribe(epoch), SessionRole::Consumer { .. }) => {
+            replica.handle_unsubscribe(session, epoch)
+        }
+        (RequestBody::Recover(term), SessionRole::Consumer { .. }) => {
+            replica.handle_recover(context, term)
+        }
+        (RequestBody::Fetch(fetch), SessionRole::Peer { .. }) => {
+            replica.handle_fetch(context, session, &fetch)
+        }
+        (RequestBody::Lease(request), SessionRole::Peer { node, .. }) => {
+            replica.handle_lease_request(context, session, node, request)
+        }
+        (RequestBody::Uploaded(lsn), SessionRole::Peer { .. }) => {
+            replica.learn_uploaded(context, lsn)
+        }
+        _ => return Err(Refusal::PermissionDenied),
+    }
+    Ok(())
+}

@@ -1,0 +1,76 @@
+//! What a node knows about the health of its peers and of the object store.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::{Instant, NodeId};
+
+const STORE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Successes further apart than this say nothing about the time between them.
+const MAX_STORE_EVIDENCE_GAP: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct PeerState {
+    pub(super) last_response_time: Instant,
+    pub(super) is_draining: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct PeerHealth {
+    peers: FxHashMap<NodeId, PeerState>,
+}
+
+impl PeerHealth {
+    /// Returns the state of `peer`, whose silence counts from `now` if it is new.
+    pub(super) fn track_peer(&mut self, now: Instant, peer: NodeId) -> &mut PeerState {
+        self.peers.entry(peer).or_insert(PeerState {
+            last_response_time: now,
+            is_draining: false,
+        })
+    }
+
+    /// Subtracts a pause of this process from every peer's silence.
+    pub(super) fn discount_pause(&mut self, now: Instant, pause: Duration) {
+        for peer in self.peers.values_mut() {
+            peer.last_response_time = now.min(peer.last_response_time + pause);
+        }
+    }
+
+    pub(super) fn get_state(&self, peer: NodeId) -> PeerState {
+        self.peers.get(&peer).copied().unwrap_or_default()
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct StoreHealth {
+    /// The first and last time of an unbroken series of successful probes.
+    successes: Option<(Instant, Instant)>,
+    is_probing: bool,
+    next_probe_time: Instant,
+}
+
+impl StoreHealth {
+    /// Returns whether the caller must send a probe.
+    pub(super) fn start_probe(&mut self, now: Instant) -> bool {
+        let is_due = !self.is_probing && now >= self.next_probe_time;
+        if is_due {
+            self.is_probing = true;
+            self.next_probe_time = now + STORE_PROBE_INTERVAL;
+            self.successes
+                .take_if(|(_, last)| now - *last > MAX_STORE_EVIDENCE_GAP);
+        }
+        is_due
+    }
+
+    pub(super) fn finish_probe(&mut self, now: Instant, is_writable: bool) {
+        self.is_probing = false;
+        self.successes = is_writable.then(|| (self.successes.map_or(now, |(first, _)| first), now));
+    }
+
+    /// Returns for how long the store is known to have accepted this node's writes.
+    pub(super) fn get_healthy_duration(&self) -> Duration {
+        self.successes
+            .map_or(Duration::ZERO, |(first, last)| last - first)
+    }
+}

@@ -1,0 +1,66 @@
+//! The stored form of node and replica metadata: a version byte, then `postcard`. The disk adds
+//! the checksum.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::TimelineSpec;
+use crate::progress::LeasePromise;
+use crate::rules::{Acceptor, UnverifiedCause};
+use crate::storage::TailId;
+use crate::{CatalogVersion, Generation, Lsn, NodeId};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// Stored metadata cannot be read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MetadataError {
+    #[error("the metadata has format version {0}, but this release reads version {FORMAT_VERSION}")]
+    UnsupportedVersion(u8),
+    #[error("the metadata is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct NodeMetadata {
+    /// The replicas reflect this version, so an older catalog must not remove any.
+    pub(super) catalog_version: CatalogVersion,
+    pub(super) generations: Vec<(NodeId, Generation)>,
+}
+
+/// The log bytes of `range` are at `offset` in a tail object.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct TailExtent {
+    pub(super) tail: TailId,
+    pub(super) offset: u64,
+    pub(super) range: Range<Lsn>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct ReplicaMetadata {
+    pub(super) spec: TimelineSpec,
+    pub(super) acceptor: Acceptor,
+    pub(super) lease: LeasePromise,
+    pub(super) unverified_cause: Option<UnverifiedCause>,
+    pub(super) uploaded_lsn: Lsn,
+    pub(super) page_durable_lsn: Lsn,
+    pub(super) witnessed_lsn: Lsn,
+    pub(super) stream_claim: u64,
+    pub(super) extents: Vec<TailExtent>,
+}
+
+pub(super) fn encode_metadata(metadata: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(&(FORMAT_VERSION, metadata))
+        .expect("metadata is serializable")
+        .into()
+}
+
+pub(super) fn decode_metadata<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, MetadataError> {
+    match postcard::take_from_bytes(bytes)? {
+        (FORMAT_VERSION, body) => Ok(postcard::from_bytes(body)?),
+        (version, _) => Err(MetadataError::UnsupportedVersion(version)),
+    }
+}

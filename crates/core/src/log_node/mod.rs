@@ -1,0 +1,251 @@
+//! Every decision of a log node: replication, catch-up, streaming, leases, uploads and trimming.
+
+mod actions;
+mod catalog;
+mod chunks;
+mod context;
+mod disk_queue;
+mod dispatch;
+mod health;
+mod metadata;
+mod offload;
+mod recovery;
+mod replica;
+mod sessions;
+mod settings;
+mod sweep;
+mod transfers;
+
+use std::time::Duration;
+
+use indexmap::IndexMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+pub use self::actions::*;
+use self::context::Context;
+pub use self::metadata::MetadataError;
+use self::metadata::{NodeMetadata, encode_metadata};
+use self::offload::Offloader;
+pub use self::recovery::{DiskVerification, NodeIdentity, Startup};
+use self::replica::Replica;
+pub use self::settings::{LogNodeSettings, SettingsError};
+use self::sweep::Sweep;
+use crate::links::Links;
+use crate::progress::Report;
+use crate::protocol::Response;
+use crate::storage::WriteOperation;
+use crate::{CatalogVersion, Instant, NodeId, TimelineId};
+
+/// How often the driver calls [`LogNode::handle_tick`].
+pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The state machine of one log node.
+///
+/// After any number of inputs, the driver drains the outputs in this order:
+/// [`Self::poll_action`], [`Self::poll_write_batch`], [`Self::poll_responses`], and the commands
+/// of [`Self::links_mut`]. A vote, grant, acknowledgement or report appears there only after
+/// [`Self::handle_write_synced`] has confirmed the state that it describes. The links include one
+/// to the node itself, through which tail recovery reaches the local replica.
+#[derive(Debug)]
+pub struct LogNode {
+    identity: NodeIdentity,
+    context: Context,
+    replicas: IndexMap<TimelineId, Replica, FxBuildHasher>,
+    catalog_version: CatalogVersion,
+    /// Reports of page servers that the known catalog does not list as the timeline's consumer.
+    deferred_reports: FxHashMap<(TimelineId, NodeId), Report>,
+    sweep: Sweep,
+    offloader: Offloader,
+}
+
+impl LogNode {
+    /// Returns the next batch to write atomically, unless one is being written.
+    pub fn poll_write_batch(&mut self) -> Option<Vec<WriteOperation>> {
+        if !self.has_write_batch() {
+            return None;
+        }
+        let context = &mut self.context;
+        if context.metadata_batch == context.disk.get_open_number() {
+            let generations = context.writer.generations().to_entries();
+            let metadata = encode_metadata(&NodeMetadata {
+                catalog_version: self.catalog_version,
+                generations,
+            });
+            context
+                .disk
+                .open_batch
+                .operations
+                .push(WriteOperation::SetNodeMetadata { metadata });
+        }
+        let batch = &mut context.disk.open_batch;
+        for timeline in &batch.timelines {
+            if let Some(replica) = self.replicas.get_mut(timeline) {
+                batch.operations.extend(replica.seal_batch());
+            }
+        }
+        Some(context.disk.seal_batch(context.now))
+    }
+
+    /// Returns whether [`Self::poll_write_batch`] has a batch.
+    pub fn has_write_batch(&self) -> bool {
+        let disk = &self.context.disk;
+        let has_changes = !disk.open_batch.timelines.is_empty()
+            || self.context.metadata_batch == disk.get_open_number();
+        has_changes && disk.get_write_start().is_none()
+    }
+
+    /// Reports that the last batch is durable.
+    pub fn handle_write_synced(&mut self, now: Instant, usage: DiskUsage) {
+        self.context.now = now;
+        self.context.disk_usage = usage;
+        let batch = self.context.disk.finish_batch();
+        for output in batch.outputs {
+            self.context.emit_output(output);
+        }
+        for timeline in batch.timelines {
+            self.update_replica(timeline, Replica::handle_synced);
+        }
+    }
+
+    /// Returns the next responses to send.
+    pub fn poll_responses(&mut self) -> Option<(SessionId, Vec<Response>)> {
+        // Silence is what moves the streams and leases of a node whose disk has stalled.
+        if self.context.is_disk_stalled() {
+            return None;
+        }
+        self.context.sessions.poll_responses(self.context.now)
+    }
+
+    /// Returns the sessions to peers.
+    pub fn links_mut(&mut self) -> &mut Links {
+        self.context.writer.links_mut()
+    }
+
+    /// Returns the next work for the driver. After [`Action::Exit`], the driver polls nothing more.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        if let Some(action) = self.context.actions.pop_front() {
+            return Some(action);
+        }
+        let generation = self
+            .context
+            .writer
+            .generations()
+            .get_generation(self.identity.node);
+        if generation > self.identity.incarnation.generation {
+            return Some(Action::Exit(generation));
+        }
+        self.admit_transfers();
+        let needs_catalog = std::mem::take(&mut self.context.needs_catalog);
+        self.context
+            .actions
+            .extend(needs_catalog.then_some(Action::RefreshCatalog));
+        self.context.actions.pop_front()
+    }
+
+    /// Handles the result of an action.
+    pub fn handle_completion(&mut self, now: Instant, completion: Completion) {
+        self.context.now = now;
+        match completion {
+            Completion::Read { task, result } => {
+                if let Some((read, plan)) = self.context.reads.finish_transfer(&task) {
+                    match self.replicas.get_mut(&read.timeline) {
+                        Some(replica) => {
+                            replica.handle_read_result(&mut self.context, read, &plan, result)
+                        }
+                        None => self.abandon_read(&read),
+                    }
+                }
+            }
+            Completion::Upload {
+                timeline,
+                segment,
+                outcome,
+            } => {
+                self.context.uploads.finish_transfer(&(timeline, segment));
+                self.context.record_event(Event::UploadFinished {
+                    timeline,
+                    segment,
+                    outcome,
+                });
+                self.update_replica(timeline, |replica, context| {
+                    replica.handle_upload_result(context, segment, outcome)
+                });
+                if self.context.is_draining && self.context.uploads.is_idle() {
+                    self.announce_draining();
+                }
+            }
+            Completion::Offload { is_stored } => self.handle_offload_result(is_stored),
+            Completion::ListTails(tails) => self.handle_tail_listing(tails),
+            Completion::ProbeStore { is_writable } => {
+                self.context.store.finish_probe(now, is_writable)
+            }
+        }
+    }
+
+    /// Hands the node's streams and leases over before a planned exit.
+    pub fn start_draining(&mut self, now: Instant) {
+        self.context.now = now;
+        self.context.is_draining = true;
+        self.announce_draining();
+        for replica in self.replicas.values_mut() {
+            replica.save_positions(&mut self.context);
+        }
+    }
+
+    /// Returns whether a draining node has no stream, upload or write left.
+    pub fn is_drained(&self) -> bool {
+        let context = &self.context;
+        let is_disk_idle = context.disk.get_write_start().is_none() && !self.has_write_batch();
+        context.is_draining
+            && is_disk_idle
+            && context.uploads.is_idle()
+            && !self.replicas.values().any(Replica::is_streaming)
+    }
+
+    /// Returns the log bytes that wait for the disk. The driver stops reading from writers while
+    /// they are many.
+    pub fn get_unsynced_bytes(&self) -> u64 {
+        self.context.disk.get_unsynced_bytes()
+    }
+
+    fn announce_draining(&mut self) {
+        self.context.sessions.expire_heartbeats();
+        self.send_heartbeats();
+    }
+
+    fn update_replica(
+        &mut self,
+        timeline: TimelineId,
+        update: impl FnOnce(&mut Replica, &mut Context),
+    ) {
+        if let Some(replica) = self.replicas.get_mut(&timeline) {
+            update(replica, &mut self.context);
+        }
+    }
+
+    fn admit_transfers(&mut self) {
+        while let Some(timeline) = self.context.uploads.pop_admissible() {
+            self.update_replica(timeline, Replica::admit_upload);
+        }
+        // Catch-up yields the disk to commits.
+        while self.context.disk.get_unsynced_bytes() <= self.context.settings.transfer_bytes / 4
+            && let Some(timeline) = self.context.fetches.pop_admissible()
+        {
+            self.update_replica(timeline, Replica::admit_fetch);
+        }
+        while let Some(read) = self.context.reads.pop_admissible() {
+            match self.replicas.get_mut(&read.timeline) {
+                Some(replica) => replica.admit_read(&mut self.context, read),
+                None => self.abandon_read(&read),
+            }
+        }
+    }
+
+    fn abandon_read(&mut self, read: &transfers::PendingRead) {
+        replica::refuse_read(
+            &mut self.context,
+            read,
+            crate::protocol::Refusal::UnknownTimeline,
+        );
+    }
+}

@@ -1,0 +1,108 @@
+//! Starting a node from what its disk holds.
+
+use super::context::Context;
+use super::metadata::{NodeMetadata, decode_metadata};
+use super::offload::Offloader;
+use super::replica::Replica;
+use super::sweep::Sweep;
+use super::{DiskUsage, LogNode, LogNodeSettings, MetadataError};
+use crate::catalog::Catalog;
+use crate::progress::Incarnation;
+use crate::storage::{StoredState, TailId};
+use crate::{ClusterId, Instant, NodeId, TimelineId};
+
+/// Who a log node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NodeIdentity {
+    pub cluster: ClusterId,
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+}
+
+/// Whether the disk is known to hold everything that the node has promised.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum DiskVerification {
+    Verified,
+    /// The node has just taken its generation, and the catalog includes that change. The driver
+    /// must write the first batch before it treats the disk as current.
+    Unverified {
+        /// This node's tail objects, listed after it took the generation.
+        stored_tails: Vec<TailId>,
+    },
+}
+
+/// What the driver has found at start-up.
+#[derive(Clone, Debug)]
+pub struct Startup {
+    pub identity: NodeIdentity,
+    pub stored: StoredState,
+    pub verification: DiskVerification,
+    pub disk_usage: DiskUsage,
+}
+
+impl LogNode {
+    /// Restores the node's replicas and brings them in line with `catalog`.
+    pub fn recover(
+        now: Instant,
+        settings: LogNodeSettings,
+        startup: Startup,
+        catalog: &Catalog,
+    ) -> Result<Self, MetadataError> {
+        let Startup {
+            identity,
+            stored,
+            verification,
+            disk_usage,
+        } = startup;
+        let Incarnation {
+            generation,
+            boot_count,
+        } = identity.incarnation;
+        let metadata: NodeMetadata = stored
+            .node_metadata
+            .as_deref()
+            .map(decode_metadata)
+            .transpose()?
+            .unwrap_or_default();
+        // Tail recovery takes its writer ids from this sequence, so each process needs its own.
+        let first_id = TimelineId {
+            high: generation.0,
+            low: boot_count,
+        }
+        .hash_with_node(identity.node);
+        let mut node = Self {
+            identity,
+            context: Context::new(settings, identity.node, now, disk_usage, first_id),
+            replicas: Default::default(),
+            catalog_version: metadata.catalog_version,
+            deferred_reports: Default::default(),
+            sweep: Sweep::new(now),
+            offloader: Offloader::new(now),
+        };
+        node.context.raise_generations(
+            metadata
+                .generations
+                .into_iter()
+                .chain([(identity.node, generation)]),
+        );
+        for stored in stored.timelines {
+            let replica = Replica::restore(
+                &mut node.context,
+                decode_metadata(&stored.metadata)?,
+                Some(stored.start_lsn..stored.end_lsn),
+            );
+            node.replicas.insert(stored.timeline, replica);
+        }
+        node.handle_catalog(now, catalog);
+        // A node's first disk has no predecessor whose promises it could lack.
+        if let DiskVerification::Unverified { mut stored_tails } = verification
+            && generation.0 > 1
+        {
+            stored_tails.sort_unstable();
+            for replica in node.replicas.values_mut() {
+                replica.distrust_disk(&mut node.context, &stored_tails);
+            }
+        }
+        Ok(node)
+    }
+}

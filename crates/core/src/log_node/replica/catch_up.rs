@@ -1,0 +1,289 @@
+//! Fetching from peers, for a replica that is behind, unverified or unsure of its tail.
+
+use std::time::Duration;
+
+use super::Replica;
+use crate::log_node::Event;
+use crate::log_node::context::Context;
+use crate::protocol::{
+    Alarm, Fetch, Fetched, MAX_CHUNK_BYTES, Refused, ReplicaState, RequestBody, RequestTag,
+};
+use crate::{Instant, Lsn, NodeId};
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Requested beyond the known lag, because the donor has advanced since.
+const FETCH_SLACK_BYTES: u64 = 16 << 10;
+/// Every peer has been asked several times by then, and none has the missing bytes.
+const ALARM_MISS_COUNT: u32 = 9;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Step {
+    Waiting { until: Instant },
+    Queued,
+    Fetching { donor: NodeId, deadline: Instant },
+}
+
+/// One fetch at a time, from the same donor while it helps and otherwise from each peer in turn.
+#[derive(Debug)]
+pub(super) struct CatchUp {
+    step: Step,
+    donor_cursor: usize,
+    donor_end_lsn: Lsn,
+    /// Consecutive attempts that brought nothing.
+    pub(super) miss_count: u32,
+    pub(super) recovery_deadline: Option<Instant>,
+}
+
+impl Replica {
+    pub(super) fn maintain_catch_up(&mut self, context: &mut Context) {
+        if !self.needs_catch_up(context) {
+            return self.stop_catch_up(context);
+        }
+        match self.catch_up.as_ref().map(|catch_up| catch_up.step) {
+            None => self.request_catch_up(context),
+            Some(Step::Waiting { until }) if context.now >= until => self.request_catch_up(context),
+            Some(Step::Fetching { donor, deadline })
+                if context.now >= deadline || !is_reachable(context, donor) =>
+            {
+                self.finish_attempt(context, false)
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Queues a fetch now, unless one is queued or in flight.
+    pub(super) fn request_catch_up(&mut self, context: &mut Context) {
+        let catch_up = self.catch_up.get_or_insert_with(|| {
+            // The hash spreads the fetches of a rebuilding node over all its peers.
+            let donor_cursor = self.spec.id.hash_with_node(context.node) as u16 as usize;
+            Box::new(CatchUp {
+                step: Step::Waiting { until: context.now },
+                donor_cursor,
+                donor_end_lsn: Lsn(0),
+                miss_count: 0,
+                recovery_deadline: None,
+            })
+        });
+        if matches!(catch_up.step, Step::Waiting { .. }) {
+            catch_up.step = Step::Queued;
+            context.fetches.waiting.push_back(self.spec.id);
+        }
+    }
+
+    pub(super) fn stop_catch_up(&mut self, context: &mut Context) {
+        if self.catch_up.take().is_some() {
+            context.fetches.finish_transfer(&self.spec.id);
+            context.writer.close_timeline(self.spec.id);
+            self.clear_alarm(Alarm::LogLost);
+        }
+    }
+
+    pub(in crate::log_node) fn admit_fetch(&mut self, context: &mut Context) {
+        let known_lsn = self.witnessed.lsn.max(self.get_announced_lsn());
+        let (end_lsn, room_bytes) = (self.acceptor.end_lsn, self.get_room_bytes(context));
+        let Some(catch_up) = self
+            .catch_up
+            .as_mut()
+            .filter(|catch_up| catch_up.step == Step::Queued)
+        else {
+            return;
+        };
+        let peers = self
+            .spec
+            .membership
+            .iter_nodes()
+            .filter(|&peer| peer != context.node && is_reachable(context, peer));
+        let Some(donor) = peers
+            .clone()
+            .nth(catch_up.donor_cursor % peers.count().max(1))
+        else {
+            catch_up.step = Step::Waiting { until: context.now };
+            return;
+        };
+        let lag_bytes = known_lsn.max(catch_up.donor_end_lsn) - end_lsn;
+        let max_bytes = lag_bytes
+            .saturating_add(FETCH_SLACK_BYTES)
+            .min(MAX_CHUNK_BYTES as u64)
+            .min(room_bytes);
+        catch_up.step = Step::Fetching {
+            donor,
+            deadline: context.now + FETCH_TIMEOUT,
+        };
+        context.fetches.start_transfer(self.spec.id, max_bytes, ());
+        let fetch = Fetch {
+            history: self.acceptor.history.clone(),
+            commit_lsn: self.acceptor.commit_lsn,
+            end_lsn,
+            max_bytes: max_bytes as u32,
+        };
+        context.writer.links_mut().send_request(
+            donor,
+            self.spec.id,
+            RequestBody::Fetch(Box::new(fetch)),
+        );
+    }
+
+    /// Applies a reply, which is valid however late it arrives.
+    pub(in crate::log_node) fn handle_fetched(
+        &mut self,
+        context: &mut Context,
+        donor: NodeId,
+        fetched: Fetched,
+    ) {
+        if !self.spec.membership.contains(donor) {
+            return;
+        }
+        let Fetched { state, lsn, data } = fetched;
+        let before = (self.log_version, self.acceptor.end_lsn);
+        context.needs_catalog |= state.membership_version > self.spec.membership.version;
+        self.learn_peer_progress(context, &state.progress);
+        if self.judge_donor(context, donor, &state) {
+            self.adopt_donor_log(context, &state);
+            if lsn <= self.acceptor.end_lsn {
+                // Bytes that the disk budget refuses count as a miss, and are fetched again.
+                self.extend_log(context, lsn, data).ok();
+            }
+            self.close_gap(context);
+            self.learn_commit(
+                state.progress.term,
+                state.progress.commit_lsn.max(state.history.get_base_lsn()),
+            );
+        }
+        let has_advanced = before != (self.log_version, self.acceptor.end_lsn);
+        if has_advanced {
+            self.acknowledge_log(context);
+        }
+        self.complete_reconciliation(context);
+        self.serve_committed(context);
+        if let Some(catch_up) = self.get_fetch_from(donor) {
+            catch_up.donor_end_lsn = state.progress.flush_lsn;
+            self.finish_attempt(context, has_advanced);
+            self.consider_tail_recovery(context, &state);
+        }
+    }
+
+    pub(in crate::log_node) fn handle_peer_refusal(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        refused: &Refused,
+    ) {
+        if refused.tag == RequestTag::Fetch && self.get_fetch_from(peer).is_some() {
+            self.finish_attempt(context, false);
+        }
+    }
+
+    fn get_fetch_from(&mut self, peer: NodeId) -> Option<&mut CatchUp> {
+        self.catch_up.as_deref_mut().filter(
+            |catch_up| matches!(catch_up.step, Step::Fetching { donor, .. } if donor == peer),
+        )
+    }
+
+    fn needs_catch_up(&self, context: &Context) -> bool {
+        let acceptor = &self.acceptor;
+        !self.is_verified()
+            || acceptor.end_lsn < self.get_announced_lsn()
+            || acceptor.commit_lsn < self.overdue.lsn
+            || acceptor.history.get_term() < self.overdue.term
+            || (acceptor.has_uncommitted_tail() && self.get_writer_absence(context).is_some())
+    }
+
+    /// Returns whether the replica follows the log of `donor`. An unverified replica also takes
+    /// over the donor's promises.
+    fn judge_donor(&mut self, context: &mut Context, donor: NodeId, state: &ReplicaState) -> bool {
+        let Some(reconciliation) = &mut self.reconciliation else {
+            return state.progress.is_verified
+                && state.history.get_term() >= self.acceptor.history.get_term();
+        };
+        reconciliation.record_answer(
+            donor,
+            &ReplicaState {
+                witnessed_lsn: state.witnessed_lsn.max(self.witnessed.lsn),
+                ..state.clone()
+            },
+        );
+        let is_accepted = reconciliation.accepts_donor(&self.acceptor, state);
+        self.update_acceptor(context, |acceptor| {
+            acceptor.raise_promises(state.promise.term, state.writer_promise)
+        });
+        is_accepted
+    }
+
+    fn adopt_donor_log(&mut self, context: &mut Context, state: &ReplicaState) {
+        self.update_acceptor(context, |acceptor| acceptor.adopt_history(&state.history));
+        // What the donor has trimmed is committed, uploaded and checkpointed.
+        let lsn = state.progress.start_lsn;
+        if self.acceptor.end_lsn < lsn {
+            self.reset_log(context, lsn);
+            self.record_when_durable(
+                context,
+                Event::Trimmed {
+                    timeline: self.spec.id,
+                    lsn,
+                },
+            );
+        }
+    }
+
+    fn complete_reconciliation(&mut self, context: &mut Context) {
+        let Some(reconciliation) = &self.reconciliation else {
+            return;
+        };
+        if reconciliation.is_complete(&self.acceptor) {
+            self.reconciliation = None;
+            self.clear_alarm(Alarm::LogLost);
+            self.restart_grantor(context);
+            self.save_metadata(context);
+            self.record_when_durable(
+                context,
+                Event::Verified {
+                    timeline: self.spec.id,
+                    lsn: self.acceptor.end_lsn,
+                },
+            );
+            self.publish_progress(context);
+        } else if reconciliation.has_reached_target(&self.acceptor)
+            && self
+                .catch_up
+                .as_ref()
+                .is_some_and(|catch_up| catch_up.miss_count >= ALARM_MISS_COUNT)
+        {
+            self.raise_alarm(context, Alarm::LogLost);
+        }
+    }
+
+    fn finish_attempt(&mut self, context: &mut Context, has_advanced: bool) {
+        context.fetches.finish_transfer(&self.spec.id);
+        if !self.needs_catch_up(context) {
+            return self.stop_catch_up(context);
+        }
+        let Some(catch_up) = &mut self.catch_up else {
+            return;
+        };
+        catch_up.miss_count = if has_advanced {
+            0
+        } else {
+            catch_up.miss_count.saturating_add(1)
+        };
+        if !has_advanced || self.acceptor.end_lsn >= catch_up.donor_end_lsn {
+            catch_up.donor_cursor += 1;
+        }
+        // The first miss only means that the other peer must be asked.
+        let delay = (MIN_RETRY_DELAY * catch_up.miss_count.saturating_sub(1)).min(MAX_RETRY_DELAY);
+        catch_up.step = Step::Waiting {
+            until: context.now + delay,
+        };
+        if delay.is_zero() {
+            self.request_catch_up(context);
+        }
+    }
+}
+
+/// A frozen peer keeps its session open for a while, and would occupy the fetch budget.
+fn is_reachable(context: &Context, peer: NodeId) -> bool {
+    context.writer.links().is_open(peer)
+        && context.now - context.peers.get_state(peer).last_response_time
+            < context.settings.lease_duration * 2 / 3
+}

@@ -1,0 +1,296 @@
+//! Confirming, taking over and granting the upload lease.
+//!
+//! A lease is confirmed by a quorum only while a segment is waiting, so an idle timeline costs no
+//! message and its lease never moves.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::Replica;
+use crate::log_node::context::Context;
+use crate::log_node::disk_queue::Output;
+use crate::log_node::{Action, Event, SessionId};
+use crate::progress::LeasePromise;
+use crate::protocol::{LeaseReply, LeaseRequest, ReplyBody, RequestBody};
+use crate::rules::{HolderStatus, LeaseGrantor};
+use crate::{Instant, LeaseEpoch, Membership, NodeId};
+
+/// One request to all replicas.
+#[derive(Debug)]
+pub(super) struct LeaseRound {
+    request: LeaseRequest,
+    start_time: Instant,
+    grantors: SmallVec<[NodeId; Membership::MAX_NODE_COUNT]>,
+    /// A peer has promised the requested epoch to another node.
+    is_contested: bool,
+}
+
+impl Replica {
+    pub(in crate::log_node) fn handle_lease_request(
+        &mut self,
+        context: &mut Context,
+        session: SessionId,
+        candidate: NodeId,
+        request: LeaseRequest,
+    ) {
+        let is_granted = self.decide_lease(context, candidate, request);
+        let reply = LeaseReply {
+            request_id: request.request_id,
+            is_granted,
+            promise: self.grantor.promise,
+            uploaded_lsn: self.uploaded_lsn,
+        };
+        self.emit_when_durable(
+            context,
+            Output::Reply(session, self.spec.id, ReplyBody::Lease(reply)),
+        );
+    }
+
+    pub(in crate::log_node) fn handle_lease_reply(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        reply: LeaseReply,
+    ) {
+        self.learn_lease(context, reply.promise);
+        self.learn_uploaded(context, reply.uploaded_lsn);
+        let has_segment =
+            self.spec.segment_size.round_down(self.get_readable_lsn()) > self.uploaded_lsn;
+        let Some(backlog) = self.backlog.as_mut().filter(|_| has_segment) else {
+            return;
+        };
+        let Some(round) = backlog
+            .round
+            .as_mut()
+            .filter(|round| round.request.request_id == reply.request_id)
+        else {
+            return;
+        };
+        let (
+            LeaseRequest {
+                epoch, is_probe, ..
+            },
+            start_time,
+        ) = (round.request, round.start_time);
+        if reply.is_granted {
+            round.grantors.push(peer);
+        }
+        round.is_contested |=
+            reply.promise.epoch == epoch && reply.promise.holder != Some(context.node);
+        if !self
+            .spec
+            .membership
+            .has_quorum(|node| round.grantors.contains(&node))
+        {
+            return;
+        }
+        backlog.round = None;
+        if is_probe {
+            return self.start_round(context, epoch, false);
+        }
+        if self.held_lease.0 != epoch {
+            let segment = self.spec.segment_size.get_index(self.uploaded_lsn);
+            context.record_event(Event::LeaseAcquired {
+                timeline: self.spec.id,
+                epoch,
+                segment,
+            });
+        }
+        self.held_lease = (epoch, start_time + context.settings.lease_duration);
+        self.maintain_upload(context);
+    }
+
+    /// Returns the epoch under which this node may start an upload now.
+    pub(super) fn get_valid_epoch(&self, now: Instant) -> Option<LeaseEpoch> {
+        let (epoch, expiry) = self.held_lease;
+        (now < expiry && epoch == self.grantor.promise.epoch).then_some(epoch)
+    }
+
+    /// Confirms this node's lease, or stands for the next epoch if the holder has failed.
+    pub(super) fn pursue_lease(&mut self, context: &mut Context) {
+        let Some(backlog) = &mut self.backlog else {
+            return;
+        };
+        if let Some(round) = &backlog.round {
+            if context.now - round.start_time < context.settings.lease_duration / 3 {
+                return;
+            }
+            let contested = LeasePromise {
+                epoch: round.request.epoch,
+                holder: None,
+            };
+            if backlog
+                .round
+                .take()
+                .is_some_and(|round| round.is_contested && !round.request.is_probe)
+            {
+                self.update_grantor(context, |grantor| grantor.merge_promise(contested));
+            }
+        }
+        let LeasePromise { epoch, holder } = self.grantor.promise;
+        if holder == Some(context.node) {
+            self.start_round(context, epoch, false);
+        } else if self.may_take_over(context) {
+            self.start_round(context, epoch.next(), true);
+        }
+    }
+
+    pub(super) fn learn_lease(&mut self, context: &mut Context, promise: LeasePromise) {
+        let learn = if self.is_verified() {
+            LeaseGrantor::learn_promise
+        } else {
+            LeaseGrantor::merge_promise
+        };
+        self.update_grantor(context, |grantor| learn(grantor, promise));
+    }
+
+    /// Assumes an unexpired grant to the promised holder, which a lost disk may have given.
+    pub(super) fn restart_grantor(&mut self, context: &Context) {
+        self.grantor = LeaseGrantor::new(
+            self.grantor.promise,
+            context.now,
+            context.settings.lease_duration,
+        );
+    }
+
+    pub(super) fn cancel_lease_round(&mut self) {
+        if let Some(backlog) = &mut self.backlog {
+            backlog.round = None;
+        }
+    }
+
+    fn may_take_over(&self, context: &mut Context) -> bool {
+        let (timeline, stall_timeout) = (self.spec.id, context.settings.upload_stall_timeout);
+        if self.get_upload_wait(context.now) >= stall_timeout / 2
+            && context.store.start_probe(context.now)
+        {
+            context.actions.push_back(Action::ProbeStore);
+        }
+        if self.judge_holder(context, Duration::ZERO) == HolderStatus::Healthy {
+            return false;
+        }
+        let candidates = self
+            .spec
+            .membership
+            .iter_nodes()
+            .filter(|&node| Some(node) != self.grantor.promise.holder);
+        let rank = candidates
+            .filter(|&node| timeline.hash_with_node(node) > timeline.hash_with_node(context.node))
+            .count();
+        match self.judge_holder(context, context.settings.lease_duration / 2 * rank as u32) {
+            HolderStatus::Healthy => false,
+            // After an outage that hit everyone, the holder has this long to catch up.
+            HolderStatus::Stalled => context.store.get_healthy_duration() >= stall_timeout / 3,
+            HolderStatus::Absent | HolderStatus::Released => true,
+        }
+    }
+
+    /// Judges the promised holder, as failed only if it has been so for `delay`.
+    fn judge_holder(&self, context: &Context, delay: Duration) -> HolderStatus {
+        let Some(wait) = self.get_upload_wait(context.now).checked_sub(delay) else {
+            return HolderStatus::Healthy;
+        };
+        let Some(holder) = self
+            .grantor
+            .promise
+            .holder
+            .filter(|&holder| self.spec.membership.contains(holder))
+        else {
+            return HolderStatus::Absent;
+        };
+        let peer = context.peers.get_state(holder);
+        if holder != context.node
+            && context.now - peer.last_response_time >= context.settings.lease_duration + delay
+        {
+            HolderStatus::Absent
+        } else if peer.is_draining {
+            HolderStatus::Released
+        } else if wait >= context.settings.upload_stall_timeout {
+            HolderStatus::Stalled
+        } else {
+            HolderStatus::Healthy
+        }
+    }
+
+    fn start_round(&mut self, context: &mut Context, epoch: LeaseEpoch, is_probe: bool) {
+        let (node, membership) = (context.node, self.spec.membership);
+        let request = LeaseRequest {
+            request_id: context.allocate_id(),
+            membership_version: membership.version,
+            epoch,
+            is_probe,
+        };
+        let is_granted = self.decide_lease(context, node, request);
+        // A peer that loses its disk recovers its promise from the candidate's, which must
+        // therefore be durable before the request leaves.
+        if !is_probe
+            && self.grantor.promise
+                != (LeasePromise {
+                    epoch,
+                    holder: Some(node),
+                })
+        {
+            return;
+        }
+        for peer in membership.iter_nodes().filter(|&peer| peer != node) {
+            self.emit_when_durable(
+                context,
+                Output::Request(peer, self.spec.id, RequestBody::Lease(request)),
+            );
+        }
+        if let Some(backlog) = &mut self.backlog {
+            let grantors = is_granted.then_some(node).into_iter().collect();
+            backlog.round = Some(LeaseRound {
+                request,
+                start_time: context.now,
+                grantors,
+                is_contested: false,
+            });
+        }
+    }
+
+    fn decide_lease(
+        &mut self,
+        context: &mut Context,
+        candidate: NodeId,
+        request: LeaseRequest,
+    ) -> bool {
+        if self
+            .check_membership(context, request.membership_version)
+            .is_err()
+            || !self.is_verified()
+        {
+            return false;
+        }
+        let (now, duration) = (context.now, context.settings.lease_duration);
+        if request.is_probe {
+            let status = self.judge_holder(context, Duration::ZERO);
+            self.grantor
+                .answer_probe(now, duration, candidate, request.epoch, status)
+        } else {
+            self.update_grantor(context, |grantor| {
+                grantor.grant_lease(now, duration, candidate, request.epoch)
+            })
+        }
+    }
+
+    /// Applies `update`, stores a changed promise, and gives a new holder the full stall timeout.
+    fn update_grantor<T>(
+        &mut self,
+        context: &mut Context,
+        update: impl FnOnce(&mut LeaseGrantor) -> T,
+    ) -> T {
+        let promise = self.grantor.promise;
+        let result = update(&mut self.grantor);
+        if self.grantor.promise != promise {
+            self.save_metadata(context);
+        }
+        if self.grantor.promise.epoch != promise.epoch
+            && let Some(backlog) = &mut self.backlog
+        {
+            backlog.progress_time = context.now;
+        }
+        result
+    }
+}

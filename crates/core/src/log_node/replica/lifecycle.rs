@@ -1,0 +1,214 @@
+//! Creation, recovery, membership change and deletion of a replica.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::{Replica, Witness};
+use crate::catalog::TimelineSpec;
+use crate::log_node::Action;
+use crate::log_node::context::Context;
+use crate::log_node::disk_queue::Output;
+use crate::log_node::metadata::{ReplicaMetadata, encode_metadata};
+use crate::progress::LeasePromise;
+use crate::protocol::Refusal;
+use crate::rules::{Acceptor, LeaseGrantor, Reconciliation, UnverifiedCause};
+use crate::storage::{TailId, WriteOperation};
+use crate::{LeaseEpoch, Lsn, Membership, StreamEpoch, TermHistory};
+
+impl Replica {
+    /// Creates the replica of a timeline that the disk does not hold.
+    pub(in crate::log_node) fn create(context: &mut Context, spec: &TimelineSpec) -> Self {
+        let metadata = ReplicaMetadata {
+            spec: *spec,
+            acceptor: Acceptor::new(spec.start_lsn),
+            lease: LeasePromise {
+                epoch: LeaseEpoch(1),
+                holder: Some(spec.first_uploader),
+            },
+            unverified_cause: None,
+            uploaded_lsn: spec.start_lsn,
+            page_durable_lsn: spec.start_lsn,
+            witnessed_lsn: spec.start_lsn,
+            stream_claim: 0,
+            extents: Vec::new(),
+        };
+        let mut replica = Self::restore(context, metadata, None);
+        if spec.membership.replacement.is_some() {
+            replica.change_membership(context, spec.membership);
+        }
+        replica
+    }
+
+    /// Builds a replica whose disk holds the log bytes of `stored_range`.
+    pub(in crate::log_node) fn restore(
+        context: &mut Context,
+        metadata: ReplicaMetadata,
+        stored_range: Option<Range<Lsn>>,
+    ) -> Self {
+        let ReplicaMetadata {
+            spec,
+            mut acceptor,
+            extents,
+            ..
+        } = metadata;
+        let is_stored = stored_range.is_some();
+        let Range {
+            start: start_lsn,
+            end: end_lsn,
+        } = stored_range.unwrap_or(spec.start_lsn..spec.start_lsn);
+        acceptor.end_lsn = end_lsn;
+        // A damaged disk can hold fewer bytes than were committed.
+        acceptor.commit_lsn = acceptor.commit_lsn.clamp(start_lsn, end_lsn);
+        for extent in &extents {
+            *context.tail_references.entry(extent.tail).or_default() += 1;
+        }
+        let replica = Self {
+            spec,
+            consumer_node: None,
+            reconciliation: metadata
+                .unverified_cause
+                .map(|cause| Box::new(Reconciliation::new(cause, context.node, spec.membership))),
+            alarm: None,
+            start_lsn,
+            extents,
+            flush_lsn: end_lsn,
+            sealed_lsn: end_lsn,
+            log_version: context.allocate_id(),
+            batch: Default::default(),
+            is_stored,
+            is_metadata_dirty: false,
+            cache: Default::default(),
+            uploaded_lsn: metadata.uploaded_lsn,
+            page_durable_lsn: metadata.page_durable_lsn,
+            witnessed: Witness {
+                term: acceptor.history.get_term(),
+                lsn: metadata.witnessed_lsn,
+            },
+            overdue: Witness::default(),
+            published: None,
+            acceptor,
+            writer_session: None,
+            last_writer_time: context.now,
+            gap: None,
+            catch_up: None,
+            stream_epoch: StreamEpoch {
+                claim: metadata.stream_claim,
+                counter: 0,
+            },
+            stream: None,
+            grantor: LeaseGrantor::new(
+                metadata.lease,
+                context.now,
+                context.settings.lease_duration,
+            ),
+            held_lease: Default::default(),
+            backlog: None,
+        };
+        replica.connect_peers(context);
+        replica.emit_when_durable(
+            context,
+            Output::Action(Action::RegisterTimeline(spec.id, spec.tenant)),
+        );
+        replica
+    }
+
+    pub(super) fn encode_metadata(&self) -> Bytes {
+        encode_metadata(&ReplicaMetadata {
+            spec: self.spec,
+            acceptor: self.acceptor.clone(),
+            lease: self.grantor.promise,
+            unverified_cause: self
+                .reconciliation
+                .as_ref()
+                .map(|reconciliation| reconciliation.cause),
+            uploaded_lsn: self.uploaded_lsn,
+            page_durable_lsn: self.page_durable_lsn,
+            witnessed_lsn: self.witnessed.lsn,
+            stream_claim: self.stream_epoch.claim,
+            extents: self.extents.clone(),
+        })
+    }
+
+    /// Stores the positions that a restart would otherwise have to learn again.
+    pub(in crate::log_node) fn save_positions(&mut self, context: &mut Context) {
+        if self.is_stored {
+            self.save_metadata(context);
+        }
+    }
+
+    /// Marks the replica unverified, because the disk may be old. `stored_tails` is sorted.
+    pub(in crate::log_node) fn distrust_disk(
+        &mut self,
+        context: &mut Context,
+        stored_tails: &[TailId],
+    ) {
+        // An old disk can refer to tail objects that its successor deleted. Without them the log
+        // has a hole, so it is as good as absent.
+        if self
+            .extents
+            .iter()
+            .any(|extent| stored_tails.binary_search(&extent.tail).is_err())
+        {
+            self.acceptor.history = TermHistory::default();
+            self.reset_log(context, self.spec.start_lsn);
+        }
+        self.start_reconciliation(context, UnverifiedCause::DiskUnverified);
+    }
+
+    pub(in crate::log_node) fn change_membership(
+        &mut self,
+        context: &mut Context,
+        membership: Membership,
+    ) {
+        self.spec.membership = membership;
+        self.save_metadata(context);
+        self.connect_peers(context);
+        self.detach_writer(context);
+        self.cancel_lease_round();
+        let is_joining = membership
+            .replacement
+            .is_some_and(|replacement| replacement.joining == context.node);
+        let cause = self
+            .reconciliation
+            .as_ref()
+            .map(|reconciliation| reconciliation.cause);
+        if let Some(cause) = cause.or(is_joining.then_some(UnverifiedCause::Joining)) {
+            self.start_reconciliation(context, cause);
+        }
+    }
+
+    /// Releases everything that the replica holds. The caller then drops it.
+    pub(in crate::log_node) fn delete_replica(&mut self, context: &mut Context) {
+        let timeline = self.spec.id;
+        if self.is_stored {
+            self.queue_write(context, WriteOperation::Delete { timeline });
+        }
+        self.end_stream(context, Refusal::UnknownTimeline);
+        self.detach_writer(context);
+        self.stop_catch_up(context);
+        self.release_extents(context, Lsn(u64::MAX));
+        self.emit_when_durable(
+            context,
+            Output::Action(Action::UnregisterTimeline(timeline)),
+        );
+    }
+
+    fn start_reconciliation(&mut self, context: &mut Context, cause: UnverifiedCause) {
+        self.reconciliation = Some(Box::new(Reconciliation::new(
+            cause,
+            context.node,
+            self.spec.membership,
+        )));
+        self.save_metadata(context);
+        self.end_stream(context, Refusal::Unverified);
+        self.request_catch_up(context);
+    }
+
+    fn connect_peers(&self, context: &mut Context) {
+        for peer in self.spec.membership.iter_nodes() {
+            context.writer.links_mut().connect_node(peer);
+            context.peers.track_peer(context.now, peer);
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! One timeline on one log node: its state, and its writes to the shared log.
+
+mod catch_up;
+mod lease;
+mod lifecycle;
+mod progress;
+mod reads;
+mod replication;
+mod retention;
+mod streaming;
+mod tail_recovery;
+mod upload;
+
+use bytes::Bytes;
+
+use self::catch_up::CatchUp;
+pub(super) use self::reads::refuse_read;
+use self::replication::Gap;
+use self::streaming::Stream;
+use self::upload::Backlog;
+use super::chunks::ChunkQueue;
+use super::context::{CacheEntry, Context};
+use super::disk_queue::{BatchNumber, Output};
+use super::metadata::TailExtent;
+use super::{Action, Event, SessionId};
+use crate::catalog::TimelineSpec;
+use crate::progress::Progress;
+use crate::protocol::{Alarm, Refusal};
+use crate::rules::{Acceptor, LeaseGrantor, Reconciliation};
+use crate::storage::WriteOperation;
+use crate::{Instant, LeaseEpoch, Lsn, NodeId, StreamEpoch, Term};
+
+/// The memory that a cached append uses besides its data: queue entries and wire framing.
+const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 160;
+
+/// An elected term and a committed LSN that are known to exist somewhere.
+#[derive(Clone, Copy, Debug, Default)]
+struct Witness {
+    term: Term,
+    lsn: Lsn,
+}
+
+/// The fields describe the state after all queued writes. Only `flush_lsn` describes the disk.
+#[derive(Debug)]
+pub(super) struct Replica {
+    pub(super) spec: TimelineSpec,
+    pub(super) consumer_node: Option<NodeId>,
+    acceptor: Acceptor,
+    /// Present while the replica is unverified.
+    reconciliation: Option<Box<Reconciliation>>,
+    alarm: Option<Alarm>,
+
+    /// The first byte on the disk. Bytes from `uploaded_lsn` up to it are in `extents`.
+    start_lsn: Lsn,
+    extents: Vec<TailExtent>,
+    flush_lsn: Lsn,
+    /// What `flush_lsn` becomes when the batch being written is durable.
+    sealed_lsn: Lsn,
+    /// Changes whenever uncommitted bytes may have been replaced.
+    log_version: u64,
+    /// The newest batch that changes this replica.
+    batch: BatchNumber,
+    /// A replica that was never written exists only in the catalog.
+    is_stored: bool,
+    is_metadata_dirty: bool,
+    cache: ChunkQueue,
+
+    uploaded_lsn: Lsn,
+    page_durable_lsn: Lsn,
+    witnessed: Witness,
+    /// The part of `witnessed` that should have arrived from the writer by now.
+    overdue: Witness,
+    published: Option<Progress>,
+
+    /// The session that receives acknowledgements.
+    writer_session: Option<SessionId>,
+    last_writer_time: Instant,
+    gap: Option<Box<Gap>>,
+    catch_up: Option<Box<CatchUp>>,
+
+    stream_epoch: StreamEpoch,
+    stream: Option<Stream>,
+
+    grantor: LeaseGrantor,
+    /// The last epoch that a quorum granted to this process, and when that grant expires.
+    held_lease: (LeaseEpoch, Instant),
+    /// Present while a complete, committed segment is not uploaded.
+    backlog: Option<Box<Backlog>>,
+}
+
+impl Replica {
+    /// Returns the metadata write of the batch that is being sealed, if it needs one.
+    pub(super) fn seal_batch(&mut self) -> Option<WriteOperation> {
+        self.sealed_lsn = self.acceptor.end_lsn;
+        std::mem::take(&mut self.is_metadata_dirty).then(|| WriteOperation::SetMetadata {
+            timeline: self.spec.id,
+            metadata: self.encode_metadata(),
+        })
+    }
+
+    pub(super) fn handle_synced(&mut self, context: &mut Context) {
+        self.flush_lsn = self.sealed_lsn;
+        self.serve_committed(context);
+    }
+
+    /// Runs the timeouts and retries of the replica.
+    pub(super) fn run_maintenance(&mut self, context: &mut Context) {
+        self.maintain_catch_up(context);
+        self.overdue = self.witnessed;
+        self.serve_committed(context);
+        self.trim_log(context);
+    }
+
+    pub(super) fn evict_chunk(&mut self, lsn: Lsn) {
+        self.cache.pop_chunk(lsn);
+    }
+
+    fn is_verified(&self) -> bool {
+        self.reconciliation.is_none()
+    }
+
+    fn require_verified(&self) -> Result<(), Refusal> {
+        if self.is_verified() {
+            Ok(())
+        } else {
+            Err(Refusal::Unverified)
+        }
+    }
+
+    /// Returns the end of the committed bytes that can be read back.
+    fn get_readable_lsn(&self) -> Lsn {
+        self.acceptor.commit_lsn.min(self.flush_lsn)
+    }
+
+    fn serve_committed(&mut self, context: &mut Context) {
+        self.pump_stream(context);
+        self.maintain_upload(context);
+    }
+
+    /// Adds the replica to the open batch, and creates it on the disk if necessary.
+    fn join_batch(&mut self, context: &mut Context) {
+        let (number, timeline) = (context.disk.get_open_number(), self.spec.id);
+        if std::mem::replace(&mut self.batch, number) != number {
+            context.disk.open_batch.timelines.push(timeline);
+        }
+        if !std::mem::replace(&mut self.is_stored, true) {
+            self.is_metadata_dirty = true;
+            context
+                .disk
+                .open_batch
+                .operations
+                .push(WriteOperation::Reset {
+                    timeline,
+                    lsn: self.spec.start_lsn,
+                });
+        }
+    }
+
+    fn queue_write(&mut self, context: &mut Context, operation: WriteOperation) {
+        self.join_batch(context);
+        context.disk.open_batch.operations.push(operation);
+    }
+
+    fn save_metadata(&mut self, context: &mut Context) {
+        self.join_batch(context);
+        self.is_metadata_dirty = true;
+    }
+
+    /// Emits `output` once everything that has changed this replica so far is durable.
+    fn emit_when_durable(&self, context: &mut Context, output: Output) {
+        context.emit_after(self.batch, output);
+    }
+
+    fn record_when_durable(&self, context: &mut Context, event: Event) {
+        self.emit_when_durable(context, Output::Action(Action::RecordEvent(event)));
+    }
+
+    /// Applies `update` to the acceptor, and queues the truncation and metadata that it implies.
+    fn update_acceptor<T>(
+        &mut self,
+        context: &mut Context,
+        update: impl FnOnce(&mut Acceptor) -> T,
+    ) -> T {
+        let Acceptor {
+            promise,
+            writer_promise,
+            end_lsn,
+            ..
+        } = self.acceptor;
+        let term = self.acceptor.history.get_term();
+        let result = update(&mut self.acceptor);
+        let has_new_history = self.acceptor.history.get_term() != term;
+        if has_new_history
+            || (promise, writer_promise) != (self.acceptor.promise, self.acceptor.writer_promise)
+        {
+            self.save_metadata(context);
+        }
+        if has_new_history {
+            self.log_version = context.allocate_id();
+            self.detach_writer(context);
+        }
+        if self.acceptor.end_lsn < end_lsn {
+            let lsn = self.acceptor.end_lsn;
+            self.queue_write(
+                context,
+                WriteOperation::Truncate {
+                    timeline: self.spec.id,
+                    lsn,
+                },
+            );
+            self.invalidate_suffix(lsn);
+        }
+        result
+    }
+
+    /// Stops reads at `lsn` until the bytes that replace the ones above it are durable.
+    fn invalidate_suffix(&mut self, lsn: Lsn) {
+        self.flush_lsn = self.flush_lsn.min(lsn);
+        self.sealed_lsn = self.sealed_lsn.min(lsn);
+        self.cache = ChunkQueue::default();
+    }
+
+    /// Appends the part of `data` that the log lacks. `data` starts at `lsn`, which is at most the
+    /// log's end, and belongs to the log of the current history, so the overlap is identical.
+    fn extend_log(
+        &mut self,
+        context: &mut Context,
+        lsn: Lsn,
+        mut data: Bytes,
+    ) -> Result<(), Refusal> {
+        let (timeline, end_lsn) = (self.spec.id, self.acceptor.end_lsn);
+        assert!(
+            lsn <= end_lsn,
+            "an append at {lsn} leaves a gap after {end_lsn}"
+        );
+        let byte_count = (lsn + data.len() as u64) - end_lsn;
+        if byte_count == 0 {
+            return Ok(());
+        }
+        self.check_retention(context, byte_count)?;
+        bytes::Buf::advance(&mut data, (end_lsn - lsn) as usize);
+        self.acceptor.end_lsn = end_lsn + byte_count;
+        self.cache.push_chunk(end_lsn, data.clone());
+        self.queue_write(
+            context,
+            WriteOperation::Append {
+                timeline,
+                lsn: end_lsn,
+                data,
+            },
+        );
+        let byte_count = byte_count + CACHE_ENTRY_OVERHEAD_BYTES;
+        context.disk.open_batch.byte_count += byte_count;
+        context.cache_bytes += byte_count;
+        context.cache_entries.push_back(CacheEntry {
+            timeline,
+            lsn: end_lsn,
+            byte_count,
+            insert_time: context.now,
+        });
+        Ok(())
+    }
+
+    fn raise_alarm(&mut self, context: &mut Context, alarm: Alarm) {
+        if self.alarm.replace(alarm) != Some(alarm) {
+            context.record_event(Event::AlarmRaised {
+                timeline: self.spec.id,
+                alarm,
+            });
+        }
+    }
+
+    fn clear_alarm(&mut self, alarm: Alarm) {
+        self.alarm.take_if(|active| *active == alarm);
+    }
+}

@@ -1,0 +1,115 @@
+//! What a replica reports, and what it learns from the reports of others.
+
+use super::Replica;
+use crate::catalog::ConsumerSpec;
+use crate::log_node::context::Context;
+use crate::log_node::disk_queue::Output;
+use crate::log_node::{Action, NodeStatistics, SessionId};
+use crate::progress::Progress;
+use crate::protocol::{ReplicaState, ReplyBody};
+use crate::{Instant, Lsn, Term};
+
+impl Replica {
+    /// Publishes the progress if it has changed.
+    pub(in crate::log_node) fn publish_progress(&mut self, context: &mut Context) {
+        let progress = self.build_progress();
+        if self.published.replace(progress) != Some(progress) {
+            self.emit_when_durable(
+                context,
+                Output::Action(Action::PublishProgress(self.spec.id, progress)),
+            );
+        }
+    }
+
+    /// Replies with the current state once it is durable.
+    pub(in crate::log_node) fn send_state(
+        &self,
+        context: &mut Context,
+        session: SessionId,
+        build_reply: impl FnOnce(Box<ReplicaState>) -> ReplyBody,
+    ) {
+        let state = ReplicaState {
+            progress: self.build_progress(),
+            membership_version: self.spec.membership.version,
+            history: self.acceptor.history.clone(),
+            promise: self.acceptor.promise,
+            writer_promise: self.acceptor.writer_promise,
+            witnessed_lsn: self.witnessed.lsn,
+            stream_epoch: self.stream_epoch,
+            is_streaming: self.is_streaming(),
+            is_writer_active: self.get_writer_absence(context).is_none(),
+            alarm: self.alarm,
+        };
+        self.emit_when_durable(
+            context,
+            Output::Reply(session, self.spec.id, build_reply(Box::new(state))),
+        );
+    }
+
+    /// Merges a peer's progress. Every merge is by maximum, so its age does not matter.
+    pub(in crate::log_node) fn learn_peer_progress(
+        &mut self,
+        context: &mut Context,
+        progress: &Progress,
+    ) {
+        self.learn_commit(progress.term, progress.commit_lsn);
+        self.learn_lease(context, progress.lease);
+        self.page_durable_lsn = self.page_durable_lsn.max(progress.page_durable_lsn);
+        self.learn_uploaded(context, progress.uploaded_lsn);
+        self.serve_committed(context);
+    }
+
+    pub(in crate::log_node) fn learn_consumer_progress(
+        &mut self,
+        context: &mut Context,
+        progress: &Progress,
+    ) {
+        self.page_durable_lsn = self.page_durable_lsn.max(progress.page_durable_lsn);
+        // An external consumer may have obtained its data elsewhere, such as from a base backup.
+        if matches!(self.spec.consumer, ConsumerSpec::Shard(_)) {
+            self.witnessed.lsn = self
+                .witnessed
+                .lsn
+                .max(progress.commit_lsn)
+                .max(progress.page_durable_lsn);
+        }
+        self.trim_log(context);
+    }
+
+    pub(in crate::log_node) fn add_statistics(
+        &self,
+        now: Instant,
+        statistics: &mut NodeStatistics,
+    ) {
+        statistics.load.stream_count += u32::from(self.is_streaming());
+        statistics.load.unverified_count += u32::from(!self.is_verified());
+        statistics.load.alarm_count += u32::from(self.alarm.is_some());
+        statistics.lagging_count += u32::from(
+            self.is_verified()
+                && self.catch_up.is_some()
+                && self.acceptor.end_lsn < self.witnessed.lsn,
+        );
+        statistics.retained_bytes += self.acceptor.end_lsn - self.start_lsn;
+        statistics.max_upload_wait = statistics.max_upload_wait.max(self.get_upload_wait(now));
+    }
+
+    /// Learns that `term` was elected, and that `commit_lsn` was committed in it or earlier.
+    pub(super) fn learn_commit(&mut self, term: Term, commit_lsn: Lsn) {
+        self.witnessed.term = self.witnessed.term.max(term);
+        self.witnessed.lsn = self.witnessed.lsn.max(commit_lsn);
+        self.acceptor.advance_commit(term, commit_lsn);
+    }
+
+    fn build_progress(&self) -> Progress {
+        Progress {
+            flush_lsn: self.acceptor.end_lsn,
+            commit_lsn: self.acceptor.commit_lsn,
+            uploaded_lsn: self.uploaded_lsn,
+            page_durable_lsn: self.page_durable_lsn,
+            start_lsn: self.get_trimmed_lsn(),
+            term: self.acceptor.history.get_term(),
+            lease: self.grantor.promise,
+            is_verified: self.is_verified(),
+        }
+    }
+}

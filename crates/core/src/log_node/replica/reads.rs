@@ -1,0 +1,275 @@
+//! Reading the log back, from memory, the disk or the object store.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::Replica;
+use crate::Lsn;
+use crate::log_node::context::Context;
+use crate::log_node::transfers::{PendingRead, ReadPurpose};
+use crate::log_node::{Action, ReadPart, ReadPlan, SessionId, TaskId};
+use crate::protocol::{
+    Fetch, Fetched, MAX_CHUNK_BYTES, Read, ReadReply, Refusal, ReplyBody, RequestTag,
+};
+
+/// Streams and fetches have one read each, so only clients can queue more than this.
+const MAX_WAITING_READ_COUNT: usize = 65_536;
+/// Bounds the object store requests of one read on a timeline with small segments.
+const MAX_SEGMENTS_PER_READ: u64 = 16;
+
+impl Replica {
+    pub(in crate::log_node) fn handle_read(
+        &mut self,
+        context: &mut Context,
+        session: SessionId,
+        read: Read,
+    ) -> Result<(), Refusal> {
+        self.check_readable(read.lsn)?;
+        if read.max_bytes == 0 {
+            return Err(Refusal::Malformed("max_bytes is 0".to_owned()));
+        }
+        if context.reads.waiting.len() >= MAX_WAITING_READ_COUNT {
+            return Err(Refusal::Unavailable(format!(
+                "it has reached its limit of {MAX_WAITING_READ_COUNT} waiting reads"
+            )));
+        }
+        let range = self.limit_range(read.lsn..self.get_readable_lsn(), read.max_bytes.into());
+        self.start_read(
+            context,
+            session,
+            range,
+            ReadPurpose::Client {
+                request_id: read.request_id,
+            },
+        );
+        Ok(())
+    }
+
+    /// Answers a peer with the bytes after the prefix that its log shares with this one.
+    pub(in crate::log_node) fn handle_fetch(
+        &mut self,
+        context: &mut Context,
+        session: SessionId,
+        fetch: &Fetch,
+    ) {
+        let history = &self.acceptor.history;
+        let is_useful = history.get_term() >= fetch.history.get_term()
+            || self.acceptor.get_position() > fetch.history.get_position(fetch.end_lsn);
+        let lsn = fetch
+            .history
+            .find_match_lsn(fetch.commit_lsn, fetch.end_lsn, history)
+            .max(self.get_trimmed_lsn());
+        let range = self.limit_range(
+            lsn..self.flush_lsn,
+            if is_useful { fetch.max_bytes.into() } else { 0 },
+        );
+        self.start_read(
+            context,
+            session,
+            range,
+            ReadPurpose::Fetch {
+                log_version: self.log_version,
+            },
+        );
+    }
+
+    pub(in crate::log_node) fn admit_read(&mut self, context: &mut Context, read: PendingRead) {
+        if context.sessions.get_session(read.session).is_none() {
+            return;
+        }
+        if read.range.end > self.flush_lsn {
+            return self.fail_read(
+                context,
+                &read,
+                "the log was truncated during the read".to_owned(),
+            );
+        }
+        let (task, plan) = (
+            TaskId(context.allocate_id()),
+            self.plan_read(read.range.clone()),
+        );
+        context.actions.push_back(Action::Read {
+            task,
+            plan: plan.clone(),
+        });
+        context
+            .reads
+            .start_transfer(task, plan.get_byte_count(), (read, plan));
+    }
+
+    pub(in crate::log_node) fn handle_read_result(
+        &mut self,
+        context: &mut Context,
+        read: PendingRead,
+        plan: &ReadPlan,
+        result: Result<Bytes, String>,
+    ) {
+        match result {
+            Ok(data) => {
+                assert_eq!(
+                    data.len() as u64,
+                    plan.get_byte_count(),
+                    "the driver returned a partial read"
+                );
+                self.deliver_read(context, &read, data);
+                self.pump_stream(context);
+            }
+            // The bytes were trimmed or offloaded during the read, and are now elsewhere.
+            Err(_) if self.plan_read(read.range.clone()) != *plan => {
+                context.reads.waiting.push_back(read)
+            }
+            Err(error) => self.fail_read(context, &read, error),
+        }
+    }
+
+    /// Locates each byte of `range`, which ends at or below `flush_lsn`.
+    pub(in crate::log_node) fn plan_read(&self, range: Range<Lsn>) -> ReadPlan {
+        let segment_size = self.spec.segment_size;
+        let (mut lsn, mut parts) = (range.start, Vec::new());
+        let segments_end_lsn = range.end.min(self.start_lsn).min(self.uploaded_lsn);
+        while lsn < segments_end_lsn {
+            let end_lsn = segment_size
+                .get_range(segment_size.get_index(lsn))
+                .end
+                .min(segments_end_lsn);
+            parts.push(ReadPart::Segment(lsn..end_lsn));
+            lsn = end_lsn;
+        }
+        for extent in &self.extents {
+            let end_lsn = extent.range.end.min(range.end);
+            if extent.range.start <= lsn && lsn < end_lsn {
+                let get_offset = |lsn: Lsn| extent.offset + (lsn - extent.range.start);
+                parts.push(ReadPart::Tail(
+                    extent.tail,
+                    get_offset(lsn)..get_offset(end_lsn),
+                ));
+                lsn = end_lsn;
+            }
+        }
+        if lsn < range.end {
+            parts.push(ReadPart::Disk(lsn..range.end));
+        }
+        ReadPlan {
+            timeline: self.spec.id,
+            segment_size,
+            range,
+            parts,
+        }
+    }
+
+    pub(super) fn check_readable(&self, lsn: Lsn) -> Result<(), Refusal> {
+        self.require_verified()?;
+        let start_lsn = self.spec.start_lsn;
+        if lsn < start_lsn {
+            Err(Refusal::BeforeStart { start_lsn })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Shortens `range` to one message. The result is empty if `range` is empty or inverted.
+    pub(super) fn limit_range(&self, range: Range<Lsn>, max_bytes: u64) -> Range<Lsn> {
+        let mut byte_count = (range.end - range.start)
+            .min(max_bytes)
+            .min(MAX_CHUNK_BYTES as u64);
+        if range.start < self.start_lsn {
+            byte_count = byte_count.min(MAX_SEGMENTS_PER_READ * self.spec.segment_size.to_bytes());
+        }
+        range.start..range.start + byte_count
+    }
+
+    /// Delivers a prefix of `range` from memory, or queues a read of all of it.
+    pub(super) fn start_read(
+        &mut self,
+        context: &mut Context,
+        session: SessionId,
+        range: Range<Lsn>,
+        purpose: ReadPurpose,
+    ) {
+        let cached = if range.is_empty() {
+            Some(Bytes::new())
+        } else {
+            self.cache.read_prefix(range.clone())
+        };
+        let read = PendingRead {
+            timeline: self.spec.id,
+            session,
+            range,
+            purpose,
+        };
+        match cached {
+            Some(data) => self.deliver_read(context, &read, data),
+            // Database reads wait for streams, so these precede catch-up.
+            None if matches!(purpose, ReadPurpose::Stream(_)) => {
+                context.reads.waiting.push_front(read)
+            }
+            None => context.reads.waiting.push_back(read),
+        }
+    }
+
+    fn deliver_read(&mut self, context: &mut Context, read: &PendingRead, data: Bytes) {
+        match read.purpose {
+            ReadPurpose::Stream(epoch) => {
+                let sent_bytes =
+                    self.send_stream_data(context, read.session, epoch, read.range.start, data);
+                refund_credit(context, read, sent_bytes);
+            }
+            ReadPurpose::Client { request_id } => {
+                let reply = ReadReply {
+                    request_id,
+                    commit_lsn: self.get_readable_lsn(),
+                    data,
+                };
+                context.send_reply(read.session, read.timeline, ReplyBody::Read(reply));
+            }
+            ReadPurpose::Fetch { log_version } => {
+                let data = if log_version == self.log_version {
+                    data
+                } else {
+                    Bytes::new()
+                };
+                self.send_state(context, read.session, |state| {
+                    ReplyBody::Fetched(Box::new(Fetched {
+                        state: *state,
+                        lsn: read.range.start,
+                        data,
+                    }))
+                });
+            }
+        }
+    }
+
+    fn fail_read(&mut self, context: &mut Context, read: &PendingRead, error: String) {
+        if let ReadPurpose::Stream(epoch) = read.purpose {
+            self.handle_unsubscribe(read.session, epoch);
+        }
+        refuse_read(context, read, Refusal::Unavailable(error));
+    }
+}
+
+pub(in crate::log_node) fn refuse_read(
+    context: &mut Context,
+    read: &PendingRead,
+    refusal: Refusal,
+) {
+    let tag = match read.purpose {
+        ReadPurpose::Stream(epoch) => {
+            refund_credit(context, read, 0);
+            RequestTag::Stream(epoch)
+        }
+        ReadPurpose::Client { request_id } => RequestTag::Read(request_id),
+        ReadPurpose::Fetch { .. } => RequestTag::Fetch,
+    };
+    context.send_refusal(read.session, read.timeline, tag, refusal);
+}
+
+/// Returns the credit that a stream reserved for `read` and did not use.
+fn refund_credit(context: &mut Context, read: &PendingRead, sent_bytes: u64) {
+    let unused_bytes = (read.range.end - read.range.start) - sent_bytes;
+    if unused_bytes > 0
+        && let Some(session) = context.sessions.get_session_mut(read.session)
+    {
+        session.credit_bytes += unused_bytes;
+    }
+}

@@ -1,0 +1,219 @@
+//! Votes, elections and appends.
+
+use bytes::Bytes;
+
+use super::Replica;
+use crate::log_node::SessionId;
+use crate::log_node::chunks::ChunkQueue;
+use crate::log_node::context::Context;
+use crate::log_node::disk_queue::Output;
+use crate::protocol::{Append, Elected, Flushed, MAX_CHUNK_BYTES, Refusal, ReplyBody, Vote};
+use crate::{Lsn, MembershipVersion, Term};
+
+/// Keeps a faulty client from exhausting the terms of its timeline.
+const MAX_TERM_STEP: u64 = 1 << 32;
+/// Keeps LSN arithmetic far from overflow.
+const MAX_LSN: Lsn = Lsn(1 << 63);
+
+/// Appends that wait while the bytes before them are fetched from a peer. Without them, a replica
+/// could trail a busy timeline indefinitely.
+#[derive(Debug, Default)]
+pub(super) struct Gap {
+    /// The end of the last append. Older chunks may have been dropped to bound memory.
+    pub(super) end_lsn: Lsn,
+    chunks: ChunkQueue,
+}
+
+impl Replica {
+    pub(in crate::log_node) fn handle_vote(
+        &mut self,
+        context: &mut Context,
+        session: SessionId,
+        vote: &Vote,
+    ) -> Result<(), Refusal> {
+        self.admit_writer(context, vote.membership_version, vote.term)?;
+        self.update_acceptor(context, |acceptor| acceptor.grant_vote(vote))?;
+        self.last_writer_time = context.now;
+        self.send_state(context, session, ReplyBody::Voted);
+        Ok(())
+    }
+
+    pub(in crate::log_node) fn handle_elected(
+        &mut self,
+        context: &mut Context,
+        session: SessionId,
+        elected: &Elected,
+    ) -> Result<(), Refusal> {
+        let history = &elected.history;
+        self.admit_writer(context, elected.membership_version, history.get_term())?;
+        // An elected log contains everything committed in lower terms.
+        let (adopted_lsn, commit_lsn) = (history.get_adopted_lsn(), self.acceptor.commit_lsn);
+        if history.get_term() == Term(0)
+            || (history.get_term() > self.acceptor.history.get_term()
+                && history.get_term() >= self.acceptor.promise.term
+                && adopted_lsn < commit_lsn)
+        {
+            return Err(Refusal::Malformed(format!(
+                "the history is empty, or its last entry at LSN {adopted_lsn} is below commit_lsn {commit_lsn}"
+            )));
+        }
+        self.update_acceptor(context, |acceptor| acceptor.accept_election(elected))?;
+        self.attach_writer(context, session);
+        self.learn_commit(history.get_term(), history.get_base_lsn());
+        self.acknowledge_log(context);
+        if self.acceptor.end_lsn < adopted_lsn {
+            self.request_catch_up(context);
+        }
+        Ok(())
+    }
+
+    pub(in crate::log_node) fn handle_append(
+        &mut self,
+        context: &mut Context,
+        session: SessionId,
+        append: Append,
+    ) -> Result<(), Refusal> {
+        let Append {
+            membership_version,
+            term,
+            lsn,
+            commit_lsn,
+            data,
+        } = append;
+        self.admit_writer(context, membership_version, term)?;
+        self.acceptor.check_append(term)?;
+        if data.len() > MAX_CHUNK_BYTES {
+            return Err(Refusal::TooLarge {
+                byte_count: data.len() as u64,
+            });
+        }
+        let data_end_lsn = lsn + data.len() as u64;
+        if commit_lsn > data_end_lsn || data_end_lsn > MAX_LSN {
+            return Err(Refusal::Malformed(format!(
+                "the append ends at LSN {data_end_lsn}: expected from commit_lsn {commit_lsn} to {MAX_LSN}"
+            )));
+        }
+        let end_lsn = self.acceptor.end_lsn;
+        // Peers can supply only what is committed, adopted, or was sent to this replica before.
+        if lsn > end_lsn && lsn > commit_lsn.max(self.get_announced_lsn()) {
+            return Err(Refusal::LsnGap { lsn, end_lsn });
+        }
+        self.attach_writer(context, session);
+        let mut result = Ok(());
+        if lsn > end_lsn {
+            self.buffer_append(context, lsn, data);
+        } else if !data.is_empty() {
+            result = self.extend_log(context, lsn, data);
+            self.close_gap(context);
+            self.acknowledge_log(context);
+        }
+        self.learn_commit(term, commit_lsn);
+        self.serve_committed(context);
+        result
+    }
+
+    /// Returns the LSN that the log of the current history is known to reach.
+    pub(super) fn get_announced_lsn(&self) -> Lsn {
+        self.acceptor
+            .history
+            .get_adopted_lsn()
+            .max(self.gap.as_ref().map_or(Lsn(0), |gap| gap.end_lsn))
+    }
+
+    /// Acknowledges the whole log to the writer, unless a higher term has been promised since.
+    pub(super) fn acknowledge_log(&self, context: &mut Context) {
+        let term = self.acceptor.history.get_term();
+        if let Some(session) = self.writer_session
+            && self.acceptor.check_append(term).is_ok()
+        {
+            let flushed = Flushed {
+                membership_version: self.spec.membership.version,
+                term,
+                flush_lsn: self.acceptor.end_lsn,
+            };
+            self.emit_when_durable(
+                context,
+                Output::Reply(session, self.spec.id, ReplyBody::Flushed(flushed)),
+            );
+        }
+    }
+
+    /// Appends the buffered chunks that the log has reached.
+    pub(super) fn close_gap(&mut self, context: &mut Context) {
+        let Some(mut gap) = self.gap.take() else {
+            return;
+        };
+        while let Some((lsn, data)) = gap.chunks.pop_chunk(self.acceptor.end_lsn) {
+            context.gap_bytes -= data.len() as u64;
+            // A chunk that the disk budget refuses is fetched later.
+            self.extend_log(context, lsn, data).ok();
+        }
+        self.gap = Some(gap).filter(|gap| gap.end_lsn > self.acceptor.end_lsn);
+    }
+
+    /// Forgets the writer, whose term or membership version no longer applies.
+    pub(super) fn detach_writer(&mut self, context: &mut Context) {
+        self.writer_session = None;
+        context.gap_bytes -= self.gap.take().map_or(0, |gap| gap.chunks.get_byte_count());
+    }
+
+    /// Accepts a request of the replica's membership version or the next, whose quorums the sender
+    /// enforces. Refusing lower versions is what lets a joining replica copy a final state.
+    pub(super) fn check_membership(
+        &self,
+        context: &mut Context,
+        version: MembershipVersion,
+    ) -> Result<(), Refusal> {
+        let own_version = self.spec.membership.version;
+        if version < own_version {
+            return Err(Refusal::StaleMembership(self.spec.membership));
+        }
+        context.needs_catalog |= version > own_version;
+        if version > own_version.next() {
+            return Err(Refusal::Unavailable(format!(
+                "its catalog has not reached membership version {version}"
+            )));
+        }
+        Ok(())
+    }
+
+    fn admit_writer(
+        &self,
+        context: &mut Context,
+        version: MembershipVersion,
+        term: Term,
+    ) -> Result<(), Refusal> {
+        self.check_membership(context, version)?;
+        self.require_verified()?;
+        let promised_term = self.acceptor.promise.term;
+        if term.0.saturating_sub(promised_term.0) > MAX_TERM_STEP {
+            return Err(Refusal::Malformed(format!(
+                "term {term} is more than {MAX_TERM_STEP} above the promised term {promised_term}"
+            )));
+        }
+        Ok(())
+    }
+
+    fn attach_writer(&mut self, context: &Context, session: SessionId) {
+        self.writer_session = Some(session);
+        self.last_writer_time = context.now;
+    }
+
+    fn buffer_append(&mut self, context: &mut Context, lsn: Lsn, data: Bytes) {
+        let is_new = self.gap.is_none();
+        let gap = self.gap.get_or_insert_default();
+        gap.end_lsn = gap.end_lsn.max(lsn + data.len() as u64);
+        let other_bytes = context.gap_bytes - gap.chunks.get_byte_count();
+        if !data.is_empty() {
+            // A slice would keep its whole receive buffer in memory for as long as the gap lasts.
+            gap.chunks.push_chunk(lsn, Bytes::copy_from_slice(&data));
+        }
+        while other_bytes + gap.chunks.get_byte_count() > context.settings.transfer_bytes
+            && gap.chunks.pop_chunk(lsn).is_some()
+        {}
+        context.gap_bytes = other_bytes + gap.chunks.get_byte_count();
+        if is_new {
+            self.request_catch_up(context);
+        }
+    }
+}

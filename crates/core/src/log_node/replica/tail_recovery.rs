@@ -1,0 +1,96 @@
+//! Committing the tail of a silent writer, by an ordinary election.
+
+use std::time::Duration;
+
+use super::Replica;
+use crate::log_node::Event;
+use crate::log_node::context::Context;
+use crate::protocol::{Alarm, Candidacy, ReplicaState};
+use crate::writer::{WriterError, WriterEvent};
+use crate::{Term, WriterId};
+
+/// A writer that still sends other requests is probably only slow. Elections on all its timelines
+/// would add load when there is least capacity for it.
+const BUSY_WRITER_TIMEOUT_FACTOR: u32 = 4;
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Replica {
+    pub(in crate::log_node) fn handle_recover(&mut self, context: &mut Context, term: Term) {
+        self.witnessed.term = self.witnessed.term.max(term);
+        self.overdue = self.witnessed;
+        self.request_catch_up(context);
+    }
+
+    /// Returns for how long the writer's timeout has been over, or `None` if it is active.
+    pub(super) fn get_writer_absence(&self, context: &Context) -> Option<Duration> {
+        let timeout = context.settings.tail_recovery_timeout;
+        let absence = (context.now - self.last_writer_time).checked_sub(timeout)?;
+        let session = self
+            .writer_session
+            .and_then(|session| context.sessions.get_session(session));
+        if session.is_some_and(|session| context.now - session.last_request_time < timeout) {
+            return absence.checked_sub(timeout * (BUSY_WRITER_TIMEOUT_FACTOR - 1));
+        }
+        Some(absence)
+    }
+
+    /// Stands for election if fetching has not settled the log. `peer` has just answered, so an
+    /// isolated replica never raises its term, and neither does one that alone misses the writer.
+    pub(super) fn consider_tail_recovery(&mut self, context: &mut Context, peer: &ReplicaState) {
+        let rank = self
+            .spec
+            .membership
+            .find_index(context.node)
+            .unwrap_or_default() as u32;
+        let stagger = context.settings.tail_recovery_timeout * rank / 3;
+        let is_abandoned = !peer.is_writer_active
+            && self
+                .get_writer_absence(context)
+                .is_some_and(|absence| absence >= stagger);
+        if is_abandoned
+            && self.is_verified()
+            && peer.progress.is_verified
+            && let Some(catch_up) = &mut self.catch_up
+            && catch_up.miss_count >= 2
+            && catch_up
+                .recovery_deadline
+                .is_none_or(|deadline| context.now >= deadline)
+        {
+            catch_up.recovery_deadline = Some(context.now + ELECTION_TIMEOUT);
+            let known_term = self
+                .acceptor
+                .promise
+                .term
+                .max(peer.promise.term)
+                .max(self.witnessed.term);
+            let writer = WriterId(context.allocate_id());
+            context.writer.open_timeline_after(
+                context.now,
+                &self.spec,
+                writer,
+                Candidacy::TailRecovery,
+                known_term,
+            );
+        }
+    }
+
+    pub(in crate::log_node) fn finish_tail_recovery(
+        &mut self,
+        context: &mut Context,
+        event: &WriterEvent,
+    ) {
+        let timeline = self.spec.id;
+        context.writer.close_timeline(timeline);
+        match *event {
+            WriterEvent::Opened { term, end_lsn } => context.record_event(Event::TailRecovered {
+                timeline,
+                term,
+                lsn: end_lsn,
+            }),
+            WriterEvent::Failed(WriterError::LogLost { .. }) => {
+                self.raise_alarm(context, Alarm::LogLost)
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Uploading complete, committed segments under the lease.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::Replica;
+use super::lease::LeaseRound;
+use crate::log_node::context::Context;
+use crate::log_node::{Action, Event, UploadOutcome};
+use crate::protocol::{Alarm, RequestBody};
+use crate::{Instant, LeaseEpoch, Lsn, SegmentIndex};
+
+/// The segments of one timeline that may be in flight.
+const UPLOAD_WINDOW: u64 = 8;
+const FAILURE_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A mismatch lasts until an operator removes the wrong object.
+const MISMATCH_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// The state of a replica that has a segment waiting.
+#[derive(Debug, Default)]
+pub(super) struct Backlog {
+    /// When the segment began to wait, `uploaded_lsn` last advanced, or the lease last moved.
+    pub(super) progress_time: Instant,
+    pub(super) retry_time: Instant,
+    pub(super) round: Option<LeaseRound>,
+    /// Segments that are stored, but follow one that is not.
+    stored_segments: SmallVec<[SegmentIndex; 2]>,
+    is_queued: bool,
+}
+
+impl Replica {
+    pub(in crate::log_node) fn admit_upload(&mut self, context: &mut Context) {
+        if let Some(backlog) = &mut self.backlog {
+            backlog.is_queued = false;
+            self.maintain_upload(context);
+        }
+    }
+
+    pub(in crate::log_node) fn handle_upload_result(
+        &mut self,
+        context: &mut Context,
+        segment: SegmentIndex,
+        outcome: UploadOutcome,
+    ) {
+        let segment_size = self.spec.segment_size;
+        let mut next_segment = segment_size.get_index(self.uploaded_lsn);
+        let Some(backlog) = self.backlog.as_mut().filter(|_| segment >= next_segment) else {
+            return;
+        };
+        match outcome {
+            UploadOutcome::Stored => backlog.stored_segments.push(segment),
+            UploadOutcome::Failed => backlog.retry_time = context.now + FAILURE_RETRY_DELAY,
+            UploadOutcome::Mismatch => {
+                backlog.retry_time = context.now + MISMATCH_RETRY_DELAY;
+                return self.raise_alarm(context, Alarm::SegmentMismatch);
+            }
+        }
+        while backlog.stored_segments.contains(&next_segment) {
+            next_segment = next_segment.next();
+        }
+        let lsn = segment_size.get_range(next_segment).start;
+        if lsn > self.uploaded_lsn {
+            self.learn_uploaded(context, lsn);
+            // Without the broker, peers would take the segment for one that is still waiting.
+            for peer in self
+                .spec
+                .membership
+                .iter_nodes()
+                .filter(|&peer| peer != context.node)
+            {
+                context.writer.links_mut().send_request(
+                    peer,
+                    self.spec.id,
+                    RequestBody::Uploaded(lsn),
+                );
+            }
+            self.maintain_upload(context);
+        }
+    }
+
+    /// Learns that every segment below `lsn` is stored, and trims what the positions now allow.
+    pub(in crate::log_node) fn learn_uploaded(&mut self, context: &mut Context, lsn: Lsn) {
+        let lsn = self.spec.segment_size.round_down(lsn);
+        if lsn > self.uploaded_lsn {
+            self.uploaded_lsn = lsn;
+            self.witnessed.lsn = self.witnessed.lsn.max(lsn);
+            self.clear_alarm(Alarm::SegmentMismatch);
+            self.release_extents(context, lsn);
+            if let Some(backlog) = &mut self.backlog {
+                backlog.progress_time = context.now;
+                // If the next segment is listed too, it is confirmed again by its upload.
+                let next_segment = self.spec.segment_size.get_index(lsn);
+                backlog
+                    .stored_segments
+                    .retain(|segment| *segment > next_segment);
+            }
+        }
+        self.trim_log(context);
+    }
+
+    pub(super) fn get_upload_wait(&self, now: Instant) -> Duration {
+        self.backlog
+            .as_ref()
+            .map_or(Duration::ZERO, |backlog| now - backlog.progress_time)
+    }
+
+    pub(super) fn maintain_upload(&mut self, context: &mut Context) {
+        if self.spec.segment_size.round_down(self.get_readable_lsn()) <= self.uploaded_lsn
+            || !self.is_verified()
+        {
+            self.backlog = None;
+            return;
+        }
+        let backlog = self.backlog.get_or_insert_with(|| {
+            Box::new(Backlog {
+                progress_time: context.now,
+                ..Backlog::default()
+            })
+        });
+        if context.is_draining || backlog.is_queued || context.now < backlog.retry_time {
+            return;
+        }
+        match self.get_valid_epoch(context.now) {
+            Some(epoch) => self.start_uploads(context, epoch),
+            None => self.pursue_lease(context),
+        }
+    }
+
+    fn start_uploads(&mut self, context: &mut Context, epoch: LeaseEpoch) {
+        let (timeline, segment_size) = (self.spec.id, self.spec.segment_size);
+        let first_index = segment_size.get_index(self.uploaded_lsn).0;
+        let end_index = segment_size
+            .get_index(self.get_readable_lsn())
+            .0
+            .min(first_index + UPLOAD_WINDOW);
+        for segment in (first_index..end_index).map(SegmentIndex) {
+            let Some(backlog) = &mut self.backlog else {
+                return;
+            };
+            if backlog.stored_segments.contains(&segment)
+                || context.uploads.is_active(&(timeline, segment))
+            {
+                continue;
+            }
+            if !context.uploads.has_capacity() {
+                backlog.is_queued = true;
+                return context.uploads.waiting.push_back(timeline);
+            }
+            context
+                .uploads
+                .start_transfer((timeline, segment), segment_size.to_bytes(), ());
+            context.record_event(Event::UploadStarted {
+                timeline,
+                epoch,
+                segment,
+            });
+            context.actions.push_back(Action::Upload {
+                plan: self.plan_read(segment_size.get_range(segment)),
+                segment,
+                epoch,
+            });
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Periodic work. One cursor visits the replicas in turn, so that none needs a timer.
+
+use std::time::Duration;
+
+use super::{Action, DiskUsage, LogNode, NodeStatistics, TICK_INTERVAL};
+use crate::Instant;
+use crate::progress::NodeLoad;
+use crate::protocol::{Heartbeat, SessionRole};
+
+const TICKS_PER_SWEEP: u32 = 5;
+/// A longer interval between ticks means that this process was paused.
+const MAX_TICK_GAP: Duration = Duration::from_millis(500);
+/// Long enough for a page server to detect a silent source and resume from memory here.
+const CACHE_DURATION: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub(super) struct Sweep {
+    tick_count: u64,
+    last_tick_time: Instant,
+    partial_statistics: NodeStatistics,
+    statistics: NodeStatistics,
+}
+
+impl Sweep {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            last_tick_time: now,
+            ..Self::default()
+        }
+    }
+}
+
+impl LogNode {
+    /// Runs timeouts, retries and reports. The driver calls it every [`TICK_INTERVAL`].
+    pub fn handle_tick(&mut self, now: Instant, usage: DiskUsage) {
+        self.context.now = now;
+        self.context.disk_usage = usage;
+        let gap = now - std::mem::replace(&mut self.sweep.last_tick_time, now);
+        if gap > MAX_TICK_GAP {
+            self.context.peers.discount_pause(now, gap);
+        }
+        self.context.writer.handle_tick(now);
+        self.evict_cache();
+        // Outputs would accumulate behind the stalled write.
+        if !self.context.is_disk_stalled() {
+            self.visit_replicas();
+            self.maintain_tails();
+            self.send_heartbeats();
+        }
+    }
+
+    /// Returns the node's gauges.
+    pub fn get_statistics(&self) -> NodeStatistics {
+        let DiskUsage {
+            used_bytes,
+            budget_bytes,
+            ..
+        } = self.context.disk_usage;
+        let load = NodeLoad {
+            timeline_count: self.replicas.len() as u32,
+            disk_used_bytes: used_bytes,
+            disk_budget_bytes: budget_bytes,
+            ..self.sweep.statistics.load
+        };
+        NodeStatistics {
+            load,
+            ..self.sweep.statistics
+        }
+    }
+
+    pub(super) fn send_heartbeats(&mut self) {
+        let load = self.get_statistics().load;
+        let context = &mut self.context;
+        let (is_draining, has_uploads) = (context.is_draining, !context.uploads.is_idle());
+        // Peers take a draining node's leases at once, so they are told after its last upload.
+        context
+            .sessions
+            .send_heartbeats(context.now, |role| Heartbeat {
+                load,
+                is_draining: is_draining
+                    && !(has_uploads && matches!(role, SessionRole::Peer { .. })),
+            });
+    }
+
+    pub(super) fn evict_cache(&mut self) {
+        let context = &mut self.context;
+        while let Some(entry) = context.cache_entries.pop_front_if(|entry| {
+            context.cache_bytes > context.settings.cache_bytes
+                || context.now - entry.insert_time > CACHE_DURATION
+        }) {
+            context.cache_bytes -= entry.byte_count;
+            if let Some(replica) = self.replicas.get_mut(&entry.timeline) {
+                replica.evict_chunk(entry.lsn);
+            }
+        }
+    }
+
+    fn visit_replicas(&mut self) {
+        let (sweep_number, slice) = (
+            self.sweep.tick_count / u64::from(TICKS_PER_SWEEP),
+            (self.sweep.tick_count % u64::from(TICKS_PER_SWEEP)) as usize,
+        );
+        self.sweep.tick_count += 1;
+        let sweeps_per_report = self
+            .context
+            .settings
+            .report_interval
+            .div_duration_f32(TICK_INTERVAL * TICKS_PER_SWEEP)
+            .round()
+            .max(1.0) as u64;
+        let get_boundary = |slice| self.replicas.len() * slice / TICKS_PER_SWEEP as usize;
+        for index in get_boundary(slice)..get_boundary(slice + 1) {
+            let replica = &mut self.replicas[index];
+            replica.run_maintenance(&mut self.context);
+            replica.add_statistics(self.context.now, &mut self.sweep.partial_statistics);
+            if (sweep_number + index as u64).is_multiple_of(sweeps_per_report) {
+                replica.publish_progress(&mut self.context);
+            }
+        }
+        if slice + 1 == TICKS_PER_SWEEP as usize {
+            self.sweep.statistics = std::mem::take(&mut self.sweep.partial_statistics);
+            if sweep_number.is_multiple_of(sweeps_per_report) {
+                self.context
+                    .actions
+                    .push_back(Action::PublishLoad(self.get_statistics().load));
+            }
+        }
+    }
+}

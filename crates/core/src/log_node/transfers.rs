@@ -1,0 +1,87 @@
+//! Admission of reads, fetches and uploads, so that none starves commits or exhausts memory.
+
+use std::collections::VecDeque;
+use std::hash::Hash;
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+
+use super::SessionId;
+use crate::{Lsn, StreamEpoch, TimelineId};
+
+/// The operations in flight with their sizes, and the ones that wait for admission.
+#[derive(Debug)]
+pub(super) struct TransferQueue<Key, Waiting, Active = ()> {
+    pub(super) waiting: VecDeque<Waiting>,
+    active: FxHashMap<Key, (u64, Active)>,
+    active_bytes: u64,
+    max_count: usize,
+    max_bytes: u64,
+}
+
+impl<Key: Hash + Eq, Waiting, Active> TransferQueue<Key, Waiting, Active> {
+    pub(super) fn new(max_count: usize, max_bytes: u64) -> Self {
+        Self {
+            waiting: VecDeque::new(),
+            active: FxHashMap::default(),
+            active_bytes: 0,
+            max_count,
+            max_bytes,
+        }
+    }
+
+    /// The last admitted operation may exceed `max_bytes`, so that any size can proceed.
+    pub(super) fn has_capacity(&self) -> bool {
+        self.active.len() < self.max_count && self.active_bytes <= self.max_bytes
+    }
+
+    pub(super) fn is_active(&self, key: &Key) -> bool {
+        self.active.contains_key(key)
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.active.is_empty()
+    }
+
+    pub(super) fn pop_admissible(&mut self) -> Option<Waiting> {
+        if self.has_capacity() {
+            self.waiting.pop_front()
+        } else {
+            None
+        }
+    }
+
+    pub(super) fn start_transfer(&mut self, key: Key, byte_count: u64, value: Active) {
+        self.finish_transfer(&key);
+        self.active_bytes += byte_count;
+        self.active.insert(key, (byte_count, value));
+    }
+
+    pub(super) fn finish_transfer(&mut self, key: &Key) -> Option<Active> {
+        let (byte_count, value) = self.active.remove(key)?;
+        self.active_bytes -= byte_count;
+        Some(value)
+    }
+}
+
+/// The request that a read answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ReadPurpose {
+    Stream(StreamEpoch),
+    Client {
+        request_id: u64,
+    },
+    /// A fetch reads uncommitted bytes, which are valid only while the replica's log version is
+    /// unchanged.
+    Fetch {
+        log_version: u64,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct PendingRead {
+    pub(super) timeline: TimelineId,
+    pub(super) session: SessionId,
+    pub(super) range: Range<Lsn>,
+    pub(super) purpose: ReadPurpose,
+}

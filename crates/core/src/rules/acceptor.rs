@@ -1,0 +1,162 @@
+//! A replica's part in elections and commits.
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::{Candidacy, Elected, Refusal, TermPromise, Vote};
+use crate::{LogPosition, Lsn, Term, TermHistory};
+
+/// The replica has promised a term that excludes the request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StaleTerm {
+    pub promised_term: Term,
+    pub writer_promise: TermPromise,
+}
+
+impl From<StaleTerm> for Refusal {
+    fn from(
+        StaleTerm {
+            promised_term,
+            writer_promise,
+        }: StaleTerm,
+    ) -> Self {
+        Self::StaleTerm {
+            promised_term,
+            writer_promise,
+        }
+    }
+}
+
+/// The consensus state of a replica, without the log's bytes.
+///
+/// Invariants: the bytes below `end_lsn` are a prefix of the log that `history` describes,
+/// `commit_lsn <= end_lsn`, and `history.get_term() <= promise.term`. The caller makes every
+/// change except that of `commit_lsn` durable before it replies.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Acceptor {
+    pub promise: TermPromise,
+    pub writer_promise: TermPromise,
+    pub history: TermHistory,
+    pub commit_lsn: Lsn,
+    /// Recovered from the log itself, so that an append writes no metadata.
+    #[serde(skip)]
+    pub end_lsn: Lsn,
+}
+
+impl Acceptor {
+    /// Creates the state of an empty log that begins at `start_lsn`.
+    pub fn new(start_lsn: Lsn) -> Self {
+        Self {
+            promise: TermPromise::default(),
+            writer_promise: TermPromise::default(),
+            history: TermHistory::default(),
+            commit_lsn: start_lsn,
+            end_lsn: start_lsn,
+        }
+    }
+
+    /// Returns the rank of the log.
+    pub fn get_position(&self) -> LogPosition {
+        self.history.get_position(self.end_lsn)
+    }
+
+    /// Promises the term of `vote` to its candidate. Repeating a granted vote succeeds.
+    pub fn grant_vote(&mut self, vote: &Vote) -> Result<(), StaleTerm> {
+        let promise = TermPromise {
+            term: vote.term,
+            writer: Some(vote.writer),
+        };
+        let is_superseded =
+            matches!(vote.candidacy, Candidacy::Reopen(term) if term < self.writer_promise.term);
+        self.require_term(
+            !is_superseded && (vote.term > self.promise.term || promise == self.promise),
+        )?;
+        self.promise = promise;
+        if vote.candidacy == Candidacy::Open {
+            self.writer_promise = promise;
+        }
+        Ok(())
+    }
+
+    /// Follows an elected term, whether or not this replica voted for it.
+    pub fn accept_election(&mut self, elected: &Elected) -> Result<(), StaleTerm> {
+        let (term, writer) = (elected.history.get_term(), Some(elected.writer));
+        self.require_term(term >= self.promise.term)?;
+        self.adopt_history(&elected.history);
+        self.promise = TermPromise { term, writer };
+        let open_term = match elected.candidacy {
+            Candidacy::Open => term,
+            Candidacy::Reopen(open_term) => open_term,
+            Candidacy::TailRecovery => return Ok(()),
+        };
+        if open_term >= self.writer_promise.term {
+            self.writer_promise = TermPromise {
+                term: open_term,
+                writer,
+            };
+        }
+        Ok(())
+    }
+
+    /// Checks that the writer of `term` may append and receive acknowledgements.
+    pub fn check_append(&self, term: Term) -> Result<(), Refusal> {
+        self.require_term(term >= self.promise.term)?;
+        if term == self.history.get_term() && term > Term(0) {
+            Ok(())
+        } else {
+            Err(Refusal::NotElected)
+        }
+    }
+
+    /// Switches to the log that `history` describes, and lowers `end_lsn` to the prefix that the
+    /// two logs share.
+    ///
+    /// `history` may be below the promised term: the replica then holds a log that was really
+    /// elected and acknowledges none of it, which cannot complete a commit.
+    pub fn adopt_history(&mut self, history: &TermHistory) {
+        if history.get_term() != self.history.get_term() {
+            self.end_lsn = self
+                .history
+                .find_match_lsn(self.commit_lsn, self.end_lsn, history);
+            self.history = history.clone();
+            self.raise_promises(history.get_term(), TermPromise::default());
+        }
+    }
+
+    /// Takes over promises that this replica may have made and lost. It cannot know to whom it
+    /// promised `term`, so it grants that term to nobody.
+    pub fn raise_promises(&mut self, term: Term, writer_promise: TermPromise) {
+        if term > self.promise.term {
+            self.promise = TermPromise { term, writer: None };
+        }
+        if writer_promise.term > self.writer_promise.term {
+            self.writer_promise = writer_promise;
+        }
+    }
+
+    /// Learns that `commit_lsn` was committed in `term` or earlier.
+    ///
+    /// An elected log contains everything committed in earlier terms. If this replica follows a
+    /// lower term, its bytes at those LSNs may differ, and it learns nothing.
+    pub fn advance_commit(&mut self, term: Term, commit_lsn: Lsn) {
+        if term <= self.history.get_term() {
+            self.commit_lsn = self.commit_lsn.max(commit_lsn.min(self.end_lsn));
+            self.history.prune_entries(self.commit_lsn);
+        }
+    }
+
+    /// Returns whether the log, or the log that its term adopted, extends past `commit_lsn`.
+    pub fn has_uncommitted_tail(&self) -> bool {
+        self.end_lsn.max(self.history.get_adopted_lsn()) > self.commit_lsn
+    }
+
+    fn require_term(&self, is_current: bool) -> Result<(), StaleTerm> {
+        if is_current {
+            Ok(())
+        } else {
+            Err(StaleTerm {
+                promised_term: self.promise.term,
+                writer_promise: self.writer_promise,
+            })
+        }
+    }
+}

@@ -1,0 +1,12 @@
+//! The safety rules of a replica, as small values that a model checker or another log node
+//! implementation can use without [`crate::log_node`].
+
+mod acceptor;
+mod lease;
+mod reconciliation;
+mod retention;
+
+pub use acceptor::{Acceptor, StaleTerm};
+pub use lease::{HolderStatus, LeaseGrantor};
+pub use reconciliation::{Reconciliation, UnverifiedCause};
+pub use retention::{compute_retention_allowance, compute_trim_lsn};

@@ -1,0 +1,140 @@
+//! How a replica with an old, empty or new log becomes verified.
+
+use serde::{Deserialize, Serialize};
+
+use super::Acceptor;
+use crate::protocol::ReplicaState;
+use crate::{LogPosition, Lsn, Membership, NodeId};
+
+/// Why a replica may not vote, acknowledge, grant or serve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum UnverifiedCause {
+    /// The disk may have lost promises or acknowledged bytes.
+    DiskUnverified,
+    /// The replica is joining, and has promised nothing at this membership version.
+    Joining,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Answer {
+    position: LogPosition,
+    witnessed_lsn: Lsn,
+    is_verified: bool,
+}
+
+/// The peers' answers to one unverified replica at one membership version.
+///
+/// A peer answers only after it has stored this node's generation and the membership version.
+/// Every quorum that it joined before is covered by its first answer, and every later one excludes
+/// the lost disk or the old membership. The first answer is therefore a fixed target, which a
+/// replica reaches even while the log grows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Reconciliation {
+    pub cause: UnverifiedCause,
+    node: NodeId,
+    membership: Membership,
+    answers: [Option<Answer>; Membership::MAX_NODE_COUNT],
+}
+
+impl Reconciliation {
+    /// Starts the reconciliation of the replica on `node`.
+    pub fn new(cause: UnverifiedCause, node: NodeId, membership: Membership) -> Self {
+        Self {
+            cause,
+            node,
+            membership,
+            answers: Default::default(),
+        }
+    }
+
+    /// Records the answer of `peer`. The caller also takes over the peer's term and lease promises.
+    pub fn record_answer(&mut self, peer: NodeId, state: &ReplicaState) {
+        let is_verified = state.progress.is_verified;
+        if let Some(index) = self.membership.find_index(peer)
+            && state.membership_version >= self.membership.version
+            && self.answers[index].is_none_or(|answer| is_verified && !answer.is_verified)
+        {
+            self.answers[index] = Some(Answer {
+                position: state.get_position(),
+                witnessed_lsn: state.witnessed_lsn,
+                is_verified,
+            });
+        }
+    }
+
+    /// Returns whether `peer` has answered.
+    pub fn has_answer(&self, peer: NodeId) -> bool {
+        self.get_answer(peer).is_some()
+    }
+
+    /// Returns whether the replica may switch to the log of `donor`. It moves to a lower elected
+    /// term only for the best log of all, which contains everything committed.
+    pub fn accepts_donor(&self, acceptor: &Acceptor, donor: &ReplicaState) -> bool {
+        let position = donor.get_position();
+        let is_best = self.has_enough_answers() && position >= self.get_target();
+        position > acceptor.get_position()
+            && (donor.history.get_term() >= acceptor.history.get_term() || is_best)
+    }
+
+    /// Returns whether the log of `acceptor` ranks at least as high as every necessary answer.
+    pub fn has_reached_target(&self, acceptor: &Acceptor) -> bool {
+        self.has_enough_answers() && acceptor.get_position() >= self.get_target()
+    }
+
+    /// Returns whether the replica is verified: it has reached the target, and its log covers
+    /// everything that the peers had seen committed.
+    pub fn is_complete(&self, acceptor: &Acceptor) -> bool {
+        self.has_reached_target(acceptor)
+            && self
+                .answers
+                .iter()
+                .flatten()
+                .all(|answer| answer.witnessed_lsn <= acceptor.end_lsn)
+    }
+
+    fn get_answer(&self, peer: NodeId) -> Option<Answer> {
+        self.answers[self.membership.find_index(peer)?]
+    }
+
+    fn get_target(&self) -> LogPosition {
+        self.answers
+            .iter()
+            .flatten()
+            .map(|answer| answer.position)
+            .max()
+            .unwrap_or_default()
+    }
+
+    fn has_enough_answers(&self) -> bool {
+        // A lost quorum may have had any one peer as its other member.
+        if self
+            .membership
+            .iter_nodes()
+            .all(|peer| peer == self.node || self.has_answer(peer))
+        {
+            return true;
+        }
+        // A joining node can do without one member, which may be dead. Two verified members
+        // intersect every quorum of the old set. If the node has lost a disk, it may already have
+        // formed quorums of the new set, so it needs both members that stay.
+        let Some(replacement) = self
+            .membership
+            .replacement
+            .filter(|replacement| replacement.joining == self.node)
+        else {
+            return false;
+        };
+        let is_counted = |peer: &NodeId| {
+            (self.cause == UnverifiedCause::Joining || *peer != replacement.leaving)
+                && self
+                    .get_answer(*peer)
+                    .is_some_and(|answer| answer.is_verified)
+        };
+        self.membership
+            .members
+            .into_iter()
+            .filter(is_counted)
+            .count()
+            >= 2
+    }
+}

@@ -1,0 +1,312 @@
+//! The writer side of replication, for any number of timelines.
+//!
+//! A writer wins a term from a quorum, adopts the best log among the voters, and commits once a
+//! quorum has flushed. It buffers only uncommitted bytes: a replica that lacks older bytes fetches
+//! them from its peers.
+
+mod timeline;
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use self::timeline::TimelineWriter;
+use crate::catalog::TimelineSpec;
+use crate::generations::GenerationTable;
+use crate::links::{LinkEvent, Links};
+use crate::protocol::{Candidacy, Refusal, ReplyBody, Response};
+use crate::{Generation, Instant, Lsn, Membership, NodeId, Term, TimelineId, WriterId};
+
+/// The timeouts of a [`Writer`].
+#[derive(Clone, Copy, Debug)]
+pub struct WriterSettings {
+    /// The first delay before a refused request is sent again. It doubles with each retry.
+    pub min_retry_delay: Duration,
+    /// Below the tail recovery timeout, so that a refused writer still counts as active.
+    pub max_retry_delay: Duration,
+    /// A term whose adopted log is not committed within this time stands again, because the only
+    /// replica that holds that log may have failed.
+    pub adoption_timeout: Duration,
+    /// How long a retention limit only slows a timeline before new appends are refused.
+    pub throttle_timeout: Duration,
+}
+
+impl Default for WriterSettings {
+    fn default() -> Self {
+        Self {
+            min_retry_delay: Duration::from_millis(20),
+            max_retry_delay: Duration::from_millis(640),
+            adoption_timeout: Duration::from_secs(2),
+            throttle_timeout: Duration::from_secs(5),
+        }
+    }
+}
+
+/// Why a timeline cannot be written.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WriterError {
+    #[error("the timeline is not open for writing")]
+    NotOpen,
+    #[error("another writer has opened the timeline at term {term}")]
+    Fenced { term: Term },
+    #[error("the replicas' logs end at LSN {end_lsn}, below the committed LSN {witnessed_lsn}")]
+    LogLost { end_lsn: Lsn, witnessed_lsn: Lsn },
+    #[error(transparent)]
+    Refused(Refusal),
+}
+
+/// What happened to a timeline of a [`Writer`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum WriterEvent {
+    /// The log is committed up to its end, `end_lsn`, and accepts appends. Reported once.
+    Opened { term: Term, end_lsn: Lsn },
+    /// Every byte below `commit_lsn` is durable on a quorum.
+    Committed { term: Term, commit_lsn: Lsn },
+    /// A retention limit has prevented commits for [`WriterSettings::throttle_timeout`]. Buffered
+    /// appends are still retried, and new ones are refused until the next `Committed`.
+    Blocked(Refusal),
+    /// The timeline is closed. Appends above the last commit may or may not be in the log.
+    Failed(WriterError),
+}
+
+/// The state that all timelines of a writer share.
+#[derive(Clone, Debug, Default)]
+struct Context {
+    settings: WriterSettings,
+    now: Instant,
+    links: Links,
+    events: VecDeque<(TimelineId, WriterEvent)>,
+    timers: BinaryHeap<Reverse<(Instant, TimelineId)>>,
+    /// Timelines whose commit LSN has advanced since the last [`Writer::links_mut`].
+    committed_timelines: Vec<TimelineId>,
+    buffered_bytes: u64,
+}
+
+/// Writes timelines over one session per log node.
+///
+/// After each input, the caller drains [`Self::poll_event`] and the commands of
+/// [`Self::links_mut`]. It calls [`Self::handle_tick`] every few tens of milliseconds, or at
+/// [`Self::get_next_deadline`].
+#[derive(Clone, Debug)]
+pub struct Writer {
+    context: Context,
+    generations: GenerationTable,
+    timelines: FxHashMap<TimelineId, Box<TimelineWriter>>,
+}
+
+impl Writer {
+    /// Creates a writer with no timelines.
+    pub fn new(settings: WriterSettings) -> Self {
+        Self {
+            context: Context {
+                settings,
+                ..Context::default()
+            },
+            generations: GenerationTable::default(),
+            timelines: FxHashMap::default(),
+        }
+    }
+
+    /// Starts an election, replacing any earlier opening of the timeline in this writer. `writer`
+    /// must be unique among all openings. Applications pass [`Candidacy::Open`].
+    pub fn open_timeline(
+        &mut self,
+        now: Instant,
+        spec: &TimelineSpec,
+        writer: WriterId,
+        candidacy: Candidacy,
+    ) {
+        self.open_timeline_after(now, spec, writer, candidacy, Term(0));
+    }
+
+    pub(crate) fn open_timeline_after(
+        &mut self,
+        now: Instant,
+        spec: &TimelineSpec,
+        writer: WriterId,
+        candidacy: Candidacy,
+        known_term: Term,
+    ) {
+        self.close_timeline(spec.id);
+        self.context.now = now;
+        let mut timeline = Box::new(TimelineWriter::new(spec, writer, candidacy));
+        timeline.start_election(&mut self.context, known_term);
+        self.timelines.insert(spec.id, timeline);
+    }
+
+    /// Announces the last commit and forgets the timeline. Uncommitted appends may be lost.
+    pub fn close_timeline(&mut self, timeline: TimelineId) {
+        if let Some(mut timeline) = self.timelines.remove(&timeline) {
+            timeline.announce_commit(&mut self.context);
+            self.context.buffered_bytes -= timeline.get_buffered_bytes();
+        }
+    }
+
+    /// Sends `data` to the replicas and returns the LSN at which it ends. After an error, no byte
+    /// of `data` is in the log.
+    pub fn append_data(
+        &mut self,
+        now: Instant,
+        timeline: TimelineId,
+        data: Bytes,
+    ) -> Result<Lsn, WriterError> {
+        self.context.now = now;
+        let timeline = self
+            .timelines
+            .get_mut(&timeline)
+            .ok_or(WriterError::NotOpen)?;
+        timeline.append_data(&mut self.context, data)
+    }
+
+    /// Adopts `membership` if it is newer. Replicas also report it when they refuse an older one.
+    pub fn update_membership(
+        &mut self,
+        now: Instant,
+        timeline: TimelineId,
+        membership: Membership,
+    ) {
+        self.context.now = now;
+        if let Some(timeline) = self.timelines.get_mut(&timeline) {
+            timeline.update_membership(&mut self.context, membership);
+        }
+    }
+
+    /// Handles an event of the session with `node`.
+    pub fn handle_link_event(&mut self, now: Instant, node: NodeId, event: LinkEvent) {
+        self.route_link_event(now, node, event, |_| {});
+    }
+
+    /// Handles `event`, and passes the responses that do not concern a writer to `forward`.
+    /// Responses from a superseded disk generation are dropped.
+    pub(crate) fn route_link_event(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        event: LinkEvent,
+        mut forward: impl FnMut(Response),
+    ) {
+        self.context.now = now;
+        let LinkEvent::Responses(responses) = event else {
+            return self.set_link_open(node, event == LinkEvent::Opened);
+        };
+        let mut is_current = self.generations.is_link_current(node);
+        for response in responses {
+            match response {
+                Response::Generations(mut entries) => {
+                    self.generations.identify_link(node, &entries);
+                    entries.retain(|&(node, generation)| self.raise_generation(node, generation));
+                    is_current = self.generations.is_link_current(node);
+                    forward(Response::Generations(entries));
+                }
+                _ if !is_current => {}
+                Response::Reply { timeline, body } if body.answers_writer() => {
+                    self.handle_reply(node, timeline, body)
+                }
+                _ => forward(response),
+            }
+        }
+    }
+
+    /// Runs the timers that are due.
+    pub fn handle_tick(&mut self, now: Instant) {
+        self.context.now = now;
+        while let Some(&Reverse((deadline, timeline))) = self.context.timers.peek()
+            && deadline <= now
+        {
+            self.context.timers.pop();
+            if let Some(timeline) = self.timelines.get_mut(&timeline) {
+                timeline.handle_timer(&mut self.context, deadline);
+            }
+        }
+    }
+
+    /// Returns the earliest time at which [`Self::handle_tick`] may have work.
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.context.timers.peek().map(|timer| timer.0.0)
+    }
+
+    /// Returns the outgoing requests, after adding the commit announcements that no append carried.
+    pub fn links_mut(&mut self) -> &mut Links {
+        while let Some(timeline) = self.context.committed_timelines.pop() {
+            if let Some(timeline) = self.timelines.get_mut(&timeline) {
+                timeline.announce_commit(&mut self.context);
+            }
+        }
+        &mut self.context.links
+    }
+
+    /// Returns the state of the sessions.
+    pub fn links(&self) -> &Links {
+        &self.context.links
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<(TimelineId, WriterEvent)> {
+        self.context.events.pop_front()
+    }
+
+    /// Returns the uncommitted bytes of all timelines. The caller limits them.
+    pub fn get_buffered_bytes(&self) -> u64 {
+        self.context.buffered_bytes
+    }
+
+    /// Returns the uncommitted bytes of `timeline`.
+    pub fn get_timeline_buffered_bytes(&self, timeline: TimelineId) -> u64 {
+        self.timelines
+            .get(&timeline)
+            .map_or(0, |timeline| timeline.get_buffered_bytes())
+    }
+
+    /// Returns each replica of `timeline` with its unresolved refusal, to explain a timeout.
+    pub fn get_refusals(&self, timeline: TimelineId) -> Vec<(NodeId, Option<Refusal>)> {
+        self.timelines
+            .get(&timeline)
+            .map(|timeline| timeline.get_refusals())
+            .unwrap_or_default()
+    }
+
+    /// Iterates over the timelines that are open or opening.
+    pub fn iter_timelines(&self) -> impl Iterator<Item = TimelineId> {
+        self.timelines.keys().copied()
+    }
+
+    pub(crate) fn generations(&self) -> &GenerationTable {
+        &self.generations
+    }
+
+    /// Returns whether `generation` is new. What the previous disk voted or flushed stops counting.
+    pub(crate) fn raise_generation(&mut self, node: NodeId, generation: Generation) -> bool {
+        let had_generation = self.generations.get_generation(node) > Generation(0);
+        let is_new = self.generations.raise_generation(node, generation);
+        if is_new && had_generation {
+            for timeline in self.timelines.values_mut() {
+                timeline.discard_replies(node);
+            }
+        }
+        is_new
+    }
+
+    fn set_link_open(&mut self, node: NodeId, is_open: bool) {
+        self.context.links.set_open(node, is_open);
+        self.generations.forget_link(node);
+        if is_open {
+            for timeline in self.timelines.values_mut() {
+                timeline.synchronize_replica(&mut self.context, node);
+            }
+        }
+    }
+
+    fn handle_reply(&mut self, node: NodeId, id: TimelineId, body: ReplyBody) {
+        if let Some(timeline) = self.timelines.get_mut(&id)
+            && let Err(error) = timeline.handle_reply(&mut self.context, node, body)
+        {
+            self.close_timeline(id);
+            self.context
+                .events
+                .push_back((id, WriterEvent::Failed(error)));
+        }
+    }
+}

@@ -1,0 +1,491 @@
+//! One timeline's election and commit.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::{Context, WriterError, WriterEvent};
+use crate::catalog::TimelineSpec;
+use crate::protocol::{
+    Append, Candidacy, Elected, MAX_CHUNK_BYTES, Refusal, ReplicaState, ReplyBody, RequestBody,
+    RequestTag, TermPromise, Vote,
+};
+use crate::{
+    Instant, Lsn, Membership, MembershipVersion, NodeId, Term, TermHistory, TimelineId, WriterId,
+};
+
+/// A voter can witness the commits of a later term, so one election whose best log is too short
+/// does not prove a loss. The next election meets that term.
+const MAX_SHORT_ELECTION_COUNT: u8 = 3;
+
+#[derive(Clone, Debug)]
+enum Phase {
+    Electing {
+        best_vote: Option<Box<ReplicaState>>,
+        witnessed_lsn: Lsn,
+    },
+    /// The best log ended below a witnessed LSN. The timer starts another election.
+    Abandoned,
+    /// The term is won. `adoption_deadline` is cleared once a quorum has flushed the adopted log.
+    Leading {
+        history: TermHistory,
+        adoption_deadline: Option<Instant>,
+    },
+}
+
+/// What the writer knows of one replica in the current term.
+#[derive(Clone, Debug, Default)]
+struct Replica {
+    has_voted: bool,
+    /// A request was refused, so nothing more is sent until the replica is synchronized again.
+    is_suspended: bool,
+    flush_lsn: Option<Lsn>,
+    refusal: Option<Box<Refusal>>,
+}
+
+#[derive(Clone, Debug)]
+enum Throttle {
+    Inactive,
+    Slowed { since: Instant },
+    Blocked(Box<Refusal>),
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct TimelineWriter {
+    id: TimelineId,
+    writer: WriterId,
+    /// `Open` becomes `Reopen` when the first adopted log is committed.
+    candidacy: Candidacy,
+    membership: Membership,
+    term: Term,
+    phase: Phase,
+    replicas: [Replica; Membership::MAX_NODE_COUNT],
+    /// The chunks that end above `commit_lsn`, each with its LSN.
+    buffer: VecDeque<(Lsn, Bytes)>,
+    end_lsn: Lsn,
+    commit_lsn: Lsn,
+    announced_lsn: Lsn,
+    timer_deadline: Option<Instant>,
+    retry_count: u8,
+    short_election_count: u8,
+    throttle: Throttle,
+}
+
+impl TimelineWriter {
+    pub(super) fn new(spec: &TimelineSpec, writer: WriterId, candidacy: Candidacy) -> Self {
+        Self {
+            id: spec.id,
+            writer,
+            candidacy,
+            membership: spec.membership,
+            term: Term(0),
+            phase: Phase::Abandoned,
+            replicas: Default::default(),
+            buffer: VecDeque::new(),
+            end_lsn: Lsn(0),
+            commit_lsn: Lsn(0),
+            announced_lsn: Lsn(0),
+            timer_deadline: None,
+            retry_count: 0,
+            short_election_count: 0,
+            throttle: Throttle::Inactive,
+        }
+    }
+
+    pub(super) fn get_buffered_bytes(&self) -> u64 {
+        self.end_lsn - self.commit_lsn
+    }
+
+    pub(super) fn get_refusals(&self) -> Vec<(NodeId, Option<Refusal>)> {
+        let refusals = self
+            .replicas
+            .iter()
+            .map(|replica| replica.refusal.as_deref().cloned());
+        self.membership.iter_nodes().zip(refusals).collect()
+    }
+
+    pub(super) fn start_election(&mut self, context: &mut Context, known_term: Term) {
+        self.term = self.term.max(known_term).next();
+        self.phase = Phase::Electing {
+            best_vote: None,
+            witnessed_lsn: self.commit_lsn,
+        };
+        self.reset_replicas(context);
+    }
+
+    pub(super) fn update_membership(&mut self, context: &mut Context, membership: Membership) {
+        if membership.version > self.membership.version {
+            self.membership = membership;
+            self.reset_replicas(context);
+        }
+    }
+
+    pub(super) fn discard_replies(&mut self, node: NodeId) {
+        if let Some(index) = self.membership.find_index(node) {
+            self.replicas[index].has_voted = false;
+            self.replicas[index].flush_lsn = None;
+        }
+    }
+
+    /// Sends `node` everything that the current phase needs. Every request is idempotent.
+    pub(super) fn synchronize_replica(&mut self, context: &mut Context, node: NodeId) {
+        let Some(index) = self.membership.find_index(node) else {
+            return;
+        };
+        self.replicas[index].is_suspended = false;
+        let (membership_version, writer, candidacy) =
+            (self.membership.version, self.writer, self.candidacy);
+        let mut send = |body| context.links.send_request(node, self.id, body);
+        match &self.phase {
+            Phase::Abandoned => {}
+            Phase::Electing { .. } => {
+                send(RequestBody::Vote(Vote {
+                    membership_version,
+                    term: self.term,
+                    writer,
+                    candidacy,
+                }));
+            }
+            Phase::Leading { history, .. } => {
+                let history = history.clone();
+                send(RequestBody::Elected(Box::new(Elected {
+                    membership_version,
+                    writer,
+                    candidacy,
+                    history,
+                })));
+                for (lsn, data) in &self.buffer {
+                    send(self.build_append(*lsn, data.clone()));
+                }
+                if self.buffer.is_empty() && self.commit_lsn > Lsn(0) {
+                    send(self.build_append(self.commit_lsn, Bytes::new()));
+                }
+            }
+        }
+    }
+
+    pub(super) fn append_data(
+        &mut self,
+        context: &mut Context,
+        mut data: Bytes,
+    ) -> Result<Lsn, WriterError> {
+        if !matches!(self.candidacy, Candidacy::Reopen(_)) {
+            return Err(WriterError::NotOpen);
+        }
+        if let Throttle::Blocked(refusal) = &self.throttle {
+            return Err(WriterError::Refused((**refusal).clone()));
+        }
+        context.buffered_bytes += data.len() as u64;
+        while !data.is_empty() {
+            let chunk = data.split_to(data.len().min(MAX_CHUNK_BYTES));
+            let lsn = self.end_lsn;
+            self.end_lsn = lsn + chunk.len() as u64;
+            self.broadcast_append(context, lsn, &chunk);
+            self.buffer.push_back((lsn, chunk));
+        }
+        Ok(self.end_lsn)
+    }
+
+    pub(super) fn announce_commit(&mut self, context: &mut Context) {
+        if self.announced_lsn < self.commit_lsn {
+            self.broadcast_append(context, self.commit_lsn, &Bytes::new());
+        }
+    }
+
+    pub(super) fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        body: ReplyBody,
+    ) -> Result<(), WriterError> {
+        let Some(index) = self.membership.find_index(node) else {
+            return Ok(());
+        };
+        match body {
+            ReplyBody::Voted(state)
+                if self.is_current(state.promise.term, state.membership_version)
+                    && state.promise.writer == Some(self.writer) =>
+            {
+                self.handle_vote(context, index, state)
+            }
+            ReplyBody::Flushed(flushed)
+                if self.is_current(flushed.term, flushed.membership_version) =>
+            {
+                self.handle_flush(context, index, flushed.flush_lsn);
+                Ok(())
+            }
+            ReplyBody::Refused(refused) if refused.tag == RequestTag::Write(self.term) => {
+                self.handle_refusal(context, index, refused.refusal)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn handle_timer(&mut self, context: &mut Context, deadline: Instant) {
+        if self
+            .timer_deadline
+            .take_if(|current| *current == deadline)
+            .is_none()
+        {
+            return;
+        }
+        match self.phase {
+            Phase::Leading {
+                adoption_deadline: Some(deadline),
+                ..
+            } if context.now < deadline => {
+                self.set_timer(context, deadline - context.now);
+            }
+            Phase::Abandoned
+            | Phase::Leading {
+                adoption_deadline: Some(_),
+                ..
+            } => return self.start_election(context, self.term),
+            _ => {}
+        }
+        self.retry_count = self.retry_count.saturating_add(1);
+        for (index, node) in self.membership.iter_nodes().enumerate() {
+            if self.replicas[index].is_suspended {
+                self.synchronize_replica(context, node);
+            }
+        }
+    }
+
+    /// A node can leave and rejoin with an empty replica within two membership versions, so a
+    /// reply counts only if it is at most one version old.
+    fn is_current(&self, term: Term, version: MembershipVersion) -> bool {
+        term == self.term && version.next() >= self.membership.version
+    }
+
+    fn get_quorum_value<T: Ord + Copy + Default>(&self, get_value: impl Fn(&Replica) -> T) -> T {
+        self.membership.get_quorum_value(|node| {
+            self.membership
+                .find_index(node)
+                .map(|index| get_value(&self.replicas[index]))
+                .unwrap_or_default()
+        })
+    }
+
+    fn reset_replicas(&mut self, context: &mut Context) {
+        self.replicas = Default::default();
+        for node in self.membership.iter_nodes() {
+            context.links.connect_node(node);
+            self.synchronize_replica(context, node);
+        }
+    }
+
+    fn set_timer(&mut self, context: &mut Context, delay: Duration) {
+        let deadline = context.now + delay;
+        if self.timer_deadline.is_none_or(|current| deadline < current) {
+            self.timer_deadline = Some(deadline);
+            context.timers.push(Reverse((deadline, self.id)));
+        }
+    }
+
+    fn build_append(&self, lsn: Lsn, data: Bytes) -> RequestBody {
+        RequestBody::Append(Append {
+            membership_version: self.membership.version,
+            term: self.term,
+            lsn,
+            commit_lsn: self.commit_lsn,
+            data,
+        })
+    }
+
+    fn broadcast_append(&mut self, context: &mut Context, lsn: Lsn, data: &Bytes) {
+        if !matches!(self.phase, Phase::Leading { .. }) {
+            return;
+        }
+        self.announced_lsn = self.commit_lsn;
+        for (node, replica) in self.membership.iter_nodes().zip(&self.replicas) {
+            if !replica.is_suspended {
+                context
+                    .links
+                    .send_request(node, self.id, self.build_append(lsn, data.clone()));
+            }
+        }
+    }
+
+    fn handle_vote(
+        &mut self,
+        context: &mut Context,
+        index: usize,
+        vote: Box<ReplicaState>,
+    ) -> Result<(), WriterError> {
+        self.replicas[index].has_voted = true;
+        let has_quorum = self.get_quorum_value(|replica| replica.has_voted);
+        let Phase::Electing {
+            best_vote,
+            witnessed_lsn,
+        } = &mut self.phase
+        else {
+            return Ok(());
+        };
+        self.replicas[index].refusal = None;
+        *witnessed_lsn = vote.witnessed_lsn.max(*witnessed_lsn);
+        let best = match best_vote {
+            Some(best) if best.get_position() >= vote.get_position() => best,
+            _ => best_vote.insert(vote),
+        };
+        if !has_quorum {
+            return Ok(());
+        }
+        let (end_lsn, witnessed_lsn) = (best.progress.flush_lsn, *witnessed_lsn);
+        if end_lsn < witnessed_lsn {
+            self.short_election_count += 1;
+            if self.short_election_count == MAX_SHORT_ELECTION_COUNT {
+                return Err(WriterError::LogLost {
+                    end_lsn,
+                    witnessed_lsn,
+                });
+            }
+            self.phase = Phase::Abandoned;
+            self.set_timer(context, context.settings.min_retry_delay);
+            return Ok(());
+        }
+        self.short_election_count = 0;
+        let timeout = context.settings.adoption_timeout;
+        let history = best.history.start_term(self.term, end_lsn);
+        self.phase = Phase::Leading {
+            history,
+            adoption_deadline: Some(context.now + timeout),
+        };
+        self.set_timer(context, timeout);
+        self.reset_replicas(context);
+        Ok(())
+    }
+
+    fn handle_flush(&mut self, context: &mut Context, index: usize, flush_lsn: Lsn) {
+        let replica = &mut self.replicas[index];
+        let has_advanced = replica
+            .flush_lsn
+            .is_some_and(|previous| previous < flush_lsn);
+        if !replica.is_suspended
+            && (has_advanced || flush_lsn >= self.end_lsn)
+            && replica.refusal.take().is_some()
+        {
+            self.retry_count = 0;
+        }
+        replica.flush_lsn = replica.flush_lsn.max(Some(flush_lsn));
+        let quorum_lsn = self.get_quorum_value(|replica| replica.flush_lsn);
+        let Phase::Leading {
+            history,
+            adoption_deadline,
+        } = &mut self.phase
+        else {
+            return;
+        };
+        // A replica's last log term is this term only from the adopted LSN. Below it, a later
+        // election could still prefer another log, however many replicas hold these bytes.
+        let Some(commit_lsn) = quorum_lsn.filter(|&lsn| lsn >= history.get_adopted_lsn()) else {
+            return;
+        };
+        let (term, was_adopting) = (self.term, adoption_deadline.take().is_some());
+        let event = if was_adopting && !matches!(self.candidacy, Candidacy::Reopen(_)) {
+            if self.candidacy == Candidacy::Open {
+                self.candidacy = Candidacy::Reopen(term);
+            }
+            (self.commit_lsn, self.end_lsn) = (commit_lsn, commit_lsn);
+            WriterEvent::Opened {
+                term,
+                end_lsn: commit_lsn,
+            }
+        } else if self.commit_lsn < commit_lsn && commit_lsn <= self.end_lsn {
+            self.release_buffer(context, commit_lsn);
+            WriterEvent::Committed { term, commit_lsn }
+        } else {
+            return;
+        };
+        context.events.push_back((self.id, event));
+        context.committed_timelines.push(self.id);
+    }
+
+    fn release_buffer(&mut self, context: &mut Context, commit_lsn: Lsn) {
+        context.buffered_bytes -= commit_lsn - self.commit_lsn;
+        self.commit_lsn = commit_lsn;
+        self.throttle = Throttle::Inactive;
+        while self
+            .buffer
+            .pop_front_if(|(lsn, data)| *lsn + data.len() as u64 <= commit_lsn)
+            .is_some()
+        {}
+        if self.buffer.is_empty() {
+            self.buffer.shrink_to(16);
+        }
+    }
+
+    fn handle_refusal(
+        &mut self,
+        context: &mut Context,
+        index: usize,
+        refusal: Refusal,
+    ) -> Result<(), WriterError> {
+        match refusal {
+            Refusal::StaleTerm {
+                promised_term,
+                writer_promise,
+            } => return self.handle_stale_term(context, promised_term, writer_promise),
+            Refusal::StaleMembership(membership) => self.update_membership(context, membership),
+            Refusal::PermissionDenied | Refusal::TooLarge { .. } | Refusal::Malformed(_) => {
+                return Err(WriterError::Refused(refusal));
+            }
+            // The requests that were in flight behind a refused one are refused as its consequence.
+            _ if self.replicas[index].is_suspended => {}
+            _ => {
+                self.replicas[index].is_suspended = true;
+                self.replicas[index].refusal = Some(Box::new(refusal.clone()));
+                let delay = context.settings.min_retry_delay * (1 << self.retry_count.min(16));
+                self.set_timer(context, delay.min(context.settings.max_retry_delay));
+                if matches!(refusal, Refusal::RetentionExceeded { .. }) && !self.buffer.is_empty() {
+                    self.tighten_throttle(context, refusal);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Each commit clears the throttle, so one full replica of three never blocks the timeline.
+    fn tighten_throttle(&mut self, context: &mut Context, refusal: Refusal) {
+        match self.throttle {
+            Throttle::Inactive => self.throttle = Throttle::Slowed { since: context.now },
+            Throttle::Slowed { since }
+                if context.now - since < context.settings.throttle_timeout => {}
+            Throttle::Slowed { .. } => {
+                self.throttle = Throttle::Blocked(Box::new(refusal.clone()));
+                context
+                    .events
+                    .push_back((self.id, WriterEvent::Blocked(refusal)));
+            }
+            Throttle::Blocked(_) => self.throttle = Throttle::Blocked(Box::new(refusal)),
+        }
+    }
+
+    fn handle_stale_term(
+        &mut self,
+        context: &mut Context,
+        promised_term: Term,
+        writer_promise: TermPromise,
+    ) -> Result<(), WriterError> {
+        // The replica voted for the loser of this term, and accepts the winner's announcement.
+        if promised_term == self.term && matches!(self.phase, Phase::Leading { .. }) {
+            return Ok(());
+        }
+        match self.candidacy {
+            Candidacy::TailRecovery => Err(WriterError::Fenced {
+                term: promised_term,
+            }),
+            Candidacy::Reopen(open_term) if writer_promise.term > open_term => {
+                Err(WriterError::Fenced {
+                    term: writer_promise.term,
+                })
+            }
+            Candidacy::Open | Candidacy::Reopen(_) => {
+                self.short_election_count = 0;
+                self.start_election(context, promised_term);
+                Ok(())
+            }
+        }
+    }
+}
