@@ -1,1 +1,41 @@
 //! Segments, checkpoints and catalog in an object store.
+//!
+//! A [`RemoteStore`] is a synced directory or a prefix of an S3 bucket. Every object that more than
+//! one process may write is immutable and is written by conditional create.
+//!
+//! ```
+//! use walbroker_core::catalog::CatalogScope;
+//! use walbroker_remote_store::{CatalogClient, RemoteStore, StoreSettings, initialize_cluster};
+//!
+//! # #[tokio::main(flavor = "current_thread")]
+//! # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! let directory = tempfile::tempdir()?;
+//! let store = RemoteStore::open(&StoreSettings::from_directory(directory.path()))?;
+//! let cluster = initialize_cluster(&store).await?;
+//! let client = CatalogClient::open(store, CatalogScope::All, None).await?;
+//! assert_eq!(client.get_catalog().get_cluster_id(), cluster);
+//! # Ok(())
+//! # }
+//! ```
+
+mod catalog;
+
+mod envelope;
+
+mod error;
+
+pub mod keys;
+
+mod segments;
+
+mod settings;
+
+mod store;
+
+mod tails;
+
+pub use catalog::{CatalogClient, MAX_CHANGES_PER_COMMIT, initialize_cluster};
+pub use error::StoreError;
+pub use settings::{StoreCredentials, StoreSettings};
+pub use store::{CreateOutcome, RemoteStore, StoredObject};
+pub use walbroker_core::catalog::CatalogScope;

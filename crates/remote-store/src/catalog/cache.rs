@@ -1,0 +1,134 @@
+//! A node's copy of its catalog scope on local disk, for restarts while the store is down.
+//!
+//! The file is a snapshot followed by the differences between published versions. A node deletes
+//! the timelines that its catalog lacks, so the cache must never yield a version below one that
+//! was published: each version is durable before it is published, and a damaged file is discarded
+//! whole instead of being read up to the damage.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use walbroker_core::catalog::{Batch, Catalog, CatalogScope};
+
+use super::chain::{decode_batch, encode_batch};
+use crate::StoreError;
+
+/// The file is rewritten when its differences exceed the snapshot by this much.
+const REWRITE_SLACK_BYTES: usize = 256 << 10;
+
+pub(super) struct CatalogCache {
+    directory: PathBuf,
+    path: PathBuf,
+    scope: CatalogScope,
+    /// `None` until this process has written a snapshot.
+    appender: Option<Appender>,
+}
+
+struct Appender {
+    file: File,
+    remaining_bytes: usize,
+}
+
+impl CatalogCache {
+    pub(super) fn new(directory: PathBuf, scope: CatalogScope) -> Self {
+        // The name includes the scope, so that no node reads another node's cache.
+        let name = match scope {
+            CatalogScope::All => "all.catalog".to_owned(),
+            CatalogScope::Node(node) => format!("node-{node}.catalog"),
+            CatalogScope::Fleet => "fleet.catalog".to_owned(),
+        };
+        Self {
+            path: directory.join(name),
+            directory,
+            scope,
+            appender: None,
+        }
+    }
+
+    /// Returns `None` if the file is absent or damaged.
+    pub(super) fn load_catalog(&self) -> Option<Catalog> {
+        let result = match fs::read(&self.path) {
+            Ok(content) => self.decode_records(&content),
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => return None,
+            Err(cause) => Err(StoreError::Io {
+                path: self.path.clone(),
+                cause,
+            }),
+        };
+        result
+            .inspect_err(|error| tracing::warn!(%error, "ignoring the catalog cache"))
+            .ok()
+    }
+
+    fn decode_records(&self, mut content: &[u8]) -> Result<Catalog, StoreError> {
+        let name = self.path.display().to_string();
+        let mut batches = Vec::new();
+        while !content.is_empty() || batches.is_empty() {
+            let (record, rest) = content
+                .split_first_chunk()
+                .and_then(|(length, rest)| {
+                    rest.split_at_checked(u64::from_le_bytes(*length) as usize)
+                })
+                .ok_or_else(|| StoreError::from_corruption(&name, "truncated record"))?;
+            batches.push(decode_batch(&name, record)?);
+            content = rest;
+        }
+        let mut catalog = Catalog::with_scope(batches[0].cluster, self.scope);
+        catalog.apply_batches(&batches)?;
+        Ok(catalog)
+    }
+
+    /// Makes `catalog` durable. `previous` is the catalog of the last call. If the write fails,
+    /// the file is removed, so that a node with a full disk still learns of deleted timelines.
+    pub(super) fn store_catalog(
+        &mut self,
+        catalog: &Catalog,
+        previous: &Catalog,
+    ) -> Result<(), StoreError> {
+        let Err(error) = self.write_catalog(catalog, previous) else {
+            return Ok(());
+        };
+        tracing::warn!(%error, path = %self.path.display(), "cannot write the catalog cache");
+        self.appender = None;
+        match fs::remove_file(&self.path).and_then(|()| self.sync_directory()) {
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(StoreError::Io {
+                path: self.path.clone(),
+                cause,
+            }),
+            _ => Ok(()),
+        }
+    }
+
+    fn write_catalog(&mut self, catalog: &Catalog, previous: &Catalog) -> io::Result<()> {
+        if let Some(appender) = &mut self.appender {
+            let record = encode_record(&catalog.compute_batch(previous));
+            if let Some(remaining_bytes) = appender.remaining_bytes.checked_sub(record.len()) {
+                appender.remaining_bytes = remaining_bytes;
+                appender.file.write_all(&record)?;
+                return appender.file.sync_data();
+            }
+        }
+        let record = encode_record(&catalog.to_snapshot());
+        let temporary_path = self.path.with_extension("tmp");
+        fs::create_dir_all(&self.directory)?;
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(&record)?;
+        file.sync_data()?;
+        fs::rename(temporary_path, &self.path)?;
+        self.appender = Some(Appender {
+            file,
+            remaining_bytes: record.len() + REWRITE_SLACK_BYTES,
+        });
+        self.sync_directory()
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        File::open(&self.directory)?.sync_all()
+    }
+}
+
+fn encode_record(batch: &Batch) -> Vec<u8> {
+    let encoded = encode_batch(batch, [0; 16]);
+    [&(encoded.len() as u64).to_le_bytes()[..], &encoded].concat()
+}

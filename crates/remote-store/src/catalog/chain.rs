@@ -1,0 +1,194 @@
+//! Reads and extends the chain. Batch N is created only by a process that has read batch N - 1,
+//! and no batch is ever deleted, so the first missing key is the end of the chain.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use walbroker_core::catalog::{Batch, BatchError, Catalog, CatalogScope};
+use walbroker_core::{CatalogVersion, ClusterId};
+
+use crate::envelope::Envelope;
+use crate::keys::{SNAPSHOTS_PREFIX, format_batch_key, format_snapshot_key};
+use crate::store::run_blocking;
+use crate::{RemoteStore, StoreError};
+
+const BATCH_ENVELOPE: Envelope = Envelope {
+    magic: *b"WBCB",
+    version: 1,
+};
+
+/// A reader that starts from a snapshot reads at most about this many batches.
+pub(super) const SNAPSHOT_INTERVAL: u64 = 256;
+/// The older snapshot serves readers that listed before the newer one was stored.
+const RETAINED_SNAPSHOT_COUNT: usize = 2;
+const MAX_PARALLEL_READS: u64 = 16;
+/// The pauses between attempts to learn the outcome of a create whose request failed.
+const CREATE_RETRY_DELAYS_MS: [u64; 4] = [50, 200, 800, 2000];
+
+/// A batch or a snapshot.
+#[derive(Serialize, Deserialize)]
+struct StoredBatch<B> {
+    /// Random in the chain, so that two processes that commit equal batches cannot both win.
+    nonce: [u8; 16],
+    batch: B,
+}
+
+pub(super) fn encode_batch(batch: &Batch, nonce: [u8; 16]) -> Bytes {
+    BATCH_ENVELOPE.encode_value(&StoredBatch { nonce, batch })
+}
+
+pub(super) fn decode_batch(key: &str, encoded: &[u8]) -> Result<Batch, StoreError> {
+    Ok(BATCH_ENVELOPE
+        .decode_value::<StoredBatch<Batch>>(key, encoded)?
+        .batch)
+}
+
+/// Creates an empty catalog unless the store has one, and returns the id of its cluster.
+pub async fn initialize_cluster(store: &RemoteStore) -> Result<ClusterId, StoreError> {
+    let version = CatalogVersion(1);
+    loop {
+        if let Some(batch) = store.read_batch(format_batch_key(version)).await? {
+            return Ok(batch.cluster);
+        }
+        let batch = Batch {
+            cluster: rand::random::<u128>().into(),
+            version,
+            ..Batch::default()
+        };
+        store
+            .append_batch(version, encode_batch(&batch, rand::random()))
+            .await?;
+    }
+}
+
+impl RemoteStore {
+    /// Fails unless the chain has `version` and belongs to `cluster`.
+    pub(crate) async fn check_catalog_version(
+        &self,
+        cluster: ClusterId,
+        version: CatalogVersion,
+    ) -> Result<(), StoreError> {
+        match self.read_batch(format_batch_key(version)).await? {
+            Some(batch) if batch.cluster == cluster => Ok(()),
+            _ => Err(StoreError::WrongStore {
+                store: self.get_location().to_owned(),
+                cluster,
+                version,
+            }),
+        }
+    }
+
+    /// Returns whether `encoded` became batch `version`. False means that another batch did.
+    pub(super) async fn append_batch(
+        &self,
+        version: CatalogVersion,
+        encoded: Bytes,
+    ) -> Result<bool, StoreError> {
+        let key = format_batch_key(version);
+        let mut delays = CREATE_RETRY_DELAYS_MS
+            .into_iter()
+            .map(Duration::from_millis);
+        loop {
+            match self.create_object(&key, encoded.clone()).await {
+                Ok(_) => return Ok(true),
+                Err(StoreError::Mismatch { .. }) => return Ok(false),
+                Err(error) if error.is_transient() => {
+                    tokio::time::sleep(delays.next().ok_or(error)?).await
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Reads the current catalog from the latest snapshot and the batches after it.
+    pub(crate) async fn load_catalog(&self, scope: CatalogScope) -> Result<Catalog, StoreError> {
+        let mut batches = Vec::from_iter(self.read_latest_snapshot().await?);
+        let version = batches
+            .first()
+            .map(|snapshot| snapshot.version)
+            .unwrap_or_default();
+        batches.extend(self.read_batches_after(version).await?);
+        let Some(first) = batches.first() else {
+            return Err(StoreError::NotInitialized {
+                store: self.get_location().to_owned(),
+            });
+        };
+        Ok(apply_batches(Catalog::with_scope(first.cluster, scope), batches).await?)
+    }
+
+    /// Returns a catalog that includes `batches`, which follow `catalog`.
+    pub(super) async fn advance_catalog(
+        &self,
+        catalog: &Catalog,
+        batches: Vec<Batch>,
+    ) -> Result<Catalog, StoreError> {
+        match apply_batches(catalog.clone(), batches).await {
+            Err(BatchError::ShardGained(_)) => self.load_catalog(catalog.get_scope()).await,
+            result => Ok(result?),
+        }
+    }
+
+    /// Returns every batch after `version` that existed when the call began.
+    pub(super) async fn read_batches_after(
+        &self,
+        version: CatalogVersion,
+    ) -> Result<Vec<Batch>, StoreError> {
+        let mut batches = Vec::new();
+        loop {
+            let first = version.0 + 1 + batches.len() as u64;
+            let window = (batches.len() as u64).clamp(1, MAX_PARALLEL_READS);
+            let reads = (first..first + window)
+                .map(|version| self.read_batch(format_batch_key(CatalogVersion(version))));
+            for batch in try_join_all(reads).await? {
+                match batch {
+                    Some(batch) => batches.push(batch),
+                    None => return Ok(batches),
+                }
+            }
+        }
+    }
+
+    async fn read_batch(&self, key: String) -> Result<Option<Batch>, StoreError> {
+        match self.read_object(&key).await? {
+            Some(encoded) if encoded.len() > 16 << 10 => {
+                run_blocking(move || decode_batch(&key, &encoded))
+                    .await
+                    .map(Some)
+            }
+            Some(encoded) => decode_batch(&key, &encoded).map(Some),
+            None => Ok(None),
+        }
+    }
+
+    async fn read_latest_snapshot(&self) -> Result<Option<Batch>, StoreError> {
+        for object in self.list_objects(SNAPSHOTS_PREFIX).await?.into_iter().rev() {
+            match self.read_batch(object.key).await {
+                Ok(None) => {}
+                // The chain holds everything that a snapshot does.
+                Err(error @ StoreError::Corrupt { .. }) => {
+                    tracing::warn!(%error, "skipping a catalog snapshot")
+                }
+                result => return result,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Stores the current catalog as a snapshot, and deletes superseded snapshots.
+    pub(super) async fn write_snapshot(&self) -> Result<(), StoreError> {
+        let catalog = self.load_catalog(CatalogScope::All).await?;
+        let key = format_snapshot_key(catalog.get_version());
+        let encoded = run_blocking(move || encode_batch(&catalog.to_snapshot(), [0; 16])).await;
+        self.create_object(&key, encoded).await?;
+        let snapshots = self.list_objects(SNAPSHOTS_PREFIX).await?;
+        let superseded = snapshots.into_iter().rev().skip(RETAINED_SNAPSHOT_COUNT);
+        let keys = superseded.map(|object| object.key).collect();
+        self.delete_objects(keys).await
+    }
+}
+
+async fn apply_batches(mut catalog: Catalog, batches: Vec<Batch>) -> Result<Catalog, BatchError> {
+    run_blocking(move || catalog.apply_batches(&batches).map(|()| catalog)).await
+}

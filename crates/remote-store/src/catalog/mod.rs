@@ -1,0 +1,9 @@
+//! The catalog as a chain of immutable batches in the object store.
+
+mod cache;
+mod chain;
+mod client;
+mod operations;
+
+pub use chain::initialize_cluster;
+pub use client::{CatalogClient, MAX_CHANGES_PER_COMMIT};

@@ -1,0 +1,90 @@
+//! The common commits.
+
+use walbroker_core::catalog::{Change, NodeRegistration, TimelineRequest, TimelineSpec};
+use walbroker_core::{Generation, NodeId, ShardId, TimelineId};
+
+use super::CatalogClient;
+use crate::StoreError;
+
+impl CatalogClient {
+    /// Adds a node or updates its address. It sends no request if this process's catalog already
+    /// has the registration, so that a node restarts while the store is down.
+    pub async fn register_node(&self, registration: NodeRegistration) -> Result<(), StoreError> {
+        let changes = vec![Change::RegisterNode(registration)];
+        if self.get_catalog().plan_batch(changes.clone())?.is_empty() {
+            return Ok(());
+        }
+        self.commit_changes(|_| Ok(changes.clone())).await.map(drop)
+    }
+
+    /// Returns a generation of `node` that is above all earlier ones and that no other call returns.
+    pub async fn advance_generation(&self, node: NodeId) -> Result<Generation, StoreError> {
+        self.commit_generation(node, None).await
+    }
+
+    /// Does [`Self::register_node`] and [`Self::advance_generation`] in one commit.
+    pub async fn register_generation(
+        &self,
+        registration: NodeRegistration,
+    ) -> Result<Generation, StoreError> {
+        self.commit_generation(registration.id, Some(Change::RegisterNode(registration)))
+            .await
+    }
+
+    async fn commit_generation(
+        &self,
+        node: NodeId,
+        registration: Option<Change>,
+    ) -> Result<Generation, StoreError> {
+        let mut previous = Generation(0);
+        self.commit_changes(|catalog| {
+            previous = catalog
+                .get_node(node)
+                .map(|spec| spec.generation)
+                .unwrap_or_default();
+            Ok(registration
+                .iter()
+                .cloned()
+                .chain([Change::AdvanceGeneration(node)])
+                .collect())
+        })
+        .await?;
+        Ok(previous.next())
+    }
+
+    /// Places and creates all of `requests` or none, and returns their specs in the same order.
+    pub async fn create_timelines(
+        &self,
+        requests: &[TimelineRequest],
+    ) -> Result<Vec<TimelineSpec>, StoreError> {
+        let mut specs = Vec::new();
+        self.commit_changes(|catalog| {
+            specs = catalog.place_timelines(requests)?;
+            Ok(specs.iter().copied().map(Change::CreateTimeline).collect())
+        })
+        .await?;
+        Ok(specs)
+    }
+
+    /// Deletes all of `timelines` or none. The nodes then free their disk space and objects.
+    pub async fn delete_timelines(&self, timelines: &[TimelineId]) -> Result<(), StoreError> {
+        self.commit_changes(|_| {
+            Ok(timelines
+                .iter()
+                .copied()
+                .map(Change::DeleteTimeline)
+                .collect())
+        })
+        .await
+        .map(drop)
+    }
+
+    /// Gives each shard to the page server beside it, whoever owns it now.
+    pub async fn assign_shards(&self, assignments: &[(ShardId, NodeId)]) -> Result<(), StoreError> {
+        let changes: Vec<_> = assignments
+            .iter()
+            .map(|&(shard, owner)| Change::AssignShard { shard, owner })
+            .collect();
+        self.commit_changes(|_| Ok(changes.clone())).await.map(drop)
+    }
+}

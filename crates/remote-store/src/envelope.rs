@@ -1,0 +1,49 @@
+//! The framing of every structured object: magic, format version, postcard body, checksum.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::StoreError;
+
+/// One kind of object at one format version.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Envelope {
+    pub(crate) magic: [u8; 4],
+    pub(crate) version: u32,
+}
+
+impl Envelope {
+    pub(crate) fn encode_value(self, value: &impl Serialize) -> Bytes {
+        let header = [self.magic, self.version.to_le_bytes()].concat();
+        let mut encoded =
+            postcard::to_extend(value, header).expect("stored types are serializable");
+        encoded.extend(xxh3_64(&encoded).to_le_bytes());
+        encoded.into()
+    }
+
+    /// Decodes `encoded`. Errors name `key`.
+    pub(crate) fn decode_value<'a, T: Deserialize<'a>>(
+        self,
+        key: &str,
+        encoded: &'a [u8],
+    ) -> Result<T, StoreError> {
+        let (content, _) = encoded
+            .split_last_chunk()
+            .filter(|(content, checksum)| xxh3_64(content) == u64::from_le_bytes(**checksum))
+            .ok_or_else(|| StoreError::from_corruption(key, "checksum mismatch"))?;
+        let (version, body) = content
+            .strip_prefix(&self.magic)
+            .and_then(<[u8]>::split_first_chunk)
+            .ok_or_else(|| StoreError::from_corruption(key, "wrong magic number"))?;
+        let version = u32::from_le_bytes(*version);
+        if version != self.version {
+            return Err(StoreError::UnsupportedVersion {
+                key: key.to_owned(),
+                version,
+                supported: self.version,
+            });
+        }
+        postcard::from_bytes(body).map_err(|error| StoreError::from_corruption(key, error))
+    }
+}

@@ -1,0 +1,96 @@
+//! The errors of the object store and the catalog chain.
+
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use thiserror::Error;
+use walbroker_core::catalog::{BatchError, CatalogError};
+use walbroker_core::{CatalogVersion, ClusterId};
+
+/// Why a request to the object store failed. A write that failed with [`Self::Request`] or
+/// [`Self::Timeout`] may have taken effect, or may still take effect.
+#[derive(Debug, Error)]
+pub enum StoreError {
+    #[error("invalid store settings: {0}")]
+    InvalidSettings(String),
+    #[error("invalid store request: {0}")]
+    InvalidRequest(String),
+    #[error("the object store request for {key} failed: {cause}")]
+    Request {
+        key: String,
+        cause: Box<object_store::Error>,
+    },
+    #[error("the object store request for {key} exceeded its timeout of {timeout:.1?}")]
+    Timeout { key: String, timeout: Duration },
+    #[error("object {key} does not exist")]
+    NotFound { key: String },
+    #[error("the object store reported a conflict for {key} and stored nothing")]
+    Conflict { key: String },
+    #[error("object {key} already exists with different content")]
+    Mismatch { key: String },
+    #[error("object {key} is corrupt: {reason}")]
+    Corrupt { key: String, reason: String },
+    #[error(
+        "object {key} has format version {version}, but this release reads version {supported}"
+    )]
+    UnsupportedVersion {
+        key: String,
+        version: u32,
+        supported: u32,
+    },
+    #[error(
+        "the object store {store} ignores conditional writes (If-None-Match), so it cannot hold a cluster"
+    )]
+    NoConditionalWrites { store: String },
+    #[error("the object store {store} holds no cluster catalog")]
+    NotInitialized { store: String },
+    #[error(
+        "the object store {store} lacks version {version} of the catalog of cluster {cluster}, which this node has cached"
+    )]
+    WrongStore {
+        store: String,
+        cluster: ClusterId,
+        version: CatalogVersion,
+    },
+    #[error("other processes committed to the catalog first in each of {attempt_count} attempts")]
+    Contention { attempt_count: u32 },
+    #[error("cannot access {}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+    #[error(transparent)]
+    Batch(#[from] BatchError),
+}
+
+impl StoreError {
+    /// Returns whether the same request may succeed later without an operator's action.
+    pub fn is_transient(&self) -> bool {
+        matches!(
+            self,
+            Self::Request { .. }
+                | Self::Timeout { .. }
+                | Self::Conflict { .. }
+                | Self::Contention { .. }
+        )
+    }
+
+    pub(crate) fn from_request(key: &str, cause: object_store::Error) -> Self {
+        let key = key.to_owned();
+        match cause {
+            object_store::Error::NotFound { .. } => Self::NotFound { key },
+            object_store::Error::AlreadyExists { .. } => Self::Conflict { key },
+            cause => Self::Request {
+                key,
+                cause: Box::new(cause),
+            },
+        }
+    }
+
+    pub(crate) fn from_corruption(key: &str, reason: impl ToString) -> Self {
+        Self::Corrupt {
+            key: key.to_owned(),
+            reason: reason.to_string(),
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! The key layout of the object store. Keys hold only numbers and ids, never users' text.
+
+use walbroker_core::storage::TailId;
+use walbroker_core::{CatalogVersion, NodeId, SegmentIndex, TimelineId};
+
+/// The prefix of the catalog's batches and snapshots.
+pub const CATALOG_PREFIX: &str = "catalog/";
+/// The prefix of the page servers' objects and manifests.
+pub const CHECKPOINTS_PREFIX: &str = "checkpoints/";
+/// The prefix of the objects that test the store.
+pub const PROBES_PREFIX: &str = "probes/";
+/// The prefix of complete segments.
+pub const SEGMENTS_PREFIX: &str = "segments/";
+/// The prefix of offloaded incomplete segments.
+pub const TAILS_PREFIX: &str = "tails/";
+
+pub(crate) const SNAPSHOTS_PREFIX: &str = "catalog/snapshots/";
+
+pub(crate) fn format_batch_key(version: CatalogVersion) -> String {
+    format!("{CATALOG_PREFIX}batches/{version:020}")
+}
+
+pub(crate) fn format_snapshot_key(version: CatalogVersion) -> String {
+    format!("{SNAPSHOTS_PREFIX}{version:020}")
+}
+
+/// Returns the prefix of all segments of `timeline`.
+pub fn format_segment_prefix(timeline: TimelineId) -> String {
+    format!("{SEGMENTS_PREFIX}{timeline}/")
+}
+
+/// Returns the key of a segment. A timeline's keys sort by index.
+pub fn format_segment_key(timeline: TimelineId, index: SegmentIndex) -> String {
+    format!("{}{index:020}", format_segment_prefix(timeline))
+}
+
+/// Inverts [`format_segment_key`].
+pub fn parse_segment_key(key: &str) -> Option<(TimelineId, SegmentIndex)> {
+    let (timeline, index) = key.strip_prefix(SEGMENTS_PREFIX)?.split_once('/')?;
+    Some((timeline.parse().ok()?, index.parse().ok()?))
+}
+
+/// Returns the prefix of all tail objects of `node`.
+pub fn format_tail_prefix(node: NodeId) -> String {
+    format!("{TAILS_PREFIX}{node}/")
+}
+
+/// Returns the key of a tail object. It ends in the format version, because a ranged read would
+/// not see a header.
+pub fn format_tail_key(node: NodeId, id: TailId) -> String {
+    let TailId {
+        generation,
+        boot_count,
+        sequence,
+    } = id;
+    format!(
+        "{}{generation}-{boot_count}-{sequence}.v1",
+        format_tail_prefix(node)
+    )
+}
+
+/// Inverts [`format_tail_key`].
+pub fn parse_tail_key(key: &str) -> Option<(NodeId, TailId)> {
+    let (node, name) = key.strip_prefix(TAILS_PREFIX)?.split_once('/')?;
+    let mut numbers = name.strip_suffix(".v1")?.splitn(3, '-');
+    let id = TailId {
+        generation: numbers.next()?.parse().ok()?,
+        boot_count: numbers.next()?.parse().ok()?,
+        sequence: numbers.next()?.parse().ok()?,
+    };
+    Some((node.parse().ok()?, id))
+}

@@ -1,0 +1,111 @@
+//! Complete segments. An object is exactly the log's bytes, so that other tools can read it.
+//!
+//! On S3, a metadata header holds one checksum per block, so that ranged reads are verified too.
+//! A directory store has no metadata, and reads verify only the object's length.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use object_store::{Attribute, Attributes};
+use walbroker_core::{Lsn, SegmentIndex, SegmentSize, TimelineId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::keys::format_segment_key;
+use crate::{CreateOutcome, RemoteStore, StoreError};
+
+const CHECKSUMS_ATTRIBUTE: Attribute =
+    Attribute::Metadata(std::borrow::Cow::Borrowed("walbroker-checksums-v1"));
+const CHECKSUM_DIGITS: usize = 8;
+
+/// At most 128 blocks keep the header at half of S3's 2 KiB limit on metadata.
+fn get_block_bytes(segment_size: SegmentSize) -> u64 {
+    (segment_size.to_bytes() / 128)
+        .max(64 << 10)
+        .min(segment_size.to_bytes())
+}
+
+fn format_checksums(data: &[u8], block_bytes: u64) -> String {
+    data.chunks(block_bytes as usize)
+        .map(|block| format!("{:0CHECKSUM_DIGITS$x}", xxh3_64(block) as u32))
+        .collect()
+}
+
+impl RemoteStore {
+    /// Stores a complete, committed segment unless it is stored already.
+    ///
+    /// `Ok` proves that the store holds exactly `data`. [`StoreError::Mismatch`] means that it
+    /// holds other bytes. After any other error, the call may be repeated.
+    pub async fn upload_segment(
+        &self,
+        timeline: TimelineId,
+        index: SegmentIndex,
+        data: Bytes,
+    ) -> Result<CreateOutcome, StoreError> {
+        let segment_size = SegmentSize::try_from(data.len() as u64)
+            .map_err(|error| StoreError::InvalidRequest(error.to_string()))?;
+        let checksums = format_checksums(&data, get_block_bytes(segment_size));
+        let attributes = Attributes::from_iter([(CHECKSUMS_ATTRIBUTE, checksums)]);
+        self.create_object_with_attributes(&format_segment_key(timeline, index), data, attributes)
+            .await
+    }
+
+    /// Returns exactly the bytes of `range`, which may span several uploaded segments.
+    pub async fn read_segment_range(
+        &self,
+        timeline: TimelineId,
+        segment_size: SegmentSize,
+        range: Range<Lsn>,
+    ) -> Result<Bytes, StoreError> {
+        let mut parts = Vec::new();
+        let mut lsn = range.start;
+        while lsn < range.end {
+            let index = segment_size.get_index(lsn);
+            let segment = segment_size.get_range(index);
+            let end_lsn = segment.end.min(range.end);
+            let offsets = lsn - segment.start..end_lsn - segment.start;
+            let key = format_segment_key(timeline, index);
+            parts.push(self.read_segment_part(&key, segment_size, offsets).await?);
+            lsn = end_lsn;
+        }
+        Ok(match parts.as_slice() {
+            [part] => part.clone(),
+            parts => parts.concat().into(),
+        })
+    }
+
+    async fn read_segment_part(
+        &self,
+        key: &str,
+        segment_size: SegmentSize,
+        offsets: Range<u64>,
+    ) -> Result<Bytes, StoreError> {
+        let block_bytes = get_block_bytes(segment_size);
+        let first_block = offsets.start / block_bytes;
+        let aligned = first_block * block_bytes..offsets.end.next_multiple_of(block_bytes);
+        let part = self.read_part(key, Some(aligned.clone())).await?;
+        if part.object_bytes != segment_size.to_bytes()
+            || part.data.len() as u64 != aligned.end - aligned.start
+        {
+            let reason = format!(
+                "it has {} bytes, but segment_size is {}",
+                part.object_bytes,
+                segment_size.to_bytes()
+            );
+            return Err(StoreError::from_corruption(key, reason));
+        }
+        if let Some(checksums) = part.attributes.get(&CHECKSUMS_ATTRIBUTE) {
+            let expected = checksums
+                .get(first_block as usize * CHECKSUM_DIGITS..)
+                .unwrap_or("");
+            if !expected.starts_with(&format_checksums(&part.data, block_bytes)) {
+                return Err(StoreError::from_corruption(
+                    key,
+                    format!("checksum mismatch in bytes {aligned:?}"),
+                ));
+            }
+        }
+        Ok(part.data.slice(
+            (offsets.start - aligned.start) as usize..(offsets.end - aligned.start) as usize,
+        ))
+    }
+}

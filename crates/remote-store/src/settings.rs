@@ -1,0 +1,144 @@
+//! Where the object store is, and how to reach it.
+
+use std::fmt;
+use std::path::Path;
+use std::time::Duration;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
+use serde::{Deserialize, Serialize};
+
+use crate::StoreError;
+
+/// A hung PUT of a 16 MiB segment then fails after 10 s, which leaves time for two more attempts
+/// within the 30 s upload promise.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The location of the object store.
+#[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args, Serialize, Deserialize)]
+#[serde(default)]
+pub struct StoreSettings {
+    /// The object store: a directory, or s3://BUCKET/PREFIX with credentials from AWS_* variables
+    #[arg(long, env = "WALBROKER_STORE", value_name = "LOCATION")]
+    pub store: Option<String>,
+
+    /// The URL of an S3-compatible service other than AWS
+    #[arg(long, env = "WALBROKER_STORE_ENDPOINT", value_name = "URL")]
+    pub store_endpoint: Option<String>,
+
+    /// The timeout of a store request, plus as much again per 16 MiB of its body [default: 5s]
+    #[arg(long, env = "WALBROKER_STORE_TIMEOUT", value_name = "DURATION")]
+    #[arg(value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    pub store_timeout: Option<Duration>,
+
+    /// Replaces the environment's credentials. No flag or file sets it.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub credentials: Option<StoreCredentials>,
+}
+
+/// Static S3 credentials. `Debug` omits their values.
+#[derive(Clone, PartialEq, Eq)]
+pub struct StoreCredentials {
+    pub access_key_id: String,
+    pub secret_access_key: String,
+}
+
+impl fmt::Debug for StoreCredentials {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("StoreCredentials")
+            .finish_non_exhaustive()
+    }
+}
+
+impl StoreSettings {
+    /// Selects a directory, which [`crate::RemoteStore::open`] creates if necessary.
+    pub fn from_directory(directory: impl AsRef<Path>) -> Self {
+        Self {
+            store: Some(directory.as_ref().display().to_string()),
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn get_timeout(&self) -> Result<Duration, StoreError> {
+        let timeout = self.store_timeout.unwrap_or(DEFAULT_TIMEOUT);
+        if timeout.is_zero() || timeout > 2 * DEFAULT_TIMEOUT {
+            return Err(StoreError::InvalidSettings(format!(
+                "store_timeout is {timeout:?}, but a retry within the 30 s upload promise needs a value above 0 and at most 10s"
+            )));
+        }
+        Ok(timeout)
+    }
+
+    /// Builds the client for `location`, which is `BUCKET` or `BUCKET/PREFIX`.
+    pub(crate) fn build_s3_backend(
+        &self,
+        location: &str,
+    ) -> Result<Box<dyn ObjectStore>, StoreError> {
+        let to_error = |reason: &dyn fmt::Display| {
+            StoreError::InvalidSettings(format!("store s3://{location}: {reason}"))
+        };
+        let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+        let is_bucket_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+        if bucket.is_empty() || !bucket.bytes().all(is_bucket_byte) {
+            return Err(to_error(&"invalid bucket name"));
+        }
+        let prefix = object_store::path::Path::parse(prefix).map_err(|error| to_error(&error))?;
+        let mut builder = AmazonS3Builder::from_env()
+            .with_bucket_name(bucket)
+            // The signed CRC header protects the body at a tenth of the CPU cost of SHA-256.
+            .with_checksum_algorithm(Checksum::CRC64NVME)
+            .with_unsigned_payload(true)
+            // `RemoteStore` applies timeouts by body size. This one only bounds a listing's page.
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "300s")
+            .with_retry(RetryConfig {
+                backoff: BackoffConfig {
+                    init_backoff: Duration::from_millis(25),
+                    ..BackoffConfig::default()
+                },
+                max_retries: 2,
+                retry_timeout: self.get_timeout()?,
+            });
+        if let Some(endpoint) = &self.store_endpoint {
+            let is_plaintext = endpoint.starts_with("http://");
+            if !is_plaintext && !endpoint.starts_with("https://") {
+                return Err(to_error(
+                    &"store_endpoint must start with http:// or https://",
+                ));
+            }
+            builder = builder
+                .with_endpoint(endpoint)
+                .with_allow_http(is_plaintext);
+        }
+        if let Some(credentials) = &self.credentials {
+            builder = builder
+                .with_access_key_id(&credentials.access_key_id)
+                .with_secret_access_key(&credentials.secret_access_key);
+        }
+        let client = builder.build().map_err(|error| to_error(&error))?;
+        Ok(Box::new(PrefixStore::new(client, prefix)))
+    }
+
+    pub(crate) fn build_directory_backend(
+        &self,
+        directory: &str,
+    ) -> Result<Box<dyn ObjectStore>, StoreError> {
+        let to_error = |reason: &dyn fmt::Display| {
+            StoreError::InvalidSettings(format!("store {directory:?}: {reason}"))
+        };
+        if directory.is_empty() || directory.contains("://") {
+            return Err(to_error(&"expected a directory or s3://BUCKET/PREFIX"));
+        }
+        if self.store_endpoint.is_some() {
+            return Err(to_error(&"store_endpoint applies only to an s3:// store"));
+        }
+        std::fs::create_dir_all(directory).map_err(|error| to_error(&error))?;
+        let backend =
+            LocalFileSystem::new_with_prefix(directory).map_err(|error| to_error(&error))?;
+        Ok(Box::new(backend.with_fsync(true)))
+    }
+}

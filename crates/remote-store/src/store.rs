@@ -1,0 +1,322 @@
+//! Requests to the object store, each with a timeout.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{Attributes, GetOptions, ObjectStore, PutMode, PutOptions};
+use tokio::sync::OnceCell;
+use walbroker_core::{CatalogVersion, ClusterId, NodeId};
+
+use crate::keys::PROBES_PREFIX;
+use crate::{StoreError, StoreSettings};
+
+/// The body size that doubles a request's timeout.
+const TIMEOUT_UNIT_BYTES: f64 = (16 << 20) as f64;
+
+/// The result of a conditional create. In both cases the store holds the given content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CreateOutcome {
+    Created,
+    /// The object existed, possibly from an attempt of this call whose reply was lost.
+    AlreadyStored,
+}
+
+/// An entry of a listing.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StoredObject {
+    pub key: String,
+    pub byte_count: u64,
+}
+
+/// The reply to a read.
+pub(crate) struct ObjectPart {
+    pub(crate) data: Bytes,
+    pub(crate) object_bytes: u64,
+    pub(crate) attributes: Attributes,
+}
+
+/// A handle to the object store. Clones share their connections.
+#[derive(Clone)]
+pub struct RemoteStore {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    backend: Box<dyn ObjectStore>,
+    location: String,
+    /// `None` for S3.
+    directory: Option<PathBuf>,
+    timeout: Duration,
+    expected_catalog: OnceLock<(ClusterId, CatalogVersion)>,
+    /// Set once the store has passed the checks that precede the first conditional create.
+    validation: OnceCell<()>,
+}
+
+impl std::fmt::Debug for RemoteStore {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_tuple("RemoteStore")
+            .field(&self.shared.location)
+            .finish()
+    }
+}
+
+impl RemoteStore {
+    /// Validates `settings` and sends no request.
+    pub fn open(settings: &StoreSettings) -> Result<Self, StoreError> {
+        let location = settings.store.clone().ok_or_else(|| {
+            StoreError::InvalidSettings(
+                "store is not set: pass --store or set WALBROKER_STORE".to_owned(),
+            )
+        })?;
+        let timeout = settings.get_timeout()?;
+        let (backend, directory) = match location.strip_prefix("s3://") {
+            Some(bucket_and_prefix) => (settings.build_s3_backend(bucket_and_prefix)?, None),
+            None => (
+                settings.build_directory_backend(&location)?,
+                Some(PathBuf::from(&location)),
+            ),
+        };
+        let shared = Shared {
+            backend,
+            location,
+            directory,
+            timeout,
+            expected_catalog: OnceLock::new(),
+            validation: OnceCell::new(),
+        };
+        Ok(Self {
+            shared: Arc::new(shared),
+        })
+    }
+
+    /// Returns the directory or `s3://` URL of the store.
+    pub fn get_location(&self) -> &str {
+        &self.shared.location
+    }
+
+    /// Fails with [`StoreError::NoConditionalWrites`] if a conditional create overwrites an object.
+    /// The first conditional create of each handle runs this check by itself.
+    pub async fn check_conditional_writes(&self) -> Result<(), StoreError> {
+        let key = format!("{PROBES_PREFIX}conditional-write");
+        for _ in 0..2 {
+            match self
+                .send_put(&key, Bytes::from_static(b"probe"), PutMode::Create.into())
+                .await
+            {
+                Err(StoreError::Conflict { .. }) => return Ok(()),
+                result => result?,
+            }
+        }
+        Err(StoreError::NoConditionalWrites {
+            store: self.shared.location.clone(),
+        })
+    }
+
+    /// Writes a small object, to learn whether the store accepts writes from this process.
+    pub async fn probe_write(&self, node: NodeId) -> Result<(), StoreError> {
+        self.validate_store().await?;
+        let key = format!("{PROBES_PREFIX}node-{node}");
+        self.send_put(&key, Bytes::from_static(b"probe"), PutOptions::default())
+            .await
+    }
+
+    /// Refuses writes until the store proves to hold this catalog version. A node that started
+    /// from its cache with a wrong `store` setting would otherwise upload there and trim.
+    pub(crate) fn expect_catalog(&self, cluster: ClusterId, version: CatalogVersion) {
+        self.shared
+            .expected_catalog
+            .get_or_init(|| (cluster, version));
+    }
+
+    pub(crate) async fn validate_store(&self) -> Result<(), StoreError> {
+        let validation = self.shared.validation.get_or_try_init(|| async {
+            if let Some(&(cluster, version)) = self.shared.expected_catalog.get() {
+                self.check_catalog_version(cluster, version).await?;
+            }
+            self.check_conditional_writes().await
+        });
+        // Callers queue on the cell, so each needs a timeout of its own.
+        let timeout = self.shared.timeout;
+        let to_error = |_| StoreError::Timeout {
+            key: PROBES_PREFIX.to_owned(),
+            timeout,
+        };
+        tokio::time::timeout(timeout, validation)
+            .await
+            .map_err(to_error)?
+            .copied()
+    }
+
+    /// Creates `key` unless it exists. `Ok` proves that the store holds exactly `data`, and
+    /// [`StoreError::Mismatch`] that it holds something else. Any other error leaves the outcome
+    /// unknown, and repeating the call with the same `data` settles it.
+    ///
+    /// A caller that must know whether it won a race includes a random number in `data`.
+    pub(crate) async fn create_object(
+        &self,
+        key: &str,
+        data: Bytes,
+    ) -> Result<CreateOutcome, StoreError> {
+        self.create_object_with_attributes(key, data, Attributes::new())
+            .await
+    }
+
+    /// A directory store does not keep `attributes`.
+    pub(crate) async fn create_object_with_attributes(
+        &self,
+        key: &str,
+        data: Bytes,
+        attributes: Attributes,
+    ) -> Result<CreateOutcome, StoreError> {
+        self.validate_store().await?;
+        let mut options = PutOptions::from(PutMode::Create);
+        if self.shared.directory.is_none() {
+            options.attributes = attributes;
+        }
+        let put_error = match self.send_put(key, data.clone(), options).await {
+            Ok(()) => return Ok(CreateOutcome::Created),
+            Err(error @ StoreError::Timeout { .. }) => return Err(error),
+            Err(error) => error,
+        };
+        // A conflict may be a 409 that stored nothing, and a failed request may have stored the
+        // object, so only the stored content decides.
+        match self.read_object(key).await {
+            Ok(Some(stored)) if stored == data => {
+                self.sync_directory_entry(key).await?;
+                Ok(CreateOutcome::AlreadyStored)
+            }
+            Ok(Some(_)) => Err(StoreError::Mismatch {
+                key: key.to_owned(),
+            }),
+            Err(read_error) if matches!(put_error, StoreError::Conflict { .. }) => Err(read_error),
+            Ok(None) | Err(_) => Err(put_error),
+        }
+    }
+
+    /// The process that created `key` may have died between its link and its directory fsync.
+    async fn sync_directory_entry(&self, key: &str) -> Result<(), StoreError> {
+        let Some(directory) = &self.shared.directory else {
+            return Ok(());
+        };
+        let mut path = directory.join(key);
+        path.pop();
+        let result = async { tokio::fs::File::open(&path).await?.sync_all().await }.await;
+        result.map_err(|cause| StoreError::Io { path, cause })
+    }
+
+    async fn send_put(
+        &self,
+        key: &str,
+        data: Bytes,
+        options: PutOptions,
+    ) -> Result<(), StoreError> {
+        let (path, byte_count) = (Path::from(key), data.len() as u64);
+        let request = self.shared.backend.put_opts(&path, data.into(), options);
+        match self.await_request(key, byte_count, request).await {
+            Err(StoreError::NotFound { .. }) => Err(StoreError::InvalidSettings(format!(
+                "the bucket of store {} does not exist",
+                self.shared.location
+            ))),
+            result => result.map(drop),
+        }
+    }
+
+    /// Returns the content of `key` without verification, or `None` if it does not exist.
+    pub async fn read_object(&self, key: &str) -> Result<Option<Bytes>, StoreError> {
+        match self.read_part(key, None).await {
+            Ok(part) => Ok(Some(part.data)),
+            Err(StoreError::NotFound { .. }) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Reads the whole object, or a non-empty `range` that is cut at the end of the object.
+    pub(crate) async fn read_part(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<ObjectPart, StoreError> {
+        let path = Path::from(key);
+        let request = self
+            .shared
+            .backend
+            .get_opts(&path, GetOptions::new().with_range(range));
+        let reply = self.await_request(key, 0, request).await?;
+        let byte_count = reply.range.end - reply.range.start;
+        Ok(ObjectPart {
+            object_bytes: reply.meta.size,
+            attributes: reply.attributes.clone(),
+            data: self.await_request(key, byte_count, reply.bytes()).await?,
+        })
+    }
+
+    /// Lists in key order every object below `prefix`, which consists of whole path components.
+    pub async fn list_objects(&self, prefix: &str) -> Result<Vec<StoredObject>, StoreError> {
+        let mut listing = self.shared.backend.list(Some(&Path::from(prefix)));
+        let mut objects = Vec::new();
+        while let Some(entry) = self.await_request(prefix, 0, listing.try_next()).await? {
+            objects.push(StoredObject {
+                key: entry.location.into(),
+                byte_count: entry.size,
+            });
+        }
+        objects.sort_unstable();
+        Ok(objects)
+    }
+
+    /// Deletes `keys`. A key that does not exist is no error.
+    pub(crate) async fn delete_objects(&self, keys: Vec<String>) -> Result<(), StoreError> {
+        let Some(first_key) = keys.first().cloned() else {
+            return Ok(());
+        };
+        let paths = stream::iter(keys).map(|key| Ok(Path::from(key))).boxed();
+        let mut deletions = self.shared.backend.delete_stream(paths);
+        loop {
+            match self
+                .await_request(&first_key, 0, deletions.try_next())
+                .await
+            {
+                Ok(Some(_)) | Err(StoreError::NotFound { .. }) => {}
+                Ok(None) => return Ok(()),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn await_request<T>(
+        &self,
+        key: &str,
+        body_bytes: u64,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T, StoreError> {
+        let timeout = self
+            .shared
+            .timeout
+            .mul_f64(1.0 + body_bytes as f64 / TIMEOUT_UNIT_BYTES);
+        match tokio::time::timeout(timeout, request).await {
+            Ok(result) => result.map_err(|cause| StoreError::from_request(key, cause)),
+            Err(_) => Err(StoreError::Timeout {
+                key: key.to_owned(),
+                timeout,
+            }),
+        }
+    }
+}
+
+/// Runs CPU or disk work off the caller's thread, which may be a node's only event loop.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and drops the calling task next.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,145 @@
+//! Objects in which one log node offloads the incomplete segments of many timelines.
+//!
+//! The node's bytes are cut into blocks, each followed by its checksum, so that any range can be
+//! read and verified with one request.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use walbroker_core::NodeId;
+use walbroker_core::storage::TailId;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::keys::{format_tail_key, format_tail_prefix, parse_tail_key};
+use crate::store::run_blocking;
+use crate::{RemoteStore, StoreError};
+
+const PAYLOAD_BYTES: u64 = 4096;
+const BLOCK_BYTES: u64 = PAYLOAD_BYTES + size_of::<u64>() as u64;
+
+/// The seed binds a block to its key and index, so that a misplaced block is detected.
+fn compute_checksum(key: &str, block_index: u64, payload: &[u8]) -> [u8; 8] {
+    xxh3_64_with_seed(payload, xxh3_64(key.as_bytes()) ^ block_index).to_le_bytes()
+}
+
+fn encode_blocks(key: &str, data: &[u8]) -> Bytes {
+    let mut encoded =
+        Vec::with_capacity(data.len().div_ceil(PAYLOAD_BYTES as usize) * BLOCK_BYTES as usize);
+    for (block_index, payload) in (0..).zip(data.chunks(PAYLOAD_BYTES as usize)) {
+        encoded.extend_from_slice(payload);
+        encoded.extend(compute_checksum(key, block_index, payload));
+    }
+    encoded.into()
+}
+
+/// Returns the byte range of the blocks that hold the payload `range`.
+fn get_encoded_range(range: &Range<u64>) -> Range<u64> {
+    (range.start / PAYLOAD_BYTES).saturating_mul(BLOCK_BYTES)
+        ..range
+            .end
+            .div_ceil(PAYLOAD_BYTES)
+            .saturating_mul(BLOCK_BYTES)
+}
+
+/// Extracts the payload `range` from `encoded`, which starts with the first block of that range.
+fn decode_blocks(key: &str, encoded: &[u8], range: Range<u64>) -> Result<Bytes, StoreError> {
+    let first_block = range.start / PAYLOAD_BYTES;
+    let mut data = Vec::with_capacity(encoded.len());
+    for (block_index, block) in (first_block..).zip(encoded.chunks(BLOCK_BYTES as usize)) {
+        let (payload, _) = block
+            .split_last_chunk()
+            .filter(|(payload, checksum)| compute_checksum(key, block_index, payload) == **checksum)
+            .ok_or_else(|| {
+                StoreError::from_corruption(
+                    key,
+                    format!("checksum mismatch in block {block_index}"),
+                )
+            })?;
+        data.extend_from_slice(payload);
+    }
+    let first_offset = first_block * PAYLOAD_BYTES;
+    if range.end - first_offset > data.len() as u64 {
+        return Err(StoreError::from_corruption(
+            key,
+            format!("it ends before offset {}", range.end),
+        ));
+    }
+    Ok(Bytes::from(data)
+        .slice((range.start - first_offset) as usize..(range.end - first_offset) as usize))
+}
+
+impl RemoteStore {
+    /// Stores a tail object. After an error, the call may be repeated with the same `data`.
+    pub async fn put_tail(&self, node: NodeId, id: TailId, data: Bytes) -> Result<(), StoreError> {
+        let encoded = run_blocking(move || encode_blocks(&format_tail_key(node, id), &data)).await;
+        self.create_object(&format_tail_key(node, id), encoded)
+            .await
+            .map(drop)
+    }
+
+    /// Returns exactly `range` of the `data` that was passed to [`Self::put_tail`], verified.
+    pub async fn read_tail_range(
+        &self,
+        node: NodeId,
+        id: TailId,
+        range: Range<u64>,
+    ) -> Result<Bytes, StoreError> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let key = format_tail_key(node, id);
+        let part = self
+            .read_part(&key, Some(get_encoded_range(&range)))
+            .await?;
+        run_blocking(move || decode_blocks(&key, &part.data, range)).await
+    }
+
+    /// Lists the tail objects of every incarnation of `node`, in id order.
+    pub async fn list_tails(&self, node: NodeId) -> Result<Vec<TailId>, StoreError> {
+        let objects = self.list_objects(&format_tail_prefix(node)).await?;
+        let mut ids: Vec<_> = objects
+            .iter()
+            .filter_map(|object| Some(parse_tail_key(&object.key)?.1))
+            .collect();
+        ids.sort_unstable();
+        Ok(ids)
+    }
+
+    /// Deletes a tail object if it exists.
+    pub async fn delete_tail(&self, node: NodeId, id: TailId) -> Result<(), StoreError> {
+        self.delete_objects(vec![format_tail_key(node, id)]).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn any_range_decodes_and_any_damage_is_detected(
+            data in prop::collection::vec(any::<u8>(), 1..14_000),
+            indexes in any::<[Index; 3]>(),
+        ) {
+            let start = indexes[0].index(data.len());
+            let end = start + 1 + indexes[1].index(data.len() - start);
+            let range = start as u64..end as u64;
+            let object = encode_blocks("key", &data);
+            let blocks = get_encoded_range(&range);
+            let mut encoded = object[blocks.start as usize..object.len().min(blocks.end as usize)].to_vec();
+            prop_assert_eq!(decode_blocks("key", &encoded, range.clone())?, &data[start..end]);
+            prop_assert!(decode_blocks("other", &encoded, range.clone()).is_err());
+
+            let offset = indexes[2].index(encoded.len());
+            prop_assert!(decode_blocks("key", &encoded[..offset], range.clone()).is_err());
+            encoded[offset] ^= 1;
+            prop_assert!(decode_blocks("key", &encoded, range).is_err());
+        }
+    }
+}
