@@ -1,1 +1,60 @@
-//! On-disk log shared by all timelines of a log node.
+//! The on-disk log that all timelines of a log node share. It implements
+//! [`walbroker_core::storage`] with a blocking API.
+//!
+//! A batch costs one write and one sync of the shared *log*. Large appends are then read from the
+//! log in place. Small ones are also buffered in memory until a *checkpoint* writes them to a
+//! *run*, sorted by timeline and LSN, and records the index in the *manifest*. A background thread
+//! takes checkpoints, merges runs in tiers and reclaims space. `docs/storage-formats.md` describes
+//! the files.
+//!
+//! ```
+//! use std::sync::Arc;
+//! use walbroker_core::{Generation, Lsn, NodeId, storage::WriteOperation};
+//! use walbroker_log_store::{LogStore, LogStoreSettings, OsFileSystem, Verification};
+//!
+//! let directory = tempfile::tempdir()?;
+//! let (mut store, recovery) = LogStore::open(LogStoreSettings {
+//!     data_directory: directory.path().join("data"),
+//!     runtime_directory: directory.path().join("runtime"),
+//!     cluster: 1.into(),
+//!     node: NodeId(1),
+//!     disk_budget_bytes: 1 << 30,
+//!     file_system: Arc::new(OsFileSystem),
+//! })?;
+//! if recovery.verification != Verification::Verified {
+//!     store.begin_generation(Generation(1), Vec::new())?;
+//! }
+//! let (timeline, lsn) = (7.into(), Lsn(0));
+//! store.write_batch(vec![
+//!     WriteOperation::Reset { timeline, lsn },
+//!     WriteOperation::Append { timeline, lsn, data: "record".into() },
+//! ])?;
+//! assert_eq!(store.create_reader().read_range(timeline, lsn..lsn + 6)?, "record");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod block;
+mod compactor;
+mod directory;
+mod error;
+mod file_system;
+mod frame;
+mod index;
+mod log_writer;
+mod manifest;
+mod marker;
+mod policy;
+mod reader;
+mod recovery;
+mod run_writer;
+mod shared;
+mod store;
+mod timeline;
+
+pub use error::{Corruption, ReadError, StoreError};
+pub use file_system::{File, FileSystem, OpenMode, OsFileSystem};
+pub use frame::MAX_BATCH_BYTES;
+pub use manifest::{Identity, read_identity};
+pub use reader::{LogReader, Usage};
+pub use recovery::{Recovery, UnverifiedReason, Verification};
+pub use store::{LogStore, LogStoreSettings};

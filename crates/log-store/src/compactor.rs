@@ -1,0 +1,264 @@
+//! Executes checkpoints and merges, and removes obsolete files.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use rustc_hash::FxHashSet;
+
+use crate::StoreError;
+use crate::block::{BLOCK_SIZE, FileId, PAYLOAD_SIZE};
+use crate::index::{Index, Relocation, Selection};
+use crate::manifest::{Boot, MANIFEST_NAME, append_manifest, encode_envelope};
+use crate::policy::{Activity, MergePlan, plan_merge, plan_reclamation};
+use crate::run_writer::{RunTarget, write_run};
+use crate::shared::Shared;
+use crate::timeline::Location;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The time without a batch after which the store is [`Activity::Idle`].
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time without a checkpoint after which the activity is [`Activity::Low`].
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Covers the log files that fill between two checkpoints of small appends.
+const MAX_SPARE_FILE_COUNT: usize = 2;
+/// A checkpoint adds up to two files, and each byte is merged about three times. With this many
+/// steps between checkpoints, a writer that outruns merging is slowed and the index stays bounded.
+const MERGE_STEP_COUNT_UNDER_OVERLOAD: usize = 16;
+/// The extent count, about 16 MiB of memory, from which merging has fallen behind.
+const OVERLOAD_EXTENT_COUNT: u64 = 500_000;
+
+pub(crate) struct Compactor {
+    shared: Arc<Shared>,
+    pub(crate) boot: Boot,
+    /// True while the background thread is the caller.
+    is_paced: bool,
+    /// Numbers both run files and runs.
+    next_number: Cell<u64>,
+    /// The merges in progress and their output runs. A lower tier preempts a higher one.
+    merges: Vec<(MergePlan, u64)>,
+    checkpoint_time: Instant,
+}
+
+impl Compactor {
+    pub(crate) fn new(shared: Arc<Shared>, boot: Boot) -> Self {
+        let mut files = shared.directory.list_files();
+        files.extend(shared.state.lock().index.files.keys());
+        let next_number = match files.into_iter().max() {
+            Some(FileId::Run(number)) => number + 1,
+            _ => 0,
+        };
+        Self {
+            shared,
+            boot,
+            is_paced: false,
+            next_number: Cell::new(next_number),
+            merges: Vec::new(),
+            checkpoint_time: Instant::now(),
+        }
+    }
+
+    /// Does a bounded amount of the work that is due. Returns false if there was none.
+    pub(crate) fn run_step(&mut self, activity: Activity) -> Result<bool, StoreError> {
+        let state = self.shared.state.lock();
+        state.check_failure()?;
+        let reclamation = plan_reclamation(&state.index, &self.shared.limits, activity);
+        let is_due = reclamation.is_due || state.get_backlog_percent(&self.shared.limits) >= 100;
+        let extent_count: u64 = state
+            .index
+            .files
+            .values()
+            .map(|file| file.extent_count)
+            .sum();
+        drop(state);
+        if is_due {
+            self.write_checkpoint(&reclamation.inputs)?;
+        }
+        if activity == Activity::Idle {
+            let spare_files = std::mem::take(&mut *self.shared.spare_files.lock());
+            spare_files
+                .into_iter()
+                .try_for_each(|id| self.shared.directory.remove_file(id))?;
+        }
+        if extent_count > OVERLOAD_EXTENT_COUNT {
+            for _ in 1..MERGE_STEP_COUNT_UNDER_OVERLOAD {
+                self.advance_merge()?;
+            }
+        }
+        let has_merged = self.advance_merge()?;
+        self.shared.refresh_available_bytes()?;
+        Ok(is_due || has_merged)
+    }
+
+    /// Copies the buffers and the live bytes of `inputs` to a run, replaces the manifest, and
+    /// removes the files that the new manifest does not need.
+    pub(crate) fn write_checkpoint(
+        &mut self,
+        inputs: &FxHashSet<FileId>,
+    ) -> Result<(), StoreError> {
+        let mut snapshot = self.freeze_index();
+        let is_selected = |location| match location {
+            Location::File(id) => inputs.contains(&id),
+            _ => true,
+        };
+        let selections = snapshot.select_extents(is_selected, u64::MAX);
+        let relocation = self.copy_extents(&selections, self.allocate_run(), 0)?;
+        snapshot.apply_relocation(&relocation);
+        {
+            let index = &mut self.shared.state.lock().index;
+            index.apply_relocation(&relocation);
+            index.buffered_bytes -= snapshot.buffered_bytes;
+            for timeline in index.timelines.values_mut() {
+                timeline.frozen_buffer = Bytes::new();
+            }
+        }
+        // No later batch can reference a sealed file, so these are obsolete in the live index too.
+        let cursor = snapshot.cursor;
+        let obsolete_files: Vec<_> = (snapshot.files)
+            .extract_if(|id, file| file.extent_count == 0 && cursor.is_sealed(*id))
+            .map(|(id, _)| id)
+            .collect();
+        let manifest = encode_envelope(self.shared.identity, |content| {
+            append_manifest(content, self.boot, &snapshot)
+        });
+        drop((snapshot, selections));
+
+        // The names of new run files must be durable before a manifest that references them is.
+        self.shared.directory.sync_entries()?;
+        self.shared
+            .directory
+            .replace_file(MANIFEST_NAME, &manifest)?;
+        self.shared
+            .manifest_bytes
+            .store(manifest.len() as u64, Relaxed);
+        self.shared.state.lock().checkpoint_position = cursor.position;
+        self.checkpoint_time = Instant::now();
+        self.release_files(obsolete_files)
+    }
+
+    fn freeze_index(&self) -> Index {
+        let index = &mut self.shared.state.lock().index;
+        index
+            .timelines
+            .values_mut()
+            .for_each(|timeline| timeline.freeze_buffer());
+        index.begin_relocation();
+        index.clone()
+    }
+
+    fn release_files(&self, files: Vec<FileId>) -> Result<(), StoreError> {
+        let Shared {
+            directory,
+            limits,
+            spare_files,
+            ..
+        } = &*self.shared;
+        drop(self.shared.read_barrier.write());
+        for id in files {
+            self.shared.state.lock().index.files.remove(&id);
+            let is_recyclable =
+                matches!(id, FileId::Log(_)) && directory.get_file_size(id) == limits.file_size;
+            if is_recyclable && spare_files.lock().len() < MAX_SPARE_FILE_COUNT {
+                spare_files.lock().push(id);
+            } else {
+                directory.remove_file(id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes one file of a merge. The next checkpoint makes it part of the durable index.
+    fn advance_merge(&mut self) -> Result<bool, StoreError> {
+        let limits = &self.shared.limits;
+        let mut state = self.shared.state.lock();
+        let tier_limit = self
+            .merges
+            .last()
+            .map_or(u8::MAX, |(plan, _)| plan.output_tier - 1);
+        if let Some(plan) = plan_merge(&state.index, limits, tier_limit) {
+            self.merges.push((plan, self.allocate_run()));
+        }
+        let Some((plan, run)) = self.merges.last() else {
+            return Ok(false);
+        };
+        state.index.begin_relocation();
+        let is_selected =
+            |location| matches!(location, Location::File(id) if plan.inputs.contains(&id));
+        let max_bytes = limits.file_size / BLOCK_SIZE as u64 * PAYLOAD_SIZE as u64;
+        let selections = state.index.select_extents(is_selected, max_bytes);
+        drop(state);
+        if selections.is_empty() {
+            self.merges.pop();
+        } else {
+            let relocation = self.copy_extents(&selections, *run, plan.output_tier)?;
+            self.shared.state.lock().index.apply_relocation(&relocation);
+        }
+        Ok(true)
+    }
+
+    fn allocate_run(&self) -> u64 {
+        self.next_number.replace(self.next_number.get() + 1)
+    }
+
+    /// Leaves no output file behind if the disk is full.
+    fn copy_extents(
+        &self,
+        selections: &[Selection],
+        run: u64,
+        tier: u8,
+    ) -> Result<Relocation, StoreError> {
+        let first_file = FileId::Run(self.next_number.get());
+        let target = RunTarget {
+            run,
+            tier,
+            is_paced: self.is_paced,
+        };
+        let result = write_run(&self.shared, selections, target, &self.next_number);
+        if let Err(StoreError::DiskFull { .. }) = result {
+            let directory = &self.shared.directory;
+            let mut outputs = directory
+                .list_files()
+                .into_iter()
+                .filter(|id| *id >= first_file);
+            outputs.try_for_each(|id| directory.remove_file(id))?;
+        }
+        result
+    }
+}
+
+/// The body of the background thread. It returns when the store closes or fails.
+pub(crate) fn run_compaction(shared: &Shared, compactor: &Mutex<Compactor>) {
+    let (mut sequence, mut batch_time) = (0, Instant::now());
+    while !shared.is_closing.load(Relaxed) {
+        let current_sequence = shared.state.lock().index.cursor.sequence;
+        if current_sequence != sequence {
+            (sequence, batch_time) = (current_sequence, Instant::now());
+        }
+        let mut compactor = compactor.lock();
+        let activity = if batch_time.elapsed() >= IDLE_TIMEOUT {
+            Activity::Idle
+        } else if compactor.checkpoint_time.elapsed() >= CHECKPOINT_TIMEOUT {
+            Activity::Low
+        } else {
+            Activity::Busy
+        };
+        compactor.is_paced = true;
+        let result = compactor
+            .run_step(activity)
+            .inspect_err(|error| shared.record_failure(error));
+        compactor.is_paced = false;
+        MutexGuard::unlock_fair(compactor);
+        match result {
+            Ok(true) => continue,
+            Ok(false) => {}
+            Err(error @ StoreError::DiskFull { .. }) => {
+                tracing::warn!(%error, "compaction will be retried")
+            }
+            Err(error) => return tracing::error!(%error, "compaction stopped"),
+        }
+        std::thread::park_timeout(POLL_INTERVAL);
+    }
+}

@@ -1,0 +1,295 @@
+//! File operations in the data directory, with typed errors and space accounting.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::block::{BLOCK_SIZE, BlockBuffer, FileId, FileKey, PAYLOAD_SIZE, get_block_range};
+use crate::{File, FileSystem, OpenMode, StoreError};
+
+/// The cache of read handles is emptied at this size.
+const MAX_READ_HANDLE_COUNT: usize = 128;
+
+pub(crate) struct Directory {
+    pub(crate) file_system: Arc<dyn FileSystem>,
+    pub(crate) path: PathBuf,
+    /// The total size of all log files and run files.
+    pub(crate) file_bytes: AtomicU64,
+    pub(crate) written_bytes: AtomicU64,
+    file_sizes: Mutex<FxHashMap<FileId, u64>>,
+    read_handles: Mutex<FxHashMap<(FileId, OpenMode), ReadHandle>>,
+}
+
+type ReadHandle = Arc<dyn File>;
+
+impl Directory {
+    pub(crate) fn open(
+        file_system: Arc<dyn FileSystem>,
+        path: PathBuf,
+    ) -> Result<Self, StoreError> {
+        let file_sizes: FxHashMap<_, _> = file_system
+            .list_files(&path)
+            .map_err(|error| StoreError::from_io("list", &path, error))?
+            .into_iter()
+            .filter_map(|(name, size)| Some((FileId::parse_name(&name)?, size)))
+            .collect();
+        Ok(Self {
+            file_system,
+            path,
+            file_bytes: AtomicU64::new(file_sizes.values().sum()),
+            written_bytes: AtomicU64::new(0),
+            file_sizes: Mutex::new(file_sizes),
+            read_handles: Mutex::default(),
+        })
+    }
+
+    pub(crate) fn get_path(&self, id: FileId) -> PathBuf {
+        self.path.join(id.to_string())
+    }
+
+    pub(crate) fn list_files(&self) -> Vec<FileId> {
+        self.file_sizes.lock().keys().copied().collect()
+    }
+
+    /// Returns zero for a missing file.
+    pub(crate) fn get_file_size(&self, id: FileId) -> u64 {
+        self.file_sizes.lock().get(&id).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn sync_entries(&self) -> Result<(), StoreError> {
+        self.file_system
+            .sync_directory(&self.path)
+            .map_err(|error| StoreError::from_fatal("sync", &self.path, error))
+    }
+
+    /// Replaces the file `name` atomically and durably.
+    pub(crate) fn replace_file(&self, name: &str, content: &[u8]) -> Result<(), StoreError> {
+        let path = self.path.join(format!("{name}.new"));
+        let wrap_error = |error| StoreError::from_io("write", &path, error);
+        let file = self
+            .file_system
+            .open_file(&path, OpenMode::WriteBuffered)
+            .map_err(wrap_error)?;
+        file.write_all_at(content, 0).map_err(wrap_error)?;
+        self.written_bytes.fetch_add(content.len() as u64, Relaxed);
+        file.sync_data()
+            .map_err(|error| StoreError::from_fatal("sync", &path, error))?;
+        self.file_system
+            .rename_file(&path, &self.path.join(name))
+            .map_err(|error| StoreError::from_io("rename", &path, error))?;
+        self.sync_entries()
+    }
+
+    pub(crate) fn remove_file(&self, id: FileId) -> Result<(), StoreError> {
+        let path = self.get_path(id);
+        self.file_system
+            .remove_file(&path)
+            .map_err(|error| StoreError::from_io("remove", &path, error))?;
+        self.unregister_file(id);
+        Ok(())
+    }
+
+    pub(crate) fn rename_file(
+        &self,
+        source: FileId,
+        destination: FileId,
+    ) -> Result<(), StoreError> {
+        let path = self.get_path(source);
+        self.file_system
+            .rename_file(&path, &self.get_path(destination))
+            .map_err(|error| StoreError::from_io("rename", &path, error))?;
+        self.record_growth(destination, self.unregister_file(source));
+        Ok(())
+    }
+
+    pub(crate) fn get_read_handle(
+        &self,
+        id: FileId,
+        mode: OpenMode,
+    ) -> Result<ReadHandle, StoreError> {
+        let mut handles = self.read_handles.lock();
+        if let Some(handle) = handles.get(&(id, mode)) {
+            return Ok(handle.clone());
+        }
+        if handles.len() == MAX_READ_HANDLE_COUNT {
+            handles.clear();
+        }
+        let path = self.get_path(id);
+        let file = self.file_system.open_file(&path, mode);
+        let handle: ReadHandle = file
+            .map_err(|error| StoreError::from_read(&path, error))?
+            .into();
+        handles.insert((id, mode), handle.clone());
+        Ok(handle)
+    }
+
+    /// Returns the file's size.
+    fn unregister_file(&self, id: FileId) -> u64 {
+        for mode in [OpenMode::ReadBuffered, OpenMode::ReadDirect] {
+            // Closing a removed file frees its blocks, which is too slow to do under the lock.
+            let handle = self.read_handles.lock().remove(&(id, mode));
+            drop(handle);
+        }
+        let size = self.file_sizes.lock().remove(&id).unwrap_or(0);
+        self.file_bytes.fetch_sub(size, Relaxed);
+        size
+    }
+
+    fn record_growth(&self, id: FileId, minimum_size: u64) {
+        let mut sizes = self.file_sizes.lock();
+        let size = sizes.entry(id).or_default();
+        let growth = minimum_size.saturating_sub(*size);
+        *size += growth;
+        self.file_bytes.fetch_add(growth, Relaxed);
+    }
+}
+
+/// A file of blocks that is being written sequentially.
+pub(crate) struct OutputFile {
+    directory: Arc<Directory>,
+    file: Box<dyn File>,
+    pub(crate) key: FileKey,
+    pub(crate) written_size: usize,
+    capacity: usize,
+}
+
+impl OutputFile {
+    pub(crate) fn open(
+        directory: &Arc<Directory>,
+        key: FileKey,
+        capacity: u64,
+    ) -> Result<Self, StoreError> {
+        let path = directory.get_path(key.id);
+        let file = directory
+            .file_system
+            .open_file(&path, OpenMode::WriteDirect)
+            .map_err(|error| StoreError::from_io("create", &path, error))?;
+        directory.record_growth(key.id, 0);
+        Ok(Self {
+            directory: directory.clone(),
+            file,
+            key,
+            written_size: 0,
+            capacity: capacity as usize,
+        })
+    }
+
+    pub(crate) fn allocate_capacity(&self) -> Result<(), StoreError> {
+        self.directory
+            .record_growth(self.key.id, self.capacity as u64);
+        self.file
+            .allocate_space(self.capacity as u64)
+            .map_err(|error| StoreError::from_io("allocate", &self.get_path(), error))
+    }
+
+    pub(crate) fn get_free_size(&self) -> usize {
+        self.capacity - self.written_size
+    }
+
+    /// Writes as many of `blocks` as fit, and returns their size in bytes.
+    pub(crate) fn write_blocks(&mut self, blocks: &mut [u8]) -> Result<usize, StoreError> {
+        let size = blocks.len().min(self.get_free_size());
+        let offset = self.written_size;
+        self.key
+            .set_checksums(offset / BLOCK_SIZE, &mut blocks[..size]);
+        self.written_size += size;
+        self.directory
+            .record_growth(self.key.id, self.written_size as u64);
+        self.directory.written_bytes.fetch_add(size as u64, Relaxed);
+        self.file
+            .write_all_at(&blocks[..size], offset as u64)
+            .map_err(|error| StoreError::from_io("write", &self.get_path(), error))?;
+        Ok(size)
+    }
+
+    pub(crate) fn sync_data(&self) -> Result<(), StoreError> {
+        self.file
+            .sync_data()
+            .map_err(|error| StoreError::from_fatal("sync", &self.get_path(), error))
+    }
+
+    fn get_path(&self) -> PathBuf {
+        self.directory.get_path(self.key.id)
+    }
+}
+
+/// Consecutive blocks of one file, in memory.
+#[derive(Default)]
+pub(crate) struct ReadWindow {
+    buffer: BlockBuffer,
+    content: Option<(FileId, Range<usize>)>,
+}
+
+impl ReadWindow {
+    /// Appends a range of a file's payload to `output`, verifying the blocks that contain it. If
+    /// they are not in the window, it reads at least `readahead_block_count` blocks.
+    pub(crate) fn read_payload(
+        &mut self,
+        directory: &Directory,
+        request: &ReadRequest,
+        output: &mut Vec<u8>,
+    ) -> Result<(), StoreError> {
+        let ReadRequest { key, range, .. } = request;
+        let blocks = get_block_range(range);
+        let first_block_index = match &self.content {
+            Some((id, loaded))
+                if *id == key.id && loaded.start <= blocks.start && blocks.end <= loaded.end =>
+            {
+                loaded.start
+            }
+            _ => {
+                self.load_blocks(directory, request)?;
+                blocks.start
+            }
+        };
+        for block_index in blocks {
+            let block =
+                &self.buffer[(block_index - first_block_index) * BLOCK_SIZE..][..BLOCK_SIZE];
+            if !key.is_block_valid(block_index, block) {
+                let cause = format!("checksum mismatch in block {block_index}");
+                return Err(StoreError::from_corruption(
+                    &directory.get_path(key.id),
+                    cause,
+                ));
+            }
+            let offset = block_index * PAYLOAD_SIZE;
+            let end = (range.end - offset).min(PAYLOAD_SIZE);
+            output.extend_from_slice(&block[range.start.saturating_sub(offset)..end]);
+        }
+        Ok(())
+    }
+
+    fn load_blocks(
+        &mut self,
+        directory: &Directory,
+        request: &ReadRequest,
+    ) -> Result<(), StoreError> {
+        let id = request.key.id;
+        let mut blocks = get_block_range(&request.range);
+        if request.readahead_block_count > blocks.len() {
+            let file_block_count = directory.get_file_size(id) as usize / BLOCK_SIZE;
+            let readahead_end = file_block_count.min(blocks.start + request.readahead_block_count);
+            blocks.end = blocks.end.max(readahead_end);
+        }
+        self.content = None;
+        self.buffer.set_block_count(blocks.len());
+        directory
+            .get_read_handle(id, request.mode)?
+            .read_exact_at(&mut self.buffer, (blocks.start * BLOCK_SIZE) as u64)
+            .map_err(|error| StoreError::from_read(&directory.get_path(id), error))?;
+        self.content = Some((id, blocks));
+        Ok(())
+    }
+}
+
+/// The parameters of [`ReadWindow::read_payload`].
+pub(crate) struct ReadRequest {
+    pub(crate) key: FileKey,
+    pub(crate) range: Range<usize>,
+    pub(crate) mode: OpenMode,
+    pub(crate) readahead_block_count: usize,
+}

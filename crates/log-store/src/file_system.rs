@@ -1,0 +1,172 @@
+//! The interface to the data directory's file system, which tests replace to inject faults.
+
+use std::fmt::Debug;
+use std::fs;
+use std::io;
+use std::num::NonZeroU64;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use rustix::fs::{Advice, FallocateFlags, OFlags};
+use rustix::io::Errno;
+
+/// How a file is opened. Direct I/O needs buffers, offsets and lengths aligned to 4 KiB.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum OpenMode {
+    ReadBuffered,
+    ReadDirect,
+    /// Creates the file, or truncates it.
+    WriteBuffered,
+    /// Creates the file, or keeps its content.
+    WriteDirect,
+}
+
+/// An open file.
+pub trait File: Send + Sync {
+    /// Fills `buffer` from `offset`.
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Writes all of `data` at `offset`.
+    fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()>;
+    /// Reserves space for the first `size` bytes.
+    fn allocate_space(&self, size: u64) -> io::Result<()>;
+    /// Makes the content and the size durable.
+    fn sync_data(&self) -> io::Result<()>;
+    /// Starts to load a range into the page cache.
+    fn prefetch_range(&self, offset: u64, length: u64) -> io::Result<()>;
+}
+
+/// Every call that the store makes on its data directory.
+pub trait FileSystem: Debug + Send + Sync {
+    /// Creates a directory and its missing ancestors durably.
+    fn create_directory(&self, path: &Path) -> io::Result<()>;
+    /// Locks a directory until the result is dropped, or fails with `WouldBlock`.
+    fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Send + Sync>>;
+    /// Makes a directory's entries durable.
+    fn sync_directory(&self, path: &Path) -> io::Result<()>;
+    /// Returns the name and the size of each entry of a directory.
+    fn list_files(&self, path: &Path) -> io::Result<Vec<(String, u64)>>;
+    /// Opens a file.
+    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn File>>;
+    /// Returns the content of a file.
+    fn read_file(&self, path: &Path) -> io::Result<Vec<u8>>;
+    /// Renames a file atomically, replacing `destination`.
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
+    /// Removes a file.
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Returns the free space of the file system that contains `path`.
+    fn get_available_bytes(&self, path: &Path) -> io::Result<u64>;
+}
+
+/// The operating system's file system.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OsFileSystem;
+
+impl FileSystem for OsFileSystem {
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let missing_count = path.ancestors().take_while(|path| !path.exists()).count();
+        fs::create_dir_all(&path)?;
+        path.ancestors()
+            .take(missing_count + 1)
+            .try_for_each(|ancestor| self.sync_directory(ancestor))
+    }
+
+    fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Send + Sync>> {
+        let directory = fs::File::open(path)?;
+        directory.try_lock()?;
+        Ok(Box::new(directory))
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        fs::File::open(path)?.sync_all()
+    }
+
+    fn list_files(&self, path: &Path) -> io::Result<Vec<(String, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(path)? {
+            let entry = entry?;
+            match entry.metadata() {
+                Ok(metadata) => {
+                    files.push((entry.file_name().to_string_lossy().into(), metadata.len()))
+                }
+                // Other parts of a node may rename their own files in this directory.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(files)
+    }
+
+    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn File>> {
+        let is_writable = matches!(mode, OpenMode::WriteBuffered | OpenMode::WriteDirect);
+        let file = fs::File::options()
+            .read(true)
+            .write(is_writable)
+            .create(is_writable)
+            .truncate(mode == OpenMode::WriteBuffered)
+            .open(path)?;
+        if matches!(mode, OpenMode::ReadDirect | OpenMode::WriteDirect) {
+            ignore_unsupported(rustix::fs::fcntl_setfl(&file, OFlags::DIRECT))?;
+        }
+        Ok(Box::new(OsFile(file)))
+    }
+
+    fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {
+        fs::read(path)
+    }
+
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        fs::rename(source, destination)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+
+    fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
+        let statistics = rustix::fs::statvfs(path)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+}
+
+struct OsFile(fs::File);
+
+impl File for OsFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(data, offset)
+    }
+
+    fn allocate_space(&self, size: u64) -> io::Result<()> {
+        ignore_unsupported(rustix::fs::fallocate(
+            &self.0,
+            FallocateFlags::empty(),
+            0,
+            size,
+        ))
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+
+    fn prefetch_range(&self, offset: u64, length: u64) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(
+            &self.0,
+            offset,
+            NonZeroU64::new(length),
+            Advice::WillNeed,
+        )?)
+    }
+}
+
+/// Direct I/O and preallocation affect only speed, and some file systems lack them.
+fn ignore_unsupported(result: Result<(), Errno>) -> io::Result<()> {
+    match result {
+        Err(Errno::INVAL | Errno::OPNOTSUPP) => Ok(()),
+        result => Ok(result?),
+    }
+}

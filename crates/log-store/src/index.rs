@@ -1,0 +1,322 @@
+//! The state of all timelines after some batch, and the location of their bytes. It does no I/O.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use walbroker_core::storage::{StoredState, StoredTimeline, WriteOperation};
+use walbroker_core::{Lsn, TimelineId};
+
+use crate::StoreError;
+use crate::block::{BLOCK_SIZE, FileId, FileKey, PAYLOAD_SIZE};
+use crate::frame::{FrameHeader, get_appended_data};
+use crate::timeline::{Extent, FileState, FileTable, Location, Timeline};
+
+/// From this length, a timeline's appends in one batch are read from the log instead of a buffer.
+const MIN_IN_PLACE_LENGTH: u64 = 4096;
+
+/// The end of the log, which is one stream of payload bytes over files of equal size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(crate) struct LogCursor {
+    pub(crate) salt: u64,
+    pub(crate) file_size: u64,
+    /// The offset of the next frame in the stream.
+    pub(crate) position: u64,
+    /// The sequence number of the last frame.
+    pub(crate) sequence: u64,
+}
+
+impl Default for LogCursor {
+    fn default() -> Self {
+        Self {
+            salt: 0,
+            file_size: BLOCK_SIZE as u64,
+            position: 0,
+            sequence: 0,
+        }
+    }
+}
+
+impl LogCursor {
+    pub(crate) fn get_file_payload_size(&self) -> u64 {
+        self.file_size / BLOCK_SIZE as u64 * PAYLOAD_SIZE as u64
+    }
+
+    /// Returns the number of the file in which the next frame starts.
+    pub(crate) fn get_file_number(&self) -> u64 {
+        self.position / self.get_file_payload_size()
+    }
+
+    /// Returns whether no later frame is written to the file.
+    pub(crate) fn is_sealed(&self, id: FileId) -> bool {
+        !matches!(id, FileId::Log(number) if number >= self.get_file_number())
+    }
+
+    /// Splits a range of the stream into ranges of payload offsets in files.
+    pub(crate) fn split_range(
+        self,
+        mut range: Range<u64>,
+    ) -> impl Iterator<Item = (FileId, Range<usize>)> {
+        let payload_size = self.get_file_payload_size();
+        std::iter::from_fn(move || {
+            let (number, offset) = (range.start / payload_size, range.start % payload_size);
+            let length = (range.end - range.start).min(payload_size - offset);
+            range.start += length;
+            (length > 0).then_some((
+                FileId::Log(number),
+                offset as usize..(offset + length) as usize,
+            ))
+        })
+    }
+
+    pub(crate) fn skip_frame(&mut self, header: FrameHeader) {
+        self.position += header.length.next_multiple_of(PAYLOAD_SIZE as u64);
+        self.sequence = header.sequence;
+    }
+}
+
+/// The extents of one timeline that the compactor copies.
+pub(crate) struct Selection {
+    pub(crate) timeline: TimelineId,
+    pub(crate) extents: Vec<Extent>,
+    pub(crate) frozen_buffer: Bytes,
+}
+
+/// Durable run files, and the copies that they contain.
+#[derive(Default)]
+pub(crate) struct Relocation {
+    pub(crate) files: Vec<(FileId, FileState)>,
+    pub(crate) extents: Vec<(TimelineId, Extent)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Index {
+    pub(crate) cursor: LogCursor,
+    pub(crate) node_metadata: Option<Bytes>,
+    pub(crate) timelines: FxHashMap<TimelineId, Timeline>,
+    pub(crate) files: FileTable,
+    /// The total length of all timelines.
+    pub(crate) live_bytes: u64,
+    /// The bytes in buffers, frozen or not, including those that were trimmed since.
+    pub(crate) buffered_bytes: u64,
+}
+
+/// Returns `None` for an operation on the node.
+pub(crate) fn get_timeline_id(operation: &WriteOperation) -> Option<TimelineId> {
+    match *operation {
+        WriteOperation::Reset { timeline, .. }
+        | WriteOperation::Append { timeline, .. }
+        | WriteOperation::Truncate { timeline, .. }
+        | WriteOperation::Trim { timeline, .. }
+        | WriteOperation::SetMetadata { timeline, .. }
+        | WriteOperation::Delete { timeline } => Some(timeline),
+        WriteOperation::SetNodeMetadata { .. } => None,
+    }
+}
+
+/// Returns a timeline's range after `operation`. A timeline that does not exist has no range.
+fn check_operation(
+    range: Option<Range<Lsn>>,
+    operation: &WriteOperation,
+) -> Result<Option<Range<Lsn>>, String> {
+    use WriteOperation::*;
+    Ok(Some(match (operation, range) {
+        (Delete { .. } | SetNodeMetadata { .. }, _) => return Ok(None),
+        (&Reset { lsn, .. }, _) => lsn..lsn,
+        (_, None) => return Err("no Reset has created it".into()),
+        (SetMetadata { .. }, Some(range)) => range,
+        (Append { lsn, data, .. }, Some(range)) => match lsn.0.checked_add(data.len() as u64) {
+            Some(end) if *lsn == range.end => range.start..Lsn(end),
+            Some(_) => return Err(format!("append at lsn {lsn}, but end_lsn is {}", range.end)),
+            None => return Err(format!("append at lsn {lsn} overflows 64 bits")),
+        },
+        (&(Truncate { lsn, .. } | Trim { lsn, .. }), Some(Range { start, end }))
+            if lsn < start || lsn > end =>
+        {
+            return Err(format!(
+                "trim or truncation at lsn {lsn} is outside {start}..={end}"
+            ));
+        }
+        (&Truncate { lsn, .. }, Some(range)) => range.start..lsn,
+        (&Trim { lsn, .. }, Some(range)) => lsn..range.end,
+    }))
+}
+
+fn are_appends_to_one_timeline(left: &WriteOperation, right: &WriteOperation) -> bool {
+    use WriteOperation::Append;
+    matches!((left, right), (Append { timeline: left, .. }, Append { timeline: right, .. }) if left == right)
+}
+
+impl Index {
+    /// Checks the preconditions of `operations`, which are sorted by timeline.
+    pub(crate) fn check_batch(&self, operations: &[WriteOperation]) -> Result<(), StoreError> {
+        for group in
+            operations.chunk_by(|left, right| get_timeline_id(left) == get_timeline_id(right))
+        {
+            let Some(id) = get_timeline_id(&group[0]) else {
+                continue;
+            };
+            let range = self
+                .timelines
+                .get(&id)
+                .map(|timeline| timeline.start_lsn..timeline.end_lsn);
+            group
+                .iter()
+                .try_fold(range, check_operation)
+                .map_err(|cause| StoreError::InvalidBatch(format!("timeline {id}: {cause}")))?;
+        }
+        Ok(())
+    }
+
+    /// Applies the frame at the cursor, whose `operations` have passed [`Self::check_batch`].
+    pub(crate) fn apply_batch(&mut self, header: FrameHeader, operations: &[WriteOperation]) {
+        let LogCursor {
+            salt,
+            file_size: size,
+            position,
+            ..
+        } = self.cursor;
+        for (id, _) in self.cursor.split_range(position..position + header.length) {
+            self.files.entry(id).or_insert(FileState {
+                salt,
+                size,
+                ..FileState::default()
+            });
+        }
+        let mut data_position = position + header.data_offset;
+        for group in operations.chunk_by(are_appends_to_one_timeline) {
+            let length: usize = group
+                .iter()
+                .map(|operation| get_appended_data(operation).len())
+                .sum();
+            self.apply_group(group, data_position..data_position + length as u64);
+            data_position += length as u64;
+        }
+        self.cursor.skip_frame(header);
+    }
+
+    /// Applies one operation, or consecutive appends whose bytes are at `log_range`.
+    pub(crate) fn apply_group(&mut self, group: &[WriteOperation], log_range: Range<u64>) {
+        // Metadata is copied so that it does not keep a larger allocation alive.
+        if let WriteOperation::SetNodeMetadata { metadata } = &group[0] {
+            self.node_metadata = Some(Bytes::copy_from_slice(metadata));
+        }
+        let Some(id) = get_timeline_id(&group[0]) else {
+            return;
+        };
+        let files = &mut self.files;
+        let timeline = self.timelines.entry(id).or_default();
+        self.live_bytes -= timeline.end_lsn - timeline.start_lsn;
+        let length = log_range.end - log_range.start;
+        match group[0] {
+            WriteOperation::Append { .. } if length >= MIN_IN_PLACE_LENGTH => {
+                for (file, range) in self.cursor.split_range(log_range) {
+                    timeline.append_extent(
+                        Location::File(file),
+                        range.start as u32,
+                        range.len() as u32,
+                        files,
+                    );
+                }
+            }
+            WriteOperation::Append { .. } => {
+                for operation in group {
+                    timeline.append_to_buffer(get_appended_data(operation), files);
+                }
+                self.buffered_bytes += length;
+            }
+            WriteOperation::Reset { lsn, .. } => timeline.reset_range(lsn, files),
+            WriteOperation::Truncate { lsn, .. } => timeline.truncate_suffix(lsn, files),
+            WriteOperation::Trim { lsn, .. } => timeline.trim_prefix(lsn, files),
+            WriteOperation::SetMetadata { ref metadata, .. } => {
+                metadata[..].clone_into(&mut timeline.metadata)
+            }
+            WriteOperation::Delete { .. } => {
+                timeline.reset_range(Lsn(0), files);
+                self.timelines.remove(&id);
+                return;
+            }
+            WriteOperation::SetNodeMetadata { .. } => {}
+        }
+        self.live_bytes += timeline.end_lsn - timeline.start_lsn;
+    }
+
+    pub(crate) fn get_file_key(&self, id: FileId) -> FileKey {
+        FileKey {
+            id,
+            salt: self.files[&id].salt,
+        }
+    }
+
+    /// Starts to track which bytes change before the next [`Self::apply_relocation`].
+    pub(crate) fn begin_relocation(&mut self) {
+        for timeline in self.timelines.values_mut() {
+            timeline.stable_lsn = timeline.end_lsn;
+        }
+    }
+
+    /// Returns the first `max_bytes` of the selected locations, in timeline and LSN order.
+    pub(crate) fn select_extents(
+        &self,
+        is_selected: impl Fn(Location) -> bool,
+        mut max_bytes: u64,
+    ) -> Vec<Selection> {
+        let mut selections = Vec::new();
+        for (id, timeline) in self.sort_timelines() {
+            if max_bytes == 0 {
+                break;
+            }
+            let extents: Vec<_> = (timeline.extents.iter())
+                .filter(|extent| is_selected(extent.location))
+                .map_while(|extent| {
+                    let extent = extent.intersect_range(extent.lsn..extent.lsn + max_bytes)?;
+                    max_bytes -= u64::from(extent.length);
+                    Some(extent)
+                })
+                .collect();
+            if !extents.is_empty() {
+                selections.push(Selection {
+                    timeline: id,
+                    extents,
+                    frozen_buffer: timeline.frozen_buffer.clone(),
+                });
+            }
+        }
+        selections
+    }
+
+    pub(crate) fn apply_relocation(&mut self, relocation: &Relocation) {
+        self.files.extend(relocation.files.iter().copied());
+        for (id, extent) in &relocation.extents {
+            if let Some(timeline) = self.timelines.get_mut(id) {
+                timeline.relocate_extent(*extent, &mut self.files);
+            }
+        }
+    }
+
+    pub(crate) fn to_stored_state(&self) -> StoredState {
+        let timelines = self
+            .sort_timelines()
+            .into_iter()
+            .map(|(id, timeline)| StoredTimeline {
+                timeline: id,
+                start_lsn: timeline.start_lsn,
+                end_lsn: timeline.end_lsn,
+                metadata: timeline.metadata.clone().into(),
+            });
+        StoredState {
+            node_metadata: self.node_metadata.clone(),
+            timelines: timelines.collect(),
+        }
+    }
+
+    pub(crate) fn sort_timelines(&self) -> Vec<(TimelineId, &Timeline)> {
+        let mut timelines: Vec<_> = self
+            .timelines
+            .iter()
+            .map(|(id, timeline)| (*id, timeline))
+            .collect();
+        timelines.sort_unstable_by_key(|(id, _)| *id);
+        timelines
+    }
+}

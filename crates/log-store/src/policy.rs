@@ -1,0 +1,178 @@
+//! When to take a checkpoint, which files to reclaim and which runs to merge. It does no I/O.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashSet;
+use walbroker_core::NodeId;
+
+use crate::block::{BLOCK_SIZE, FileId, PAYLOAD_SIZE};
+use crate::index::Index;
+use crate::timeline::FileState;
+
+const MIB: u64 = 1 << 20;
+/// Extents of this length cost too little memory and read time to be worth merging.
+pub(crate) const LARGE_EXTENT_LENGTH: u64 = 256 << 10;
+
+/// Sizes that follow from the disk budget.
+///
+/// Compaction's temporary space stays under an eighth of the budget: a checkpoint writes up to
+/// twice `buffer_bytes` (2/48) and two files (2/128), while a merge holds partly copied input
+/// (1/24), copied input (1/64) and one output file (1/128).
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Limits {
+    /// From this disk use, space is reclaimed eagerly.
+    pub(crate) pressure_bytes: u64,
+    /// The size of a log file, and the maximum size of a run file.
+    pub(crate) file_size: u64,
+    /// The buffered bytes that trigger a checkpoint. It bounds memory.
+    pub(crate) buffer_bytes: u64,
+    /// The log length that triggers a checkpoint. It bounds the restart time.
+    pub(crate) replay_bytes: u64,
+    /// The size of unreferenced files that triggers a checkpoint.
+    pub(crate) unreferenced_bytes: u64,
+    /// The limit on the input files that a merge has copied in part.
+    pub(crate) merge_bytes: u64,
+    /// A tier is merged once it has both this many runs and `merge_extent_count` extents.
+    pub(crate) merge_run_count: usize,
+    pub(crate) merge_extent_count: u64,
+}
+
+impl Limits {
+    pub(crate) fn new(disk_budget_bytes: u64, node: NodeId) -> Self {
+        let budget = disk_budget_bytes.max(2 * MIB);
+        let buffer_bytes = (budget / 48).min(16 * MIB);
+        // Nodes under equal load would otherwise all compact at the same time.
+        let jitter = xxhash_rust::xxh3::xxh3_64(&node.0.to_le_bytes()) % (buffer_bytes / 4);
+        Self {
+            pressure_bytes: budget / 3,
+            file_size: (budget / 128).min(16 * MIB) / BLOCK_SIZE as u64 * BLOCK_SIZE as u64,
+            buffer_bytes: buffer_bytes - jitter,
+            replay_bytes: 128 * MIB,
+            unreferenced_bytes: (budget / 64).min(64 * MIB),
+            merge_bytes: (budget / 24).min(1024 * MIB),
+            merge_run_count: 16,
+            merge_extent_count: 32_768,
+        }
+    }
+
+    /// Returns how many reclaimable bytes may stay on the disk.
+    fn get_garbage_limit(&self, live_bytes: u64) -> u64 {
+        self.pressure_bytes
+            .saturating_sub(live_bytes)
+            .clamp(live_bytes / 5, live_bytes)
+    }
+}
+
+/// How recently the store was written and checkpointed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Activity {
+    Busy,
+    /// Batches arrive, but too few to trigger checkpoints.
+    Low,
+    Idle,
+}
+
+pub(crate) struct Reclamation {
+    /// Whether the space alone justifies a checkpoint.
+    pub(crate) is_due: bool,
+    /// The files whose live bytes the next checkpoint copies.
+    pub(crate) inputs: FxHashSet<FileId>,
+}
+
+/// Returns the space that copying the file's live bytes would free. It is zero for a new run file,
+/// so reclamation terminates.
+fn get_garbage_bytes(file: &FileState) -> u64 {
+    file.size
+        .saturating_sub(file.live_bytes.div_ceil(PAYLOAD_SIZE as u64) * BLOCK_SIZE as u64)
+}
+
+/// Selects the emptiest files until the garbage is within its limit. Waiting for that limit lets
+/// most files become empty by trimming, without a copy.
+pub(crate) fn plan_reclamation(index: &Index, limits: &Limits, activity: Activity) -> Reclamation {
+    let mut files: Vec<_> = index
+        .files
+        .iter()
+        .filter(|(id, _)| index.cursor.is_sealed(**id))
+        .collect();
+    files.sort_by_cached_key(|(id, file)| {
+        ((file.live_bytes << 16).div_ceil(file.size.max(1)), **id)
+    });
+    let mut garbage_bytes: u64 = files.iter().map(|(_, file)| get_garbage_bytes(file)).sum();
+    let unreferenced_files = files.iter().filter(|(_, file)| file.live_bytes == 0);
+    let unreferenced_bytes: u64 = unreferenced_files.map(|(_, file)| file.size).sum();
+
+    let slack_bytes = if activity == Activity::Idle {
+        0
+    } else {
+        limits.file_size
+    };
+    let target_bytes = limits.get_garbage_limit(index.live_bytes) + slack_bytes;
+    let is_due = garbage_bytes > target_bytes + slack_bytes / 2
+        || unreferenced_bytes >= limits.unreferenced_bytes
+        || (unreferenced_bytes > 0 && activity != Activity::Busy);
+
+    let mut inputs = FxHashSet::default();
+    let mut copied_bytes = 0;
+    for (id, file) in files {
+        // A log file of mostly buffered appends is needed for recycling, and tiny runs would
+        // accumulate on a store with little traffic.
+        let is_cheap = match id {
+            FileId::Log(_) => file.peak_live_bytes < file.size / 4,
+            FileId::Run(_) => file.size <= limits.file_size / 64,
+        };
+        let is_within_limit =
+            copied_bytes == 0 || copied_bytes + file.live_bytes <= 2 * limits.file_size;
+        if (garbage_bytes > target_bytes && get_garbage_bytes(file) > 0) || is_cheap {
+            if !is_within_limit {
+                break;
+            }
+            inputs.insert(*id);
+            copied_bytes += file.live_bytes;
+            garbage_bytes -= get_garbage_bytes(file);
+        }
+    }
+    Reclamation { is_due, inputs }
+}
+
+pub(crate) struct MergePlan {
+    pub(crate) inputs: FxHashSet<FileId>,
+    pub(crate) output_tier: u8,
+}
+
+/// Selects runs of the lowest full tier below `tier_limit`.
+pub(crate) fn plan_merge(index: &Index, limits: &Limits, tier_limit: u8) -> Option<MergePlan> {
+    let mut tiers: BTreeMap<u8, BTreeMap<FileId, Vec<FileId>>> = BTreeMap::new();
+    for (id, file) in &index.files {
+        let is_fragmented = file.live_bytes < file.extent_count * LARGE_EXTENT_LENGTH;
+        if is_fragmented && file.tier < tier_limit && index.cursor.is_sealed(*id) {
+            let run = file.run.map_or(*id, FileId::Run);
+            tiers
+                .entry(file.tier)
+                .or_default()
+                .entry(run)
+                .or_default()
+                .push(*id);
+        }
+    }
+    let count_extents =
+        |run: &[FileId]| -> u64 { run.iter().map(|id| index.files[id].extent_count).sum() };
+    let (tier, runs) = tiers.into_iter().find(|(_, runs)| {
+        runs.len() >= limits.merge_run_count
+            && runs.values().map(|run| count_extents(run)).sum::<u64>() >= limits.merge_extent_count
+    })?;
+    // The runs with the shortest extents free the most memory for each copied byte.
+    let mut runs: Vec<_> = runs.into_values().collect();
+    runs.sort_by_cached_key(|run| {
+        run.iter().map(|id| index.files[id].live_bytes).sum::<u64>() / count_extents(run)
+    });
+    // A merge proceeds in timeline order, so it has copied only one file of each run in part.
+    let mut partial_bytes = 0;
+    let selected_runs = runs.into_iter().enumerate().take_while(|(run_index, run)| {
+        partial_bytes += run.iter().map(|id| index.files[id].size).max().unwrap_or(0);
+        *run_index < 2 || partial_bytes <= limits.merge_bytes
+    });
+    Some(MergePlan {
+        inputs: selected_runs.flat_map(|(_, run)| run).collect(),
+        output_tier: tier + 1,
+    })
+}

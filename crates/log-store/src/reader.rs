@@ -1,0 +1,145 @@
+//! Concurrent reads of synced bytes.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use walbroker_core::{Lsn, TimelineId};
+
+use crate::block::{BLOCK_SIZE, get_block_range};
+use crate::directory::{ReadRequest, ReadWindow};
+use crate::shared::Shared;
+use crate::timeline::Location;
+use crate::{OpenMode, ReadError, StoreError};
+
+/// Shorter extents of sealed files are read through the page cache, and longer ones directly.
+const MIN_DIRECT_LENGTH: u32 = 64 << 10;
+/// A buffered read loads the aligned range of this size around it. Catch-up reads a little of
+/// every timeline, which then costs a few large device reads instead of one for each extent.
+const PREFETCH_SIZE: u64 = 256 << 10;
+
+/// The space and the traffic of a store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// The total size of the store's files.
+    pub used_bytes: u64,
+    /// The total length of all timelines.
+    pub live_bytes: u64,
+    /// The free space of the file system, refreshed about once a second.
+    pub available_bytes: u64,
+    /// The bytes written to files since the store was opened, including compaction.
+    pub written_bytes: u64,
+    /// The bytes appended to timelines since the store was opened.
+    pub appended_bytes: u64,
+}
+
+enum Part {
+    Memory(Bytes),
+    File(ReadRequest),
+}
+
+/// Reads the batches that a [`LogStore`](crate::LogStore) has synced. Its reads fail with
+/// [`ReadError::Io`] once that store is dropped.
+#[derive(Clone)]
+pub struct LogReader {
+    pub(crate) shared: Arc<Shared>,
+}
+
+impl LogReader {
+    /// Returns exactly the bytes in `range`, after verifying their checksums.
+    pub fn read_range(&self, timeline: TimelineId, range: Range<Lsn>) -> Result<Bytes, ReadError> {
+        let _barrier = self.shared.read_barrier.read();
+        let parts = self.find_parts(timeline, range.clone())?;
+        let mut output = Vec::with_capacity((range.end - range.start) as usize);
+        let mut window = ReadWindow::default();
+        for part in parts {
+            match part {
+                Part::Memory(data) => output.extend_from_slice(&data),
+                Part::File(request) => self
+                    .prefetch_blocks(&request)
+                    .and_then(|()| {
+                        window.read_payload(&self.shared.directory, &request, &mut output)
+                    })
+                    .map_err(|error| self.report_error(error))?,
+            }
+        }
+        Ok(output.into())
+    }
+
+    /// Returns the current usage, without I/O or locks.
+    pub fn get_usage(&self) -> Usage {
+        let shared = &self.shared;
+        Usage {
+            used_bytes: shared.directory.file_bytes.load(Relaxed)
+                + shared.manifest_bytes.load(Relaxed),
+            live_bytes: shared.live_bytes.load(Relaxed),
+            available_bytes: shared.available_bytes.load(Relaxed),
+            written_bytes: shared.directory.written_bytes.load(Relaxed),
+            appended_bytes: shared.appended_bytes.load(Relaxed),
+        }
+    }
+
+    fn find_parts(&self, timeline: TimelineId, range: Range<Lsn>) -> Result<Vec<Part>, ReadError> {
+        if self.shared.is_closing.load(Relaxed) {
+            return Err(ReadError::Io(io::Error::other("the log store is closed")));
+        }
+        let index = &self.shared.state.lock().index;
+        let timeline = index.timelines.get(&timeline).ok_or(ReadError::Absent)?;
+        if range.start < timeline.start_lsn {
+            return Err(ReadError::Trimmed {
+                start_lsn: timeline.start_lsn,
+            });
+        }
+        if range.start > range.end || range.end > timeline.end_lsn {
+            return Err(ReadError::Absent);
+        }
+        let parts = timeline
+            .iter_extents(range)
+            .map(|extent| match extent.location {
+                Location::Buffer => Part::Memory(Bytes::copy_from_slice(
+                    &timeline.buffer[extent.get_offsets()],
+                )),
+                Location::FrozenBuffer => {
+                    Part::Memory(timeline.frozen_buffer.slice(extent.get_offsets()))
+                }
+                Location::File(id) => {
+                    // The page cache is not coherent with concurrent direct writes.
+                    let is_buffered =
+                        extent.length < MIN_DIRECT_LENGTH && index.cursor.is_sealed(id);
+                    Part::File(ReadRequest {
+                        key: index.get_file_key(id),
+                        range: extent.get_offsets(),
+                        mode: if is_buffered {
+                            OpenMode::ReadBuffered
+                        } else {
+                            OpenMode::ReadDirect
+                        },
+                        readahead_block_count: 0,
+                    })
+                }
+            });
+        Ok(parts.collect())
+    }
+
+    fn prefetch_blocks(&self, request: &ReadRequest) -> Result<(), StoreError> {
+        if request.mode != OpenMode::ReadBuffered {
+            return Ok(());
+        }
+        let directory = &self.shared.directory;
+        let offset = (get_block_range(&request.range).start * BLOCK_SIZE) as u64;
+        directory
+            .get_read_handle(request.key.id, request.mode)?
+            .prefetch_range(offset - offset % PREFETCH_SIZE, PREFETCH_SIZE)
+            .map_err(|error| StoreError::from_read(&directory.get_path(request.key.id), error))
+    }
+
+    fn report_error(&self, error: StoreError) -> ReadError {
+        let StoreError::Corrupt(corruption) = &error else {
+            return ReadError::Io(io::Error::other(error));
+        };
+        self.shared.record_failure(&error);
+        ReadError::Corrupt(corruption.clone())
+    }
+}

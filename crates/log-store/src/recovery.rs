@@ -1,0 +1,305 @@
+//! Rebuilds the index from the manifest and the log, and decides whether the disk is current.
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use walbroker_core::Generation;
+use walbroker_core::storage::{StoredState, WriteOperation};
+
+use crate::block::{BLOCK_SIZE, FileId, FileKey, PAYLOAD_SIZE, get_block_range};
+use crate::directory::{Directory, ReadRequest, ReadWindow};
+use crate::frame::{FrameHeader, decode_operations};
+use crate::index::{Index, LogCursor};
+use crate::manifest::{Boot, IDENTITY_NAME, MANIFEST_NAME, decode_manifest, read_envelope};
+use crate::timeline::Location;
+use crate::{Corruption, Identity, OpenMode, StoreError};
+
+const READAHEAD_BLOCK_COUNT: usize = 512;
+
+/// What [`LogStore::open`](crate::LogStore::open) found.
+#[derive(Clone, Debug)]
+pub struct Recovery {
+    pub state: StoredState,
+    pub verification: Verification,
+}
+
+/// Whether the disk is known to hold every batch that the store has confirmed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verification {
+    /// The state is exactly that after the last confirmed batch.
+    Verified,
+    /// The state is that after some batch, or empty, except that a timeline ends before its first
+    /// corrupt byte. If the disk is intact and not an old copy, it includes every confirmed batch.
+    Unverified(UnverifiedReason),
+}
+
+/// Why a disk is not known to be current.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UnverifiedReason {
+    #[error("the data directory has no manifest")]
+    EmptyDirectory,
+    #[error("the runtime directory has no valid marker")]
+    MissingMarker,
+    #[error("the disk has generation {disk}, but the marker has generation {marker}")]
+    GenerationMismatch {
+        disk: Generation,
+        marker: Generation,
+    },
+    #[error("the log ends at sequence {disk}, but the marker has sequence {marker}")]
+    SequenceMismatch { disk: u64, marker: u64 },
+    #[error(transparent)]
+    Corrupt(Corruption),
+}
+
+/// Reads the directory without changing it. `marker` is the marker's generation and sequence.
+pub(crate) fn recover_index(
+    directory: &Directory,
+    identity: Identity,
+    marker: Option<(Generation, u64)>,
+) -> Result<(Boot, Index, Verification), StoreError> {
+    let mut reason = None;
+    read_body(directory, IDENTITY_NAME, identity, &mut reason)?;
+    let manifest = read_body(directory, MANIFEST_NAME, identity, &mut reason)?;
+    let Some(manifest) = manifest else {
+        let reason = reason.unwrap_or(UnverifiedReason::EmptyDirectory);
+        return Ok((
+            Boot::default(),
+            Index::default(),
+            Verification::Unverified(reason),
+        ));
+    };
+    // The checksum is valid, so this is a software defect, which must not discard the data.
+    let (boot, mut index) = decode_manifest(&manifest).ok_or_else(|| {
+        StoreError::from_fatal(
+            "decode",
+            &directory.path.join(MANIFEST_NAME),
+            std::io::ErrorKind::InvalidData.into(),
+        )
+    })?;
+
+    let disk = boot.incarnation.generation;
+    let marker_sequence = match (
+        reason.or_else(|| find_truncated_file(directory, &index)),
+        marker,
+    ) {
+        (Some(reason), _) => Err(reason),
+        (None, None) => Err(UnverifiedReason::MissingMarker),
+        (None, Some((marker, _))) if marker != disk => {
+            Err(UnverifiedReason::GenerationMismatch { disk, marker })
+        }
+        (None, Some((_, sequence))) => Ok(sequence),
+    };
+    let mut scanner = Scanner {
+        directory,
+        window: ReadWindow::default(),
+    };
+    let reason = match marker_sequence {
+        Ok(marker) if scanner.replay_to_marker(&mut index, boot, marker)? => {
+            return Ok((boot, index, Verification::Verified));
+        }
+        Ok(marker) => {
+            scanner.replay_frames(&mut index, u64::MAX)?;
+            UnverifiedReason::SequenceMismatch {
+                disk: index.cursor.sequence,
+                marker,
+            }
+        }
+        Err(reason) => {
+            scanner.replay_frames(&mut index, u64::MAX)?;
+            reason
+        }
+    };
+    scanner.truncate_corrupt_timelines(&mut index)?;
+    Ok((boot, index, Verification::Unverified(reason)))
+}
+
+/// Returns the body of the file `name` if it is intact, and sets `reason` if it is corrupt.
+fn read_body(
+    directory: &Directory,
+    name: &str,
+    expected: Identity,
+    reason: &mut Option<UnverifiedReason>,
+) -> Result<Option<Bytes>, StoreError> {
+    match read_envelope(&*directory.file_system, &directory.path.join(name)) {
+        Ok(Some((found, _))) if found != expected => Err(StoreError::WrongIdentity {
+            path: directory.path.clone(),
+            found,
+            expected,
+        }),
+        Err(StoreError::Corrupt(corruption)) => {
+            *reason = Some(UnverifiedReason::Corrupt(corruption));
+            Ok(None)
+        }
+        result => Ok(result?.map(|(_, body)| body)),
+    }
+}
+
+/// Returns, for each referenced file, the number of blocks up to the end of its last extent.
+fn count_referenced_blocks(index: &Index) -> FxHashMap<FileId, usize> {
+    let mut block_counts = FxHashMap::default();
+    for extent in index
+        .timelines
+        .values()
+        .flat_map(|timeline| &timeline.extents)
+    {
+        if let Location::File(id) = extent.location {
+            let block_count = block_counts.entry(id).or_default();
+            *block_count = get_block_range(&extent.get_offsets()).end.max(*block_count);
+        }
+    }
+    block_counts
+}
+
+fn find_truncated_file(directory: &Directory, index: &Index) -> Option<UnverifiedReason> {
+    let (id, _) = count_referenced_blocks(index)
+        .into_iter()
+        .find(|(id, block_count)| {
+            directory.get_file_size(*id) < (block_count * BLOCK_SIZE) as u64
+        })?;
+    let cause = "the file is missing or truncated".into();
+    Some(UnverifiedReason::Corrupt(Corruption {
+        path: directory.get_path(id),
+        cause,
+    }))
+}
+
+/// Reads files sequentially, and treats invalid blocks as absent.
+struct Scanner<'a> {
+    directory: &'a Directory,
+    window: ReadWindow,
+}
+
+impl Scanner<'_> {
+    /// Returns whether the log ends where a crash of the marker's process can have left it.
+    fn replay_to_marker(
+        &mut self,
+        index: &mut Index,
+        boot: Boot,
+        marker: u64,
+    ) -> Result<bool, StoreError> {
+        self.replay_frames(index, marker)?;
+        let mut cursor = index.cursor;
+        if cursor.sequence == marker {
+            // One batch may have been in flight. It was not confirmed, and is discarded.
+            if let Some((header, _)) = self.read_frame(cursor)? {
+                cursor.skip_frame(header);
+            }
+        } else if cursor.sequence < marker || cursor.sequence != boot.sequence {
+            // Only the first manifest of a boot is written ahead of the marker.
+            return Ok(false);
+        }
+        Ok(self.read_frame(cursor)?.is_none())
+    }
+
+    fn replay_frames(&mut self, index: &mut Index, last_sequence: u64) -> Result<(), StoreError> {
+        let mut last_frame_range = 0..0;
+        while index.cursor.sequence < last_sequence
+            && let Some((header, operations)) = self.read_frame(index.cursor)?
+        {
+            index.check_batch(&operations)?;
+            last_frame_range = index.cursor.position..index.cursor.position + header.length;
+            index.apply_batch(header, &operations);
+        }
+        // The process may have ended between the write and the sync of the last frame.
+        for (id, _) in index.cursor.split_range(last_frame_range) {
+            self.directory
+                .get_read_handle(id, OpenMode::ReadDirect)?
+                .sync_data()
+                .map_err(|error| {
+                    StoreError::from_fatal("sync", &self.directory.get_path(id), error)
+                })?;
+        }
+        Ok(())
+    }
+
+    /// Returns the frame at `cursor`, or `None` at the end of the log.
+    fn read_frame(
+        &mut self,
+        cursor: LogCursor,
+    ) -> Result<Option<(FrameHeader, Vec<WriteOperation>)>, StoreError> {
+        let header = self
+            .read_log(cursor, FrameHeader::SIZE as u64)?
+            .and_then(|prefix| FrameHeader::decode(&prefix))
+            .filter(|header| header.sequence == cursor.sequence + 1);
+        let Some(header) = header else {
+            return Ok(None);
+        };
+        let frame = self.read_log(cursor, header.length)?;
+        Ok(frame.and_then(|frame| Some((header, decode_operations(&frame)?))))
+    }
+
+    fn read_log(&mut self, cursor: LogCursor, length: u64) -> Result<Option<Bytes>, StoreError> {
+        let mut output = Vec::with_capacity(length as usize);
+        for (id, range) in cursor.split_range(cursor.position..cursor.position + length) {
+            if !self.try_read_payload(
+                FileKey {
+                    id,
+                    salt: cursor.salt,
+                },
+                range,
+                &mut output,
+            )? {
+                return Ok(None);
+            }
+        }
+        Ok(Some(output.into()))
+    }
+
+    /// Returns false if a block in `range` is missing or invalid.
+    fn try_read_payload(
+        &mut self,
+        key: FileKey,
+        range: std::ops::Range<usize>,
+        output: &mut Vec<u8>,
+    ) -> Result<bool, StoreError> {
+        let request = ReadRequest {
+            key,
+            range,
+            mode: OpenMode::ReadDirect,
+            readahead_block_count: READAHEAD_BLOCK_COUNT,
+        };
+        match self.window.read_payload(self.directory, &request, output) {
+            Err(StoreError::Corrupt(_)) => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+
+    /// Verifies every referenced block, and ends each timeline before its first corrupt byte.
+    fn truncate_corrupt_timelines(&mut self, index: &mut Index) -> Result<(), StoreError> {
+        let mut invalid_blocks = std::collections::BTreeSet::new();
+        let mut output = Vec::new();
+        for (id, block_count) in count_referenced_blocks(index) {
+            for block_index in 0..block_count {
+                let offset = block_index * PAYLOAD_SIZE;
+                output.clear();
+                if !self.try_read_payload(
+                    index.get_file_key(id),
+                    offset..offset + 1,
+                    &mut output,
+                )? {
+                    invalid_blocks.insert((id, block_index));
+                }
+            }
+        }
+        let mut truncations = Vec::new();
+        for (&timeline, state) in &index.timelines {
+            truncations.extend(state.extents.iter().find_map(|extent| {
+                let Location::File(id) = extent.location else {
+                    return None;
+                };
+                let blocks = get_block_range(&extent.get_offsets());
+                let (_, block_index) = invalid_blocks.range((id, blocks.start)..(id, blocks.end)).next()?;
+                let lsn = extent.lsn + ((block_index * PAYLOAD_SIZE) as u64).saturating_sub(extent.offset.into());
+                tracing::warn!(%timeline, %lsn, file = %id, block_index, "truncating at a corrupt block");
+                Some(WriteOperation::Truncate { timeline, lsn })
+            }));
+        }
+        for truncation in truncations {
+            index.apply_group(&[truncation], 0..0);
+        }
+        // A missing file has no extents now, and there is nothing to remove.
+        index
+            .files
+            .retain(|id, _| self.directory.get_file_size(*id) > 0);
+        Ok(())
+    }
+}

@@ -1,0 +1,245 @@
+//! Copies extents into new run files.
+
+use std::cell::Cell;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+use walbroker_core::{Lsn, TimelineId};
+
+use crate::block::{BLOCK_SIZE, BlockSink, BlockWriter, FileId, FileKey, PAYLOAD_SIZE};
+use crate::directory::{OutputFile, ReadRequest, ReadWindow};
+use crate::index::{Relocation, Selection};
+use crate::policy::LARGE_EXTENT_LENGTH;
+use crate::shared::Shared;
+use crate::timeline::{Extent, FileState, FileTable, Location};
+use crate::{OpenMode, StoreError};
+
+/// The size of one write. A commit may wait behind it in the device's queue.
+const WRITE_BLOCK_COUNT: usize = 64;
+const READAHEAD_BLOCK_COUNT: usize = 32;
+/// The input windows are dropped at this count, which bounds their memory to 8 MiB.
+const MAX_WINDOW_COUNT: usize = 64;
+/// Compaction that is not urgent sleeps this many times as long as it works.
+const SLEEP_FACTOR: u32 = 3;
+const MAX_SLEEP_DURATION: Duration = Duration::from_millis(20);
+const URGENT_BACKLOG_PERCENT: u64 = 140;
+
+/// Identifies the run that [`write_run`] creates or extends.
+#[derive(Clone, Copy)]
+pub(crate) struct RunTarget {
+    pub(crate) run: u64,
+    pub(crate) tier: u8,
+    /// Whether to leave most of the disk's time to commits.
+    pub(crate) is_paced: bool,
+}
+
+struct RunSink<'a> {
+    shared: &'a Shared,
+    target: RunTarget,
+    salt: u64,
+    next_file_number: &'a Cell<u64>,
+    current_file: Option<OutputFile>,
+    finished_files: Vec<(FileId, FileState)>,
+    work_start: &'a Cell<Instant>,
+}
+
+impl RunSink<'_> {
+    fn finish_file(&mut self) -> Result<(), StoreError> {
+        if let Some(file) = self.current_file.take() {
+            file.sync_data()?;
+            let state = FileState {
+                salt: self.salt,
+                size: file.written_size as u64,
+                run: Some(self.target.run),
+                tier: self.target.tier,
+                ..FileState::default()
+            };
+            self.finished_files.push((file.key.id, state));
+        }
+        Ok(())
+    }
+
+    fn is_urgent(&self) -> bool {
+        let Shared {
+            limits,
+            directory,
+            state,
+            is_closing,
+            ..
+        } = self.shared;
+        is_closing.load(Relaxed)
+            || directory.file_bytes.load(Relaxed) > 2 * limits.pressure_bytes
+            || state.lock().get_backlog_percent(limits) >= URGENT_BACKLOG_PERCENT
+    }
+}
+
+impl BlockSink for RunSink<'_> {
+    fn write_blocks(&mut self, blocks: &mut [u8]) -> Result<usize, StoreError> {
+        let file = match &mut self.current_file {
+            Some(file) => file,
+            empty => {
+                let id = FileId::Run(self.next_file_number.get());
+                self.next_file_number.update(|number| number + 1);
+                let key = FileKey {
+                    id,
+                    salt: self.salt,
+                };
+                empty.insert(OutputFile::open(
+                    &self.shared.directory,
+                    key,
+                    self.shared.limits.file_size,
+                )?)
+            }
+        };
+        let size = file.write_blocks(blocks)?;
+        if file.get_free_size() == 0 {
+            self.finish_file()?;
+        }
+        if self.target.is_paced && !self.is_urgent() {
+            std::thread::sleep(
+                (self.work_start.get().elapsed() * SLEEP_FACTOR).min(MAX_SLEEP_DURATION),
+            );
+        }
+        self.work_start.set(Instant::now());
+        Ok(size)
+    }
+}
+
+/// A sequence of run files, and the ranges that were written to it.
+struct Output<'a> {
+    writer: BlockWriter<RunSink<'a>>,
+    ranges: Vec<(TimelineId, std::ops::Range<Lsn>)>,
+}
+
+impl Output<'_> {
+    fn finish_files(mut self, relocation: &mut Relocation) -> Result<(), StoreError> {
+        self.writer.flush_blocks()?;
+        let mut sink = self.writer.sink;
+        sink.finish_file()?;
+        let payload_size = sink.shared.limits.file_size / BLOCK_SIZE as u64 * PAYLOAD_SIZE as u64;
+        let mut position = 0;
+        for (timeline, mut range) in self.ranges {
+            while !range.is_empty() {
+                let (id, _) = sink.finished_files[(position / payload_size) as usize];
+                let offset = position % payload_size;
+                let length = (range.end - range.start).min(payload_size - offset);
+                let extent = Extent {
+                    lsn: range.start,
+                    location: Location::File(id),
+                    offset: offset as u32,
+                    length: length as u32,
+                };
+                relocation.extents.push((timeline, extent));
+                range.start = range.start + length;
+                position += length;
+            }
+        }
+        relocation.files.extend(sink.finished_files);
+        Ok(())
+    }
+}
+
+/// Reads many files, each mostly in ascending order.
+struct Input<'a> {
+    shared: &'a Shared,
+    files: FileTable,
+    windows: FxHashMap<FileId, ReadWindow>,
+    data: Vec<u8>,
+}
+
+impl Input<'_> {
+    fn copy_extent(
+        &mut self,
+        id: FileId,
+        extent: &Extent,
+        output: &mut Output,
+    ) -> Result<(), StoreError> {
+        if self.windows.len() == MAX_WINDOW_COUNT && !self.windows.contains_key(&id) {
+            self.windows.clear();
+        }
+        let window = self.windows.entry(id).or_default();
+        let offsets = extent.get_offsets();
+        let step = READAHEAD_BLOCK_COUNT * PAYLOAD_SIZE;
+        for start in offsets.clone().step_by(step) {
+            let request = ReadRequest {
+                key: FileKey {
+                    id,
+                    salt: self.files[&id].salt,
+                },
+                range: start..offsets.end.min(start + step),
+                mode: OpenMode::ReadDirect,
+                // A log file is not in timeline order.
+                readahead_block_count: if matches!(id, FileId::Run(_)) {
+                    READAHEAD_BLOCK_COUNT
+                } else {
+                    0
+                },
+            };
+            self.data.clear();
+            window.read_payload(&self.shared.directory, &request, &mut self.data)?;
+            output.writer.write_payload(&self.data)?;
+        }
+        Ok(())
+    }
+}
+
+/// Copies `selections` to synced files, joining adjacent extents. Large results get files of their
+/// own, which later merges skip and which trimming tends to empty.
+pub(crate) fn write_run(
+    shared: &Shared,
+    selections: &[Selection],
+    target: RunTarget,
+    next_file_number: &Cell<u64>,
+) -> Result<Relocation, StoreError> {
+    let (salt, files) = {
+        let index = &shared.state.lock().index;
+        (index.cursor.salt, index.files.clone())
+    };
+    let mut input = Input {
+        shared,
+        files,
+        windows: FxHashMap::default(),
+        data: Vec::new(),
+    };
+    let work_start = &Cell::new(Instant::now());
+    let mut outputs: [Output; 2] = std::array::from_fn(|_| {
+        let sink = RunSink {
+            shared,
+            target,
+            salt,
+            next_file_number,
+            current_file: None,
+            finished_files: Vec::new(),
+            work_start,
+        };
+        Output {
+            writer: BlockWriter::new(sink, WRITE_BLOCK_COUNT),
+            ranges: Vec::new(),
+        }
+    });
+    for selection in selections {
+        for extents in selection
+            .extents
+            .chunk_by(|left, right| left.get_end_lsn() == right.lsn)
+        {
+            let range = extents[0].lsn..extents[extents.len() - 1].get_end_lsn();
+            let output = &mut outputs[usize::from(range.end - range.start >= LARGE_EXTENT_LENGTH)];
+            output.ranges.push((selection.timeline, range));
+            for extent in extents {
+                match extent.location {
+                    Location::File(id) => input.copy_extent(id, extent, output)?,
+                    Location::FrozenBuffer => output
+                        .writer
+                        .write_payload(&selection.frozen_buffer[extent.get_offsets()])?,
+                    Location::Buffer => unreachable!("only a frozen buffer is selected"),
+                }
+            }
+        }
+    }
+    let mut relocation = Relocation::default();
+    for output in outputs {
+        output.finish_files(&mut relocation)?;
+    }
+    Ok(relocation)
+}

@@ -1,0 +1,109 @@
+//! The state that the writer, the readers and the compactor share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use parking_lot::{Mutex, RwLock};
+
+use crate::block::FileId;
+use crate::directory::Directory;
+use crate::index::Index;
+use crate::marker::Marker;
+use crate::policy::Limits;
+use crate::{Identity, StoreError};
+
+pub(crate) struct Shared {
+    pub(crate) identity: Identity,
+    pub(crate) limits: Limits,
+    pub(crate) directory: Arc<Directory>,
+    /// Never held during I/O.
+    pub(crate) state: Mutex<State>,
+    /// Readers hold it shared from index lookup to the end of their I/O. The compactor acquires it
+    /// exclusively before it removes or recycles a file, to wait for those readers.
+    pub(crate) read_barrier: RwLock<()>,
+    /// Obsolete log files that the writer will overwrite, which needs no metadata sync.
+    pub(crate) spare_files: Mutex<Vec<FileId>>,
+    pub(crate) is_closing: AtomicBool,
+    pub(crate) live_bytes: AtomicU64,
+    pub(crate) appended_bytes: AtomicU64,
+    pub(crate) available_bytes: AtomicU64,
+    pub(crate) manifest_bytes: AtomicU64,
+}
+
+pub(crate) struct State {
+    pub(crate) index: Index,
+    /// The log position from which a restart would replay.
+    pub(crate) checkpoint_position: u64,
+    /// `None` once the store is closed.
+    pub(crate) marker: Option<Marker>,
+    failure: Option<StoreError>,
+}
+
+impl Shared {
+    pub(crate) fn new(
+        identity: Identity,
+        limits: Limits,
+        directory: Directory,
+        index: Index,
+        marker: Marker,
+    ) -> Self {
+        Self {
+            identity,
+            limits,
+            directory: Arc::new(directory),
+            live_bytes: AtomicU64::new(index.live_bytes),
+            state: Mutex::new(State {
+                checkpoint_position: index.cursor.position,
+                index,
+                marker: Some(marker),
+                failure: None,
+            }),
+            read_barrier: RwLock::default(),
+            spare_files: Mutex::default(),
+            is_closing: AtomicBool::default(),
+            appended_bytes: AtomicU64::default(),
+            available_bytes: AtomicU64::default(),
+            manifest_bytes: AtomicU64::default(),
+        }
+    }
+
+    /// Makes every later write fail, unless `error` left the store usable.
+    pub(crate) fn record_failure(&self, error: &StoreError) {
+        let mut state = self.state.lock();
+        if let (StoreError::Corrupt(_), Some(marker)) = (error, &mut state.marker) {
+            marker.clear_generation();
+        }
+        if matches!(error, StoreError::Corrupt(_) | StoreError::Io { .. }) {
+            state.failure.get_or_insert_with(|| error.clone());
+        }
+    }
+
+    pub(crate) fn refresh_available_bytes(&self) -> Result<(), StoreError> {
+        let Directory {
+            file_system, path, ..
+        } = &*self.directory;
+        let byte_count = file_system
+            .get_available_bytes(path)
+            .map_err(|error| StoreError::from_io("get the free space of", path, error))?;
+        self.available_bytes
+            .store(byte_count, std::sync::atomic::Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+impl State {
+    pub(crate) fn check_failure(&self) -> Result<(), StoreError> {
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    pub(crate) fn get_marker(&mut self) -> &mut Marker {
+        self.marker.as_mut().expect("the store is open")
+    }
+
+    /// Returns the work that awaits a checkpoint, as a percentage of the amount that triggers one.
+    pub(crate) fn get_backlog_percent(&self, limits: &Limits) -> u64 {
+        let replay_bytes = self.index.cursor.position - self.checkpoint_position;
+        (100 * self.index.buffered_bytes / limits.buffer_bytes)
+            .max(100 * replay_bytes / limits.replay_bytes)
+    }
+}

@@ -1,0 +1,329 @@
+//! Opens the store and writes batches.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::JoinHandle;
+
+use parking_lot::Mutex;
+use walbroker_core::progress::Incarnation;
+use walbroker_core::storage::WriteOperation;
+use walbroker_core::{ClusterId, Generation, NodeId};
+
+use crate::compactor::{Compactor, run_compaction};
+use crate::directory::Directory;
+use crate::frame::{MAX_BATCH_BYTES, encode_prefix, get_appended_data};
+use crate::index::{LogCursor, get_timeline_id};
+use crate::log_writer::LogWriter;
+use crate::manifest::{Boot, IDENTITY_NAME, encode_envelope};
+use crate::marker::Marker;
+use crate::policy::{Activity, Limits};
+use crate::recovery::recover_index;
+use crate::shared::Shared;
+use crate::{FileSystem, Identity, LogReader, Recovery, StoreError, Usage, Verification};
+
+/// From this backlog, a batch waits for a checkpoint.
+const MAX_BACKLOG_PERCENT: u64 = 200;
+
+/// The parameters of [`LogStore::open`].
+#[derive(Clone, Debug)]
+pub struct LogStoreSettings {
+    /// Created if necessary. The store leaves files alone that do not have its own names.
+    pub data_directory: PathBuf,
+    /// Holds the marker. It belongs on tmpfs, and must never be copied or restored.
+    pub runtime_directory: PathBuf,
+    pub cluster: ClusterId,
+    pub node: NodeId,
+    /// Determines the file sizes and how eagerly space is reclaimed. The caller keeps within it by
+    /// limiting its appends: the store refuses no batch on account of it.
+    pub disk_budget_bytes: u64,
+    /// [`OsFileSystem`](crate::OsFileSystem) outside tests.
+    pub file_system: Arc<dyn FileSystem>,
+}
+
+/// The single writer of a data directory. Dropping it stops compaction and releases the locks.
+pub struct LogStore {
+    shared: Arc<Shared>,
+    pub(crate) compactor: Arc<Mutex<Compactor>>,
+    /// `None` until an unverified store begins a generation.
+    log_writer: Option<LogWriter>,
+    incarnation: Incarnation,
+    /// False in tests that need a deterministic order of I/O calls.
+    has_background_thread: bool,
+    compaction_thread: Option<JoinHandle<()>>,
+    /// The bytes written or discarded since the compaction thread was last woken.
+    changed_bytes: u64,
+    _directory_lock: Box<dyn Send + Sync>,
+}
+
+impl LogStore {
+    /// Locks the directories and recovers the stored state.
+    ///
+    /// A verified open reads only the manifest and the log after it; other blocks are verified
+    /// when they are read. An unverified open verifies every live block.
+    pub fn open(settings: LogStoreSettings) -> Result<(Self, Recovery), StoreError> {
+        let limits = Limits::new(settings.disk_budget_bytes, settings.node);
+        Self::open_with_limits(settings, limits, true)
+    }
+
+    pub(crate) fn open_with_limits(
+        settings: LogStoreSettings,
+        limits: Limits,
+        has_background_thread: bool,
+    ) -> Result<(Self, Recovery), StoreError> {
+        let LogStoreSettings {
+            data_directory: path,
+            runtime_directory,
+            file_system,
+            cluster,
+            node,
+            ..
+        } = settings;
+        if runtime_directory.starts_with(&path) {
+            return Err(StoreError::RuntimeDirectoryInsideData {
+                path: runtime_directory,
+            });
+        }
+        let directory_lock = file_system
+            .create_directory(&path)
+            .and_then(|()| file_system.lock_directory(&path))
+            .map_err(|error| StoreError::from_io("open", &path, error))?;
+        let identity = Identity { cluster, node };
+        let directory = Directory::open(file_system, path)?;
+        let mut marker = Marker::open(&runtime_directory, identity)?;
+        let (boot, index, verification) =
+            recover_index(&directory, identity, marker.get_position())?;
+        if verification != Verification::Verified {
+            marker.clear_generation();
+        }
+        let state = index.to_stored_state();
+        let shared = Arc::new(Shared::new(identity, limits, directory, index, marker));
+        shared.refresh_available_bytes()?;
+        let mut store = Self {
+            compactor: Arc::new(Mutex::new(Compactor::new(shared.clone(), boot))),
+            shared,
+            log_writer: None,
+            incarnation: boot.incarnation,
+            has_background_thread,
+            compaction_thread: None,
+            changed_bytes: 0,
+            _directory_lock: directory_lock,
+        };
+        if verification == Verification::Verified {
+            store.begin_boot(boot.incarnation.generation)?;
+            store.start_compaction()?;
+        }
+        Ok((
+            store,
+            Recovery {
+                state,
+                verification,
+            },
+        ))
+    }
+
+    /// Makes an unverified store writable. It records `generation`, makes `operations` durable, and
+    /// only then validates the marker, so a crash before that leaves the store unverified.
+    ///
+    /// # Panics
+    ///
+    /// If the store is already writable.
+    pub fn begin_generation(
+        &mut self,
+        generation: Generation,
+        operations: Vec<WriteOperation>,
+    ) -> Result<(), StoreError> {
+        assert!(
+            self.log_writer.is_none(),
+            "begin_generation requires an unverified store"
+        );
+        if generation <= self.incarnation.generation {
+            return Err(StoreError::StaleGeneration {
+                requested: generation,
+                stored: self.incarnation.generation,
+            });
+        }
+        self.shared.state.lock().check_failure()?;
+        let identity = encode_envelope(self.shared.identity, |content| content);
+        let result = (self.shared.directory.replace_file(IDENTITY_NAME, &identity))
+            .and_then(|()| self.begin_boot(generation))
+            .and_then(|()| self.commit_batch(operations));
+        if let Err(error) = result {
+            self.shared.record_failure(&error);
+            self.log_writer = None;
+            return Err(error);
+        }
+        let mut state = self.shared.state.lock();
+        // A reader may have found corruption in the meantime.
+        state.check_failure()?;
+        state.get_marker().set_generation(generation);
+        drop(state);
+        self.start_compaction()
+    }
+
+    /// Returns the disk generation and the boot count, which increases with each verified open and
+    /// each new generation.
+    pub fn get_incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
+    /// Applies `operations` in order and atomically. Returns once they are synced, the marker has
+    /// advanced and readers see them. A batch is limited to [`MAX_BATCH_BYTES`].
+    pub fn write_batch(&mut self, operations: Vec<WriteOperation>) -> Result<(), StoreError> {
+        self.commit_batch(operations)
+            .inspect_err(|error| self.shared.record_failure(error))
+    }
+
+    /// Returns a reader that other threads can use.
+    pub fn create_reader(&self) -> LogReader {
+        LogReader {
+            shared: self.shared.clone(),
+        }
+    }
+
+    /// Returns the same as [`LogReader::get_usage`].
+    pub fn get_usage(&self) -> Usage {
+        self.create_reader().get_usage()
+    }
+
+    fn commit_batch(&mut self, mut operations: Vec<WriteOperation>) -> Result<(), StoreError> {
+        let log_writer = self
+            .log_writer
+            .as_mut()
+            .ok_or(StoreError::GenerationRequired)?;
+        let Shared { limits, state, .. } = &*self.shared;
+        while state.lock().get_backlog_percent(limits) >= MAX_BACKLOG_PERCENT {
+            let mut compactor = self.compactor.lock();
+            if state.lock().get_backlog_percent(limits) >= MAX_BACKLOG_PERCENT {
+                compactor.run_step(Activity::Busy)?;
+            }
+        }
+        // Timelines are independent, and a stable sort makes each one's appends one extent.
+        operations.sort_by_key(get_timeline_id);
+        let sequence = {
+            let state = state.lock();
+            state.check_failure()?;
+            state.index.check_batch(&operations)?;
+            state.index.cursor.sequence + 1
+        };
+        let (header, prefix) = encode_prefix(sequence, &operations);
+        if header.length > MAX_BATCH_BYTES {
+            let cause = format!(
+                "its {} bytes exceed the limit of {MAX_BATCH_BYTES}",
+                header.length
+            );
+            return Err(StoreError::InvalidBatch(cause));
+        }
+        let parts = std::iter::once(&prefix[..]).chain(operations.iter().map(get_appended_data));
+        log_writer.write_frame(header.length, parts)?;
+
+        let mut state = state.lock();
+        let appended_bytes = header.length - header.data_offset;
+        let (position, live_bytes) = (state.index.cursor.position, state.index.live_bytes);
+        state.get_marker().set_sequence(sequence);
+        state.index.apply_batch(header, &operations);
+        self.shared
+            .live_bytes
+            .store(state.index.live_bytes, Relaxed);
+        self.shared
+            .appended_bytes
+            .fetch_add(appended_bytes, Relaxed);
+        let discarded_bytes = live_bytes + appended_bytes - state.index.live_bytes;
+        self.changed_bytes += discarded_bytes + state.index.cursor.position - position;
+        let has_work =
+            self.changed_bytes >= limits.file_size / 2 || state.get_backlog_percent(limits) >= 100;
+        drop(state);
+        if has_work && let Some(handle) = &self.compaction_thread {
+            self.changed_bytes = 0;
+            handle.thread().unpark();
+        }
+        Ok(())
+    }
+
+    /// Checkpoints the recovered state, and starts a log with a new salt. Blocks that an earlier
+    /// boot wrote beyond the recovered state can therefore never become valid.
+    fn begin_boot(&mut self, generation: Generation) -> Result<(), StoreError> {
+        let Shared {
+            directory,
+            limits,
+            state,
+            spare_files,
+            ..
+        } = &*self.shared;
+        // The manifest that recovery read must be durable before its predecessor's files go.
+        directory.sync_entries()?;
+        spare_files.lock().clear();
+        for id in directory.list_files() {
+            if !state.lock().index.files.contains_key(&id) {
+                directory.remove_file(id)?;
+            }
+        }
+        let cursor = {
+            let mut state = state.lock();
+            let previous = state.index.cursor;
+            // Skipping the sequence number of a discarded batch keeps a copy of the disk that
+            // contains that batch from ever reaching the marker.
+            let mut cursor = LogCursor {
+                salt: rand::random(),
+                file_size: limits.file_size,
+                position: 0,
+                sequence: previous.sequence + 2,
+            };
+            cursor.position = (previous.get_file_number() + 1) * cursor.get_file_payload_size();
+            state.index.cursor = cursor;
+            state.checkpoint_position = cursor.position;
+            cursor
+        };
+        let incarnation = Incarnation {
+            generation,
+            boot_count: self.incarnation.boot_count + 1,
+        };
+        let mut compactor = self.compactor.lock();
+        compactor.boot = Boot {
+            incarnation,
+            sequence: cursor.sequence,
+        };
+        compactor.write_checkpoint(&Default::default())?;
+        state.lock().get_marker().set_sequence(cursor.sequence);
+        self.incarnation = incarnation;
+        self.log_writer = Some(LogWriter::new(self.shared.clone(), cursor));
+        Ok(())
+    }
+
+    fn start_compaction(&mut self) -> Result<(), StoreError> {
+        if self.has_background_thread {
+            let (shared, compactor) = (self.shared.clone(), self.compactor.clone());
+            let handle = std::thread::Builder::new()
+                .name("log-compaction".into())
+                .spawn(move || run_compaction(&shared, &compactor))
+                .map_err(|error| {
+                    StoreError::from_fatal(
+                        "start compaction of",
+                        &self.shared.directory.path,
+                        error,
+                    )
+                })?;
+            self.compaction_thread = Some(handle);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for LogStore {
+    fn drop(&mut self) {
+        self.shared.is_closing.store(true, Relaxed);
+        if let Some(handle) = self.compaction_thread.take() {
+            handle.thread().unpark();
+            let has_panicked = handle.join().is_err();
+            assert!(
+                !has_panicked || std::thread::panicking(),
+                "the compaction thread panicked"
+            );
+        }
+        // Readers may outlive the store, but must not touch the files or the marker of the next one.
+        let _barrier = self.shared.read_barrier.write();
+        let mut state = self.shared.state.lock();
+        state.marker = None;
+        state.index = Default::default();
+    }
+}

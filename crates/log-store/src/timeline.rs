@@ -1,0 +1,231 @@
+//! The map from one timeline's LSNs to files and memory buffers.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use walbroker_core::Lsn;
+
+use crate::block::FileId;
+
+/// What the index records about a file.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct FileState {
+    pub(crate) salt: u64,
+    pub(crate) size: u64,
+    /// The run of which the file is a part. A log file counts as a run of its own.
+    pub(crate) run: Option<u64>,
+    /// The number of merges that produced the run.
+    pub(crate) tier: u8,
+    #[serde(skip)]
+    pub(crate) extent_count: u64,
+    #[serde(skip)]
+    pub(crate) live_bytes: u64,
+    /// The highest value of `live_bytes` in this boot.
+    #[serde(skip)]
+    pub(crate) peak_live_bytes: u64,
+}
+
+pub(crate) type FileTable = FxHashMap<FileId, FileState>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Location {
+    /// [`Timeline::buffer`].
+    Buffer,
+    /// [`Timeline::frozen_buffer`].
+    FrozenBuffer,
+    File(FileId),
+}
+
+/// A non-empty range of a timeline that is contiguous in one location.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Extent {
+    pub(crate) lsn: Lsn,
+    pub(crate) location: Location,
+    pub(crate) offset: u32,
+    pub(crate) length: u32,
+}
+
+impl Extent {
+    pub(crate) fn get_end_lsn(&self) -> Lsn {
+        self.lsn + self.length.into()
+    }
+
+    pub(crate) fn get_offsets(&self) -> Range<usize> {
+        self.offset as usize..self.offset as usize + self.length as usize
+    }
+
+    pub(crate) fn intersect_range(&self, range: Range<Lsn>) -> Option<Self> {
+        let lsn = self.lsn.max(range.start);
+        let length = (self.get_end_lsn().min(range.end) - lsn) as u32;
+        (length > 0).then(|| Self {
+            lsn,
+            length,
+            offset: self.offset + (lsn - self.lsn) as u32,
+            ..*self
+        })
+    }
+
+    fn find_file<'a>(&self, files: &'a mut FileTable) -> Option<&'a mut FileState> {
+        let Location::File(id) = self.location else {
+            return None;
+        };
+        Some(
+            files
+                .get_mut(&id)
+                .expect("the file of an extent is in the table"),
+        )
+    }
+
+    fn add_reference(&self, files: &mut FileTable) {
+        if let Some(file) = self.find_file(files) {
+            file.extent_count += 1;
+            file.live_bytes += u64::from(self.length);
+            file.peak_live_bytes = file.peak_live_bytes.max(file.live_bytes);
+        }
+    }
+
+    fn remove_reference(&self, files: &mut FileTable) {
+        if let Some(file) = self.find_file(files) {
+            file.extent_count -= 1;
+            file.live_bytes -= u64::from(self.length);
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Timeline {
+    pub(crate) start_lsn: Lsn,
+    pub(crate) end_lsn: Lsn,
+    /// The bytes below it have not changed since the compactor selected its input, so the
+    /// compactor's copy of them is current.
+    pub(crate) stable_lsn: Lsn,
+    pub(crate) metadata: Vec<u8>,
+    /// Covers `start_lsn..end_lsn` in order.
+    pub(crate) extents: Vec<Extent>,
+    /// The small appends since the last checkpoint began.
+    pub(crate) buffer: Vec<u8>,
+    /// The small appends that the current checkpoint is writing.
+    pub(crate) frozen_buffer: Bytes,
+}
+
+impl Timeline {
+    /// Iterates over the parts of the extents that lie in `range`.
+    pub(crate) fn iter_extents(&self, range: Range<Lsn>) -> impl Iterator<Item = Extent> {
+        self.extents[self.find_overlap(&range)]
+            .iter()
+            .filter_map(move |extent| extent.intersect_range(range.clone()))
+    }
+
+    pub(crate) fn append_extent(
+        &mut self,
+        location: Location,
+        offset: u32,
+        length: u32,
+        files: &mut FileTable,
+    ) {
+        let extent = Extent {
+            lsn: self.end_lsn,
+            location,
+            offset,
+            length,
+        };
+        extent.add_reference(files);
+        reserve_capacity(&mut self.extents, 1);
+        self.extents.push(extent);
+        self.end_lsn = extent.get_end_lsn();
+    }
+
+    pub(crate) fn append_to_buffer(&mut self, data: &[u8], files: &mut FileTable) {
+        let (offset, length) = (self.buffer.len(), data.len() as u32);
+        reserve_capacity(&mut self.buffer, data.len());
+        self.buffer.extend_from_slice(data);
+        match self.extents.last_mut() {
+            Some(last) if last.location == Location::Buffer && last.get_offsets().end == offset => {
+                last.length += length;
+                self.end_lsn = last.get_end_lsn();
+            }
+            _ if length > 0 => self.append_extent(Location::Buffer, offset as u32, length, files),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn truncate_suffix(&mut self, lsn: Lsn, files: &mut FileTable) {
+        self.replace_range(lsn..self.end_lsn, None, files);
+        self.end_lsn = lsn;
+        self.stable_lsn = self.stable_lsn.min(lsn);
+    }
+
+    pub(crate) fn trim_prefix(&mut self, lsn: Lsn, files: &mut FileTable) {
+        self.replace_range(self.start_lsn..lsn, None, files);
+        self.start_lsn = lsn;
+    }
+
+    pub(crate) fn reset_range(&mut self, lsn: Lsn, files: &mut FileTable) {
+        self.trim_prefix(self.end_lsn, files);
+        (self.start_lsn, self.end_lsn, self.stable_lsn) = (lsn, lsn, Lsn(0));
+    }
+
+    /// Points the index at the part of the compactor's `copy` that is still current.
+    pub(crate) fn relocate_extent(&mut self, copy: Extent, files: &mut FileTable) {
+        if let Some(copy) = copy.intersect_range(self.start_lsn..self.stable_lsn) {
+            self.replace_range(copy.lsn..copy.get_end_lsn(), Some(copy), files);
+        }
+    }
+
+    /// Moves `buffer` to the end of `frozen_buffer`, which is empty unless a checkpoint failed.
+    pub(crate) fn freeze_buffer(&mut self) {
+        if self.buffer.is_empty() {
+            return;
+        }
+        let buffer = std::mem::take(&mut self.buffer);
+        let base_offset = self.frozen_buffer.len() as u32;
+        self.frozen_buffer = match base_offset {
+            0 => buffer.into(),
+            _ => [&self.frozen_buffer[..], &buffer].concat().into(),
+        };
+        for extent in &mut self.extents {
+            if extent.location == Location::Buffer {
+                extent.location = Location::FrozenBuffer;
+                extent.offset += base_offset;
+            }
+        }
+    }
+
+    fn find_overlap(&self, range: &Range<Lsn>) -> Range<usize> {
+        let start = self
+            .extents
+            .partition_point(|extent| extent.get_end_lsn() <= range.start);
+        start..start + self.extents[start..].partition_point(|extent| extent.lsn < range.end)
+    }
+
+    fn replace_range(
+        &mut self,
+        range: Range<Lsn>,
+        replacement: Option<Extent>,
+        files: &mut FileTable,
+    ) {
+        if range.is_empty() {
+            return;
+        }
+        let overlap = self.find_overlap(&range);
+        let prefix = self.extents[overlap.start].intersect_range(Lsn(0)..range.start);
+        let suffix = self.extents[overlap.end - 1].intersect_range(range.end..Lsn(u64::MAX));
+        let inserted = [prefix, replacement, suffix].into_iter().flatten();
+        for extent in self.extents.splice(overlap, inserted.clone()) {
+            extent.remove_reference(files);
+        }
+        inserted.for_each(|extent| extent.add_reference(files));
+        if self.extents.capacity() > 4 * self.extents.len() + 32 {
+            self.extents.shrink_to_fit();
+        }
+    }
+}
+
+/// Grows by a quarter, because doubling thousands of vectors in step would double the peak memory.
+fn reserve_capacity<T>(vector: &mut Vec<T>, additional_count: usize) {
+    if vector.capacity() - vector.len() < additional_count {
+        vector.reserve_exact(2 * additional_count + vector.len() / 4);
+    }
+}
