@@ -1,11 +1,19 @@
 //! Client library of walbroker.
 
+mod client;
 mod clock;
+mod error;
 mod pacer;
 mod page_reader;
+mod reader;
 mod sessions;
+mod writer;
 
+pub use client::{Client, ClientSettings};
 pub use clock::Clock;
+pub use error::{ClientError, ReplicaError, ReplicaErrors};
 pub use pacer::Pacer;
 pub use page_reader::{Page, PageReadError, PageReader};
+pub use reader::{LogReader, ReplicaStates};
 pub use sessions::{LinkError, SessionOptions, SessionPool};
+pub use writer::{BatchWriter, LogWriter, MAX_APPEND_BYTES, TimelineWriter, WriterOptions};

@@ -7,6 +7,8 @@ pub mod broker;
 
 pub mod catalog;
 
+pub mod commit_bound;
+
 pub mod consumer;
 
 mod generations;

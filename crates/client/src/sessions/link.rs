@@ -42,19 +42,6 @@ pub enum LinkError {
     Ended { code: Code, message: String },
 }
 
-impl LinkError {
-    /// Returns whether the log node refused this process's certificate for the session's role.
-    pub fn is_permission_denied(&self) -> bool {
-        matches!(
-            self,
-            Self::Ended {
-                code: Code::PermissionDenied | Code::Unauthenticated,
-                ..
-            }
-        )
-    }
-}
-
 impl From<Status> for LinkError {
     fn from(status: Status) -> Self {
         match std::error::Error::source(&status) {

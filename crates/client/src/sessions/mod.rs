@@ -33,6 +33,17 @@ pub struct SessionOptions {
     pub silence_timeout: Duration,
 }
 
+impl SessionOptions {
+    /// Writers need only a quorum and readers try other replicas, so neither needs fast detection.
+    pub(crate) fn for_client(role: SessionRole) -> Self {
+        Self {
+            role,
+            heartbeat_interval: Duration::from_millis(500),
+            silence_timeout: Duration::from_secs(3),
+        }
+    }
+}
+
 enum PoolEvent {
     Opened(BatchSender<Request>),
     Responses(Vec<Response>),

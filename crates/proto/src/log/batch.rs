@@ -27,6 +27,9 @@ pub trait BatchItem: Sized {
     /// The gRPC message that carries such items.
     type Batch;
 
+    /// The limit on a session's unsent items, besides its largest single send.
+    const MAX_QUEUED_BYTES: usize;
+
     /// Returns an upper bound on the bytes that this item adds to a batch.
     fn get_size_bound(&self) -> usize;
 
@@ -58,6 +61,8 @@ fn get_history_item_bytes(history: &TermHistory) -> usize {
 impl BatchItem for Request {
     type Batch = v1::LogRequestBatch;
 
+    const MAX_QUEUED_BYTES: usize = 128 << 20;
+
     fn get_size_bound(&self) -> usize {
         match &self.body {
             RequestBody::Append(append) => ITEM_BYTES + append.data.len(),
@@ -84,6 +89,8 @@ impl BatchItem for Request {
 
 impl BatchItem for Response {
     type Batch = v1::LogResponseBatch;
+
+    const MAX_QUEUED_BYTES: usize = 64 << 20;
 
     fn get_size_bound(&self) -> usize {
         match self {

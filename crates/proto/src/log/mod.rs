@@ -9,5 +9,5 @@ mod server;
 pub use batch::{BatchItem, MAX_MESSAGE_BYTES, take_batch};
 pub use client::{ResponseReceiver, open_session};
 pub use convert::{Convert, MalformedMessage};
-pub use queue::{BatchSender, MAX_QUEUED_BYTES, SessionClosed};
+pub use queue::{BatchSender, SessionClosed};
 pub use server::{LogService, ResponseSender, SessionEvent, SessionEvents, create_log_service};

@@ -11,9 +11,6 @@ use tonic::Status;
 
 use super::{BatchItem, take_batch};
 
-/// The limit on the unsent bytes of one direction of a session. Exceeding it closes the session.
-pub const MAX_QUEUED_BYTES: usize = 64 << 20;
-
 /// The session is closed, and the items were discarded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the session is closed")]
@@ -23,6 +20,9 @@ pub struct SessionClosed;
 struct Queue<T> {
     items: VecDeque<T>,
     byte_count: usize,
+    /// The largest single send since the queue was last empty. It is exempt from the limit, or a
+    /// writer that resends its whole buffer on each new session could overflow every one of them.
+    exempt_bytes: usize,
     waker: Option<Waker>,
     /// `None` once the queue is closed. The stream is not polled while the peer reads nothing, so
     /// the closure needs a signal of its own.
@@ -69,13 +69,17 @@ impl<T: BatchItem> Queue<T> {
 pub struct BatchSender<T>(Arc<Mutex<Queue<T>>>);
 
 impl<T: BatchItem> BatchSender<T> {
-    /// Queues `items`, or closes the session if that would exceed [`MAX_QUEUED_BYTES`].
+    /// Queues `items`, or closes the session if that would exceed [`BatchItem::MAX_QUEUED_BYTES`].
     pub fn send_batch(&self, items: Vec<T>) -> Result<(), SessionClosed> {
         let byte_count: usize = items.iter().map(T::get_size_bound).sum();
         let mut queue = self.0.lock();
-        if queue.byte_count + byte_count > MAX_QUEUED_BYTES {
+        if queue.items.is_empty() || byte_count > queue.exempt_bytes {
+            queue.exempt_bytes = byte_count;
+        }
+        if queue.byte_count + byte_count > T::MAX_QUEUED_BYTES + queue.exempt_bytes {
             queue.close(Status::resource_exhausted(format!(
-                "the session's send queue exceeded its limit of {MAX_QUEUED_BYTES} bytes"
+                "the session's send queue exceeded its limit of {} bytes",
+                T::MAX_QUEUED_BYTES
             )));
         }
         if queue.close_signal.is_none() {
@@ -127,6 +131,7 @@ pub(super) fn create_queue<T: BatchItem>()
     let queue = Arc::new(Mutex::new(Queue {
         items: VecDeque::new(),
         byte_count: 0,
+        exempt_bytes: 0,
         waker: None,
         close_signal: Some(close_signal),
         close_status: None,

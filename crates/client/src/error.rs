@@ -1,0 +1,158 @@
+//! The errors of writers and readers.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use thiserror::Error;
+use walbroker_core::catalog::CatalogError;
+use walbroker_core::protocol::{Alarm, Refusal};
+use walbroker_core::writer::WriterError;
+use walbroker_core::{Lsn, NodeId, Term, TimelineId};
+use walbroker_proto::{Identity, TransportError};
+use walbroker_remote_store::StoreError;
+
+use crate::{LinkError, MAX_APPEND_BYTES};
+
+/// Why an operation on a timeline failed.
+#[derive(Clone, Debug, Error)]
+#[non_exhaustive]
+pub enum ClientError {
+    #[error(transparent)]
+    Transport(Arc<TransportError>),
+    #[error(transparent)]
+    Store(Arc<StoreError>),
+    /// The timeline is unknown or deleted.
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+    #[error(
+        "permission denied: the certificate of {identity} does not permit this operation on timeline {timeline}"
+    )]
+    PermissionDenied {
+        timeline: TimelineId,
+        identity: Identity,
+    },
+    /// Appends above the last commit may or may not be in the log. Opening the timeline tells.
+    #[error("fenced: another writer has opened timeline {timeline} at term {term} or later")]
+    Fenced { timeline: TimelineId, term: Term },
+    /// For example [`Refusal::RetentionExceeded`].
+    #[error("timeline {timeline} refused the request: {refusal}")]
+    Refused {
+        timeline: TimelineId,
+        refusal: Refusal,
+    },
+    #[error(
+        "the replicas of timeline {timeline} end at LSN {end_lsn}, below the committed LSN {witnessed_lsn}"
+    )]
+    LogLost {
+        timeline: TimelineId,
+        end_lsn: Lsn,
+        witnessed_lsn: Lsn,
+    },
+    #[error("timeline {0} is not open for writing")]
+    NotOpen(TimelineId),
+    /// Nothing was appended. A later commit frees space.
+    #[error("the writer's buffer has no space for another append to timeline {0}")]
+    BufferFull(TimelineId),
+    #[error("the append has {0} bytes, above the limit of {MAX_APPEND_BYTES}")]
+    AppendTooLarge(usize),
+    #[error("no quorum for timeline {timeline} within {timeout:?}: {causes}")]
+    NoQuorum {
+        timeline: TimelineId,
+        timeout: Duration,
+        causes: ReplicaErrors,
+    },
+    /// The writer still retries the append, so repeating it would duplicate its bytes. Call
+    /// [`crate::TimelineWriter::wait_for_commit`] with `end_lsn` instead.
+    #[error(
+        "the append that ends at LSN {end_lsn} is not committed, and may still commit: {cause}"
+    )]
+    CommitPending {
+        end_lsn: Lsn,
+        cause: Box<ClientError>,
+    },
+    #[error("no replica served timeline {timeline} at LSN {lsn} within {timeout:?}: {causes}")]
+    Unreadable {
+        timeline: TimelineId,
+        lsn: Lsn,
+        timeout: Duration,
+        causes: ReplicaErrors,
+    },
+    #[error("the client is closed")]
+    Closed,
+}
+
+impl ClientError {
+    pub(crate) fn from_refusal(timeline: TimelineId, identity: Identity, refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::PermissionDenied => Self::PermissionDenied { timeline, identity },
+            refusal => Self::Refused { timeline, refusal },
+        }
+    }
+
+    pub(crate) fn from_writer_error(
+        timeline: TimelineId,
+        identity: Identity,
+        error: WriterError,
+    ) -> Self {
+        match error {
+            WriterError::NotOpen => Self::NotOpen(timeline),
+            WriterError::Fenced { term } => Self::Fenced { timeline, term },
+            WriterError::LogLost {
+                end_lsn,
+                witnessed_lsn,
+            } => Self::LogLost {
+                timeline,
+                end_lsn,
+                witnessed_lsn,
+            },
+            // A writer retries this refusal unless the catalog confirms it.
+            WriterError::Refused(Refusal::UnknownTimeline) => {
+                CatalogError::DeletedTimeline(timeline).into()
+            }
+            WriterError::Refused(refusal) => Self::from_refusal(timeline, identity, refusal),
+        }
+    }
+}
+
+impl From<TransportError> for ClientError {
+    fn from(error: TransportError) -> Self {
+        Self::Transport(Arc::new(error))
+    }
+}
+
+impl From<StoreError> for ClientError {
+    fn from(error: StoreError) -> Self {
+        Self::Store(Arc::new(error))
+    }
+}
+
+/// Why one replica did not complete a request.
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum ReplicaError {
+    #[error(transparent)]
+    Link(#[from] LinkError),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Alarm(#[from] Alarm),
+    #[error("reachable, with commit_lsn {commit_lsn}")]
+    Uncommitted { commit_lsn: Lsn },
+    #[error("reachable")]
+    Pending,
+}
+
+/// The condition of each replica when an operation timed out.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReplicaErrors(pub BTreeMap<NodeId, ReplicaError>);
+
+impl fmt::Display for ReplicaErrors {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (index, (node, error)) in self.0.iter().enumerate() {
+            let separator = if index == 0 { "" } else { "; " };
+            write!(formatter, "{separator}log node {node}: {error}")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,288 @@
+//! A writer that the caller's event loop drives.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+use tokio::sync::watch;
+use walbroker_core::catalog::Catalog;
+use walbroker_core::links::LinkEvent;
+use walbroker_core::protocol::{Candidacy, Refusal, Request, RequestBody, Response, SessionRole};
+use walbroker_core::writer::{Writer, WriterError, WriterEvent, WriterSettings};
+use walbroker_core::{Lsn, TimelineId, WriterId};
+use walbroker_proto::log::BatchItem;
+use walbroker_proto::{Identity, Transport};
+
+use crate::{ClientError, Clock, Pacer, ReplicaError, ReplicaErrors, SessionOptions, SessionPool};
+
+/// The limit on the bytes of one append.
+pub const MAX_APPEND_BYTES: usize = 64 << 20;
+
+/// A timeline accepts appends while it has fewer uncommitted bytes than this.
+const MAX_TIMELINE_BUFFER_BYTES: u64 = 8 << 20;
+
+/// A writer accepts appends while it has fewer uncommitted bytes than this. It is below the limit
+/// of a send queue, so that a slow quorum applies backpressure instead of losing its sessions.
+const MAX_BUFFER_BYTES: u64 = Request::MAX_QUEUED_BYTES as u64 * 3 / 4;
+
+/// Above this, only timelines below [`QUIET_TIMELINE_BYTES`] accept appends, so that busy timelines
+/// that cannot commit do not stop the quiet ones.
+const SHARED_BUFFER_BYTES: u64 = MAX_BUFFER_BYTES * 2 / 3;
+const QUIET_TIMELINE_BYTES: u64 = 16 << 10;
+
+/// Bounds the work between two flushes.
+const MAX_LINK_EVENTS_PER_TURN: usize = 256;
+
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+const ROLE: SessionRole = SessionRole::Client { tenant: None };
+
+/// The tuning of a [`BatchWriter`].
+#[derive(Clone, Copy, Debug)]
+pub struct WriterOptions {
+    /// The longest that a send is deferred under load: see [`Pacer::with_batch_budget`].
+    pub flush_interval: Duration,
+    /// The batches per `flush_interval` that are sent without delay.
+    pub batch_budget: u32,
+    pub settings: WriterSettings,
+}
+
+impl Default for WriterOptions {
+    fn default() -> Self {
+        Self {
+            flush_interval: Duration::from_millis(2),
+            batch_budget: 96,
+            settings: WriterSettings::default(),
+        }
+    }
+}
+
+/// Writes any number of timelines with no task, channel or future per timeline or append. It makes
+/// progress only inside [`Self::next_events`].
+///
+/// ```no_run
+/// use walbroker_client::{Client, ClientError, WriterOptions};
+/// use walbroker_core::writer::WriterEvent;
+///
+/// # async fn run_example(client: Client, timelines: Vec<walbroker_core::TimelineId>) -> Result<(), ClientError> {
+/// let mut writer = client.create_batch_writer(WriterOptions::default());
+/// for timeline in timelines {
+///     writer.open_timeline(timeline)?;
+/// }
+/// loop {
+///     for (timeline, event) in writer.next_events().await {
+///         match event {
+///             WriterEvent::Opened { .. } | WriterEvent::Committed { .. } => {
+///                 writer.append_data(timeline, "a record".into())?;
+///             }
+///             WriterEvent::Blocked(refusal) => eprintln!("{timeline}: {refusal}"),
+///             WriterEvent::Failed(error) => eprintln!("{timeline}: {error}"),
+///         }
+///     }
+/// }
+/// # }
+/// ```
+pub struct BatchWriter {
+    writer: Writer,
+    pool: SessionPool,
+    pacer: Pacer,
+    clock: Clock,
+    identity: Identity,
+    catalog_updates: watch::Receiver<Arc<Catalog>>,
+    /// The version whose memberships and deletions `writer` has received.
+    catalog: Arc<Catalog>,
+    events: Vec<(TimelineId, WriterEvent)>,
+}
+
+impl BatchWriter {
+    /// Creates a writer with no timelines, in a tokio runtime.
+    pub fn new(
+        transport: Transport,
+        mut catalog_updates: watch::Receiver<Arc<Catalog>>,
+        options: WriterOptions,
+    ) -> Self {
+        let catalog = catalog_updates.borrow_and_update().clone();
+        Self {
+            writer: Writer::new(options.settings),
+            identity: transport.get_own_identity(),
+            pool: SessionPool::new(
+                transport,
+                catalog_updates.clone(),
+                SessionOptions::for_client(ROLE),
+            ),
+            pacer: Pacer::with_batch_budget(options.flush_interval, options.batch_budget),
+            clock: Clock::start(),
+            catalog_updates,
+            catalog,
+            events: Vec::new(),
+        }
+    }
+
+    /// Starts an election that fences every earlier writer, and ends in `Opened` or `Failed`. It
+    /// has no timeout: see [`Self::get_replica_errors`].
+    pub fn open_timeline(&mut self, timeline: TimelineId) -> Result<(), ClientError> {
+        let identity = self.identity;
+        identity
+            .authorize_role(ROLE)
+            .map_err(|_| ClientError::PermissionDenied { timeline, identity })?;
+        self.apply_catalog();
+        let spec = self.catalog.require_timeline(timeline)?;
+        self.writer.open_timeline(
+            self.clock.now(),
+            spec,
+            WriterId(rand::random()),
+            Candidacy::Open,
+        );
+        Ok(())
+    }
+
+    /// Forgets `timeline`. Its uncommitted appends may or may not end up in the log.
+    pub fn close_timeline(&mut self, timeline: TimelineId) {
+        self.writer.close_timeline(timeline);
+    }
+
+    /// Returns whether the buffer has space for an append to `timeline`. It holds 8 MiB of
+    /// uncommitted bytes per timeline and 96 MiB in all, a third of which is kept for timelines
+    /// with under 16 KiB.
+    pub fn has_capacity(&self, timeline: TimelineId) -> bool {
+        let limit_bytes = match self.writer.get_buffered_bytes() {
+            0..MAX_TIMELINE_BUFFER_BYTES => return true,
+            MAX_TIMELINE_BUFFER_BYTES..SHARED_BUFFER_BYTES => MAX_TIMELINE_BUFFER_BYTES,
+            SHARED_BUFFER_BYTES..MAX_BUFFER_BYTES => QUIET_TIMELINE_BYTES,
+            MAX_BUFFER_BYTES.. => 0,
+        };
+        self.writer.get_timeline_buffered_bytes(timeline) < limit_bytes
+    }
+
+    /// Queues `data` and returns the LSN at which it ends. It is durable once a `Committed` event
+    /// reaches that LSN. After an error, no byte of `data` is in the log.
+    pub fn append_data(&mut self, timeline: TimelineId, data: Bytes) -> Result<Lsn, ClientError> {
+        if data.len() > MAX_APPEND_BYTES {
+            return Err(ClientError::AppendTooLarge(data.len()));
+        }
+        if !self.has_capacity(timeline) {
+            return Err(ClientError::BufferFull(timeline));
+        }
+        self.writer
+            .append_data(self.clock.now(), timeline, data)
+            .map_err(|error| self.convert_error(timeline, error))
+    }
+
+    /// Sends, receives and retries until there is at least one event. Cancel-safe.
+    ///
+    /// A timeline that is deleted fails with [`Refusal::UnknownTimeline`].
+    pub async fn next_events(&mut self) -> Vec<(TimelineId, WriterEvent)> {
+        loop {
+            self.writer.handle_tick(self.clock.now());
+            self.pacer
+                .run_flush(|| self.pool.execute_commands(self.writer.links_mut()));
+            self.collect_events();
+            if self.events.is_empty() {
+                self.wait_for_input().await;
+                self.collect_events();
+            }
+            // The flush waits for the next call, so that an append can carry the new commit LSN.
+            if !self.events.is_empty() {
+                return std::mem::take(&mut self.events);
+            }
+        }
+    }
+
+    /// Returns the uncommitted bytes of all timelines.
+    pub fn get_buffered_bytes(&self) -> u64 {
+        self.writer.get_buffered_bytes()
+    }
+
+    /// Returns the condition of each replica, to explain why `timeline` does not open or commit.
+    pub fn get_replica_errors(&self, timeline: TimelineId) -> ReplicaErrors {
+        let errors = self
+            .writer
+            .get_refusals(timeline)
+            .into_iter()
+            .map(|(node, refusal)| {
+                let error = self.pool.get_last_error(node).map(ReplicaError::Link);
+                (
+                    node,
+                    error
+                        .or(refusal.map(ReplicaError::Refused))
+                        .unwrap_or(ReplicaError::Pending),
+                )
+            });
+        ReplicaErrors(errors.collect())
+    }
+
+    /// Waits up to a second for the log nodes to receive the last commit LSNs. Without it, readers
+    /// and consumers get the last records only after tail recovery.
+    pub async fn close(mut self) {
+        // A log node handles a session's requests in order, so any reply to this one suffices.
+        let barrier = TimelineId::from(rand::random::<u128>());
+        let mut nodes: FxHashSet<_> = self.pool.iter_open_nodes().collect();
+        let links = self.writer.links_mut();
+        for &node in &nodes {
+            links.send_request(node, barrier, RequestBody::GetState);
+        }
+        self.pool.execute_commands(links);
+        let is_barrier = |response: &Response| matches!(response, Response::Reply { timeline, .. } if *timeline == barrier);
+        _ = tokio::time::timeout(CLOSE_TIMEOUT, async {
+            while !nodes.is_empty() {
+                match self.pool.next_event().await {
+                    (_, LinkEvent::Responses(responses)) if !responses.iter().any(is_barrier) => {}
+                    (node, _) => _ = nodes.remove(&node),
+                }
+            }
+        })
+        .await;
+    }
+
+    pub(super) fn convert_error(&self, timeline: TimelineId, error: WriterError) -> ClientError {
+        ClientError::from_writer_error(timeline, self.identity, error)
+    }
+
+    async fn wait_for_input(&mut self) {
+        let deadline = self.writer.get_next_deadline();
+        tokio::select! {
+            biased;
+            Ok(()) = self.catalog_updates.changed() => self.apply_catalog(),
+            first_event = self.pool.next_event() => {
+                let now = self.clock.now();
+                let later_events = std::iter::from_fn(|| self.pool.try_next_event());
+                let events = std::iter::once(first_event).chain(later_events);
+                for (node, event) in events.take(MAX_LINK_EVENTS_PER_TURN) {
+                    self.writer.handle_link_event(now, node, event);
+                }
+            }
+            () = self.pacer.wait_for_deferred_flush() => {}
+            () = tokio::time::sleep_until(self.clock.to_deadline(deadline.unwrap_or_default())),
+                if deadline.is_some() => {}
+        }
+    }
+
+    fn collect_events(&mut self) {
+        self.events
+            .extend(std::iter::from_fn(|| self.writer.poll_event()));
+    }
+
+    fn apply_catalog(&mut self) {
+        let latest = self.catalog_updates.borrow_and_update().clone();
+        if Arc::ptr_eq(&latest, &self.catalog) {
+            return;
+        }
+        self.collect_events();
+        let now = self.clock.now();
+        for (timeline, spec) in latest.iter_timeline_changes(&self.catalog) {
+            match spec {
+                Some(spec) => self
+                    .writer
+                    .update_membership(now, timeline, spec.membership),
+                None if self.writer.get_refusals(timeline).is_empty() => {}
+                None => {
+                    self.writer.close_timeline(timeline);
+                    let error = WriterError::Refused(Refusal::UnknownTimeline);
+                    self.events.push((timeline, WriterEvent::Failed(error)));
+                }
+            }
+        }
+        self.catalog = latest;
+    }
+}

@@ -1,0 +1,8 @@
+//! Drivers of [`walbroker_core::writer`].
+
+mod batch;
+mod handle;
+mod task;
+
+pub use batch::{BatchWriter, MAX_APPEND_BYTES, WriterOptions};
+pub use handle::{LogWriter, TimelineWriter};

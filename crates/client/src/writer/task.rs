@@ -1,0 +1,218 @@
+//! The task that serves every [`super::TimelineWriter`] of one [`super::LogWriter`].
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::OptionFuture;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep_until};
+use walbroker_core::protocol::Refusal;
+use walbroker_core::writer::WriterEvent;
+use walbroker_core::{Lsn, Term, TimelineId};
+
+use super::BatchWriter;
+use crate::ClientError;
+
+/// What a handle knows of its timeline.
+#[derive(Clone, Debug, Default)]
+pub(super) struct WriterStatus {
+    /// Zero until the timeline is open.
+    pub(super) term: Term,
+    pub(super) commit_lsn: Lsn,
+    /// A retention limit that currently prevents commits.
+    pub(super) blocker: Option<Refusal>,
+    pub(super) failure: Option<ClientError>,
+}
+
+impl WriterStatus {
+    /// Returns why the timeline accepts no append.
+    pub(super) fn find_error(&self, timeline: TimelineId) -> Option<ClientError> {
+        let blocked = self
+            .blocker
+            .clone()
+            .map(|refusal| ClientError::Refused { timeline, refusal });
+        self.failure.clone().or(blocked)
+    }
+}
+
+/// One opening of a timeline. It fails when the same writer opens the timeline again.
+#[derive(Clone, Debug)]
+pub(super) struct Opening {
+    pub(super) timeline: TimelineId,
+    pub(super) status: watch::Sender<WriterStatus>,
+}
+
+impl Opening {
+    fn record_failure(&self, error: ClientError) {
+        self.status
+            .send_modify(|status| status.failure = Some(error));
+    }
+}
+
+pub(super) struct PendingAppend {
+    pub(super) opening: Opening,
+    pub(super) data: Bytes,
+    /// Enforced by the task, so that a timeout proves that nothing was appended.
+    pub(super) deadline: Instant,
+    pub(super) reply: oneshot::Sender<Result<Lsn, ClientError>>,
+}
+
+pub(super) enum Command {
+    Open(Opening),
+    Append(PendingAppend),
+    ExplainTimeout(TimelineId, oneshot::Sender<ClientError>),
+    CloseTimeline(Opening),
+    CloseWriter,
+}
+
+pub(super) struct WriterTask {
+    writer: BatchWriter,
+    timeout: Duration,
+    /// The openings that have not failed.
+    openings: FxHashMap<TimelineId, Opening>,
+    /// Appends that wait for buffer space, oldest first. A caller waits for each.
+    waiting_appends: VecDeque<PendingAppend>,
+    /// The timelines in `waiting_appends`.
+    waiting_timelines: FxHashSet<TimelineId>,
+}
+
+impl WriterTask {
+    pub(super) fn new(writer: BatchWriter, timeout: Duration) -> Self {
+        Self {
+            writer,
+            timeout,
+            openings: FxHashMap::default(),
+            waiting_appends: VecDeque::new(),
+            waiting_timelines: FxHashSet::default(),
+        }
+    }
+
+    pub(super) async fn run_commands(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
+        'task: loop {
+            let deadline = self.waiting_appends.front().map(|append| append.deadline);
+            tokio::select! {
+                Some(()) = OptionFuture::from(deadline.map(sleep_until)) => self.retry_appends(),
+                command = commands.recv() => {
+                    let later_commands = (0..commands.len()).map_while(|_| commands.try_recv().ok());
+                    let first_command = command.unwrap_or(Command::CloseWriter);
+                    for command in std::iter::once(first_command).chain(later_commands) {
+                        if !self.execute_command(command) {
+                            break 'task;
+                        }
+                    }
+                }
+                events = self.writer.next_events() => {
+                    for (timeline, event) in events {
+                        self.handle_event(timeline, event);
+                    }
+                    self.retry_appends();
+                }
+            }
+        }
+        for opening in self.openings.values() {
+            opening.record_failure(ClientError::Closed);
+        }
+        self.writer.close().await;
+    }
+
+    /// Returns false if the task must end.
+    fn execute_command(&mut self, command: Command) -> bool {
+        match command {
+            Command::Open(opening) => self.open_timeline(opening),
+            Command::Append(append) => self.submit_append(append),
+            Command::ExplainTimeout(timeline, reply) => {
+                _ = reply.send(self.build_timeout_error(timeline))
+            }
+            Command::CloseTimeline(opening) if opening.status.borrow().failure.is_some() => {}
+            Command::CloseTimeline(Opening { timeline, .. }) => {
+                self.writer.close_timeline(timeline);
+                self.remove_opening(timeline, ClientError::NotOpen(timeline));
+                self.retry_appends();
+            }
+            Command::CloseWriter => return false,
+        }
+        true
+    }
+
+    fn open_timeline(&mut self, opening: Opening) {
+        let timeline = opening.timeline;
+        if let Err(error) = self.writer.open_timeline(timeline) {
+            return opening.record_failure(error);
+        }
+        if let Some(previous) = self.openings.insert(timeline, opening) {
+            let term = previous.status.borrow().term.next();
+            previous.record_failure(ClientError::Fenced { timeline, term });
+        }
+    }
+
+    fn remove_opening(&mut self, timeline: TimelineId, error: ClientError) {
+        if let Some(opening) = self.openings.remove(&timeline) {
+            opening.record_failure(error);
+        }
+    }
+
+    fn submit_append(&mut self, append: PendingAppend) {
+        let timeline = append.opening.timeline;
+        let error = append.opening.status.borrow().find_error(timeline);
+        if let Some(error) = error {
+            _ = append.reply.send(Err(error));
+        } else if self.writer.has_capacity(timeline) && !self.waiting_timelines.contains(&timeline)
+        {
+            _ = append
+                .reply
+                .send(self.writer.append_data(timeline, append.data));
+        } else {
+            self.waiting_timelines.insert(timeline);
+            self.waiting_appends.push_back(append);
+        }
+    }
+
+    fn retry_appends(&mut self) {
+        self.waiting_timelines.clear();
+        let now = Instant::now();
+        for append in std::mem::take(&mut self.waiting_appends) {
+            if now >= append.deadline {
+                _ = append
+                    .reply
+                    .send(Err(self.build_timeout_error(append.opening.timeline)));
+            } else if !append.reply.is_closed() {
+                self.submit_append(append);
+            }
+        }
+    }
+
+    fn handle_event(&mut self, timeline: TimelineId, event: WriterEvent) {
+        let Some(opening) = self.openings.get(&timeline) else {
+            return;
+        };
+        match event {
+            WriterEvent::Opened {
+                term,
+                end_lsn: commit_lsn,
+            }
+            | WriterEvent::Committed { term, commit_lsn } => {
+                opening.status.send_replace(WriterStatus {
+                    term,
+                    commit_lsn,
+                    ..WriterStatus::default()
+                });
+            }
+            WriterEvent::Blocked(refusal) => opening
+                .status
+                .send_modify(|status| status.blocker = Some(refusal)),
+            WriterEvent::Failed(error) => {
+                self.remove_opening(timeline, self.writer.convert_error(timeline, error))
+            }
+        }
+    }
+
+    fn build_timeout_error(&self, timeline: TimelineId) -> ClientError {
+        ClientError::NoQuorum {
+            timeline,
+            timeout: self.timeout,
+            causes: self.writer.get_replica_errors(timeline),
+        }
+    }
+}
