@@ -63,6 +63,11 @@ impl Compactor {
 
     /// Does a bounded amount of the work that is due. Returns false if there was none.
     pub(crate) fn run_step(&mut self, activity: Activity) -> Result<bool, StoreError> {
+        self.execute_due_work(activity)
+            .inspect_err(|error| self.shared.record_failure(error))
+    }
+
+    fn execute_due_work(&mut self, activity: Activity) -> Result<bool, StoreError> {
         let state = self.shared.state.lock();
         state.check_failure()?;
         let reclamation = plan_reclamation(&state.index, &self.shared.limits, activity);
@@ -246,9 +251,7 @@ pub(crate) fn run_compaction(shared: &Shared, compactor: &Mutex<Compactor>) {
             Activity::Busy
         };
         compactor.is_paced = true;
-        let result = compactor
-            .run_step(activity)
-            .inspect_err(|error| shared.record_failure(error));
+        let result = compactor.run_step(activity);
         compactor.is_paced = false;
         MutexGuard::unlock_fair(compactor);
         match result {

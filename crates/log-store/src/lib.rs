@@ -49,6 +49,8 @@ mod recovery;
 mod run_writer;
 mod shared;
 mod store;
+#[cfg(test)]
+mod tests;
 mod timeline;
 
 pub use error::{Corruption, ReadError, StoreError};

@@ -1,0 +1,101 @@
+//! Batches and reads that run during compaction.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use walbroker_core::Lsn;
+use walbroker_core::storage::WriteOperation;
+
+use super::fixture::Fixture;
+use crate::OsFileSystem;
+use crate::policy::Activity;
+
+/// Returns a store on the real file system, with its background thread.
+fn create_threaded_fixture() -> Fixture {
+    let mut fixture = Fixture::new(0);
+    fixture.settings.file_system = Arc::new(OsFileSystem);
+    fixture.has_background_thread = true;
+    fixture.restart_store().unwrap();
+    fixture
+}
+
+#[test]
+fn batches_between_the_calls_of_a_compaction_step_are_kept() {
+    for seed in 0..40 {
+        println!("seed {seed}");
+        let mut fixture = Fixture::new(seed);
+        // A batch inside a compaction step cannot wait for that step.
+        fixture.limits.buffer_bytes = u64::MAX;
+        fixture.restart_store().unwrap();
+        let (compactor, file_system) = (
+            fixture.get_store().compactor.clone(),
+            fixture.file_system.clone(),
+        );
+        let fixture = Arc::new(Mutex::new(fixture));
+        for _ in 0..40 {
+            fixture.lock().write_random_batch().unwrap();
+            let hook_fixture = fixture.clone();
+            file_system.set_sync_hook(Some(Box::new(move || {
+                hook_fixture.lock().write_random_batch().unwrap()
+            })));
+            compactor.lock().run_step(Activity::Idle).unwrap();
+            file_system.set_sync_hook(None);
+            fixture.lock().assert_content();
+        }
+        fixture.lock().assert_power_loss_recovery();
+    }
+}
+
+#[test]
+fn reads_are_correct_while_their_files_are_replaced() {
+    let mut fixture = create_threaded_fixture();
+    for length in [500, 5000, 500, 9000] {
+        fixture.append_bytes([100], length);
+        fixture.write_random_batch().unwrap();
+    }
+    let expected = fixture.model.timelines[&100.into()].data.clone();
+    let reader = fixture.get_store().create_reader();
+    let is_finished = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_finished.load(Ordering::Relaxed) {
+                assert!(reader.read_range(100.into(), Lsn(0)..Lsn(15_000)).unwrap() == expected);
+            }
+        });
+        let result = (0..1000).try_for_each(|_| fixture.write_random_batch());
+        is_finished.store(true, Ordering::Relaxed);
+        result.unwrap();
+    });
+    fixture.assert_content();
+    fixture.assert_verified_restart();
+}
+
+#[test]
+fn background_thread_frees_space_after_the_last_batch() {
+    let mut fixture = create_threaded_fixture();
+    fixture.append_bytes(0..20, 20_000);
+    let trims = (0..20).map(|timeline| WriteOperation::Trim {
+        timeline: timeline.into(),
+        lsn: Lsn(19_990),
+    });
+    fixture.write_batch(trims.collect());
+    let get_directory_size = || -> u64 {
+        let files = fixture
+            .settings
+            .file_system
+            .list_files(&fixture.settings.data_directory);
+        files.unwrap().iter().map(|(_, size)| size).sum()
+    };
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while get_directory_size() >= 2 * fixture.limits.file_size {
+        assert!(
+            Instant::now() < deadline,
+            "{} bytes remain",
+            get_directory_size()
+        );
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    fixture.assert_verified_restart();
+}

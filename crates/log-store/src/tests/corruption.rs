@@ -1,0 +1,148 @@
+//! Damaged, truncated and missing files.
+
+use rand::RngExt;
+use walbroker_core::Lsn;
+
+use super::fixture::Fixture;
+use super::memory_file_system::Snapshot;
+use super::model::Model;
+use crate::block::BLOCK_SIZE;
+use crate::policy::Activity;
+use crate::{ReadError, StoreError, UnverifiedReason, Verification};
+
+fn edit_files(fixture: &Fixture, edit: impl FnOnce(&mut Snapshot)) {
+    let mut disk = fixture.file_system.lock_disk();
+    let mut snapshot = disk.take_snapshot();
+    edit(&mut snapshot);
+    disk.restore_snapshot(&snapshot);
+}
+
+fn corrupt_random_file(fixture: &mut Fixture) {
+    let [file_choice, kind, offset] = fixture
+        .random
+        .random::<[u32; 3]>()
+        .map(|value| value as usize);
+    edit_files(fixture, |files| {
+        let name = files.keys().nth(file_choice % files.len()).unwrap().clone();
+        let data = files.get_mut(&name).unwrap();
+        let offset = offset % data.len();
+        match kind % 6 {
+            0 => drop(files.remove(&name)),
+            1 => data.truncate(offset),
+            2 => data.rotate_left(offset - offset % BLOCK_SIZE),
+            _ => data[offset] ^= 1,
+        }
+    });
+}
+
+/// Returns a store whose two timelines are in the first two blocks of one run.
+fn create_checkpointed_fixture() -> Fixture {
+    let mut fixture = Fixture::with_steps(0, 0);
+    fixture.append_bytes(0..2, 3000);
+    fixture.restart_store().unwrap();
+    fixture
+}
+
+fn corrupt_second_run_block(fixture: &Fixture) {
+    edit_files(fixture, |files| {
+        files
+            .iter_mut()
+            .find(|(name, _)| name.ends_with(".run"))
+            .unwrap()
+            .1[BLOCK_SIZE] ^= 1;
+    });
+}
+
+#[test]
+fn damage_yields_a_state_that_existed_and_is_never_verified_with_a_loss() {
+    let mut loss_count = 0;
+    for seed in 0..600 {
+        println!("seed {seed}");
+        let mut fixture = Fixture::with_steps(seed, 0);
+        let mut history = vec![Model::default()];
+        for _ in 0..25 {
+            fixture.run_steps(1).unwrap();
+            history.push(fixture.model.clone());
+        }
+        corrupt_random_file(&mut fixture);
+        let recovery = fixture.open_store().unwrap();
+        match Model::read_store(&recovery.state, &fixture.get_store().create_reader()) {
+            Ok(content) => {
+                assert!(recovery.verification != Verification::Verified || content == fixture.model)
+            }
+            Err(ReadError::Corrupt(_)) => assert_eq!(recovery.verification, Verification::Verified),
+            Err(error) => panic!("{error}"),
+        }
+        let verification = fixture.recover_store();
+        assert!(
+            history
+                .iter()
+                .any(|state| fixture.model.is_prefix_of(state))
+        );
+        if Some(&fixture.model) != history.last() {
+            assert_ne!(verification, Verification::Verified);
+            loss_count += 1;
+        }
+        fixture.run_steps(10).unwrap();
+        fixture.finish_compaction(Activity::Idle);
+        fixture.assert_verified_restart();
+    }
+    assert!(
+        loss_count > 150,
+        "only {loss_count} cases damaged live data"
+    );
+}
+
+#[test]
+fn corruption_that_a_read_finds_fails_writes_and_loses_only_the_damaged_suffix() {
+    let mut fixture = create_checkpointed_fixture();
+    corrupt_second_run_block(&fixture);
+    let result = fixture
+        .get_store()
+        .create_reader()
+        .read_range(1.into(), Lsn(0)..Lsn(3000));
+    assert!(matches!(result, Err(ReadError::Corrupt(_))));
+    assert!(matches!(
+        fixture.get_store().write_batch(Vec::new()),
+        Err(StoreError::Corrupt(_))
+    ));
+    assert_ne!(fixture.recover_store(), Verification::Verified);
+    let lengths: Vec<_> = fixture
+        .model
+        .timelines
+        .values()
+        .map(|timeline| timeline.data.len())
+        .collect();
+    assert_eq!(lengths, [3000, 1092]);
+}
+
+#[test]
+fn corruption_that_compaction_finds_is_not_copied() {
+    let mut fixture = create_checkpointed_fixture();
+    corrupt_second_run_block(&fixture);
+    for _ in 0..2 {
+        fixture.append_bytes(0..2, 3000);
+        fixture.restart_store().unwrap();
+    }
+    assert!(matches!(
+        fixture.run_compaction_step(Activity::Idle),
+        Err(StoreError::Corrupt(_))
+    ));
+    assert!(matches!(
+        fixture.get_store().write_batch(Vec::new()),
+        Err(StoreError::Corrupt(_))
+    ));
+    assert_ne!(fixture.recover_store(), Verification::Verified);
+}
+
+#[test]
+fn missing_run_file_makes_the_open_unverified() {
+    let mut fixture = create_checkpointed_fixture();
+    edit_files(&fixture, |files| {
+        files.retain(|name, _| !name.ends_with(".run"))
+    });
+    assert!(matches!(
+        fixture.recover_store(),
+        Verification::Unverified(UnverifiedReason::Corrupt(_))
+    ));
+}

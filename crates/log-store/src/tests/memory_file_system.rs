@@ -1,0 +1,311 @@
+//! A file system of one directory that loses unsynced changes and fails on request.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use crate::{File, FileSystem, OpenMode};
+
+const SECTOR_SIZE: usize = 512;
+
+#[derive(Debug, Default)]
+struct Content {
+    current: Vec<u8>,
+    synced: Vec<u8>,
+}
+
+type Inode = Arc<Mutex<Content>>;
+/// The entries that one call sets or removes atomically.
+type DirectoryChange = Vec<(String, Option<Inode>)>;
+/// The content of each file.
+pub(super) type Snapshot = BTreeMap<String, Vec<u8>>;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) enum Fault {
+    #[default]
+    None,
+    /// The call with this index and all later calls fail, as if the process had been killed.
+    Crash(u64),
+    /// Only the call with this index fails.
+    Error(u64),
+    /// Only the sync with this index fails.
+    SyncError(u64),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Disk {
+    entries: BTreeMap<String, Inode>,
+    synced_entries: BTreeMap<String, Inode>,
+    unsynced_changes: Vec<DirectoryChange>,
+    pub(super) fault: Fault,
+    pub(super) call_count: u64,
+    pub(super) sync_count: u64,
+    pub(super) capacity: Option<u64>,
+    pub(super) peak_used_bytes: u64,
+}
+
+fn apply_change(entries: &mut BTreeMap<String, Inode>, change: DirectoryChange) {
+    for (name, inode) in change {
+        match inode {
+            Some(inode) => entries.insert(name, inode),
+            None => entries.remove(&name),
+        };
+    }
+}
+
+fn get_name(path: &Path) -> String {
+    path.file_name().unwrap().to_str().unwrap().into()
+}
+
+impl Disk {
+    pub(super) fn get_used_bytes(&self) -> u64 {
+        self.entries
+            .values()
+            .map(|inode| inode.lock().current.len() as u64)
+            .sum()
+    }
+
+    pub(super) fn take_snapshot(&self) -> Snapshot {
+        self.entries
+            .iter()
+            .map(|(name, inode)| (name.clone(), inode.lock().current.clone()))
+            .collect()
+    }
+
+    /// Open files see the restored content.
+    pub(super) fn restore_snapshot(&mut self, snapshot: &Snapshot) {
+        self.entries.retain(|name, _| snapshot.contains_key(name));
+        for (name, data) in snapshot {
+            *self.entries.entry(name.clone()).or_default().lock() = Content {
+                current: data.clone(),
+                synced: data.clone(),
+            };
+        }
+        self.sync_entries();
+    }
+
+    /// Keeps a random subset of the unsynced directory changes, file sizes and sectors.
+    pub(super) fn lose_power(&mut self, random: &mut StdRng) {
+        let probability = [0.0, 0.5, 0.95][random.random_range(0..3)];
+        self.entries = self.synced_entries.clone();
+        for change in self.unsynced_changes.drain(..) {
+            if random.random_bool(probability) {
+                apply_change(&mut self.entries, change);
+            }
+        }
+        for inode in self.entries.values() {
+            let Content { current, synced } = &mut *inode.lock();
+            if random.random_bool(probability) {
+                synced.resize(current.len(), 0);
+            }
+            for (old, new) in synced
+                .chunks_mut(SECTOR_SIZE)
+                .zip(current.chunks(SECTOR_SIZE))
+            {
+                if old.len() == new.len() && random.random_bool(probability) {
+                    old.copy_from_slice(new);
+                }
+            }
+            current.clone_from(synced);
+        }
+        self.sync_entries();
+    }
+
+    fn sync_entries(&mut self) {
+        self.synced_entries = self.entries.clone();
+        self.unsynced_changes.clear();
+    }
+
+    fn change_entries(&mut self, change: DirectoryChange) {
+        apply_change(&mut self.entries, change.clone());
+        self.unsynced_changes.push(change);
+    }
+
+    fn find_inode(&self, path: &Path) -> io::Result<Inode> {
+        Ok(self
+            .entries
+            .get(&get_name(path))
+            .ok_or(io::ErrorKind::NotFound)?
+            .clone())
+    }
+
+    fn extend_file(&mut self, inode: &Inode, size: usize) -> io::Result<()> {
+        let growth = size.saturating_sub(inode.lock().current.len()) as u64;
+        if growth > 0 {
+            let used_bytes = self.get_used_bytes() + growth;
+            if self.capacity.is_some_and(|capacity| used_bytes > capacity) {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            self.peak_used_bytes = self.peak_used_bytes.max(used_bytes);
+            inode.lock().current.resize(size, 0);
+        }
+        Ok(())
+    }
+}
+
+type SyncHook = Box<dyn FnMut() + Send>;
+
+#[derive(Clone, Default)]
+pub(super) struct MemoryFileSystem {
+    disk: Arc<Mutex<Disk>>,
+    sync_hook: Arc<Mutex<Option<SyncHook>>>,
+}
+
+impl std::fmt::Debug for MemoryFileSystem {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("MemoryFileSystem")
+    }
+}
+
+impl MemoryFileSystem {
+    /// Runs `hook` before each sync, except before the syncs that it causes itself.
+    pub(super) fn set_sync_hook(&self, hook: Option<SyncHook>) {
+        *self.sync_hook.lock() = hook;
+    }
+
+    pub(super) fn lock_disk(&self) -> MutexGuard<'_, Disk> {
+        self.disk.lock()
+    }
+
+    fn begin_call(&self) -> io::Result<MutexGuard<'_, Disk>> {
+        let mut disk = self.disk.lock();
+        disk.call_count += 1;
+        match disk.fault {
+            Fault::Crash(index) if disk.call_count > index => Err(io::Error::other("crash")),
+            Fault::Error(index) if disk.call_count == index + 1 => Err(io::Error::other("error")),
+            _ => Ok(disk),
+        }
+    }
+
+    fn begin_sync(&self) -> io::Result<MutexGuard<'_, Disk>> {
+        if let Some(Some(hook)) = self.sync_hook.try_lock().as_deref_mut() {
+            hook();
+        }
+        let mut disk = self.begin_call()?;
+        disk.sync_count += 1;
+        match disk.fault {
+            // Of all errors, this one is the most likely to be mistaken for a retryable one.
+            Fault::SyncError(index) if disk.sync_count == index + 1 => {
+                Err(io::ErrorKind::StorageFull.into())
+            }
+            _ => Ok(disk),
+        }
+    }
+}
+
+impl FileSystem for MemoryFileSystem {
+    fn create_directory(&self, _: &Path) -> io::Result<()> {
+        self.begin_call().map(drop)
+    }
+
+    fn lock_directory(&self, _: &Path) -> io::Result<Box<dyn Send + Sync>> {
+        drop(self.begin_call()?);
+        Ok(Box::new(()))
+    }
+
+    fn sync_directory(&self, _: &Path) -> io::Result<()> {
+        self.begin_sync().map(|mut disk| disk.sync_entries())
+    }
+
+    fn list_files(&self, _: &Path) -> io::Result<Vec<(String, u64)>> {
+        let disk = self.begin_call()?;
+        Ok(disk
+            .entries
+            .iter()
+            .map(|(name, inode)| (name.clone(), inode.lock().current.len() as u64))
+            .collect())
+    }
+
+    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn File>> {
+        let mut disk = self.begin_call()?;
+        if matches!(mode, OpenMode::WriteBuffered | OpenMode::WriteDirect)
+            && disk.find_inode(path).is_err()
+        {
+            disk.change_entries(vec![(get_name(path), Some(Inode::default()))]);
+        }
+        let inode = disk.find_inode(path)?;
+        if mode == OpenMode::WriteBuffered {
+            inode.lock().current.clear();
+        }
+        Ok(Box::new(MemoryFile {
+            file_system: self.clone(),
+            inode,
+        }))
+    }
+
+    fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {
+        Ok(self.begin_call()?.find_inode(path)?.lock().current.clone())
+    }
+
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        let mut disk = self.begin_call()?;
+        let inode = disk.find_inode(source)?;
+        disk.change_entries(vec![
+            (get_name(source), None),
+            (get_name(destination), Some(inode)),
+        ]);
+        Ok(())
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        let mut disk = self.begin_call()?;
+        disk.find_inode(path)?;
+        disk.change_entries(vec![(get_name(path), None)]);
+        Ok(())
+    }
+
+    fn get_available_bytes(&self, _: &Path) -> io::Result<u64> {
+        let disk = self.begin_call()?;
+        Ok(disk.capacity.map_or(u64::MAX, |capacity| {
+            capacity.saturating_sub(disk.get_used_bytes())
+        }))
+    }
+}
+
+struct MemoryFile {
+    file_system: MemoryFileSystem,
+    inode: Inode,
+}
+
+impl File for MemoryFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let _disk = self.file_system.begin_call()?;
+        let content = self.inode.lock();
+        let data = content
+            .current
+            .get(offset as usize..offset as usize + buffer.len());
+        buffer.copy_from_slice(data.ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        let end = offset as usize + data.len();
+        self.file_system
+            .begin_call()?
+            .extend_file(&self.inode, end)?;
+        self.inode.lock().current[offset as usize..end].copy_from_slice(data);
+        Ok(())
+    }
+
+    fn allocate_space(&self, size: u64) -> io::Result<()> {
+        self.file_system
+            .begin_call()?
+            .extend_file(&self.inode, size as usize)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        let _disk = self.file_system.begin_sync()?;
+        let Content { current, synced } = &mut *self.inode.lock();
+        synced.clone_from(current);
+        Ok(())
+    }
+
+    fn prefetch_range(&self, _: u64, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+}

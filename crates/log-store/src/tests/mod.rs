@@ -1,0 +1,11 @@
+//! Tests of the whole store against an in-memory model.
+
+mod concurrency;
+mod corruption;
+mod crashes;
+mod decoders;
+mod fixture;
+mod memory_file_system;
+mod model;
+mod space;
+mod verification;

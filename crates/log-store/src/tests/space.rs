@@ -1,0 +1,140 @@
+//! Disk use, write amplification and index size, with the limits of a 32 MiB budget.
+
+use rand::RngExt;
+use walbroker_core::storage::WriteOperation;
+use walbroker_core::{Lsn, NodeId};
+
+use super::fixture::Fixture;
+use crate::policy::{Activity, Limits};
+
+const BUDGET_BYTES: u64 = 32 << 20;
+
+fn create_fixture() -> Fixture {
+    let mut fixture = Fixture::new(0);
+    fixture.limits = Limits::new(BUDGET_BYTES, NodeId(1));
+    fixture.restart_store().unwrap();
+    fixture
+}
+
+fn trim_timeline(fixture: &mut Fixture, timeline: u128, retained_length: u64) {
+    let timeline = timeline.into();
+    let state = &fixture.model.timelines[&timeline];
+    let lsn = Lsn(state.get_end_lsn().0.saturating_sub(retained_length)).max(state.start_lsn);
+    fixture.write_batch(vec![WriteOperation::Trim { timeline, lsn }]);
+}
+
+/// Appends to 100 timelines and trims a random one above `max_live_bytes`. Asserts that compaction
+/// reaches `get_limit(live_bytes)`, and exceeds its starting size by under an eighth of the budget.
+fn assert_disk_use(max_live_bytes: u64, get_limit: fn(u64) -> u64) {
+    let mut fixture = create_fixture();
+    fixture.limits.merge_extent_count = 1000;
+    fixture.restart_store().unwrap();
+    for _ in 0..200 {
+        let length = fixture.random.random_range(0..5000);
+        fixture.append_bytes(0..100, length);
+        while fixture.get_store().get_usage().live_bytes > max_live_bytes {
+            let timeline = fixture.random.random_range(0..100);
+            trim_timeline(&mut fixture, timeline, 10);
+        }
+        let initial_bytes = fixture.file_system.lock_disk().get_used_bytes();
+        fixture.file_system.lock_disk().peak_used_bytes = 0;
+        fixture.finish_compaction(Activity::Busy);
+        let usage = fixture.get_store().get_usage();
+        let disk = fixture.file_system.lock_disk();
+        assert!(disk.peak_used_bytes <= initial_bytes + BUDGET_BYTES / 8);
+        assert!(disk.get_used_bytes().abs_diff(usage.used_bytes) < 100);
+        assert!(
+            usage.used_bytes <= get_limit(usage.live_bytes) + BUDGET_BYTES / 20,
+            "{usage:?}"
+        );
+    }
+    fixture.assert_verified_restart();
+}
+
+#[test]
+fn disk_use_stays_within_twice_the_live_bytes() {
+    assert_disk_use(3 << 20, |live_bytes| 2 * live_bytes);
+}
+
+#[test]
+fn reclamation_is_eager_above_a_third_of_the_budget() {
+    assert_disk_use(16 << 20, |live_bytes| {
+        (live_bytes + live_bytes / 5).max(BUDGET_BYTES / 3)
+    });
+}
+
+#[test]
+fn idle_store_frees_files_that_a_few_live_bytes_share() {
+    let mut fixture = create_fixture();
+    for timeline in 0..100 {
+        fixture.append_bytes([timeline], 100_000);
+        trim_timeline(&mut fixture, timeline, 10);
+    }
+    fixture.finish_compaction(Activity::Idle);
+    assert!(fixture.file_system.lock_disk().get_used_bytes() < fixture.limits.file_size + 20_000);
+    fixture.assert_verified_restart();
+}
+
+#[test]
+fn promptly_trimmed_bytes_are_not_rewritten() {
+    for (timeline_count, length, retained_length) in [(4, 50_000, 200_000), (50, 3000, 0)] {
+        let mut fixture = create_fixture();
+        for _ in 0..200 {
+            fixture.append_bytes(0..timeline_count, length);
+            let trims = fixture.model.timelines.iter().map(|(&timeline, state)| {
+                let lsn = Lsn(state.get_end_lsn().0.saturating_sub(retained_length));
+                WriteOperation::Trim { timeline, lsn }
+            });
+            fixture.write_batch(trims.collect());
+            fixture.finish_compaction(Activity::Busy);
+        }
+        let usage = fixture.get_store().get_usage();
+        assert!(
+            usage.written_bytes < usage.appended_bytes * 11 / 10,
+            "{usage:?}"
+        );
+        assert!(usage.used_bytes < 3 << 20, "{usage:?}");
+    }
+}
+
+#[test]
+fn extent_count_grows_much_slower_than_the_append_count() {
+    let mut fixture = create_fixture();
+    fixture.limits.merge_extent_count = 1000;
+    fixture.restart_store().unwrap();
+    for _ in 0..100 {
+        fixture.append_bytes(0..200, 3500);
+        fixture.finish_compaction(Activity::Busy);
+    }
+    let shared = fixture.get_store().create_reader().shared;
+    let extent_count = shared
+        .state
+        .lock()
+        .index
+        .timelines
+        .values()
+        .map(|timeline| timeline.extents.len())
+        .sum::<usize>();
+    assert!(extent_count < 200 * 35, "{extent_count}");
+    fixture.assert_content();
+}
+
+#[test]
+fn writer_waits_for_a_checkpoint_when_buffers_are_full() {
+    let mut fixture = create_fixture();
+    let shared = fixture.get_store().create_reader().shared;
+    for _ in 0..100 {
+        fixture.append_bytes(0..100, 1000);
+        assert!(
+            shared.state.lock().index.buffered_bytes <= 2 * fixture.limits.buffer_bytes + 100_000
+        );
+    }
+}
+
+#[test]
+fn small_batch_costs_one_write_and_one_sync() {
+    let mut fixture = create_fixture();
+    let call_count = fixture.file_system.lock_disk().call_count;
+    fixture.append_bytes(0..100, 200);
+    assert_eq!(fixture.file_system.lock_disk().call_count, call_count + 2);
+}
