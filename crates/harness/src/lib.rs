@@ -1,1 +1,3 @@
 //! Local cluster, load generator, fault injection and history checker.
+
+pub mod cluster;

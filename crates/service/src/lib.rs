@@ -8,6 +8,7 @@ mod endpoints;
 mod event_log;
 mod loader;
 mod logging;
+mod profile;
 mod settings;
 mod shutdown;
 
@@ -15,5 +16,6 @@ pub use context::{Readiness, ServiceContext};
 pub use event_log::{EventLog, EventRecord, get_monotonic_nanos};
 pub use loader::{SettingsError, load_settings};
 pub use logging::{LogFormat, initialize_logging};
+pub use profile::{DEFAULT_CLUSTER_DIRECTORY, PROFILE_FILE_NAME, Profile};
 pub use settings::{FleetSettings, NodeSettings};
 pub use shutdown::listen_for_shutdown;

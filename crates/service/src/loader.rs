@@ -6,11 +6,17 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use clap::parser::ValueSource;
-use clap::{Arg, ArgAction, Command, Parser};
+use clap::{Arg, ArgAction, ArgMatches, Command, Parser};
+use serde::de::DeserializeOwned;
 use toml::{Table, Value};
+
+use crate::{DEFAULT_CLUSTER_DIRECTORY, PROFILE_FILE_NAME, Profile};
 
 /// The id of the argument that names the file. It marks a command as a node.
 const CONFIG_ID: &str = "config";
+/// The id of the argument that marks any other command as a client.
+const STORE_ID: &str = "store";
+const PROFILE_ID: &str = "profile";
 
 /// The settings could not be loaded.
 #[derive(Debug, thiserror::Error)]
@@ -18,23 +24,23 @@ pub enum SettingsError {
     /// A value is missing or invalid, or the user asked for help.
     #[error(transparent)]
     Arguments(#[from] clap::Error),
-    #[error("cannot read config {path}")]
+    #[error("cannot read settings from {path}")]
     Read {
         path: PathBuf,
         source: std::io::Error,
     },
-    #[error("config {path} is not valid TOML")]
+    #[error("invalid settings in {path}")]
     Syntax {
         path: PathBuf,
         source: Box<toml::de::Error>,
     },
-    #[error("unknown key {key:?} in config {path}; expected one of: {expected}")]
+    #[error("unknown key {key:?} in {path}; expected one of: {expected}")]
     UnknownKey {
         path: PathBuf,
         key: String,
         expected: String,
     },
-    #[error("key {key:?} in config {path} must be {expected}")]
+    #[error("key {key:?} in {path} must be {expected}")]
     InvalidType {
         path: PathBuf,
         key: String,
@@ -46,38 +52,69 @@ pub enum SettingsError {
 ///
 /// In a command that has `--config`, each `--some-flag` can also be set by the environment
 /// variable `WALBROKER_SOME_FLAG` or by the key `some_flag` in that file.
+///
+/// Any other command that has `--store` gets `--profile`, which names a [`Profile`]. If neither is
+/// set, the profile of the local cluster in the default directory applies.
 pub fn load_settings<P: Parser>(
     arguments: impl IntoIterator<Item = impl Into<OsString>>,
 ) -> Result<P, SettingsError> {
     let mut arguments: Vec<OsString> = arguments.into_iter().map(Into::into).collect();
-    let command = add_environment_variables(P::command());
-    arguments.extend(
-        read_file_flags(&command, &arguments)?
-            .into_iter()
-            .map(OsString::from),
+    let command = add_setting_sources(P::command());
+    let file_flags = read_file_flags(&command, &arguments)?;
+    let flags_end = arguments
+        .iter()
+        .take_while(|&argument| argument != "--")
+        .count();
+    arguments.splice(
+        flags_end..flags_end,
+        file_flags.into_iter().map(OsString::from),
     );
     Ok(P::from_arg_matches(
         &command.try_get_matches_from(arguments)?,
     )?)
 }
 
-fn add_environment_variables(command: Command) -> Command {
-    if !command
-        .get_arguments()
-        .any(|argument| argument.get_id() == CONFIG_ID)
-    {
-        return command.mut_subcommands(add_environment_variables);
+fn add_setting_sources(command: Command) -> Command {
+    if has_argument(&command, CONFIG_ID) {
+        command.mut_args(|argument| match get_key(&argument) {
+            Some(key) => argument
+                .env(format!("WALBROKER_{}", key.to_uppercase()))
+                .hide_env_values(true),
+            None => argument,
+        })
+    } else if has_argument(&command, STORE_ID) {
+        let help = format!(
+            "TOML file with store, store_endpoint, broker and tls_directory [default without --store: {DEFAULT_CLUSTER_DIRECTORY}/{PROFILE_FILE_NAME}]"
+        );
+        let profile = Arg::new(PROFILE_ID)
+            .long(PROFILE_ID)
+            .env("WALBROKER_PROFILE");
+        command.arg(
+            profile
+                .value_name("FILE")
+                .value_parser(clap::value_parser!(PathBuf))
+                .help(help),
+        )
+    } else {
+        command.mut_subcommands(add_setting_sources)
     }
-    command.mut_args(|argument| match get_key(&argument) {
-        Some(key) => argument
-            .env(format!("WALBROKER_{}", key.to_uppercase()))
-            .hide_env_values(true),
-        None => argument,
-    })
+}
+
+fn has_argument(command: &Command, id: &str) -> bool {
+    command
+        .get_arguments()
+        .any(|argument| argument.get_id() == id)
 }
 
 fn get_key(argument: &Arg) -> Option<String> {
     argument.get_long().map(|name| name.replace('-', "_"))
+}
+
+fn iter_settings(command: &Command) -> impl Iterator<Item = (String, &Arg)> {
+    let arguments = command
+        .get_arguments()
+        .filter(|argument| argument.get_id() != CONFIG_ID);
+    arguments.filter_map(|argument| Some((get_key(argument)?, argument)))
 }
 
 /// Returns a flag for each entry of the file that neither `arguments` nor the environment sets.
@@ -92,27 +129,18 @@ fn read_file_flags(root: &Command, arguments: &[OsString]) -> Result<Vec<String>
     {
         (command, matches) = (inner_command, inner_matches);
     }
-    let Ok(Some(path)) = matches.try_get_one::<PathBuf>(CONFIG_ID) else {
+    let Some((path, table)) = read_entries(command, matches)? else {
         return Ok(Vec::new());
     };
-    let settings = || {
-        command
-            .get_arguments()
-            .filter(|argument| argument.get_id() != CONFIG_ID)
-    };
     let mut flags = Vec::new();
-    for (key, value) in read_table(path)? {
+    for (key, value) in table {
         let path = path.clone();
-        let Some(argument) = settings().find(|argument| get_key(argument).as_ref() == Some(&key))
-        else {
-            let expected = settings()
-                .filter_map(get_key)
-                .collect::<Vec<_>>()
-                .join(", ");
+        let Some((_, argument)) = iter_settings(command).find(|(name, _)| *name == key) else {
+            let keys: Vec<_> = iter_settings(command).map(|(name, _)| name).collect();
             return Err(SettingsError::UnknownKey {
                 path,
                 key,
-                expected,
+                expected: keys.join(", "),
             });
         };
         let entry_flags =
@@ -129,12 +157,34 @@ fn read_file_flags(root: &Command, arguments: &[OsString]) -> Result<Vec<String>
     Ok(flags)
 }
 
-fn read_table(path: &Path) -> Result<Table, SettingsError> {
+/// Returns the path and entries of the config or profile that applies to `command`.
+fn read_entries(
+    command: &Command,
+    matches: &ArgMatches,
+) -> Result<Option<(PathBuf, Table)>, SettingsError> {
+    let get_path = |id| has_argument(command, id).then(|| matches.get_one::<PathBuf>(id).cloned());
+    let default_profile = Path::new(DEFAULT_CLUSTER_DIRECTORY).join(PROFILE_FILE_NAME);
+    let path = match (get_path(CONFIG_ID), get_path(PROFILE_ID)) {
+        (Some(Some(path)), _) => return read_file(&path).map(|table| Some((path, table))),
+        (_, Some(Some(path))) => path,
+        // An explicit store must never be combined with the local cluster's other settings.
+        (_, Some(None)) if !matches.contains_id(STORE_ID) && default_profile.exists() => {
+            default_profile
+        }
+        _ => return Ok(None),
+    };
+    let mut table =
+        Table::try_from(read_file::<Profile>(&path)?).expect("the profile was parsed from TOML");
+    table.retain(|key, _| iter_settings(command).any(|(name, _)| name == key));
+    Ok(Some((path, table)))
+}
+
+fn read_file<T: DeserializeOwned>(path: &Path) -> Result<T, SettingsError> {
     let text = std::fs::read_to_string(path).map_err(|source| SettingsError::Read {
         path: path.into(),
         source,
     })?;
-    text.parse().map_err(|source| SettingsError::Syntax {
+    toml::from_str(&text).map_err(|source| SettingsError::Syntax {
         path: path.into(),
         source: Box::new(source),
     })
