@@ -6,6 +6,7 @@ mod error;
 mod pacer;
 mod page_reader;
 mod reader;
+pub mod progress;
 mod sessions;
 mod writer;
 

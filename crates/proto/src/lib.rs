@@ -1,5 +1,7 @@
 //! The wire protocol of walbroker: gRPC messages, their conversions, and the [`Transport`].
 
+pub mod broker;
+
 mod common;
 
 pub mod log;
