@@ -1,1 +1,44 @@
-//! The soft-state progress broker.
+//! The soft-state progress broker: a gRPC driver of [`walbroker_core::broker::Router`].
+
+mod access;
+mod broker;
+mod metrics;
+mod queries;
+mod service;
+mod settings;
+mod streams;
+
+use tokio::net::TcpListener;
+use walbroker_service::ServiceContext;
+
+pub use broker::Broker;
+pub use settings::BrokerSettings;
+pub use walbroker_core::broker::RouterSettings;
+
+/// Runs a broker until `context.shutdown` is cancelled.
+pub async fn run_broker(settings: BrokerSettings, context: ServiceContext) -> anyhow::Result<()> {
+    let router_settings = settings.get_router_settings()?;
+    let listener = context
+        .transport
+        .bind_listener(settings.node.listen)
+        .await?;
+    serve_broker(listener, router_settings, context).await
+}
+
+/// Like [`run_broker`], on a listener that the caller has bound.
+pub async fn serve_broker(
+    listener: TcpListener,
+    settings: RouterSettings,
+    context: ServiceContext,
+) -> anyhow::Result<()> {
+    let broker = Broker::new(settings);
+    metrics::register_metrics(&mut context.metrics.lock(), broker.clone());
+    let routes = service::create_routes(broker.clone(), context.transport.clone());
+    tracing::info!(address = %listener.local_addr()?, "the broker is listening");
+    context.readiness.set_ready(true);
+    let serving = (context.transport).serve_routes(listener, routes, context.shutdown.cancelled());
+    tokio::select! {
+        result = serving => Ok(result?),
+        never = broker.expire_sessions() => match never {},
+    }
+}

@@ -5,8 +5,8 @@ mod clock;
 mod error;
 mod pacer;
 mod page_reader;
-mod reader;
 pub mod progress;
+mod reader;
 mod sessions;
 mod writer;
 

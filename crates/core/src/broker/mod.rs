@@ -17,7 +17,7 @@ pub use messages::{
     BrokerMessage, ClientMessage, Participant, ProtocolError, Registration, Reporter,
 };
 pub use router::{
-    LagMetric, LagRanking, LagScan, NodeView, ReportView, Router, RouterSettings, RouterStatistics,
-    SessionError, SessionId, TimelineView,
+    LagMetric, LagRanking, LagScan, NodeView, Publication, ReportView, Router, RouterSettings,
+    RouterStatistics, SessionError, SessionId, TimelineView,
 };
 pub use rows::{MAX_HANDLE_COUNT, MAX_PUBLISHER_COUNT, Rows};

@@ -94,20 +94,21 @@ impl ClientState {
     /// Replaces the node's report. Does nothing if `progress` is unchanged, or if `timeline` was
     /// not passed to [`Self::register_timeline`].
     pub fn publish_progress(&mut self, timeline: TimelineId, progress: Progress) {
-        let highest_sequence = self.highest_sequence;
-        self.replace_version(timeline, progress, |latest| match latest {
-            Some(latest) if latest.progress == progress => None,
-            Some(latest) => latest.sequence.checked_add(1),
-            None => highest_sequence.checked_add(1),
-        });
-    }
-
-    /// Replaces the node's report unless its sequence is at least `sequence`. It serves a gateway
-    /// whose publisher orders its own reports.
-    pub fn publish_sequenced(&mut self, timeline: TimelineId, progress: Progress, sequence: u64) {
-        self.replace_version(timeline, progress, |latest| {
-            (latest.is_none_or(|latest| latest.sequence < sequence)).then_some(sequence)
-        });
+        let Some(&handle) = self.handles.get(&timeline) else {
+            return;
+        };
+        let entry = &mut self.timelines[handle as usize];
+        let sequence = match &entry.latest {
+            _ if !entry.is_publisher => return,
+            Some(latest) if latest.progress == progress => return,
+            Some(latest) => latest.sequence + 1,
+            None => self.highest_sequence + 1,
+        };
+        entry.latest = Some(Version { sequence, progress });
+        self.highest_sequence = self.highest_sequence.max(sequence);
+        for link in self.links.iter_mut().flatten() {
+            link.enqueue_handle(handle);
+        }
     }
 
     /// Replaces the node's load. The client must have a [`Reporter`](super::Reporter).
@@ -175,27 +176,6 @@ impl ClientState {
     fn reset_handle(&mut self, handle: u32) {
         for link in self.links.iter_mut().flatten() {
             link.reset_handle(handle);
-        }
-    }
-
-    fn replace_version(
-        &mut self,
-        timeline: TimelineId,
-        progress: Progress,
-        choose_sequence: impl FnOnce(Option<&Version>) -> Option<u64>,
-    ) {
-        let Some(&handle) = self.handles.get(&timeline) else {
-            return;
-        };
-        let entry = &mut self.timelines[handle as usize];
-        if entry.is_publisher
-            && let Some(sequence) = choose_sequence(entry.latest.as_ref())
-        {
-            entry.latest = Some(Version { sequence, progress });
-            self.highest_sequence = self.highest_sequence.max(sequence);
-            for link in self.links.iter_mut().flatten() {
-                link.enqueue_handle(handle);
-            }
         }
     }
 }

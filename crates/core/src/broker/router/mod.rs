@@ -3,6 +3,7 @@
 mod outbox;
 mod session;
 mod table;
+mod unary;
 mod views;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use slab::Slab;
 use self::session::{Cluster, Session};
 pub use self::session::{SessionError, SessionId};
 use self::table::RoutingTable;
+pub use self::unary::Publication;
 pub use self::views::{LagMetric, LagRanking, LagScan, NodeView, ReportView, TimelineView};
 use super::flow::CLIENT_SILENCE_TIMEOUT;
 use super::rows::MAX_HANDLE_COUNT;

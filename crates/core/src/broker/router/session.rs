@@ -51,6 +51,8 @@ pub(super) struct Session {
     pub(super) last_heard_at: Instant,
     /// The latest refusal of a registration that the client has not been sent.
     pub(super) refusal: Option<SessionError>,
+    /// The vacant handles of a session without a stream, whose handles the router assigns.
+    pub(super) free_handles: Option<Vec<u32>>,
     /// The [`Cluster::load_version`] that the client has been sent.
     load_version: u64,
     next_loads_at: Instant,
@@ -70,6 +72,7 @@ impl Session {
             flow: Flow::default(),
             last_heard_at: now,
             refusal: None,
+            free_handles: None,
             load_version: 0,
             next_loads_at: now,
         }

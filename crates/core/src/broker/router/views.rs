@@ -51,8 +51,8 @@ pub enum LagMetric {
 }
 
 impl LagMetric {
-    /// Every metric, in the order of [`LagScan::rankings`].
-    pub const ALL: [Self; 3] = [Self::Retained, Self::Upload, Self::Delivery];
+    /// In the order of the discriminants.
+    const ALL: [Self; 3] = [Self::Retained, Self::Upload, Self::Delivery];
 }
 
 /// The stored reports of one timeline.
@@ -138,8 +138,8 @@ pub struct LagScan {
     pub timeline_count: u64,
     pub incomplete_count: u64,
     pub stale_count: u64,
-    /// In the order of [`LagMetric::ALL`].
-    pub rankings: [LagRanking; 3],
+    /// Indexed by [`LagMetric`].
+    rankings: [LagRanking; 3],
 }
 
 impl LagScan {
@@ -150,6 +150,11 @@ impl LagScan {
             limit,
             ..Self::default()
         }
+    }
+
+    /// Returns the result for `metric` over the timelines scanned so far.
+    pub fn get_ranking(&self, metric: LagMetric) -> &LagRanking {
+        &self.rankings[metric as usize]
     }
 }
 

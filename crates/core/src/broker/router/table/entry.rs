@@ -35,7 +35,7 @@ pub(super) enum EntryState {
 #[repr(align(64))]
 pub(super) struct Entry {
     positions: [u64; 4],
-    sequence: u64,
+    pub(super) sequence: u64,
     updated_tick: u32,
     pub(super) route_handles: [u32; INLINE_ROUTE_COUNT],
     /// The entry's own session marks an unused route.

@@ -38,6 +38,11 @@ pub(super) struct Topic {
 }
 
 impl Topic {
+    pub(super) fn find_handle(&self, session: u16) -> Option<u32> {
+        let member = (self.members.iter()).find(|member| member.session == session)?;
+        Some(member.handle)
+    }
+
     fn iter_publishers(&self) -> impl Iterator<Item = (&Member, u8)> {
         (self.members.iter()).map_while(|member| Some((member, member.slot?)))
     }
@@ -145,6 +150,11 @@ impl RoutingTable {
         self.tables[usize::from(session)].counts
     }
 
+    pub(super) fn get_sequence(&self, session: u16, handle: u32) -> Option<u64> {
+        let entry = &self.tables[usize::from(session)].entries[handle as usize];
+        entry.has_value().then_some(entry.sequence)
+    }
+
     pub(super) fn grow_handles(&mut self, session: u16, handle_count: usize) {
         let table = &mut self.tables[usize::from(session)];
         table.entries.resize_with(handle_count, Entry::default);
@@ -162,9 +172,8 @@ impl RoutingTable {
         let handle = registration.handle;
         self.remove_registration(session, handle);
         let mut topic_index = self.find_or_insert_topic(session, registration.timeline);
-        let members = &self.topics[topic_index as usize].members;
-        if let Some(duplicate) = members.iter().find(|member| member.session == session) {
-            self.remove_registration(session, duplicate.handle);
+        if let Some(old_handle) = self.topics[topic_index as usize].find_handle(session) {
+            self.remove_registration(session, old_handle);
             topic_index = self.find_or_insert_topic(session, registration.timeline);
         }
         let topic = &mut self.topics[topic_index as usize];

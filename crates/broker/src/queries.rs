@@ -1,0 +1,160 @@
+//! The read-only views, shared by the gRPC service and the live page.
+
+use std::cmp::Reverse;
+use std::str::FromStr;
+use std::time::Duration;
+
+use tonic::Status;
+use walbroker_core::broker::{LagMetric, LagRanking, LagScan};
+use walbroker_core::{ClusterId, Instant, TenantId};
+use walbroker_proto::v1::list_worst_timelines_response::Ranking;
+use walbroker_proto::v1::{
+    BrokerCounters, GetFleetRequest, GetFleetResponse, GetTimelineRequest,
+    ListWorstTimelinesRequest, ListWorstTimelinesResponse, TimelineProgress,
+};
+
+use crate::Broker;
+use crate::metrics::ProcessUsage;
+
+/// After a power loss of the broker's machine, a client needs 3.5 s to notice and to reconnect.
+const REBUILD_PERIOD: Duration = Duration::from_secs(5);
+pub(crate) const MAX_CONCURRENT_SCANS: usize = 8;
+/// One step of a scan delays routing by about 0.2 ms.
+const SCAN_STEP_SIZE: usize = 1024;
+const DEFAULT_RANKING_LIMIT: u32 = 10;
+const MAX_RANKING_LIMIT: u32 = 1000;
+
+impl Broker {
+    /// Returns the nodes that have a session, and the broker's counters.
+    pub fn get_fleet(&self, request: &GetFleetRequest) -> Result<GetFleetResponse, Status> {
+        let cluster = self.resolve_cluster(&request.cluster)?;
+        let usage = ProcessUsage::measure_usage();
+        Ok(self.access_router(|router, now| {
+            let statistics = router.get_statistics();
+            let nodes = cluster.map(|cluster| router.list_nodes(now, cluster));
+            GetFleetResponse {
+                cluster: cluster.map_or_else(String::new, |cluster| cluster.to_string()),
+                nodes: nodes.into_iter().flatten().map(Into::into).collect(),
+                timeline_count: cluster.map_or(0, |cluster| router.count_timelines(cluster) as u64),
+                uptime_ms: (now - Instant::ZERO).as_millis() as u64,
+                is_rebuilding: self.is_rebuilding(),
+                counters: Some(BrokerCounters {
+                    update_count: statistics.update_count,
+                    delivery_count: statistics.delivery_count,
+                    conflated_count: statistics.conflated_count,
+                    opened_session_count: statistics.opened_session_count,
+                    received_bytes: statistics.received_bytes,
+                    sent_bytes: statistics.sent_bytes,
+                    cpu_seconds: usage.cpu_seconds,
+                    resident_bytes: usage.resident_bytes,
+                    peak_resident_bytes: usage.peak_resident_bytes,
+                }),
+            }
+        }))
+    }
+
+    /// Returns one timeline's reports. With `tenant`, a timeline of another tenant is
+    /// indistinguishable from an unknown one.
+    pub fn get_timeline(
+        &self,
+        request: &GetTimelineRequest,
+        tenant: Option<TenantId>,
+    ) -> Result<TimelineProgress, Status> {
+        let timeline = parse_id(&request.timeline, "timeline")?;
+        let cluster = self.resolve_cluster(&request.cluster)?.unwrap_or_default();
+        let view =
+            self.access_router(|router, now| router.get_timeline(now, cluster, timeline, tenant));
+        if view.reports.is_empty() {
+            return Err(Status::not_found(format!(
+                "the broker has no report on timeline {timeline}"
+            )));
+        }
+        Ok(view.into())
+    }
+
+    /// Scans every timeline in short steps, between which routing continues.
+    pub async fn list_worst_timelines(
+        &self,
+        request: &ListWorstTimelinesRequest,
+    ) -> Result<ListWorstTimelinesResponse, Status> {
+        let limit = match request.limit {
+            0 => DEFAULT_RANKING_LIMIT,
+            limit @ ..=MAX_RANKING_LIMIT => limit,
+            limit => {
+                return Err(Status::invalid_argument(format!(
+                    "limit {limit} exceeds {MAX_RANKING_LIMIT}"
+                )));
+            }
+        };
+        let cluster = self.resolve_cluster(&request.cluster)?.unwrap_or_default();
+        let _permit = self.scan_permits.try_acquire().map_err(|_| {
+            Status::resource_exhausted(format!(
+                "the limit of {MAX_CONCURRENT_SCANS} concurrent scans is reached"
+            ))
+        })?;
+        let mut scan = LagScan::new(cluster, limit as usize);
+        while !self.access_router(|router, now| router.advance_scan(now, &mut scan, SCAN_STEP_SIZE))
+        {
+            tokio::task::yield_now().await;
+        }
+        let build_ranking =
+            |metric| Some(self.build_ranking(cluster, metric, scan.get_ranking(metric)));
+        Ok(ListWorstTimelinesResponse {
+            retained: build_ranking(LagMetric::Retained),
+            upload_lag: build_ranking(LagMetric::Upload),
+            delivery_lag: build_ranking(LagMetric::Delivery),
+            timeline_count: scan.timeline_count,
+            incomplete_count: scan.incomplete_count,
+            stale_count: scan.stale_count,
+            is_rebuilding: self.is_rebuilding(),
+        })
+    }
+
+    /// Parses `text`. If it is empty, returns the only cluster, or `None` if there is no node.
+    pub(crate) fn resolve_cluster(&self, text: &str) -> Result<Option<ClusterId>, Status> {
+        if !text.is_empty() {
+            return parse_id(text, "cluster").map(Some);
+        }
+        let clusters: Vec<_> = self.access_router(|router, _| router.iter_clusters().collect());
+        if clusters.len() > 1 {
+            return Err(Status::failed_precondition(format!(
+                "cluster is required, because the broker serves {} clusters",
+                clusters.len()
+            )));
+        }
+        Ok(clusters.first().copied())
+    }
+
+    fn is_rebuilding(&self) -> bool {
+        self.clock.now() < Instant::ZERO + REBUILD_PERIOD
+    }
+
+    fn build_ranking(
+        &self,
+        cluster: ClusterId,
+        metric: LagMetric,
+        ranking: &LagRanking,
+    ) -> Ranking {
+        let mut views: Vec<_> = self.access_router(|router, now| {
+            (ranking.iter_timelines())
+                .map(|timeline| router.get_timeline(now, cluster, timeline, None))
+                .collect()
+        });
+        views.sort_by_cached_key(|view| (Reverse(view.get_lag_bytes(metric)), view.timeline));
+        Ranking {
+            total_bytes: ranking.total_bytes,
+            timelines: views.into_iter().map(Into::into).collect(),
+        }
+    }
+}
+
+/// Parses a timeline or cluster id. The error quotes only a prefix of `text`, because a gRPC status
+/// travels in a header of limited size.
+pub(crate) fn parse_id<T: FromStr>(text: &str, field: &str) -> Result<T, Status> {
+    text.parse().map_err(|_| {
+        let prefix: String = text.chars().take(40).collect();
+        Status::invalid_argument(format!(
+            "invalid {field} {prefix:?}: expected 32 hexadecimal digits"
+        ))
+    })
+}

@@ -1,0 +1,148 @@
+//! The gRPC service: validates and authorizes each request.
+
+use std::time::UNIX_EPOCH;
+
+use tonic::service::Routes;
+use tonic::{Request, Response, Status, Streaming};
+use walbroker_core::TimelineId;
+use walbroker_core::broker::{BROKER_SILENCE_TIMEOUT, Participant, Publication};
+use walbroker_proto::Transport;
+use walbroker_proto::broker::require_field;
+use walbroker_proto::v1::broker_server::{self, BrokerServer};
+use walbroker_proto::v1::{
+    BrokerSessionRequest, BrokerSessionResponse, GetFleetRequest, GetFleetResponse,
+    GetTimelineRequest, ListWorstTimelinesRequest, ListWorstTimelinesResponse, PublishRequest,
+    PublishResponse, TimelineProgress, WatchRequest, WatchResponse,
+};
+
+use crate::Broker;
+use crate::access::{authorize_fleet_view, authorize_reporter, get_tenant_restriction};
+use crate::broker::convert_error;
+use crate::queries::parse_id;
+use crate::streams::{ResponseStream, create_session_stream, create_watch_stream};
+
+/// Fits a `Publish` call of the largest size. The client library's batches are under 64 KiB.
+const MAX_REQUEST_BYTES: usize = 2 << 20;
+const MAX_REQUEST_TIMELINES: usize = 10_000;
+
+pub(crate) fn create_routes(broker: Broker, transport: Transport) -> Routes {
+    let server = BrokerServer::new(Service { broker, transport });
+    Routes::new(server.max_decoding_message_size(MAX_REQUEST_BYTES))
+}
+
+struct Service {
+    broker: Broker,
+    transport: Transport,
+}
+
+#[tonic::async_trait]
+impl broker_server::Broker for Service {
+    type SessionStream = ResponseStream<BrokerSessionResponse>;
+    type WatchStream = ResponseStream<WatchResponse>;
+
+    async fn session(
+        &self,
+        request: Request<Streaming<BrokerSessionRequest>>,
+    ) -> Result<Response<Self::SessionStream>, Status> {
+        let identity = self.transport.get_identity(&request)?;
+        let mut requests = request.into_inner();
+        let hello = tokio::time::timeout(BROKER_SILENCE_TIMEOUT, requests.message())
+            .await
+            .map_err(|_| Status::deadline_exceeded("the session's hello did not arrive"))??;
+        let participant = Participant::try_from(require_field(hello, "hello")?)?;
+        if let Some(reporter) = &participant.reporter {
+            authorize_reporter(identity, reporter)?;
+        }
+        let session = (self.broker).open_session(participant, get_tenant_restriction(identity))?;
+        Ok(Response::new(create_session_stream(session, requests)))
+    }
+
+    async fn publish(
+        &self,
+        request: Request<PublishRequest>,
+    ) -> Result<Response<PublishResponse>, Status> {
+        let identity = self.transport.get_identity(&request)?;
+        let publication = parse_publication(request.into_inner())?;
+        authorize_reporter(identity, &publication.reporter)?;
+        let is_new_session = (self.broker)
+            .access_router(|router, now| router.handle_publication(now, &publication))
+            .map_err(convert_error)?;
+        Ok(Response::new(PublishResponse { is_new_session }))
+    }
+
+    async fn watch(
+        &self,
+        request: Request<WatchRequest>,
+    ) -> Result<Response<Self::WatchStream>, Status> {
+        let tenant = get_tenant_restriction(self.transport.get_identity(&request)?);
+        let request = request.into_inner();
+        let timelines = parse_timelines(request.timelines.iter(), "timelines")?;
+        require_field(timelines.first(), "timelines")?;
+        let cluster = (self.broker.resolve_cluster(&request.cluster)?).ok_or_else(|| {
+            Status::failed_precondition("cluster is required, because no node is connected")
+        })?;
+        let participant = Participant {
+            cluster,
+            reporter: None,
+        };
+        let session = self.broker.open_session(participant, tenant)?;
+        Ok(Response::new(create_watch_stream(session, &timelines)))
+    }
+
+    async fn get_timeline(
+        &self,
+        request: Request<GetTimelineRequest>,
+    ) -> Result<Response<TimelineProgress>, Status> {
+        let tenant = get_tenant_restriction(self.transport.get_identity(&request)?);
+        (self.broker.get_timeline(request.get_ref(), tenant)).map(Response::new)
+    }
+
+    async fn get_fleet(
+        &self,
+        request: Request<GetFleetRequest>,
+    ) -> Result<Response<GetFleetResponse>, Status> {
+        authorize_fleet_view(self.transport.get_identity(&request)?)?;
+        self.broker.get_fleet(request.get_ref()).map(Response::new)
+    }
+
+    async fn list_worst_timelines(
+        &self,
+        request: Request<ListWorstTimelinesRequest>,
+    ) -> Result<Response<ListWorstTimelinesResponse>, Status> {
+        authorize_fleet_view(self.transport.get_identity(&request)?)?;
+        let response = self.broker.list_worst_timelines(request.get_ref()).await?;
+        Ok(Response::new(response))
+    }
+}
+
+fn parse_publication(request: PublishRequest) -> Result<Publication, Status> {
+    let timelines = parse_timelines(request.reports.keys(), "reports")?;
+    let values = request.reports.values().map(|progress| (*progress).into());
+    Ok(Publication {
+        cluster: parse_id(&request.cluster, "cluster")?,
+        reporter: require_field(request.reporter, "reporter")?.try_into()?,
+        sequence: match request.sequence {
+            0 => UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64,
+            sequence => sequence,
+        },
+        withdrawn_timelines: parse_timelines(
+            request.withdrawn_timelines.iter(),
+            "withdrawn_timelines",
+        )?,
+        reports: timelines.into_iter().zip(values).collect(),
+        load: request.load.map(Into::into),
+    })
+}
+
+fn parse_timelines<'a>(
+    texts: impl ExactSizeIterator<Item = &'a String>,
+    field: &str,
+) -> Result<Vec<TimelineId>, Status> {
+    if texts.len() > MAX_REQUEST_TIMELINES {
+        return Err(Status::invalid_argument(format!(
+            "{field} has {} entries: the limit is {MAX_REQUEST_TIMELINES}",
+            texts.len()
+        )));
+    }
+    texts.map(|text| parse_id(text, "timeline")).collect()
+}
