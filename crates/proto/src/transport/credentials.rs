@@ -9,9 +9,9 @@ use tonic::transport::{Certificate, ClientTlsConfig, Server, ServerTlsConfig};
 
 use super::{CONNECT_TIMEOUT, Identity, TransportError};
 
-pub(crate) const AUTHORITY_FILE: &str = "ca.pem";
-pub(crate) const CERTIFICATE_FILE: &str = "cert.pem";
-pub(crate) const KEY_FILE: &str = "key.pem";
+pub(super) const AUTHORITY_FILE: &str = "ca.pem";
+pub(super) const CERTIFICATE_FILE: &str = "cert.pem";
+pub(super) const KEY_FILE: &str = "key.pem";
 
 /// Has no `Debug` implementation, because it holds a private key.
 pub(super) struct Credentials {

@@ -1,6 +1,7 @@
 //! Connections between processes: plaintext or mutual TLS, with one set of HTTP/2 parameters.
 
-pub(crate) mod credentials;
+mod authority;
+mod credentials;
 mod identity;
 mod server;
 
@@ -14,6 +15,7 @@ use std::{fmt, io, iter};
 use serde::{Deserialize, Serialize};
 use tonic::transport::{Channel, Endpoint};
 
+pub use authority::{AuthorityError, CertificateAuthority};
 use credentials::Credentials;
 pub use identity::{Identity, ParseIdentityError};
 

@@ -1,0 +1,167 @@
+//! A cluster's certificate authority.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+
+use super::Identity;
+use super::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
+
+const AUTHORITY_DIRECTORY: &str = "authority";
+const AUTHORITY_VALIDITY: Duration = Duration::from_hours(20 * 366 * 24);
+
+/// Certificates are backdated by this much, for machines whose clocks are behind.
+const CLOCK_SKEW: Duration = Duration::from_hours(24);
+
+/// Why a certificate could not be created.
+#[derive(Debug, thiserror::Error)]
+pub enum AuthorityError {
+    #[error("cannot access {}", path.display())]
+    Io { path: PathBuf, source: io::Error },
+    #[error("invalid key or certificate in {}", directory.display())]
+    Certificate {
+        directory: PathBuf,
+        source: rcgen::Error,
+    },
+    #[error("the validity {0:?} exceeds the limit of 20 years")]
+    InvalidValidity(Duration),
+}
+
+/// Issues certificates into subdirectories of one directory, each named for its [`Identity`].
+pub struct CertificateAuthority {
+    directory: PathBuf,
+    certificate: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl CertificateAuthority {
+    /// Loads the authority in `directory/authority`, creating it if it does not exist.
+    pub fn open(directory: &Path) -> Result<Self, AuthorityError> {
+        let files = KeyDirectory::create(directory.join(AUTHORITY_DIRECTORY))?;
+        if !files.contains(CERTIFICATE_FILE) {
+            let mut parameters =
+                build_parameters("walbroker cluster authority", AUTHORITY_VALIDITY);
+            parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+            parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+            let certificate =
+                files.check_result(parameters.self_signed(&files.load_or_create_key()?))?;
+            files.write_file(CERTIFICATE_FILE, &certificate.pem())?;
+        }
+        let certificate = files.read_file(CERTIFICATE_FILE)?;
+        let issuer =
+            files.check_result(Issuer::from_ca_cert_pem(&certificate, files.load_key()?))?;
+        Ok(Self {
+            directory: directory.to_owned(),
+            certificate,
+            issuer,
+        })
+    }
+
+    /// Returns the TLS directory of `identity`, if it has a certificate.
+    pub fn find_certificate(&self, identity: Identity) -> Option<PathBuf> {
+        let directory = self.directory.join(identity.to_string());
+        directory
+            .join(CERTIFICATE_FILE)
+            .exists()
+            .then_some(directory)
+    }
+
+    /// Creates or renews the certificate of `identity`, and returns its TLS directory. A renewal
+    /// keeps the key, so that the directory is consistent at every moment.
+    pub fn issue_certificate(
+        &self,
+        identity: Identity,
+        validity: Duration,
+    ) -> Result<PathBuf, AuthorityError> {
+        if validity > AUTHORITY_VALIDITY {
+            return Err(AuthorityError::InvalidValidity(validity));
+        }
+        let files = KeyDirectory::create(self.directory.join(identity.to_string()))?;
+        let mut parameters = build_parameters(&identity.to_string(), validity);
+        let name = files.check_result(identity.to_dns_name().try_into())?;
+        parameters.subject_alt_names = vec![rcgen::SanType::DnsName(name)];
+        parameters.is_ca = IsCa::ExplicitNoCa;
+        parameters.use_authority_key_identifier_extension = true;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = vec![
+            ExtendedKeyUsagePurpose::ClientAuth,
+            ExtendedKeyUsagePurpose::ServerAuth,
+        ];
+        let certificate =
+            files.check_result(parameters.signed_by(&files.load_or_create_key()?, &self.issuer))?;
+        files.write_file(AUTHORITY_FILE, &self.certificate)?;
+        files.write_file(CERTIFICATE_FILE, &certificate.pem())?;
+        Ok(files.0)
+    }
+}
+
+fn build_parameters(common_name: &str, validity: Duration) -> CertificateParams {
+    let (mut parameters, now) = (CertificateParams::default(), SystemTime::now());
+    parameters
+        .distinguished_name
+        .push(DnType::CommonName, common_name);
+    parameters.not_before = (now - CLOCK_SKEW).into();
+    parameters.not_after = (now + validity).into();
+    parameters
+}
+
+/// A directory with mode 0700 that holds one private key. Its files have mode 0600.
+struct KeyDirectory(PathBuf);
+
+impl KeyDirectory {
+    fn create(path: PathBuf) -> Result<Self, AuthorityError> {
+        match DirBuilder::new().recursive(true).mode(0o700).create(&path) {
+            Ok(()) => Ok(Self(path)),
+            Err(source) => Err(AuthorityError::Io { path, source }),
+        }
+    }
+
+    fn contains(&self, name: &str) -> bool {
+        self.0.join(name).exists()
+    }
+
+    fn load_key(&self) -> Result<KeyPair, AuthorityError> {
+        self.check_result(KeyPair::from_pem(&self.read_file(KEY_FILE)?))
+    }
+
+    fn load_or_create_key(&self) -> Result<KeyPair, AuthorityError> {
+        if !self.contains(KEY_FILE) {
+            self.write_file(
+                KEY_FILE,
+                &self.check_result(KeyPair::generate())?.serialize_pem(),
+            )?;
+        }
+        self.load_key()
+    }
+
+    fn read_file(&self, name: &str) -> Result<String, AuthorityError> {
+        let path = self.0.join(name);
+        fs::read_to_string(&path).map_err(|source| AuthorityError::Io { path, source })
+    }
+
+    fn write_file(&self, name: &str, content: &str) -> Result<(), AuthorityError> {
+        let path = self.0.join(name);
+        let replace_atomically = || {
+            let mut file = tempfile::NamedTempFile::new_in(&self.0)?;
+            file.write_all(content.as_bytes())?;
+            file.as_file().sync_all()?;
+            file.persist(&path)?;
+            File::open(&self.0)?.sync_all()
+        };
+        replace_atomically().map_err(|source| AuthorityError::Io { path, source })
+    }
+
+    fn check_result<T>(&self, result: Result<T, rcgen::Error>) -> Result<T, AuthorityError> {
+        result.map_err(|source| AuthorityError::Certificate {
+            directory: self.0.clone(),
+            source,
+        })
+    }
+}

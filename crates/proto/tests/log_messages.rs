@@ -1,0 +1,421 @@
+//! Properties of the conversions and batching of `log.proto`.
+
+use std::collections::VecDeque;
+use std::fmt::Debug;
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use prost::Message;
+use walbroker_core::progress::{LeasePromise, NodeLoad, Progress};
+use walbroker_core::protocol::*;
+use walbroker_core::*;
+use walbroker_proto::log::{BatchItem, Convert, MAX_MESSAGE_BYTES, MalformedMessage, take_batch};
+use walbroker_proto::v1;
+
+/// Fills one message of every kind from the same few numbers.
+#[derive(Debug)]
+struct Samples {
+    numbers: [u64; 6],
+    data: Bytes,
+}
+
+fn generate_samples() -> impl Strategy<Value = Samples> {
+    let number = prop_oneof![0..4u64, any::<u64>()];
+    let numbers = prop_oneof![9 => prop::array::uniform6(number), 1 => Just([u64::MAX; 6])];
+    (numbers, any::<Vec<u8>>()).prop_map(|(numbers, data)| Samples {
+        numbers,
+        data: data.into(),
+    })
+}
+
+impl Samples {
+    fn get_flag(&self, index: usize) -> bool {
+        self.numbers[index] % 2 == 1
+    }
+
+    fn build_state(&self) -> ReplicaState {
+        let [
+            flush_lsn,
+            commit_lsn,
+            uploaded_lsn,
+            page_durable_lsn,
+            start_lsn,
+            witnessed_lsn,
+        ] = self.numbers.map(Lsn);
+        let [claim, counter, term, epoch, writer, node] = self.numbers;
+        let lease = LeasePromise {
+            epoch: LeaseEpoch(epoch),
+            holder: self.get_flag(0).then_some(NodeId(node as u32)),
+        };
+        let (term, is_verified) = (Term(term), self.get_flag(1));
+        ReplicaState {
+            progress: Progress {
+                flush_lsn,
+                commit_lsn,
+                uploaded_lsn,
+                page_durable_lsn,
+                start_lsn,
+                term,
+                lease,
+                is_verified,
+            },
+            membership_version: MembershipVersion(epoch as u32),
+            history: TermHistory::default()
+                .start_term(Term(0), start_lsn)
+                .start_term(term.next(), flush_lsn),
+            promise: TermPromise {
+                term,
+                writer: self.get_flag(2).then_some(WriterId(writer)),
+            },
+            writer_promise: TermPromise {
+                term: Term(claim),
+                writer: Some(WriterId(counter)),
+            },
+            witnessed_lsn,
+            stream_epoch: StreamEpoch { claim, counter },
+            is_streaming: self.get_flag(3),
+            is_writer_active: self.get_flag(4),
+            alarm: [Some(Alarm::LogLost), Some(Alarm::SegmentMismatch), None][(node % 3) as usize],
+        }
+    }
+
+    fn build_timeline(&self) -> TimelineId {
+        TimelineId {
+            high: self.numbers[4],
+            low: self.numbers[5],
+        }
+    }
+
+    fn build_requests(&self) -> Vec<Request> {
+        let ReplicaState {
+            membership_version,
+            history,
+            stream_epoch: epoch,
+            progress,
+            ..
+        } = self.build_state();
+        let Progress {
+            flush_lsn: lsn,
+            commit_lsn,
+            term,
+            lease,
+            ..
+        } = progress;
+        let (request_id, writer, max_bytes) = (
+            self.numbers[5],
+            WriterId(self.numbers[4]),
+            self.numbers[2] as u32,
+        );
+        let (candidacy, data) = (Candidacy::Reopen(term), self.data.clone());
+        let bodies = [
+            RequestBody::Vote(Vote {
+                membership_version,
+                term,
+                writer,
+                candidacy: Candidacy::Open,
+            }),
+            RequestBody::Vote(Vote {
+                membership_version,
+                term,
+                writer,
+                candidacy: Candidacy::TailRecovery,
+            }),
+            RequestBody::Elected(Box::new(Elected {
+                membership_version,
+                writer,
+                candidacy,
+                history: history.clone(),
+            })),
+            RequestBody::Append(Append {
+                membership_version,
+                term,
+                lsn,
+                commit_lsn,
+                data,
+            }),
+            RequestBody::Subscribe(Subscribe { epoch, lsn, term }),
+            RequestBody::Unsubscribe(epoch),
+            RequestBody::Credit(request_id),
+            RequestBody::Recover(term),
+            RequestBody::GetState,
+            RequestBody::Read(Read {
+                request_id,
+                lsn,
+                max_bytes,
+            }),
+            RequestBody::Fetch(Box::new(Fetch {
+                history,
+                commit_lsn,
+                end_lsn: lsn,
+                max_bytes,
+            })),
+            RequestBody::Lease(LeaseRequest {
+                request_id,
+                membership_version,
+                epoch: lease.epoch,
+                is_probe: self.get_flag(0),
+            }),
+            RequestBody::Uploaded(lsn),
+        ];
+        let timeline = self.build_timeline();
+        bodies.map(|body| Request { timeline, body }).into()
+    }
+
+    fn build_refusals(&self) -> Vec<Refusal> {
+        let ReplicaState {
+            membership_version: version,
+            writer_promise,
+            stream_epoch,
+            progress,
+            ..
+        } = self.build_state();
+        let Progress {
+            flush_lsn: lsn,
+            commit_lsn,
+            start_lsn,
+            term,
+            ..
+        } = progress;
+        let [retained_bytes, limit_bytes, byte_count, ..] = self.numbers;
+        let blocker = [
+            TrimBlocker::IncompleteSegment,
+            TrimBlocker::Upload,
+            TrimBlocker::Checkpoint,
+        ][(byte_count % 3) as usize];
+        let replacement = self.get_flag(0).then_some(Replacement {
+            leaving: NodeId(2),
+            joining: NodeId(4),
+        });
+        let cause = String::from_utf8_lossy(&self.data);
+        vec![
+            Refusal::UnknownTimeline,
+            Refusal::PermissionDenied,
+            Refusal::Unverified,
+            Refusal::StaleMembership(Membership {
+                version,
+                members: [3, 0, 2].map(NodeId),
+                replacement,
+            }),
+            Refusal::StaleTerm {
+                promised_term: term,
+                writer_promise,
+            },
+            Refusal::NotElected,
+            Refusal::LsnGap {
+                lsn,
+                end_lsn: commit_lsn,
+            },
+            Refusal::TooLarge { byte_count },
+            Refusal::Malformed(cause.to_string()),
+            Refusal::RetentionExceeded {
+                retained_bytes,
+                limit_bytes,
+                blocker,
+            },
+            Refusal::StaleEpoch(stream_epoch),
+            Refusal::Behind { term, commit_lsn },
+            Refusal::BeforeStart { start_lsn },
+            Refusal::Unavailable(cause.to_string()),
+        ]
+    }
+
+    fn build_responses(&self) -> Vec<Response> {
+        let state = self.build_state();
+        let ReplicaState {
+            membership_version,
+            stream_epoch: epoch,
+            ..
+        } = state;
+        let Progress {
+            flush_lsn: lsn,
+            commit_lsn,
+            uploaded_lsn,
+            term,
+            lease: promise,
+            ..
+        } = state.progress;
+        let (request_id, data, timeline) = (self.numbers[5], &self.data, self.build_timeline());
+        let tags = [
+            RequestTag::Write(term),
+            RequestTag::Stream(epoch),
+            RequestTag::Read(request_id),
+            RequestTag::GetState,
+            RequestTag::Fetch,
+            RequestTag::Other,
+        ];
+        let refusals = self
+            .build_refusals()
+            .into_iter()
+            .zip(tags.into_iter().cycle());
+        let bodies = [
+            ReplyBody::Voted(Box::new(state.clone())),
+            ReplyBody::State(Box::new(state.clone())),
+            ReplyBody::Flushed(Flushed {
+                membership_version,
+                term,
+                flush_lsn: lsn,
+            }),
+            ReplyBody::Data(StreamData {
+                epoch,
+                term,
+                lsn,
+                commit_lsn,
+                data: data.clone(),
+            }),
+            ReplyBody::Read(ReadReply {
+                request_id,
+                commit_lsn,
+                data: data.clone(),
+            }),
+            ReplyBody::Fetched(Box::new(Fetched {
+                state,
+                lsn,
+                data: data.clone(),
+            })),
+            ReplyBody::Lease(LeaseReply {
+                request_id,
+                is_granted: self.get_flag(0),
+                promise,
+                uploaded_lsn,
+            }),
+        ];
+        let [
+            timeline_count,
+            stream_count,
+            unverified_count,
+            alarm_count,
+            ..,
+        ] = self.numbers.map(|number| number as u32);
+        let [.., disk_used_bytes, disk_budget_bytes] = self.numbers;
+        let load = NodeLoad {
+            timeline_count,
+            stream_count,
+            unverified_count,
+            alarm_count,
+            disk_used_bytes,
+            disk_budget_bytes,
+        };
+        bodies
+            .into_iter()
+            .chain(
+                refusals
+                    .map(|(refusal, tag)| ReplyBody::Refused(Box::new(Refused { tag, refusal }))),
+            )
+            .map(|body| Response::Reply { timeline, body })
+            .chain([
+                Response::Generations(
+                    self.numbers
+                        .map(|number| (NodeId(number as u32), Generation(number)))
+                        .into(),
+                ),
+                Response::Heartbeat(Heartbeat {
+                    load,
+                    is_draining: self.get_flag(0),
+                }),
+            ])
+            .collect()
+    }
+}
+
+fn assert_round_trip<T: BatchItem<Batch: Message + Default> + Clone + Debug + PartialEq>(
+    items: Vec<T>,
+) {
+    for item in &items {
+        let byte_count = T::encode_batch([item.clone()].into_iter()).encoded_len();
+        assert!(
+            byte_count <= item.get_size_bound(),
+            "{item:?} has {byte_count} bytes"
+        );
+    }
+    let (mut queue, mut decoded) = (VecDeque::from(items.clone()), Vec::new());
+    while let Some((batch, _)) = take_batch(&mut queue) {
+        let encoded = batch.encode_to_vec();
+        assert!(encoded.len() <= MAX_MESSAGE_BYTES);
+        decoded.extend(T::decode_batch(Message::decode(&encoded[..]).unwrap()).unwrap());
+    }
+    assert!(decoded == items);
+}
+
+/// Whatever survives the corruption must itself be a valid message.
+fn decode_corrupted<T: BatchItem<Batch: Message + Default> + Clone + Debug + PartialEq>(
+    items: Vec<T>,
+    edits: &[(usize, u8)],
+) {
+    for item in items {
+        let mut encoded = T::encode_batch([item].into_iter()).encode_to_vec();
+        let byte_count = encoded.len();
+        for (index, byte) in edits {
+            encoded[index % byte_count] = *byte;
+        }
+        if let Ok(Ok(items)) = Message::decode(&encoded[..]).map(T::decode_batch) {
+            assert_round_trip(items);
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn every_message_round_trips_within_its_size_bound(samples in generate_samples()) {
+        assert_round_trip(samples.build_requests());
+        assert_round_trip(samples.build_responses());
+    }
+
+    #[test]
+    fn corrupted_message_is_refused_or_valid(
+        samples in generate_samples(),
+        edits in prop::collection::vec(any::<(usize, u8)>(), 1..4),
+    ) {
+        decode_corrupted(samples.build_requests(), &edits);
+        decode_corrupted(samples.build_responses(), &edits);
+    }
+}
+
+#[test]
+fn largest_chunks_are_split_below_the_message_limit() {
+    let samples = Samples {
+        numbers: [u64::MAX; 6],
+        data: vec![b'x'; MAX_CHUNK_BYTES].into(),
+    };
+    assert_round_trip(vec![samples.build_requests(); 4].concat());
+    let mut responses = samples.build_responses();
+    responses.retain(|response| {
+        !matches!(
+            response,
+            Response::Reply {
+                body: ReplyBody::Refused(_),
+                ..
+            }
+        )
+    });
+    assert_round_trip(responses);
+}
+
+#[test]
+fn invalid_values_have_typed_errors() {
+    let history = vec![
+        v1::LogTermStart { term: 2, lsn: 0 },
+        v1::LogTermStart { term: 1, lsn: 9 },
+    ];
+    assert_eq!(
+        TermHistory::from_wire(history),
+        Err(MalformedMessage::UnorderedHistory)
+    );
+    for members in [vec![1, 2], vec![1, 2, 1]] {
+        let membership = v1::LogMembership {
+            version: 1,
+            members,
+            replacement: None,
+        };
+        assert_eq!(
+            Membership::from_wire(membership),
+            Err(MalformedMessage::InvalidMembership)
+        );
+    }
+    assert_eq!(
+        Request::from_wire(v1::LogRequest::default()),
+        Err(MalformedMessage::Missing("TimelineId"))
+    );
+}
