@@ -1,3 +1,5 @@
 //! Local cluster, load generator, fault injection and history checker.
 
 pub mod cluster;
+
+pub mod store_service;

@@ -8,7 +8,6 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
-use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
 
@@ -17,26 +16,23 @@ use crate::StoreError;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The location of the object store.
-#[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args, Serialize, Deserialize)]
-#[serde(default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args)]
 pub struct StoreSettings {
     /// The object store: a directory, or s3://BUCKET/PREFIX with credentials from AWS_* variables
-    #[arg(long, env = "WALBROKER_STORE", value_name = "LOCATION")]
+    #[arg(long, value_name = "LOCATION")]
     pub store: Option<String>,
 
     /// The URL of an S3-compatible service other than AWS
-    #[arg(long, env = "WALBROKER_STORE_ENDPOINT", value_name = "URL")]
+    #[arg(long, value_name = "URL")]
     pub store_endpoint: Option<String>,
 
     /// The timeout of a store request, plus as much again per 16 MiB of its body [default: 5s]
-    #[arg(long, env = "WALBROKER_STORE_TIMEOUT", value_name = "DURATION")]
+    #[arg(long, value_name = "DURATION")]
     #[arg(value_parser = humantime::parse_duration)]
-    #[serde(with = "humantime_serde")]
     pub store_timeout: Option<Duration>,
 
     /// Replaces the environment's credentials. No flag or file sets it.
     #[arg(skip)]
-    #[serde(skip)]
     pub credentials: Option<StoreCredentials>,
 }
 

@@ -1,0 +1,368 @@
+//! The S3 operations of the store service.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use futures::{StreamExt, future, stream};
+use hyper::StatusCode;
+use parking_lot::Mutex;
+use s3s::auth::{S3Auth, SecretKey};
+use s3s::checksum::ChecksumHasher;
+use s3s::dto::{
+    CommonPrefix, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ETag, GetObjectInput,
+    GetObjectOutput, ListObjectsV2Input, ListObjectsV2Output, Object, PutObjectInput,
+    PutObjectOutput, StreamingBlob,
+};
+use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+use walbroker_service::get_monotonic_nanos;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::faults::FaultTable;
+use super::objects::ObjectTable;
+use super::record::RequestLog;
+use super::{BUCKET, RequestMethod, RequestOutcome, RequestRecord, StoreFault};
+
+/// A response with this status is not sent. The connection closes instead.
+pub(super) const LOST_REPLY_STATUS: StatusCode = StatusCode::BAD_GATEWAY;
+const MAX_BODY_BYTES: usize = 1 << 30;
+/// S3's limit on the entries of one page of a listing.
+const MAX_PAGE_ENTRIES: i32 = 1000;
+/// Below this size, copying to or from the page cache costs less than a switch of threads.
+const MAX_INLINE_IO_BYTES: u64 = 256 << 10;
+
+pub(super) struct State {
+    pub(super) secret_access_key: String,
+    pub(super) objects: ObjectTable,
+    pub(super) faults: Mutex<FaultTable>,
+    pub(super) log: Mutex<RequestLog>,
+}
+
+impl State {
+    pub(super) fn new(directory: PathBuf, seed: u64) -> Self {
+        Self {
+            secret_access_key: format!("{:032x}", rand::random::<u128>()),
+            objects: ObjectTable::new(directory),
+            faults: Mutex::new(FaultTable::new(seed)),
+            log: Mutex::default(),
+        }
+    }
+}
+
+/// A request in progress, which is recorded when it is dropped.
+struct Exchange {
+    state: Arc<State>,
+    record: RequestRecord,
+}
+
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        if self.record.completed_nanos == 0 {
+            self.record.completed_nanos = get_monotonic_nanos();
+        }
+        self.state.log.lock().push_record(self.record.clone());
+    }
+}
+
+impl Exchange {
+    /// Waits out the request's delays, and fails if a fault refuses the request.
+    async fn inject_faults(&mut self) -> S3Result<()> {
+        let faults = self.state.faults.lock().draw_faults(&self.record);
+        let mut deciding_fault = None;
+        for (fault, removal) in faults {
+            self.record.fault = Some(fault);
+            match fault {
+                StoreFault::Latency(delay) => tokio::time::sleep(delay).await,
+                StoreFault::Stall => removal.cancelled().await,
+                _ => deciding_fault = deciding_fault.or(Some(fault)),
+            }
+        }
+        self.record.fault = deciding_fault.or(self.record.fault);
+        match deciding_fault {
+            Some(StoreFault::Refusal) => Err(s3_error!(ServiceUnavailable)),
+            Some(StoreFault::Conflict) => Err(s3_error!(ConditionalRequestConflict)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Runs `operation` under the request's faults. The task outlives a caller that disconnects.
+    async fn run_operation<T: Send + 'static>(
+        mut self,
+        operation: impl FnOnce(&mut Self) -> S3Result<T> + Send + 'static,
+    ) -> S3Result<T> {
+        let task = tokio::spawn(async move {
+            self.inject_faults().await?;
+            match self.record.fault {
+                Some(StoreFault::LostReply) => drop(operation(&mut self)),
+                Some(StoreFault::LatePut(delay)) => drop(tokio::spawn(async move {
+                    tokio::time::sleep(delay).await;
+                    operation(&mut self)
+                })),
+                _ => return operation(&mut self),
+            }
+            let mut error = s3_error!(InternalError);
+            error.set_status_code(LOST_REPLY_STATUS);
+            Err(error)
+        });
+        task.await.map_err(S3Error::internal_error)?
+    }
+
+    fn put_object(
+        &mut self,
+        input: PutObjectInput,
+        mut data: Vec<u8>,
+    ) -> S3Result<PutObjectOutput> {
+        if let (Some(StoreFault::BrokenBody), Some(byte)) = (self.record.fault, data.last_mut()) {
+            *byte ^= 1;
+            self.record.content_hash = None;
+        }
+        let mut hasher = ChecksumHasher {
+            crc64nvme: input.checksum_crc64nvme.is_some().then(Default::default),
+            ..ChecksumHasher::default()
+        };
+        hasher.update(&data);
+        if hasher.finalize().checksum_crc64nvme != input.checksum_crc64nvme {
+            return Err(s3_error!(BadDigest));
+        }
+        let content_hash = *self
+            .record
+            .content_hash
+            .get_or_insert_with(|| xxh3_64(&data));
+        let objects = &self.state.objects;
+        let file = run_file_io(data.len() as u64, || {
+            objects.write_file(&data, content_hash, input.metadata)
+        })?;
+        let is_conditional = input.if_none_match.is_some()
+            && self.record.fault != Some(StoreFault::IgnoredCondition);
+        (self.record.outcome, self.record.completed_nanos) =
+            objects.insert_object(&input.key, file, is_conditional);
+        if self.record.outcome == RequestOutcome::AlreadyExists {
+            return Err(s3_error!(PreconditionFailed));
+        }
+        Ok(PutObjectOutput {
+            e_tag: Some(format_etag(content_hash)),
+            ..PutObjectOutput::default()
+        })
+    }
+
+    fn get_object(&mut self, input: &GetObjectInput) -> S3Result<GetObjectOutput> {
+        let Some(object) = self.state.objects.get_object(&input.key) else {
+            self.record.outcome = RequestOutcome::NotFound;
+            return Err(s3_error!(NoSuchKey));
+        };
+        let requested = input
+            .range
+            .map(|range| range.check(object.byte_count))
+            .transpose()?;
+        let range = requested.clone().unwrap_or(0..object.byte_count);
+        self.record.byte_count = range.end - range.start;
+        let data = run_file_io(self.record.byte_count, || object.read_range(range))?;
+        self.record.outcome = RequestOutcome::Succeeded;
+        let body = if self.record.fault == Some(StoreFault::BrokenBody) {
+            let error = io::Error::from(io::ErrorKind::ConnectionAborted);
+            // The yield lets the headers and the first half reach the socket before the error.
+            StreamingBlob::wrap(
+                stream::iter([Ok(data.slice(..data.len() / 2)), Err(error)]).then(async |chunk| {
+                    tokio::task::yield_now().await;
+                    chunk
+                }),
+            )
+        } else {
+            s3s::Body::from(data).into()
+        };
+        Ok(GetObjectOutput {
+            body: Some(body),
+            content_length: Some(self.record.byte_count as i64),
+            content_range: requested.map(|range| {
+                format!(
+                    "bytes {}-{}/{}",
+                    range.start,
+                    range.end - 1,
+                    object.byte_count
+                )
+            }),
+            e_tag: Some(format_etag(object.content_hash)),
+            metadata: object.metadata.clone(),
+            ..GetObjectOutput::default()
+        })
+    }
+
+    fn list_objects(&mut self, input: ListObjectsV2Input) -> ListObjectsV2Output {
+        let page = self.state.objects.list_page(
+            &self.record.key,
+            &input
+                .continuation_token
+                .or(input.start_after)
+                .unwrap_or_default(),
+            input.delimiter.as_deref(),
+            input
+                .max_keys
+                .unwrap_or(MAX_PAGE_ENTRIES)
+                .clamp(1, MAX_PAGE_ENTRIES) as usize,
+        );
+        self.record.outcome = RequestOutcome::Succeeded;
+        let objects = page.objects.into_iter().map(|object| Object {
+            key: Some(object.key),
+            size: Some(object.byte_count as i64),
+            last_modified: Some(SystemTime::UNIX_EPOCH.into()),
+            ..Object::default()
+        });
+        let prefixes = page.common_prefixes.into_iter().map(|prefix| CommonPrefix {
+            prefix: Some(prefix),
+        });
+        ListObjectsV2Output {
+            contents: Some(objects.collect()),
+            common_prefixes: Some(prefixes.collect()),
+            is_truncated: Some(page.continuation.is_some()),
+            next_continuation_token: page.continuation,
+            ..ListObjectsV2Output::default()
+        }
+    }
+
+    fn delete_object(&mut self) -> DeletedObject {
+        self.record.outcome = match self.state.objects.remove_object(&self.record.key) {
+            Some(_) => RequestOutcome::Succeeded,
+            None => RequestOutcome::NotFound,
+        };
+        DeletedObject {
+            key: Some(self.record.key.clone()),
+            ..DeletedObject::default()
+        }
+    }
+}
+
+fn run_file_io<T>(byte_count: u64, operation: impl FnOnce() -> io::Result<T>) -> S3Result<T> {
+    let result = if byte_count <= MAX_INLINE_IO_BYTES {
+        operation()
+    } else {
+        tokio::task::block_in_place(operation)
+    };
+    result.map_err(S3Error::internal_error)
+}
+
+fn format_etag(content_hash: u64) -> ETag {
+    ETag::Strong(format!("{content_hash:016x}"))
+}
+
+pub(super) struct Handler(pub(super) Arc<State>);
+
+impl Handler {
+    fn begin_exchange<T>(
+        &self,
+        request: &S3Request<T>,
+        method: RequestMethod,
+        bucket: &str,
+        key: &str,
+    ) -> S3Result<Exchange> {
+        if bucket != BUCKET {
+            return Err(s3_error!(NoSuchBucket));
+        }
+        let credentials = request
+            .credentials
+            .as_ref()
+            .ok_or_else(|| s3_error!(AccessDenied))?;
+        let record = RequestRecord {
+            caller: credentials.access_key.clone(),
+            method,
+            key: key.to_owned(),
+            received_nanos: get_monotonic_nanos(),
+            completed_nanos: 0,
+            byte_count: 0,
+            content_hash: None,
+            outcome: RequestOutcome::Failed,
+            fault: None,
+        };
+        Ok(Exchange {
+            state: self.0.clone(),
+            record,
+        })
+    }
+}
+
+#[async_trait::async_trait]
+impl S3Auth for Handler {
+    async fn get_secret_key(&self, _access_key: &str) -> S3Result<SecretKey> {
+        Ok(self.0.secret_access_key.as_str().into())
+    }
+}
+
+#[async_trait::async_trait]
+impl S3 for Handler {
+    async fn put_object(
+        &self,
+        request: S3Request<PutObjectInput>,
+    ) -> S3Result<S3Response<PutObjectOutput>> {
+        let mut exchange = self.begin_exchange(
+            &request,
+            RequestMethod::Put,
+            &request.input.bucket,
+            &request.input.key,
+        )?;
+        let mut input = request.input;
+        let body_bytes = input
+            .content_length
+            .ok_or_else(|| s3_error!(MissingContentLength))? as usize;
+        if body_bytes > MAX_BODY_BYTES {
+            return Err(s3_error!(EntityTooLarge));
+        }
+        let mut data = Vec::with_capacity(body_bytes);
+        let mut body = stream::iter(input.body.take()).flatten();
+        while let Some(chunk) = body.next().await {
+            data.extend_from_slice(&chunk.map_err(|_| s3_error!(IncompleteBody))?);
+            exchange.record.byte_count = data.len() as u64;
+        }
+        exchange.record.content_hash = Some(xxh3_64(&data));
+        exchange
+            .run_operation(|exchange| exchange.put_object(input, data))
+            .await
+            .map(S3Response::new)
+    }
+
+    async fn get_object(
+        &self,
+        request: S3Request<GetObjectInput>,
+    ) -> S3Result<S3Response<GetObjectOutput>> {
+        self.begin_exchange(
+            &request,
+            RequestMethod::Get,
+            &request.input.bucket,
+            &request.input.key,
+        )?
+        .run_operation(move |exchange| exchange.get_object(&request.input))
+        .await
+        .map(S3Response::new)
+    }
+
+    async fn list_objects_v2(
+        &self,
+        request: S3Request<ListObjectsV2Input>,
+    ) -> S3Result<S3Response<ListObjectsV2Output>> {
+        let prefix = request.input.prefix.as_deref().unwrap_or("");
+        self.begin_exchange(&request, RequestMethod::List, &request.input.bucket, prefix)?
+            .run_operation(move |exchange| Ok(exchange.list_objects(request.input)))
+            .await
+            .map(S3Response::new)
+    }
+
+    async fn delete_objects(
+        &self,
+        request: S3Request<DeleteObjectsInput>,
+    ) -> S3Result<S3Response<DeleteObjectsOutput>> {
+        let deletions = request.input.delete.objects.iter().map(|object| async {
+            self.begin_exchange(
+                &request,
+                RequestMethod::Delete,
+                &request.input.bucket,
+                &object.key,
+            )?
+            .run_operation(|exchange| Ok(exchange.delete_object()))
+            .await
+        });
+        let deleted = Some(future::try_join_all(deletions).await?);
+        Ok(S3Response::new(DeleteObjectsOutput {
+            deleted,
+            ..DeleteObjectsOutput::default()
+        }))
+    }
+}

@@ -1,0 +1,234 @@
+//! The catalog chain: concurrent commits, scopes, snapshots and the local cache.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use walbroker_core::catalog::{Catalog, CatalogError};
+use walbroker_core::{Generation, NodeId};
+use walbroker_harness::store_service::{FaultRule, RequestMethod, StoreFault};
+use walbroker_remote_store::{
+    CatalogClient, CatalogScope, RemoteStore, StoreError, StoreSettings, initialize_cluster,
+};
+
+use crate::fixture::{
+    Fixture, PAGE_SERVERS, build_registration, build_requests, create_cluster, open_client,
+    wait_until,
+};
+
+const SCOPE: CatalogScope = CatalogScope::Node(NodeId(1));
+
+fn assert_same_content(actual: &Catalog, complete: &Catalog) {
+    assert_eq!(
+        actual.to_snapshot(),
+        complete.restrict_scope(actual.get_scope()).to_snapshot()
+    );
+}
+
+async fn open_cached_client(
+    fixture: &Fixture,
+    store: RemoteStore,
+) -> Result<CatalogClient, StoreError> {
+    CatalogClient::open(store, SCOPE, Some(fixture.directory.path().join("cache"))).await
+}
+
+#[tokio::test]
+async fn concurrent_processes_agree_on_the_cluster_and_get_distinct_generations() {
+    let fixture = Fixture::new();
+    for store in fixture.open_all_stores() {
+        let unopened = CatalogClient::open(store.clone(), SCOPE, None).await;
+        assert!(matches!(unopened, Err(StoreError::NotInitialized { .. })));
+        let (clusters, generations): (BTreeSet<_>, BTreeSet<_>) =
+            join_all((0..24).map(async |index| {
+                let cluster = initialize_cluster(&store).await.unwrap();
+                let client = open_client(&store, CatalogScope::Fleet).await;
+                let generation = client
+                    .register_generation(build_registration(index % 4))
+                    .await;
+                (cluster, (index % 4, generation.unwrap()))
+            }))
+            .await
+            .into_iter()
+            .unzip();
+        assert_eq!((clusters.len(), generations.len()), (1, 24));
+    }
+}
+
+#[tokio::test]
+async fn generations_stay_distinct_under_store_faults() {
+    let fixture = Fixture::new();
+    let store = fixture.open_store("test");
+    let administrator = create_cluster(&store).await;
+    for fault in [
+        StoreFault::LostReply,
+        StoreFault::Conflict,
+        StoreFault::LatePut(Duration::from_millis(30)),
+    ] {
+        let methods = vec![RequestMethod::Put];
+        fixture.service.add_fault(FaultRule {
+            probability: 0.2,
+            methods,
+            ..FaultRule::new(fault)
+        });
+    }
+    let generations = join_all((0..30).map(async |_| {
+        open_client(&store, SCOPE)
+            .await
+            .advance_generation(NodeId(1))
+            .await
+            .unwrap()
+    }))
+    .await;
+    assert_eq!(
+        BTreeSet::from_iter(generations),
+        (1..=30).map(Generation).collect()
+    );
+    let catalog = administrator.refresh_catalog().await.unwrap();
+    assert_eq!(
+        catalog.get_node(NodeId(1)).unwrap().generation,
+        Generation(30)
+    );
+}
+
+#[tokio::test]
+async fn page_server_that_gains_a_shard_receives_its_timelines() {
+    let fixture = Fixture::new();
+    let store = fixture.open_store("test");
+    let administrator = create_cluster(&store).await;
+    administrator
+        .create_timelines(&build_requests(0..320))
+        .await
+        .unwrap();
+    let loser = open_client(&store, CatalogScope::Node(PAGE_SERVERS[0]))
+        .await
+        .subscribe();
+    let gainer = open_client(&store, CatalogScope::Node(PAGE_SERVERS[1])).await;
+    let shard = loser
+        .borrow()
+        .iter_owned_shards(PAGE_SERVERS[0])
+        .next()
+        .unwrap();
+    gainer
+        .assign_shards(&[(shard, PAGE_SERVERS[1])])
+        .await
+        .unwrap();
+    assert_eq!(gainer.get_catalog().get_timeline_count(), 170);
+    wait_until("the old owner drops the shard", async || {
+        loser.borrow().get_timeline_count() == 150
+    })
+    .await;
+    assert_same_content(
+        &gainer.get_catalog(),
+        &administrator.refresh_catalog().await.unwrap(),
+    );
+}
+
+#[tokio::test]
+async fn reader_starts_from_a_snapshot_that_keeps_tombstones() {
+    let fixture = Fixture::new();
+    let administrator = create_cluster(&fixture.open_store("test")).await;
+    for id in 0..400 {
+        administrator
+            .create_timelines(&build_requests(2 * id..2 * id + 2))
+            .await
+            .unwrap();
+        administrator
+            .delete_timelines(&[(2 * id).into()])
+            .await
+            .unwrap();
+    }
+    assert_eq!(fixture.service.list_objects("catalog/snapshots/").len(), 2);
+    assert_eq!(fixture.service.list_objects("catalog/batches/").len(), 802);
+
+    let reader = open_client(&fixture.open_store("reader"), CatalogScope::All).await;
+    let records = fixture.service.take_records();
+    assert!(
+        records
+            .iter()
+            .filter(|record| record.caller == "reader")
+            .count()
+            < 100
+    );
+    assert_same_content(&reader.get_catalog(), &administrator.get_catalog());
+    let recreation = reader.create_timelines(&build_requests(0..1)).await;
+    assert!(matches!(
+        recreation,
+        Err(StoreError::Catalog(CatalogError::DeletedTimeline(_)))
+    ));
+}
+
+#[tokio::test]
+async fn cache_serves_the_last_published_version_while_the_store_is_down() {
+    let fixture = Fixture::new();
+    let administrator = create_cluster(&fixture.open_store("test")).await;
+    let node = open_cached_client(&fixture, fixture.open_store("node"))
+        .await
+        .unwrap();
+    // Enough differences for the cache file to be rewritten.
+    for first_id in (0..30_000).step_by(3000) {
+        administrator
+            .create_timelines(&build_requests(first_id..first_id + 3000))
+            .await
+            .unwrap();
+        administrator
+            .delete_timelines(&[first_id.into(), (first_id + 1).into()])
+            .await
+            .unwrap();
+        node.refresh_catalog().await.unwrap();
+    }
+    drop(node);
+    fixture
+        .service
+        .add_fault(FaultRule::new(StoreFault::Refusal));
+    let restarted = open_cached_client(&fixture, fixture.open_store("node"))
+        .await
+        .unwrap();
+    restarted
+        .register_node(build_registration(1))
+        .await
+        .unwrap();
+    assert_same_content(&restarted.get_catalog(), &administrator.get_catalog());
+    drop(restarted);
+
+    // A damaged last record must not expose the version before it.
+    let path = fixture.directory.path().join("cache/node-1.catalog");
+    let content = std::fs::read(&path).unwrap();
+    std::fs::write(&path, &content[..content.len() - 1]).unwrap();
+    assert!(
+        open_cached_client(&fixture, fixture.open_store("node"))
+            .await
+            .is_err()
+    );
+    fixture.service.clear_faults();
+    let reloaded = open_cached_client(&fixture, fixture.open_store("node"))
+        .await
+        .unwrap();
+    assert_same_content(&reloaded.get_catalog(), &administrator.get_catalog());
+}
+
+#[tokio::test]
+async fn node_with_a_cache_writes_nothing_to_another_store() {
+    let fixture = Fixture::new();
+    create_cluster(&fixture.open_store("test")).await;
+    open_cached_client(&fixture, fixture.open_store("node"))
+        .await
+        .unwrap();
+    let settings = StoreSettings::from_directory(fixture.directory.path().join("other"));
+    for has_other_cluster in [false, true] {
+        if has_other_cluster {
+            create_cluster(&RemoteStore::open(&settings).unwrap()).await;
+        }
+        let store = RemoteStore::open(&settings).unwrap();
+        let objects = store.list_objects("").await.unwrap();
+        let node = open_cached_client(&fixture, store.clone()).await.unwrap();
+        assert!(matches!(
+            node.advance_generation(NodeId(1)).await,
+            Err(StoreError::WrongStore { .. })
+        ));
+        assert!(matches!(
+            store.probe_write(NodeId(1)).await,
+            Err(StoreError::WrongStore { .. })
+        ));
+        assert_eq!(store.list_objects("").await.unwrap(), objects);
+    }
+}

@@ -1,0 +1,7 @@
+//! Tests of `walbroker-remote-store` against a directory, the local S3 service and, if
+//! `WALBROKER_TEST_S3_ENDPOINT` is set, an external S3 service.
+
+mod catalog;
+mod faults;
+mod fixture;
+mod objects;

@@ -1,0 +1,147 @@
+//! Segments and tails on each kind of store.
+
+use futures::future::join_all;
+use walbroker_core::storage::TailId;
+use walbroker_core::{Generation, Lsn, NodeId, SegmentIndex, SegmentSize};
+use walbroker_remote_store::keys::{SEGMENTS_PREFIX, format_segment_key, parse_segment_key};
+use walbroker_remote_store::{CreateOutcome, StoreError};
+
+use crate::fixture::{Fixture, TIMELINE, generate_bytes};
+
+#[tokio::test]
+async fn segments_are_raw_bytes_and_any_range_is_readable() {
+    let fixture = Fixture::new();
+    let size = SegmentSize::default();
+    let bytes = size.to_bytes() as usize;
+    let log = generate_bytes(1, 2 * bytes);
+    for store in fixture.open_all_stores() {
+        for index in 0..2 {
+            let data = log.slice(index * bytes..(index + 1) * bytes);
+            let index = SegmentIndex(index as u64);
+            for expected in [CreateOutcome::Created, CreateOutcome::AlreadyStored] {
+                assert_eq!(
+                    store
+                        .upload_segment(TIMELINE, index, data.clone())
+                        .await
+                        .unwrap(),
+                    expected
+                );
+            }
+            let stored = store
+                .read_object(&format_segment_key(TIMELINE, index))
+                .await;
+            assert!(stored.unwrap() == Some(data));
+        }
+        for range in [
+            0..1,
+            5..5,
+            131_071..131_073,
+            bytes - 3..bytes + 300_000,
+            0..2 * bytes,
+        ] {
+            let lsns = Lsn(range.start as u64)..Lsn(range.end as u64);
+            assert!(
+                store
+                    .read_segment_range(TIMELINE, size, lsns)
+                    .await
+                    .unwrap()
+                    == log[range]
+            );
+        }
+        let missing = store
+            .read_segment_range(TIMELINE, size, size.get_range(SegmentIndex(2)))
+            .await;
+        assert!(matches!(missing, Err(StoreError::NotFound { .. })));
+        let wrong_size = store
+            .read_segment_range(TIMELINE, 1024.try_into().unwrap(), Lsn(0)..Lsn(1))
+            .await;
+        assert!(matches!(wrong_size, Err(StoreError::Corrupt { .. })));
+    }
+}
+
+#[tokio::test]
+async fn one_of_many_different_uploads_wins() {
+    let fixture = Fixture::new();
+    for store in fixture.open_all_stores() {
+        for index in (0..10).map(SegmentIndex) {
+            let uploads = (0..16)
+                .map(|seed| store.upload_segment(TIMELINE, index, generate_bytes(seed, 4096)));
+            let results = join_all(uploads).await;
+            let mismatch_count = results
+                .iter()
+                .filter(|result| matches!(result, Err(StoreError::Mismatch { .. })))
+                .count();
+            assert_eq!(mismatch_count, 15, "{store:?}: {results:?}");
+            let winner = results.iter().position(Result::is_ok).unwrap();
+            let stored = store
+                .read_object(&format_segment_key(TIMELINE, index))
+                .await;
+            assert_eq!(stored.unwrap(), Some(generate_bytes(winner as u64, 4096)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn incomplete_segment_is_refused() {
+    let fixture = Fixture::new();
+    let store = fixture.open_store("test");
+    let result = store
+        .upload_segment(TIMELINE, SegmentIndex(0), generate_bytes(1, 4095))
+        .await;
+    assert!(matches!(result, Err(StoreError::InvalidRequest(_))));
+    assert_eq!(fixture.service.list_objects(""), []);
+}
+
+#[tokio::test]
+async fn listing_spans_pages() {
+    let fixture = Fixture::new();
+    let store = fixture.open_store("test");
+    let expected: Vec<_> = (0..2100)
+        .map(|index| (TIMELINE, SegmentIndex(index)))
+        .collect();
+    for &(timeline, index) in &expected {
+        store
+            .upload_segment(timeline, index, generate_bytes(1, 1024))
+            .await
+            .unwrap();
+    }
+    let objects = store.list_objects(SEGMENTS_PREFIX).await.unwrap();
+    let listed: Vec<_> = objects
+        .iter()
+        .filter_map(|object| parse_segment_key(&object.key))
+        .collect();
+    assert_eq!(listed, expected);
+}
+
+#[tokio::test]
+async fn tails_are_read_listed_and_deleted_per_node() {
+    let fixture = Fixture::new();
+    let data = generate_bytes(1, 10_000);
+    let ids = [2, 10].map(|sequence| TailId {
+        generation: Generation(3),
+        boot_count: 4,
+        sequence,
+    });
+    for store in fixture.open_all_stores() {
+        for (node, id) in [(1, ids[0]), (1, ids[1]), (1, ids[1]), (11, ids[0])] {
+            store
+                .put_tail(NodeId(node), id, data.clone())
+                .await
+                .unwrap();
+        }
+        let part = store.read_tail_range(NodeId(1), ids[1], 4000..10_000).await;
+        assert_eq!(part.unwrap(), data[4000..]);
+        assert!(
+            store
+                .read_tail_range(NodeId(1), ids[1], 9000..10_001)
+                .await
+                .is_err()
+        );
+        assert_eq!(store.list_tails(NodeId(1)).await.unwrap(), ids);
+        for _ in 0..2 {
+            store.delete_tail(NodeId(1), ids[0]).await.unwrap();
+        }
+        assert_eq!(store.list_tails(NodeId(1)).await.unwrap(), [ids[1]]);
+        assert_eq!(store.list_tails(NodeId(11)).await.unwrap(), [ids[0]]);
+    }
+}
