@@ -2,6 +2,7 @@
 
 mod client;
 mod clock;
+mod consumer;
 mod error;
 mod pacer;
 mod page_reader;
@@ -12,6 +13,7 @@ mod writer;
 
 pub use client::{Client, ClientSettings};
 pub use clock::Clock;
+pub use consumer::{ConsumerArguments, ConsumerBatch, ConsumerError, LogConsumer};
 pub use error::{ClientError, ReplicaError, ReplicaErrors};
 pub use pacer::Pacer;
 pub use page_reader::{Page, PageReadError, PageReader};

@@ -1,0 +1,221 @@
+//! Streams committed bytes from log nodes, with failover.
+
+mod arguments;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Interval, MissedTickBehavior};
+use walbroker_core::catalog::{Catalog, TimelineSpec};
+use walbroker_core::consumer::{
+    Chunk, Consumer, ConsumerEvent, ConsumerSettings, ConsumerSettingsError, TICK_INTERVAL,
+};
+use walbroker_core::protocol::SessionRole;
+use walbroker_core::{Lsn, NodeId, Term, TimelineId};
+use walbroker_proto::{Transport, TransportError};
+
+pub use self::arguments::ConsumerArguments;
+use crate::progress::{Participant, ProgressClient, Reporter, Updates};
+use crate::{Clock, SessionOptions, SessionPool};
+
+/// Streams leave a silent session much earlier. This timeout only replaces a dead connection, soon
+/// enough to resume within 10 s when its node is the last reachable replica.
+const SESSION_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Why a [`LogConsumer`] cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum ConsumerError {
+    #[error(transparent)]
+    Settings(#[from] ConsumerSettingsError),
+    #[error(transparent)]
+    BrokerAddress(#[from] TransportError),
+}
+
+/// The output of one [`LogConsumer::next_batch`] call. At least one field is not empty.
+#[derive(Clone, Debug)]
+pub struct ConsumerBatch {
+    /// In log order per timeline.
+    pub chunks: Vec<Chunk>,
+    /// Includes the source change of every new epoch in `chunks`.
+    pub events: Vec<ConsumerEvent>,
+}
+
+/// Delivers each committed byte of its timelines once, in log order, and reports to the log nodes
+/// what they may trim. The catalog must name the reporter's node as each timeline's consumer.
+///
+/// It works only while [`Self::next_batch`] is polled. Not polling is the way to apply
+/// backpressure, and is never mistaken for a failed source.
+///
+/// ```no_run
+/// # use std::sync::Arc;
+/// # use walbroker_client::{LogConsumer, progress::Reporter};
+/// # use walbroker_core::{Term, catalog::{Catalog, TimelineSpec}, consumer::ConsumerSettings};
+/// # use tokio::{fs::File, io::AsyncWriteExt, sync::watch};
+/// # async fn copy_log(
+/// #     transport: walbroker_proto::Transport,
+/// #     catalog: watch::Receiver<Arc<Catalog>>,
+/// #     reporter: Reporter,
+/// #     spec: TimelineSpec,
+/// #     mut file: File,
+/// # ) -> Result<(), Box<dyn std::error::Error>> {
+/// let brokers = ["127.0.0.1:7400".to_owned()];
+/// let settings = ConsumerSettings::default();
+/// let mut consumer = LogConsumer::start(transport, catalog, &brokers, reporter, settings)?;
+/// let claim = 1;
+/// consumer.add_timeline(&spec, claim, spec.start_lsn, Term(0));
+/// loop {
+///     for chunk in consumer.next_batch().await.chunks {
+///         file.write_all(&chunk.data).await?;
+///         file.flush().await?;
+///         file.sync_data().await?;
+///         consumer.report_durable(chunk.timeline, chunk.lsn + chunk.data.len() as u64);
+///     }
+/// }
+/// # }
+/// ```
+pub struct LogConsumer {
+    consumer: Consumer,
+    sessions: SessionPool,
+    progress: ProgressClient,
+    catalog: watch::Receiver<Arc<Catalog>>,
+    /// The catalog version whose memberships `consumer` has.
+    applied_catalog: Arc<Catalog>,
+    clock: Clock,
+    ticker: Interval,
+}
+
+impl LogConsumer {
+    /// Creates a consumer without timelines, inside a tokio runtime. It connects in the background.
+    pub fn start(
+        transport: Transport,
+        catalog: watch::Receiver<Arc<Catalog>>,
+        broker_addresses: &[String],
+        reporter: Reporter,
+        settings: ConsumerSettings,
+    ) -> Result<Self, ConsumerError> {
+        let applied_catalog = catalog.borrow().clone();
+        let options = SessionOptions {
+            role: SessionRole::Consumer {
+                node: reporter.node,
+            },
+            heartbeat_interval: settings.heartbeat_interval,
+            silence_timeout: SESSION_TIMEOUT.max(settings.failure_timeout),
+        };
+        let participant = Participant {
+            cluster: applied_catalog.get_cluster_id(),
+            reporter: Some(reporter),
+        };
+        let mut ticker = tokio::time::interval(TICK_INTERVAL);
+        ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Ok(Self {
+            consumer: Consumer::new(settings)?,
+            progress: ProgressClient::start(&transport, broker_addresses, participant)?,
+            sessions: SessionPool::new(transport, catalog.clone(), options),
+            catalog,
+            applied_catalog,
+            clock: Clock::start(),
+            ticker,
+        })
+    }
+
+    /// Streams the timeline from `lsn`: see [`Consumer::add_timeline`]. It does not report `lsn` as
+    /// durable.
+    pub fn add_timeline(&mut self, spec: &TimelineSpec, claim: u64, lsn: Lsn, term: Term) {
+        self.consumer.add_timeline(spec, claim, lsn, term);
+        if let Some(current) = self.applied_catalog.get_timeline(spec.id) {
+            self.consumer
+                .update_membership(spec.id, &current.membership);
+        }
+        self.progress.register_timeline(spec.id, Some(spec.tenant));
+        self.progress.replay_reports(spec.id);
+    }
+
+    /// Ends the timeline's stream. No later batch has a chunk of it.
+    pub fn remove_timeline(&mut self, timeline: TimelineId) {
+        self.consumer.remove_timeline(timeline);
+        self.progress.unregister_timeline(timeline);
+    }
+
+    /// Stops or continues delivery of one timeline: see [`Consumer::set_paused`].
+    pub fn set_paused(&mut self, timeline: TimelineId, is_paused: bool) {
+        self.consumer.set_paused(timeline, is_paused);
+    }
+
+    /// Permits trimming below `lsn`: see [`Consumer::report_durable`].
+    pub fn report_durable(&mut self, timeline: TimelineId, lsn: Lsn) {
+        self.consumer.report_durable(timeline, lsn);
+    }
+
+    /// Returns the log node that streams the timeline.
+    pub fn get_source(&self, timeline: TimelineId) -> Option<NodeId> {
+        self.consumer.get_source(timeline)
+    }
+
+    /// Returns the log nodes that ask for a checkpoint because of disk pressure.
+    pub fn get_checkpoint_requesters(&self) -> &BTreeSet<NodeId> {
+        self.consumer.get_checkpoint_requesters()
+    }
+
+    /// Publishes this node's load, for operators.
+    pub fn publish_load(&self, load: walbroker_core::progress::NodeLoad) {
+        self.progress.publish_load(load);
+    }
+
+    /// Waits for chunks or events. Cancel-safe.
+    pub async fn next_batch(&mut self) -> ConsumerBatch {
+        loop {
+            self.sessions.execute_commands(self.consumer.links_mut());
+            for (timeline, progress) in self.consumer.take_progress() {
+                self.progress.publish_progress(timeline, progress);
+            }
+            let batch = ConsumerBatch {
+                chunks: self.consumer.take_chunks(),
+                events: self.consumer.take_events(),
+            };
+            if !batch.chunks.is_empty() || !batch.events.is_empty() {
+                return batch;
+            }
+            tokio::select! {
+                biased;
+                _ = self.ticker.tick() => {
+                    self.drain_link_events();
+                    self.handle_tick();
+                }
+                (node, event) = self.sessions.next_event() => {
+                    self.consumer.handle_link_event(node, event);
+                    self.drain_link_events();
+                }
+            }
+        }
+    }
+
+    /// No credit is sent meanwhile, so the stream windows bound the resulting batch.
+    fn drain_link_events(&mut self) {
+        while let Some((node, event)) = self.sessions.try_next_event() {
+            self.consumer.handle_link_event(node, event);
+        }
+    }
+
+    /// Catalog changes and reports wait for a tick, because neither is worth a wake-up.
+    fn handle_tick(&mut self) {
+        let catalog = self.catalog.borrow().clone();
+        if !Arc::ptr_eq(&catalog, &self.applied_catalog) {
+            for spec in catalog
+                .iter_timeline_changes(&self.applied_catalog)
+                .filter_map(|(_, spec)| spec)
+            {
+                self.consumer.update_membership(spec.id, &spec.membership);
+                self.progress.replay_reports(spec.id);
+            }
+            self.applied_catalog = catalog;
+        }
+        if let Some(Updates { reports, .. }) = self.progress.try_next_updates() {
+            for report in &reports {
+                self.consumer.handle_report(report);
+            }
+        }
+        self.consumer.handle_tick(self.clock.now());
+    }
+}
