@@ -16,6 +16,17 @@ const BOXED_FIELDS: [&str; 6] = [
     ".walbroker.v1.LogResponse.body.refused",
 ];
 
+/// Messages, with their nested ones, that the command line and the live page print as JSON.
+const SERIALIZED_MESSAGES: [&str; 7] = [
+    ".walbroker.v1.BrokerCounters",
+    ".walbroker.v1.GetFleetResponse",
+    ".walbroker.v1.ListWorstTimelinesResponse",
+    ".walbroker.v1.NodeLoad",
+    ".walbroker.v1.Progress",
+    ".walbroker.v1.Reporter",
+    ".walbroker.v1.TimelineProgress",
+];
+
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo:rerun-if-changed=proto");
     let mut paths = fs::read_dir("proto/walbroker/v1")?
@@ -32,11 +43,14 @@ fn main() -> Result<(), Box<dyn Error>> {
         output_directory.join("descriptors.bin"),
         descriptors.encode_to_vec(),
     )?;
+    let builder = SERIALIZED_MESSAGES
+        .iter()
+        .fold(tonic_prost_build::configure(), |builder, path| {
+            builder.message_attribute(path, "#[derive(serde::Serialize)]")
+        });
     BOXED_FIELDS
         .iter()
-        .fold(tonic_prost_build::configure(), |builder, field| {
-            builder.boxed(field)
-        })
+        .fold(builder, |builder, field| builder.boxed(field))
         .bytes(".")
         .build_transport(false)
         .compile_fds(descriptors)?;

@@ -1,5 +1,6 @@
 //! The `walbroker` binary: every node, client command and test tool.
 
+mod brokers;
 mod commands;
 mod output;
 mod runtime;

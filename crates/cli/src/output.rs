@@ -1,9 +1,9 @@
 //! Standard output as text or JSON.
-#![allow(dead_code)]
 
 use std::io::{ErrorKind, Write};
 
 use serde::Serialize;
+use walbroker_core::progress::NodeRole;
 
 /// The reader of standard output has exited, as `head` does. The command ends successfully.
 #[derive(Debug, thiserror::Error)]
@@ -39,5 +39,28 @@ pub(crate) fn write_output(data: &[u8]) -> anyhow::Result<()> {
     match stdout.write_all(data).and_then(|()| stdout.flush()) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Err(OutputClosed.into()),
         result => Ok(result?),
+    }
+}
+
+/// Aligns the tab-separated cells of `header` and `rows` in columns.
+pub(crate) fn format_table(header: &str, rows: impl IntoIterator<Item = String>) -> String {
+    const INVARIANT: &str = "writing text to memory succeeds";
+    let mut table = tabwriter::TabWriter::new(Vec::new());
+    write!(table, "{header}").expect(INVARIANT);
+    for row in rows {
+        write!(table, "\n{row}").expect(INVARIANT);
+    }
+    String::from_utf8(table.into_inner().expect(INVARIANT)).expect(INVARIANT)
+}
+
+/// Formats `value`, or a dash if it is unknown.
+pub(crate) fn format_optional(value: Option<impl ToString>) -> String {
+    value.map_or_else(|| "-".to_owned(), |value| value.to_string())
+}
+
+pub(crate) fn format_role(role: NodeRole) -> &'static str {
+    match role {
+        NodeRole::LogNode => "log node",
+        NodeRole::PageServer => "page server",
     }
 }

@@ -1,8 +1,39 @@
 //! One module per command.
 
+mod cluster;
+mod page;
+mod status;
+mod timeline;
+
+use walbroker_broker::{BrokerSettings, run_broker};
+
+use crate::runtime::{run_client, run_node};
+
 #[derive(clap::Subcommand)]
-pub(crate) enum Command {}
+pub(crate) enum Command {
+    /// Initialize a cluster, or run one on this machine
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Show the fleet's nodes and their health
+    Status(status::Arguments),
+    /// Manage, write, read and inspect timelines
+    #[command(subcommand)]
+    Timeline(timeline::Command),
+    /// Read and write pages
+    #[command(subcommand)]
+    Page(page::Command),
+    /// Run a broker
+    Broker(Box<BrokerSettings>),
+}
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
-    match command {}
+    match command {
+        Command::Cluster(command) => run_client(cluster::run_command(command)),
+        Command::Status(arguments) => run_client(status::run_command(arguments)),
+        Command::Timeline(command) => run_client(timeline::run_command(command)),
+        Command::Page(command) => run_client(page::run_command(command)),
+        Command::Broker(settings) => run_node(settings.node.clone(), |context| {
+            run_broker(*settings, context)
+        }),
+    }
 }

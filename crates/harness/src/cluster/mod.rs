@@ -30,7 +30,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tokio::time::{Instant, timeout, timeout_at};
 use walbroker_core::NodeId;
-use walbroker_proto::{Identity, TransportSettings};
+use walbroker_proto::{CertificateAuthority, Identity, TransportSettings};
 use walbroker_remote_store::{RemoteStore, StoreSettings, initialize_cluster};
 use walbroker_service::{PROFILE_FILE_NAME, Profile};
 
@@ -48,11 +48,15 @@ pub const FIRST_PAGE_SERVER_ID: u32 = 1001;
 /// The limit on a node's start and on its drain. It allows for a heavily loaded machine.
 const TRANSITION_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// Certificates are renewed whenever the cluster starts.
+const CERTIFICATE_VALIDITY: Duration = Duration::from_hours(365 * 24);
+
 /// A process per node. Dropping the cluster kills them all and keeps its directory.
 pub struct LocalCluster {
     // Declared first, so that the processes end before their ports and directories are released.
     nodes: BTreeMap<NodeName, LocalNode>,
     settings: ClusterSettings,
+    authority: Option<CertificateAuthority>,
     ports: PortAllocator,
     runtime_root: RuntimeRoot,
     directory_lock: File,
@@ -89,6 +93,10 @@ impl LocalCluster {
         let port_seed = BuildHasherDefault::<DefaultHasher>::new().hash_one(&settings.directory);
         let mut cluster = Self {
             nodes: BTreeMap::new(),
+            authority: settings
+                .use_tls
+                .then(|| CertificateAuthority::open(&settings.directory.join("certs")))
+                .transpose()?,
             ports: PortAllocator::new(port_seed),
             runtime_root: RuntimeRoot::create()
                 .context("cannot create a runtime directory in /dev/shm")?,
@@ -204,11 +212,13 @@ impl LocalCluster {
         &self,
         identity: Identity,
     ) -> anyhow::Result<TransportSettings> {
-        ensure!(
-            !self.settings.use_tls,
-            "cannot issue a certificate for {identity} yet"
-        );
-        Ok(TransportSettings::default())
+        let tls_directory = (self.authority.as_ref())
+            .map(|authority| authority.issue_certificate(identity, CERTIFICATE_VALIDITY))
+            .transpose()?;
+        Ok(TransportSettings {
+            tls_directory,
+            allow_insecure: false,
+        })
     }
 
     /// Iterates over the brokers, then the log nodes, then the page servers.

@@ -1,0 +1,62 @@
+//! Queries that any of a cluster's brokers can answer.
+
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tonic::transport::Channel;
+use walbroker_proto::v1::broker_client::BrokerClient;
+use walbroker_proto::{Identity, Transport};
+
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(crate) const REBUILDING_WARNING: &str =
+    "the broker has just started, so its view may be incomplete";
+
+#[derive(Clone, Debug, clap::Args)]
+pub(crate) struct BrokerAddresses {
+    /// Address of a broker; repeat it for a standby
+    #[arg(
+        long = "broker",
+        env = "WALBROKER_BROKER",
+        value_name = "HOST:PORT",
+        value_delimiter = ',',
+        required = true
+    )]
+    pub(crate) brokers: Vec<String>,
+}
+
+impl BrokerAddresses {
+    /// Sends `query` to every broker. Returns the first answer that satisfies `is_complete`, so
+    /// that a restarted broker does not hide its standby's view, or else the last answer.
+    pub(crate) async fn query_brokers<T>(
+        &self,
+        transport: &Transport,
+        query: impl AsyncFn(BrokerClient<Channel>) -> tonic::Result<tonic::Response<T>>,
+        is_complete: impl Fn(&T) -> bool,
+    ) -> anyhow::Result<T> {
+        let query_broker = async |address: &String| {
+            let exchange = async {
+                let channel = transport.connect_channel(address, Identity::Broker).await?;
+                let result = query(BrokerClient::new(channel)).await;
+                result.map_err(|status| anyhow!("broker {address}: {}", status.message()))
+            };
+            tokio::time::timeout(QUERY_TIMEOUT, exchange)
+                .await
+                .with_context(|| {
+                    format!("broker {address} did not answer within {QUERY_TIMEOUT:?}")
+                })?
+        };
+        let mut queries: FuturesUnordered<_> = self.brokers.iter().map(query_broker).collect();
+        let (mut incomplete_answer, mut errors) = (None, Vec::new());
+        while let Some(result) = queries.next().await {
+            match result.map(tonic::Response::into_inner) {
+                Ok(answer) if is_complete(&answer) => return Ok(answer),
+                Ok(answer) => incomplete_answer = Some(answer),
+                Err(error) => errors.push(walbroker_proto::format_error_chain(error.as_ref())),
+            }
+        }
+        incomplete_answer.with_context(|| errors.join("; "))
+    }
+}

@@ -1,0 +1,158 @@
+//! `walbroker status`: the catalog's nodes, with what the broker knows about each.
+
+use bytesize::ByteSize;
+use serde::Serialize;
+use walbroker_client::{Client, ClientSettings};
+use walbroker_core::catalog::{Catalog, NodeSpec, NodeState};
+use walbroker_core::progress::{NodeLoad, NodeRole};
+use walbroker_core::{CatalogVersion, ClusterId};
+use walbroker_proto::v1::{GetFleetRequest, GetFleetResponse};
+
+use crate::brokers::BrokerAddresses;
+use crate::output::{OutputArguments, format_optional, format_table};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    client: ClientSettings,
+    #[command(flatten)]
+    brokers: BrokerAddresses,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(Serialize)]
+struct FleetStatus<'a> {
+    cluster: ClusterId,
+    catalog_version: CatalogVersion,
+    timeline_count: usize,
+    /// Why the nodes' health may be out of date or missing.
+    warning: Option<String>,
+    nodes: Vec<NodeStatus<'a>>,
+}
+
+#[derive(Serialize)]
+struct NodeStatus<'a> {
+    #[serde(flatten)]
+    spec: &'a NodeSpec,
+    health: &'static str,
+    /// According to the catalog.
+    timeline_count: usize,
+    load: Option<NodeLoad>,
+}
+
+pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let client = Client::connect(&arguments.client).await?;
+    let catalog = client.get_catalog_client().get_catalog();
+    let request = GetFleetRequest {
+        cluster: catalog.get_cluster_id().to_string(),
+    };
+    let fleet = (arguments.brokers)
+        .query_brokers(
+            client.get_transport(),
+            async |mut broker| broker.get_fleet(request.clone()).await,
+            |fleet| !fleet.is_rebuilding,
+        )
+        .await;
+    let status = FleetStatus {
+        cluster: catalog.get_cluster_id(),
+        catalog_version: catalog.get_version(),
+        timeline_count: catalog.get_timeline_count(),
+        warning: match &fleet {
+            Ok(fleet) => fleet
+                .is_rebuilding
+                .then(|| crate::brokers::REBUILDING_WARNING.to_owned()),
+            Err(error) => Some(format!("the nodes' health is unknown: {error}")),
+        },
+        nodes: (catalog.iter_nodes())
+            .filter(|spec| spec.state != NodeState::Removed)
+            .map(|spec| get_node_status(spec, &catalog, fleet.as_ref().ok()))
+            .collect(),
+    };
+    arguments.output.print_value(&status, format_fleet)
+}
+
+fn get_node_status<'a>(
+    spec: &'a NodeSpec,
+    catalog: &Catalog,
+    fleet: Option<&GetFleetResponse>,
+) -> NodeStatus<'a> {
+    let view = (fleet.iter().flat_map(|fleet| &fleet.nodes)).find(|view| {
+        view.reporter
+            .as_ref()
+            .is_some_and(|reporter| reporter.node == spec.id.0)
+    });
+    let load = view.and_then(|view| view.load).map(NodeLoad::from);
+    let health = match (view, load) {
+        (None, _) if fleet.is_some_and(|fleet| !fleet.is_rebuilding) => "disconnected",
+        (Some(view), _) if view.is_stale => "stale",
+        (_, None) => "unknown",
+        (_, Some(load)) if load.alarm_count > 0 => "alarm",
+        (_, Some(load)) if load.unverified_count > 0 => "recovering",
+        (_, Some(_)) => "ok",
+    };
+    let timeline_count = match spec.role {
+        NodeRole::LogNode => catalog.get_replica_count(spec.id),
+        NodeRole::PageServer => catalog.get_owned_timeline_count(spec.id),
+    };
+    NodeStatus {
+        spec,
+        health,
+        timeline_count,
+        load,
+    }
+}
+
+fn format_fleet(status: &FleetStatus) -> String {
+    let FleetStatus {
+        cluster,
+        timeline_count,
+        nodes,
+        ..
+    } = status;
+    let healthy_count = nodes.iter().filter(|node| node.health == "ok").count();
+    let mut lines = vec![
+        format!(
+            "cluster {cluster}: {timeline_count} timelines, {healthy_count} of {} nodes ok\n",
+            nodes.len()
+        ),
+        format_table(
+            "NODE\tROLE\tRACK\tADDRESS\tSTATE\tHEALTH\tTIMELINES\tSTREAMS\tDISK",
+            nodes.iter().map(format_node),
+        ),
+    ];
+    lines.extend(
+        status
+            .warning
+            .iter()
+            .map(|warning| format!("warning: {warning}")),
+    );
+    lines.join("\n")
+}
+
+fn format_node(status: &NodeStatus) -> String {
+    let NodeStatus {
+        spec,
+        health,
+        timeline_count,
+        load,
+    } = status;
+    let NodeSpec {
+        id, address, state, ..
+    } = spec;
+    let (role, rack) = (
+        crate::output::format_role(spec.role),
+        spec.rack.escape_debug(),
+    );
+    let streams = format_optional(load.map(|load| load.stream_count));
+    let disk = format_optional(load.filter(|_| spec.role == NodeRole::LogNode).map(|load| {
+        format!(
+            "{} of {}",
+            ByteSize(load.disk_used_bytes),
+            ByteSize(load.disk_budget_bytes)
+        )
+    }));
+    format!(
+        "{id}\t{role}\t{rack}\t{address}\t{state}\t{health}\t{timeline_count}\t{streams}\t{disk}"
+    )
+}

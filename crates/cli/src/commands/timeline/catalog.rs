@@ -1,0 +1,173 @@
+//! `timeline create`, `list` and `delete`, which need only the catalog.
+
+use anyhow::anyhow;
+use bytesize::ByteSize;
+use serde::Serialize;
+use serde_json::json;
+use walbroker_core::catalog::{Catalog, CatalogScope, ConsumerSpec, TimelineRequest, TimelineSpec};
+use walbroker_core::{Lsn, NodeId, SegmentSize, TenantId, TimelineId};
+use walbroker_remote_store::{CatalogClient, MAX_CHANGES_PER_COMMIT, RemoteStore, StoreSettings};
+
+use crate::output::{OutputArguments, format_optional, format_table};
+
+#[derive(clap::Args)]
+pub(crate) struct CreateArguments {
+    /// Id of the new timeline: 32 hexadecimal digits [default: random]
+    #[arg(long, conflicts_with = "count")]
+    id: Option<TimelineId>,
+    /// Number of timelines, which are created atomically
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=MAX_CHANGES_PER_COMMIT as u64))]
+    count: u64,
+    /// Tenant whose writers may access the timelines
+    #[arg(long, default_value_t)]
+    tenant: TenantId,
+    /// Size of an uploaded segment: a power of two from 1KiB to 64MiB
+    #[arg(long, value_name = "SIZE", default_value = "16MiB", value_parser = parse_segment_size)]
+    segment_size: SegmentSize,
+    /// First LSN of the log: a multiple of the segment size
+    #[arg(long, value_name = "LSN", default_value_t)]
+    start_lsn: Lsn,
+    /// Node id of a program that consumes the log instead of a page server
+    #[arg(long, value_name = "ID")]
+    external_consumer: Option<NodeId>,
+    #[command(flatten)]
+    store: StoreSettings,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct ListArguments {
+    /// Only timelines of this tenant
+    #[arg(long)]
+    tenant: Option<TenantId>,
+    /// Only timelines that this log node or page server holds
+    #[arg(long, value_name = "ID")]
+    node: Option<NodeId>,
+    #[command(flatten)]
+    store: StoreSettings,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct DeleteArguments {
+    /// Ids of the timelines, which are deleted atomically
+    #[arg(required = true)]
+    timelines: Vec<TimelineId>,
+    #[command(flatten)]
+    store: StoreSettings,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(Serialize)]
+struct TimelineEntry<'a> {
+    #[serde(flatten)]
+    spec: &'a TimelineSpec,
+    consumer_node: Option<NodeId>,
+}
+
+impl<'a> TimelineEntry<'a> {
+    fn new(spec: &'a TimelineSpec, catalog: &Catalog) -> Self {
+        Self {
+            spec,
+            consumer_node: catalog.get_consumer_node(spec.consumer),
+        }
+    }
+
+    fn format_row(&self) -> String {
+        let TimelineSpec {
+            id,
+            tenant,
+            membership,
+            ..
+        } = self.spec;
+        let segment_size = ByteSize(self.spec.segment_size.to_bytes());
+        let replicas: Vec<_> = membership
+            .iter_nodes()
+            .map(|node| node.to_string())
+            .collect();
+        let (replicas, consumer) = (replicas.join(","), format_optional(self.consumer_node));
+        format!("{id}\t{tenant}\t{segment_size}\t{replicas}\t{consumer}")
+    }
+}
+
+fn parse_segment_size(text: &str) -> anyhow::Result<SegmentSize> {
+    Ok(text
+        .parse::<ByteSize>()
+        .map_err(|error| anyhow!(error))?
+        .as_u64()
+        .try_into()?)
+}
+
+async fn open_catalog(store: &StoreSettings) -> anyhow::Result<CatalogClient> {
+    Ok(CatalogClient::open(RemoteStore::open(store)?, CatalogScope::All, None).await?)
+}
+
+pub(super) async fn create_timelines(arguments: CreateArguments) -> anyhow::Result<()> {
+    let create_request = |_| TimelineRequest {
+        tenant: arguments.tenant,
+        segment_size: arguments.segment_size,
+        start_lsn: arguments.start_lsn,
+        consumer: arguments.external_consumer.map(ConsumerSpec::External),
+        ..TimelineRequest::new(
+            arguments
+                .id
+                .unwrap_or_else(|| rand::random::<u128>().into()),
+        )
+    };
+    let requests: Vec<_> = (0..arguments.count).map(create_request).collect();
+    let client = open_catalog(&arguments.store).await?;
+    let specs = client.create_timelines(&requests).await?;
+    let catalog = client.get_catalog();
+    let entries: Vec<_> = specs
+        .iter()
+        .map(|spec| TimelineEntry::new(spec, &catalog))
+        .collect();
+    arguments.output.print_value(&entries, |_| {
+        specs
+            .iter()
+            .map(|spec| spec.id.to_string())
+            .collect::<Vec<_>>()
+            .join("\n")
+    })
+}
+
+pub(super) async fn list_timelines(arguments: ListArguments) -> anyhow::Result<()> {
+    let catalog = open_catalog(&arguments.store).await?.get_catalog();
+    let entries: Vec<_> = (catalog.iter_timelines())
+        .filter(|spec| arguments.tenant.is_none_or(|tenant| spec.tenant == tenant))
+        .map(|spec| TimelineEntry::new(spec, &catalog))
+        .filter(|entry| {
+            arguments.node.is_none_or(|node| {
+                entry.spec.membership.contains(node) || entry.consumer_node == Some(node)
+            })
+        })
+        .collect();
+    arguments.output.print_value(&entries, |entries| {
+        format_table(
+            "TIMELINE\tTENANT\tSEGMENT\tREPLICAS\tPAGE SERVER",
+            entries.iter().map(TimelineEntry::format_row),
+        )
+    })
+}
+
+pub(super) async fn delete_timelines(mut arguments: DeleteArguments) -> anyhow::Result<()> {
+    arguments.timelines.sort_unstable();
+    arguments.timelines.dedup();
+    open_catalog(&arguments.store)
+        .await?
+        .delete_timelines(&arguments.timelines)
+        .await?;
+    arguments
+        .output
+        .print_value(&json!({"deleted": arguments.timelines}), |_| {
+            arguments
+                .timelines
+                .iter()
+                .map(|id| format!("deleted {id}"))
+                .collect::<Vec<_>>()
+                .join("\n")
+        })
+}

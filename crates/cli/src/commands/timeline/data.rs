@@ -1,0 +1,131 @@
+//! `timeline append` and `timeline read`.
+
+use std::ffi::OsString;
+use std::io::Cursor;
+
+use anyhow::{Context, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::BytesMut;
+use futures::TryStreamExt;
+use serde_json::json;
+use tokio::io::{AsyncRead, AsyncReadExt};
+use walbroker_client::{Client, TimelineWriter};
+use walbroker_core::Lsn;
+
+use super::TimelineArguments;
+use crate::output::write_output;
+
+const INPUT_BUFFER_BYTES: usize = 1 << 20;
+
+#[derive(clap::Args)]
+pub(crate) struct AppendArguments {
+    #[command(flatten)]
+    target: TimelineArguments,
+    /// The bytes to append [default: standard input, which is committed as it arrives]
+    data: Option<OsString>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct ReadArguments {
+    #[command(flatten)]
+    target: TimelineArguments,
+    /// LSN of the first byte [default: the start of the timeline]
+    #[arg(long, value_name = "LSN")]
+    start_lsn: Option<Lsn>,
+    /// LSN after the last byte [default: the end of the committed log]
+    #[arg(long, value_name = "LSN")]
+    end_lsn: Option<Lsn>,
+    /// Keep printing bytes as they commit, until Ctrl-C
+    #[arg(long, conflicts_with = "end_lsn")]
+    follow: bool,
+}
+
+/// Returns a reader of `data`, or of standard input if there is none.
+pub(in crate::commands) fn open_input(data: Option<OsString>) -> Box<dyn AsyncRead + Unpin> {
+    match data {
+        Some(data) => Box::new(Cursor::new(data.into_encoded_bytes())),
+        None => Box::new(tokio::io::stdin()),
+    }
+}
+
+pub(super) async fn append_data(arguments: AppendArguments) -> anyhow::Result<()> {
+    append_input(arguments.target, open_input(arguments.data)).await
+}
+
+/// Appends all of `input`, and prints the committed range.
+pub(in crate::commands) async fn append_input(
+    target: TimelineArguments,
+    input: impl AsyncRead + Unpin,
+) -> anyhow::Result<()> {
+    let client = Client::connect(&target.client).await?;
+    let writer = client.open_writer(target.timeline).await?;
+    let start_lsn = writer.get_commit_lsn();
+    let result = copy_input(input, &writer).await;
+    let (term, end_lsn) = (writer.get_term(), writer.get_commit_lsn());
+    client.close().await;
+    let summary = format!(
+        "{} bytes at LSN {start_lsn}..{end_lsn}",
+        end_lsn - start_lsn
+    );
+    result.with_context(|| format!("the append failed after committing {summary}"))?;
+    let value = json!({"timeline": target.timeline, "term": term, "start_lsn": start_lsn, "end_lsn": end_lsn});
+    target
+        .output
+        .print_value(&value, |_| format!("committed {summary} in term {term}"))
+}
+
+async fn copy_input(
+    mut input: impl AsyncRead + Unpin,
+    writer: &TimelineWriter,
+) -> anyhow::Result<()> {
+    let (mut buffer, mut end_lsn) = (BytesMut::new(), writer.get_commit_lsn());
+    loop {
+        if buffer.capacity() == 0 {
+            buffer.reserve(INPUT_BUFFER_BYTES);
+        }
+        if input
+            .read_buf(&mut buffer)
+            .await
+            .context("cannot read the input")?
+            == 0
+        {
+            writer.wait_for_commit(end_lsn).await?;
+            return Ok(());
+        }
+        end_lsn = writer.submit_data(buffer.split()).await?;
+    }
+}
+
+pub(super) async fn read_data(arguments: ReadArguments) -> anyhow::Result<()> {
+    let TimelineArguments {
+        timeline,
+        client,
+        output,
+    } = arguments.target;
+    let client = Client::connect(&client).await?;
+    let reader = client.get_reader();
+    let mut lsn = arguments
+        .start_lsn
+        .unwrap_or(client.find_timeline(timeline).await?.start_lsn);
+    let mut chunks = if arguments.follow {
+        reader.follow_timeline(timeline, lsn)
+    } else {
+        let end_lsn = match arguments.end_lsn {
+            Some(end_lsn) => end_lsn,
+            None => reader.get_commit_lsn(timeline).await?,
+        };
+        ensure!(lsn <= end_lsn, "start_lsn {lsn} is above end_lsn {end_lsn}");
+        reader.stream_range(timeline, lsn..end_lsn)
+    };
+    while let Some(mut chunk) = chunks.try_next().await? {
+        let chunk_lsn = lsn;
+        lsn = lsn + chunk.len() as u64;
+        if output.json {
+            let value = json!({"lsn": chunk_lsn, "data_base64": BASE64_STANDARD.encode(&chunk)});
+            chunk = format!("{value}\n").into();
+        }
+        // A slow reader of standard output must not stall the sessions with the log nodes.
+        tokio::task::spawn_blocking(move || write_output(&chunk)).await??;
+    }
+    Ok(())
+}

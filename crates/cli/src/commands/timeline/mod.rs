@@ -1,0 +1,59 @@
+//! `walbroker timeline`: manages, writes, reads and inspects timelines.
+
+mod blockers;
+mod catalog;
+mod data;
+mod status;
+mod top;
+mod watch;
+
+use walbroker_client::ClientSettings;
+use walbroker_core::TimelineId;
+
+pub(super) use data::{append_input, open_input};
+
+use crate::output::OutputArguments;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Create timelines and print their ids
+    Create(catalog::CreateArguments),
+    /// List the timelines with their replicas and page servers
+    List(catalog::ListArguments),
+    /// Append bytes and wait for their commit; this fences the timeline's current writer
+    Append(data::AppendArguments),
+    /// Print committed bytes, trimmed ones included
+    Read(data::ReadArguments),
+    /// Show each replica's positions, the leases, and what holds back progress
+    Status(status::Arguments),
+    /// Print progress reports as the broker delivers them, until Ctrl-C
+    Watch(watch::Arguments),
+    /// Delete timelines and all their data, irreversibly
+    Delete(catalog::DeleteArguments),
+    /// List the timelines that retain or lag the most
+    Top(top::Arguments),
+}
+
+// The arguments of every command that acts on one timeline.
+#[derive(clap::Args)]
+pub(super) struct TimelineArguments {
+    /// Id of the timeline: 32 hexadecimal digits
+    pub(super) timeline: TimelineId,
+    #[command(flatten)]
+    pub(super) client: ClientSettings,
+    #[command(flatten)]
+    pub(super) output: OutputArguments,
+}
+
+pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Create(arguments) => catalog::create_timelines(arguments).await,
+        Command::List(arguments) => catalog::list_timelines(arguments).await,
+        Command::Append(arguments) => data::append_data(arguments).await,
+        Command::Read(arguments) => data::read_data(arguments).await,
+        Command::Status(arguments) => status::print_status(arguments).await,
+        Command::Watch(arguments) => watch::watch_timelines(arguments).await,
+        Command::Delete(arguments) => catalog::delete_timelines(arguments).await,
+        Command::Top(arguments) => top::print_ranking(arguments).await,
+    }
+}

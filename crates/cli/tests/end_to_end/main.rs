@@ -1,0 +1,6 @@
+//! Tests of the `walbroker` binary on clusters of real processes.
+//!
+//! The clusters use the directory store. If `WALBROKER_TEST_S3_ENDPOINT` is set, they use the bucket
+//! `walbroker-test` there, with `AWS_ACCESS_KEY_ID` and `AWS_SECRET_ACCESS_KEY`.
+
+pub mod support;
