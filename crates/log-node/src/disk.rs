@@ -1,0 +1,85 @@
+//! The thread that writes batches to the log store.
+
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use walbroker_core::log_node::DiskUsage;
+use walbroker_core::storage::WriteOperation;
+use walbroker_log_store::{LogReader, LogStore, StoreError};
+
+const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Writes one batch at a time.
+pub(crate) struct Disk {
+    pub(crate) reader: LogReader,
+    budget_bytes: u64,
+    batches: mpsc::Sender<Vec<WriteOperation>>,
+    results: mpsc::Receiver<Result<(), StoreError>>,
+}
+
+impl Disk {
+    pub(crate) fn start(store: LogStore, budget_bytes: u64) -> Self {
+        let reader = store.create_reader();
+        let (batches, batch_receiver) = mpsc::channel(1);
+        let (result_sender, results) = mpsc::channel(1);
+        std::thread::spawn(move || {
+            // The store is dropped before its error is reported, so that it can be reopened.
+            if let Err(error) = write_batches(store, batch_receiver, &result_sender) {
+                result_sender.blocking_send(Err(error)).ok();
+            }
+        });
+        Self {
+            reader,
+            budget_bytes,
+            batches,
+            results,
+        }
+    }
+
+    pub(crate) fn start_write(&self, operations: Vec<WriteOperation>) {
+        self.batches
+            .try_send(operations)
+            .expect("the previous write has succeeded");
+    }
+
+    /// Waits until the started write is durable. Cancel-safe.
+    pub(crate) async fn wait_for_sync(&mut self) -> Result<(), StoreError> {
+        self.results
+            .recv()
+            .await
+            .expect("the disk thread reports its error before it exits")
+    }
+
+    pub(crate) fn get_usage(&self) -> DiskUsage {
+        measure_usage(&self.reader, self.budget_bytes)
+    }
+}
+
+/// Lowers the budget if other programs have left the file system less space than that.
+pub(crate) fn measure_usage(reader: &LogReader, budget_bytes: u64) -> DiskUsage {
+    let usage = reader.get_usage();
+    DiskUsage {
+        used_bytes: usage.used_bytes,
+        live_bytes: usage.live_bytes,
+        budget_bytes: budget_bytes.min(usage.used_bytes.saturating_add(usage.available_bytes)),
+    }
+}
+
+fn write_batches(
+    mut store: LogStore,
+    mut batches: mpsc::Receiver<Vec<WriteOperation>>,
+    results: &mpsc::Sender<Result<(), StoreError>>,
+) -> Result<(), StoreError> {
+    while let Some(operations) = batches.blocking_recv() {
+        // While this retries, the node counts as stalled and its roles move to its peers.
+        while let Err(error) = store.write_batch(operations.clone()) {
+            if !matches!(error, StoreError::DiskFull { .. }) || results.is_closed() {
+                return Err(error);
+            }
+            tracing::error!(%error, "waiting for disk space");
+            std::thread::sleep(DISK_FULL_RETRY_DELAY);
+        }
+        results.blocking_send(Ok(())).ok();
+    }
+    Ok(())
+}

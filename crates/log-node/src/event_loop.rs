@@ -1,0 +1,274 @@
+//! Feeds inputs to the state machine and carries out its outputs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::MissedTickBehavior;
+use walbroker_client::progress::{Participant, ProgressClient, Reporter};
+use walbroker_client::{Clock, Pacer, SessionOptions, SessionPool};
+use walbroker_core::Instant;
+use walbroker_core::catalog::Catalog;
+use walbroker_core::log_node::{
+    Action, Completion, Event, LogNode, NodeIdentity, SessionId, TICK_INTERVAL,
+};
+use walbroker_core::progress::NodeRole;
+use walbroker_core::protocol::SessionRole;
+use walbroker_proto::log::{ResponseSender, SessionEvent, SessionEvents};
+use walbroker_remote_store::CatalogClient;
+use walbroker_service::ServiceContext;
+
+use crate::LogNodeSettings;
+use crate::disk::Disk;
+use crate::metrics::Metrics;
+use crate::startup::RecoveredNode;
+use crate::tasks::Storage;
+
+/// Above this, the node stops reading from writers until the disk has caught up.
+const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
+/// A node that sends fewer batches than this per batch interval delays none.
+const BATCH_BUDGET: u32 = 64;
+/// Long enough for the last heartbeat to reach every session.
+const MIN_DRAIN_DURATION: Duration = Duration::from_millis(100);
+/// A stream with no other source never moves, so draining cannot wait for all of them.
+const MAX_DRAIN_DURATION: Duration = Duration::from_secs(2);
+
+pub(crate) struct EventLoop<'a> {
+    node: LogNode,
+    clock: Clock,
+    context: &'a ServiceContext,
+    metrics: &'a Metrics,
+    client_events: SessionEvents,
+    node_events: SessionEvents,
+    sessions: FxHashMap<SessionId, ResponseSender>,
+    peers: SessionPool,
+    progress: ProgressClient,
+    catalog: CatalogClient,
+    catalog_versions: watch::Receiver<Arc<Catalog>>,
+    disk: Disk,
+    storage: Storage,
+    tasks: JoinSet<Completion>,
+    batch_interval: Duration,
+    drain_start_time: Option<Instant>,
+}
+
+impl<'a> EventLoop<'a> {
+    pub(crate) fn new(
+        settings: &LogNodeSettings,
+        context: &'a ServiceContext,
+        metrics: &'a Metrics,
+        recovered: RecoveredNode,
+        client_events: SessionEvents,
+        node_events: SessionEvents,
+    ) -> anyhow::Result<Self> {
+        let RecoveredNode {
+            node,
+            identity,
+            clock,
+            disk,
+            catalog,
+        } = recovered;
+        let NodeIdentity {
+            cluster,
+            node: id,
+            incarnation,
+        } = identity;
+        let options = SessionOptions {
+            role: SessionRole::Peer {
+                node: id,
+                generation: incarnation.generation,
+            },
+            heartbeat_interval: *settings.lease_duration / 3,
+            silence_timeout: *settings.lease_duration,
+        };
+        let reporter = Some(Reporter {
+            node: id,
+            role: NodeRole::LogNode,
+            rack: settings.fleet.rack.clone(),
+            incarnation,
+        });
+        let mut catalog_versions = catalog.subscribe();
+        // The catalog may have advanced since the node was recovered.
+        catalog_versions.mark_changed();
+        Ok(Self {
+            node,
+            clock,
+            context,
+            metrics,
+            client_events,
+            node_events,
+            sessions: FxHashMap::default(),
+            peers: SessionPool::new(context.transport.clone(), catalog.subscribe(), options),
+            progress: ProgressClient::start(
+                &context.transport,
+                &settings.fleet.brokers,
+                Participant { cluster, reporter },
+            )?,
+            storage: Storage::new(id, disk.reader.clone(), catalog.get_store().clone()),
+            catalog,
+            catalog_versions,
+            disk,
+            tasks: JoinSet::new(),
+            batch_interval: settings.batch_interval,
+            drain_start_time: None,
+        })
+    }
+
+    pub(crate) async fn run_until_drained(&mut self) -> anyhow::Result<()> {
+        let mut pacer = Pacer::with_batch_budget(self.batch_interval, BATCH_BUDGET);
+        let mut ticks = tokio::time::interval(TICK_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            while let Some(action) = self.node.poll_action() {
+                self.execute_action(action)?;
+            }
+            self.context.event_log.flush_events();
+            pacer.run_flush(|| self.flush_outputs());
+            tokio::select! {
+                Some(event) = self.client_events.next_event(), if self.accepts_writes() => self.handle_session_event(event),
+                Some(event) = self.node_events.next_event() => self.handle_session_event(event),
+                (peer, event) = self.peers.next_event() => self.node.handle_link_event(self.clock.now(), peer, event),
+                result = self.disk.wait_for_sync() => {
+                    result?;
+                    self.metrics.syncs.inc();
+                    self.node.handle_write_synced(self.clock.now(), self.disk.get_usage());
+                }
+                Some(completion) = self.tasks.join_next() => self.node.handle_completion(self.clock.now(), completion?),
+                updates = self.progress.next_updates() => {
+                    let now = self.clock.now();
+                    updates.reports.iter().for_each(|report| self.node.handle_report(now, report));
+                }
+                Ok(()) = self.catalog_versions.changed() => {
+                    let catalog = self.catalog_versions.borrow_and_update().clone();
+                    self.node.handle_catalog(self.clock.now(), &catalog);
+                }
+                _ = ticks.tick() => {
+                    self.node.handle_tick(self.clock.now(), self.disk.get_usage());
+                    self.metrics.record_statistics(&self.node.get_statistics(), &self.disk.reader.get_usage());
+                    if self.context.shutdown.is_cancelled() && self.advance_drain() {
+                        return Ok(());
+                    }
+                }
+                () = pacer.wait_for_deferred_flush() => {}
+            }
+            self.handle_ready_events();
+        }
+    }
+
+    fn accepts_writes(&self) -> bool {
+        self.node.get_unsynced_bytes() < MAX_UNSYNCED_BYTES
+    }
+
+    /// Takes everything that has arrived, so that one group commit covers it.
+    fn handle_ready_events(&mut self) {
+        while self.accepts_writes()
+            && let Some(event) = self.client_events.try_next_event()
+        {
+            self.handle_session_event(event);
+        }
+        while let Some(event) = self.node_events.try_next_event() {
+            self.handle_session_event(event);
+        }
+        while let Some((peer, event)) = self.peers.try_next_event() {
+            self.node.handle_link_event(self.clock.now(), peer, event);
+        }
+    }
+
+    fn handle_session_event(&mut self, event: SessionEvent) {
+        match event {
+            SessionEvent::Requests { session, requests } => {
+                self.node
+                    .handle_requests(self.clock.now(), SessionId(session), requests)
+            }
+            SessionEvent::Opened {
+                session,
+                hello,
+                responses,
+            } => match self
+                .node
+                .open_session(self.clock.now(), SessionId(session), &hello)
+            {
+                Ok(()) => drop(self.sessions.insert(SessionId(session), responses)),
+                Err(error) => responses.refuse_session(error),
+            },
+            SessionEvent::Closed { session } => self.close_session(SessionId(session)),
+        }
+    }
+
+    fn close_session(&mut self, session: SessionId) {
+        self.sessions.remove(&session);
+        self.node.close_session(session);
+    }
+
+    /// Returns the number of batches that were handed to the disk and the sockets.
+    fn flush_outputs(&mut self) -> usize {
+        let mut batch_count = self.peers.execute_commands(self.node.links_mut());
+        if let Some(operations) = self.node.poll_write_batch() {
+            batch_count += 1;
+            self.disk.start_write(operations);
+        }
+        while let Some((session, responses)) = self.node.poll_responses() {
+            batch_count += 1;
+            if self.sessions[&session].send_batch(responses).is_err() {
+                self.close_session(session);
+            }
+        }
+        batch_count
+    }
+
+    fn execute_action(&mut self, action: Action) -> anyhow::Result<()> {
+        match action {
+            Action::Read { task, plan } => self.start_task(|storage| storage.read_log(task, plan)),
+            Action::Upload { plan, segment, .. } => {
+                self.start_task(|storage| storage.upload_segment(plan, segment))
+            }
+            Action::Offload { tail, plans } => {
+                self.start_task(|storage| storage.offload_tails(tail, plans))
+            }
+            Action::ListTails => self.start_task(Storage::list_tails),
+            Action::ProbeStore => self.start_task(Storage::probe_store),
+            Action::DeleteTail(tail) => drop(tokio::spawn(self.storage.clone().delete_tail(tail))),
+            Action::RefreshCatalog => self.catalog.request_refresh(),
+            Action::RegisterTimeline(timeline, tenant) => {
+                self.progress.register_timeline(timeline, Some(tenant))
+            }
+            Action::UnregisterTimeline(timeline) => self.progress.unregister_timeline(timeline),
+            Action::PublishProgress(timeline, progress) => {
+                self.progress.publish_progress(timeline, progress)
+            }
+            Action::PublishLoad(load) => self.progress.publish_load(load),
+            Action::RecordEvent(event) => {
+                if let Event::AlarmRaised { timeline, alarm } = event {
+                    tracing::error!(%timeline, %alarm, "alarm");
+                }
+                self.metrics.count_event(&event);
+                self.context.event_log.record_event(&event);
+            }
+            Action::Exit(generation) => anyhow::bail!(
+                "another process has started this node's id with generation {generation}"
+            ),
+        }
+        Ok(())
+    }
+
+    fn start_task<F: Future<Output = Completion> + Send + 'static>(
+        &mut self,
+        create_task: impl FnOnce(Storage) -> F,
+    ) {
+        self.tasks.spawn(create_task(self.storage.clone()));
+    }
+
+    /// Starts draining if necessary, and returns whether the node may exit.
+    fn advance_drain(&mut self) -> bool {
+        let now = self.clock.now();
+        let start_time = *self.drain_start_time.get_or_insert_with(|| {
+            self.context.readiness.set_ready(false);
+            self.node.start_draining(now);
+            now
+        });
+        now - start_time >= MAX_DRAIN_DURATION
+            || (now - start_time >= MIN_DRAIN_DURATION && self.node.is_drained())
+    }
+}

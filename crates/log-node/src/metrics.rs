@@ -1,0 +1,132 @@
+//! The log node's Prometheus metrics.
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
+use walbroker_core::log_node::{Event, NodeStatistics, UploadOutcome};
+use walbroker_log_store::Usage;
+use walbroker_service::add_metric;
+
+type Gauge = prometheus_client::metrics::gauge::Gauge<f64, AtomicU64>;
+type GaugeDefinition = (&'static str, &'static str, fn(&NodeStatistics) -> f64);
+
+const GAUGES: [GaugeDefinition; 9] = [
+    ("replicas", "Replicas on the node", |statistics| {
+        statistics.load.timeline_count.into()
+    }),
+    (
+        "streams",
+        "Timelines that the node streams to a page server",
+        |statistics| statistics.load.stream_count.into(),
+    ),
+    (
+        "unverified_replicas",
+        "Replicas that have not reconciled with their peers",
+        |statistics| statistics.load.unverified_count.into(),
+    ),
+    (
+        "lagging_replicas",
+        "Verified replicas that are catching up",
+        |statistics| statistics.lagging_count.into(),
+    ),
+    (
+        "alarms",
+        "Replicas with a segment mismatch or a lost log",
+        |statistics| statistics.load.alarm_count.into(),
+    ),
+    ("disk_used_bytes", "Size of the log's files", |statistics| {
+        statistics.load.disk_used_bytes as f64
+    }),
+    (
+        "disk_budget_bytes",
+        "Limit on the size of the log's files",
+        |statistics| statistics.load.disk_budget_bytes as f64,
+    ),
+    (
+        "retained_bytes",
+        "Untrimmed log bytes on the disk",
+        |statistics| statistics.retained_bytes as f64,
+    ),
+    (
+        "max_upload_wait_seconds",
+        "Longest time for which a timeline has had a segment waiting without progress",
+        |statistics| statistics.max_upload_wait.as_secs_f64(),
+    ),
+];
+
+pub(crate) struct Metrics {
+    pub(crate) corruptions: Counter,
+    pub(crate) syncs: Counter,
+    gauges: [Gauge; GAUGES.len()],
+    appended_bytes: Counter,
+    written_bytes: Counter,
+    uploads: Counter,
+    upload_failures: Counter,
+    trims: Counter,
+    offloads: Counter,
+    tail_recoveries: Counter,
+}
+
+impl Metrics {
+    pub(crate) fn register(registry: &mut Registry) -> Self {
+        let registry = registry.sub_registry_with_prefix("log_node");
+        Self {
+            gauges: GAUGES.map(|(name, help, _)| add_metric(registry, name, help)),
+            corruptions: add_metric(
+                registry,
+                "corruptions",
+                "Times that the disk was reopened because it was corrupt",
+            ),
+            syncs: add_metric(registry, "syncs", "Group commits"),
+            appended_bytes: add_metric(registry, "appended_bytes", "Log bytes appended"),
+            written_bytes: add_metric(
+                registry,
+                "written_bytes",
+                "Bytes written to the disk, including compaction",
+            ),
+            uploads: add_metric(registry, "uploads", "Segments stored or confirmed"),
+            upload_failures: add_metric(registry, "upload_failures", "Failed segment uploads"),
+            trims: add_metric(registry, "trims", "Times that a replica trimmed its log"),
+            offloads: add_metric(
+                registry,
+                "offloads",
+                "Times that a replica offloaded its tail",
+            ),
+            tail_recoveries: add_metric(
+                registry,
+                "tail_recoveries",
+                "Elections won for a silent writer",
+            ),
+        }
+    }
+
+    pub(crate) fn record_statistics(&self, statistics: &NodeStatistics, usage: &Usage) {
+        for (gauge, (_, _, get_value)) in self.gauges.iter().zip(GAUGES) {
+            gauge.set(get_value(statistics));
+        }
+        for (counter, value) in [
+            (&self.appended_bytes, usage.appended_bytes),
+            (&self.written_bytes, usage.written_bytes),
+        ] {
+            counter
+                .inner()
+                .store(value, std::sync::atomic::Ordering::Relaxed);
+        }
+    }
+
+    pub(crate) fn count_event(&self, event: &Event) {
+        match event {
+            Event::UploadFinished {
+                outcome: UploadOutcome::Stored,
+                ..
+            } => &self.uploads,
+            Event::UploadFinished { .. } => &self.upload_failures,
+            Event::Trimmed { .. } => &self.trims,
+            Event::Offloaded { .. } => &self.offloads,
+            Event::TailRecovered { .. } => &self.tail_recoveries,
+            _ => return,
+        }
+        .inc();
+    }
+}

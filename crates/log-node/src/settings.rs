@@ -1,0 +1,88 @@
+//! The settings of a log node process.
+
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use humantime::Duration;
+use walbroker_core::log_node::LogNodeSettings as CoreSettings;
+use walbroker_remote_store::StoreSettings;
+use walbroker_service::{FleetSettings, NodeSettings};
+
+const MIN_DISK_BUDGET: ByteSize = ByteSize::mib(32);
+
+/// The settings of a log node process.
+#[derive(Clone, Debug, clap::Args)]
+pub struct LogNodeSettings {
+    #[command(flatten)]
+    pub node: NodeSettings,
+    #[command(flatten)]
+    pub fleet: FleetSettings,
+    #[command(flatten)]
+    pub store: StoreSettings,
+    /// Directory of the node's log
+    #[arg(long, value_name = "DIRECTORY")]
+    pub data_directory: PathBuf,
+    /// Directory on tmpfs whose marker proves after a restart that the disk is current
+    #[arg(long, value_name = "DIRECTORY")]
+    pub runtime_directory: PathBuf,
+    /// Limit on the size of the log, at least 32MiB [default: the file system's free space]
+    #[arg(long, value_name = "SIZE", value_parser = parse_disk_budget)]
+    pub disk_budget: Option<ByteSize>,
+    /// Limit on the untrimmed log of one timeline
+    #[arg(long, value_name = "SIZE", default_value_t = ByteSize(CoreSettings::default().timeline_retention_bytes))]
+    pub timeline_retention: ByteSize,
+    /// How often a replica publishes changed progress
+    #[arg(long, value_name = "DURATION", default_value_t = CoreSettings::default().report_interval.into())]
+    pub report_interval: Duration,
+    /// How long an upload lease lasts, and how long its holder may be silent
+    #[arg(long, value_name = "DURATION", default_value_t = CoreSettings::default().lease_duration.into())]
+    pub lease_duration: Duration,
+    /// How long a live holder may leave a segment waiting before its lease moves
+    #[arg(long, value_name = "DURATION", default_value_t = CoreSettings::default().upload_stall_timeout.into())]
+    pub upload_stall_timeout: Duration,
+    /// How long a writer may be silent before the replicas commit its tail
+    #[arg(long, value_name = "DURATION", default_value_t = CoreSettings::default().tail_recovery_timeout.into())]
+    pub tail_recovery_timeout: Duration,
+    /// How long one write may take before the node gives up its streams and leases
+    #[arg(long, value_name = "DURATION", default_value_t = CoreSettings::default().disk_stall_timeout.into())]
+    pub disk_stall_timeout: Duration,
+    /// Longest time for which a busy node delays work in order to batch it
+    #[arg(long, value_name = "DURATION", default_value = "4ms", value_parser = parse_batch_interval)]
+    pub batch_interval: std::time::Duration,
+}
+
+impl LogNodeSettings {
+    pub(crate) fn to_core_settings(&self) -> CoreSettings {
+        CoreSettings {
+            report_interval: *self.report_interval,
+            lease_duration: *self.lease_duration,
+            upload_stall_timeout: *self.upload_stall_timeout,
+            tail_recovery_timeout: *self.tail_recovery_timeout,
+            disk_stall_timeout: *self.disk_stall_timeout,
+            timeline_retention_bytes: self.timeline_retention.as_u64(),
+            ..CoreSettings::default()
+        }
+    }
+
+    pub(crate) fn get_disk_budget_bytes(&self) -> u64 {
+        self.disk_budget.map_or(u64::MAX, |budget| budget.as_u64())
+    }
+}
+
+fn parse_disk_budget(text: &str) -> Result<ByteSize, String> {
+    let budget = text.parse()?;
+    if budget >= MIN_DISK_BUDGET {
+        Ok(budget)
+    } else {
+        Err(format!("expected at least {MIN_DISK_BUDGET}"))
+    }
+}
+
+fn parse_batch_interval(text: &str) -> anyhow::Result<std::time::Duration> {
+    let (interval, limit) = (
+        humantime::parse_duration(text)?,
+        walbroker_core::log_node::TICK_INTERVAL,
+    );
+    anyhow::ensure!(interval <= limit, "expected at most {limit:?}");
+    Ok(interval)
+}

@@ -1,0 +1,140 @@
+//! Opening the disk and the catalog, and taking a generation if the disk may be old.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::task::spawn_blocking;
+use walbroker_client::Clock;
+use walbroker_core::catalog::{CatalogScope, NodeRegistration};
+use walbroker_core::log_node::{DiskVerification, LogNode, NodeIdentity, Startup};
+use walbroker_core::progress::NodeRole;
+use walbroker_log_store::{LogStore, LogStoreSettings, OsFileSystem, Verification, read_identity};
+use walbroker_remote_store::{CatalogClient, RemoteStore, StoreError};
+
+use crate::LogNodeSettings;
+use crate::disk::{Disk, measure_usage};
+
+const STORE_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+pub(crate) struct RecoveredNode {
+    pub(crate) node: LogNode,
+    pub(crate) identity: NodeIdentity,
+    pub(crate) clock: Clock,
+    pub(crate) disk: Disk,
+    pub(crate) catalog: CatalogClient,
+}
+
+/// Restores the node. A verified restart sends no request to the object store.
+pub(crate) async fn recover_node(
+    settings: &LogNodeSettings,
+    address: String,
+) -> anyhow::Result<RecoveredNode> {
+    let (id, data_directory) = (settings.fleet.id, &settings.data_directory);
+    // Checked first, so that the catalog cache of another node is never overwritten.
+    if let Some(owner) = read_identity(data_directory)?.filter(|owner| owner.node != id) {
+        anyhow::bail!(
+            "data_directory {} belongs to {owner}, not to node {id}",
+            data_directory.display()
+        );
+    }
+    let remote = RemoteStore::open(&settings.store)?;
+    let cache_directory = data_directory.join("catalog");
+    let catalog = retry_transient(|| {
+        CatalogClient::open(
+            remote.clone(),
+            CatalogScope::Node(id),
+            Some(cache_directory.clone()),
+        )
+    })
+    .await?;
+    let (cluster, budget_bytes) = (
+        catalog.get_catalog().get_cluster_id(),
+        settings.get_disk_budget_bytes(),
+    );
+    let store_settings = LogStoreSettings {
+        data_directory: data_directory.clone(),
+        runtime_directory: settings.runtime_directory.clone(),
+        cluster,
+        node: id,
+        disk_budget_bytes: budget_bytes,
+        file_system: Arc::new(OsFileSystem),
+    };
+    let (mut store, recovery) = spawn_blocking(|| LogStore::open(store_settings)).await??;
+
+    let registration = NodeRegistration {
+        id,
+        role: NodeRole::LogNode,
+        rack: settings.fleet.rack.clone(),
+        address,
+    };
+    let mut identity = NodeIdentity {
+        cluster,
+        node: id,
+        incarnation: store.get_incarnation(),
+    };
+    let verification = match &recovery.verification {
+        Verification::Verified => {
+            retry_transient(|| catalog.register_node(registration.clone())).await?;
+            DiskVerification::Verified
+        }
+        Verification::Unverified(reason) => {
+            tracing::info!(%reason, "taking a new disk generation");
+            identity.incarnation.generation =
+                retry_transient(|| catalog.register_generation(registration.clone())).await?;
+            DiskVerification::Unverified {
+                stored_tails: retry_transient(|| remote.list_tails(id)).await?,
+            }
+        }
+    };
+
+    let clock = Clock::start();
+    let disk_usage = measure_usage(&store.create_reader(), budget_bytes);
+    let startup = Startup {
+        identity,
+        stored: recovery.state,
+        verification,
+        disk_usage,
+    };
+    let mut node = LogNode::recover(
+        clock.now(),
+        settings.to_core_settings(),
+        startup,
+        &catalog.get_catalog(),
+    )
+    .with_context(|| format!("cannot read data_directory {}", data_directory.display()))?;
+    if recovery.verification != Verification::Verified {
+        let operations = node
+            .poll_write_batch()
+            .expect("a new generation changes the node's metadata");
+        store = spawn_blocking(move || {
+            store
+                .begin_generation(identity.incarnation.generation, operations)
+                .map(|()| store)
+        })
+        .await??;
+        node.handle_write_synced(clock.now(), disk_usage);
+    }
+    tracing::info!(node = %id, generation = %identity.incarnation.generation, timeline_count = node.get_statistics().load.timeline_count, "serving");
+    Ok(RecoveredNode {
+        node,
+        identity,
+        clock,
+        disk: Disk::start(store, budget_bytes),
+        catalog,
+    })
+}
+
+async fn retry_transient<T, F: Future<Output = Result<T, StoreError>>>(
+    mut send_request: impl FnMut() -> F,
+) -> Result<T, StoreError> {
+    loop {
+        match send_request().await {
+            Err(error) if error.is_transient() => {
+                tracing::warn!(%error, "waiting for the object store")
+            }
+            result => return result,
+        }
+        tokio::time::sleep(STORE_RETRY_DELAY).await;
+    }
+}

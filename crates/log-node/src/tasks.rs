@@ -1,0 +1,153 @@
+//! Reads, uploads and tail objects: the actions that wait for the disk or the object store.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
+use walbroker_core::log_node::{Completion, ReadPart, ReadPlan, TaskId, UploadOutcome};
+use walbroker_core::storage::TailId;
+use walbroker_core::{NodeId, SegmentIndex};
+use walbroker_log_store::LogReader;
+use walbroker_remote_store::{RemoteStore, StoreError};
+
+const MAX_DISK_READ_COUNT: usize = 4;
+const MAX_PARALLEL_PART_COUNT: usize = 16;
+
+#[derive(Clone)]
+pub(crate) struct Storage {
+    node: NodeId,
+    reader: LogReader,
+    remote: RemoteStore,
+    disk_reads: Arc<Semaphore>,
+}
+
+impl Storage {
+    pub(crate) fn new(node: NodeId, reader: LogReader, remote: RemoteStore) -> Self {
+        Self {
+            node,
+            reader,
+            remote,
+            disk_reads: Arc::new(Semaphore::new(MAX_DISK_READ_COUNT)),
+        }
+    }
+
+    pub(crate) async fn read_log(self, task: TaskId, plan: ReadPlan) -> Completion {
+        Completion::Read {
+            task,
+            result: self
+                .execute_plan(plan)
+                .await
+                .map_err(|error| error.to_string()),
+        }
+    }
+
+    pub(crate) async fn upload_segment(self, plan: ReadPlan, segment: SegmentIndex) -> Completion {
+        let timeline = plan.timeline;
+        let upload = async {
+            anyhow::Ok(
+                self.remote
+                    .upload_segment(timeline, segment, self.execute_plan(plan).await?)
+                    .await?,
+            )
+        };
+        let outcome = match upload
+            .await
+            .inspect_err(|error| tracing::warn!(%timeline, %segment, %error, "upload failed"))
+        {
+            Ok(_) => UploadOutcome::Stored,
+            Err(error) if matches!(error.downcast_ref(), Some(StoreError::Mismatch { .. })) => {
+                UploadOutcome::Mismatch
+            }
+            Err(_) => UploadOutcome::Failed,
+        };
+        Completion::Upload {
+            timeline,
+            segment,
+            outcome,
+        }
+    }
+
+    pub(crate) async fn offload_tails(self, tail: TailId, plans: Vec<ReadPlan>) -> Completion {
+        let offload = async {
+            let reads = plans
+                .into_iter()
+                .map(|plan| self.execute_plan(plan))
+                .collect();
+            anyhow::Ok(
+                self.remote
+                    .put_tail(self.node, tail, concatenate_reads(reads).await?)
+                    .await?,
+            )
+        };
+        Completion::Offload {
+            is_stored: offload
+                .await
+                .inspect_err(|error| tracing::warn!(%error, "tail offload failed"))
+                .is_ok(),
+        }
+    }
+
+    pub(crate) async fn list_tails(self) -> Completion {
+        Completion::ListTails(
+            self.remote
+                .list_tails(self.node)
+                .await
+                .inspect_err(|error| tracing::warn!(%error, "tail listing failed"))
+                .ok(),
+        )
+    }
+
+    pub(crate) async fn delete_tail(self, tail: TailId) {
+        if let Err(error) = self.remote.delete_tail(self.node, tail).await {
+            tracing::warn!(%error, "tail deletion failed");
+        }
+    }
+
+    pub(crate) async fn probe_store(self) -> Completion {
+        Completion::ProbeStore {
+            is_writable: self.remote.probe_write(self.node).await.is_ok(),
+        }
+    }
+
+    async fn execute_plan(&self, plan: ReadPlan) -> anyhow::Result<Bytes> {
+        concatenate_reads(
+            plan.parts
+                .iter()
+                .map(|part| self.read_part(&plan, part.clone()))
+                .collect(),
+        )
+        .await
+    }
+
+    async fn read_part(&self, plan: &ReadPlan, part: ReadPart) -> anyhow::Result<Bytes> {
+        let timeline = plan.timeline;
+        Ok(match part {
+            ReadPart::Segment(range) => {
+                self.remote
+                    .read_segment_range(timeline, plan.segment_size, range)
+                    .await?
+            }
+            ReadPart::Tail(tail, range) => {
+                self.remote.read_tail_range(self.node, tail, range).await?
+            }
+            ReadPart::Disk(range) => {
+                let (_permit, reader) = (self.disk_reads.acquire().await?, self.reader.clone());
+                tokio::task::spawn_blocking(move || reader.read_range(timeline, range)).await??
+            }
+        })
+    }
+}
+
+async fn concatenate_reads(
+    reads: Vec<impl Future<Output = anyhow::Result<Bytes>>>,
+) -> anyhow::Result<Bytes> {
+    let parts: Vec<Bytes> = stream::iter(reads)
+        .buffered(MAX_PARALLEL_PART_COUNT)
+        .try_collect()
+        .await?;
+    Ok(match parts.as_slice() {
+        [part] => part.clone(),
+        parts => parts.concat().into(),
+    })
+}
