@@ -2,4 +2,6 @@
 
 pub mod cluster;
 
+pub mod faults;
+
 pub mod store_service;

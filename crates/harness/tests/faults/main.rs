@@ -1,0 +1,6 @@
+//! Shows that each injected fault takes effect on a real process.
+
+mod child;
+mod disk;
+mod network;
+mod process;
