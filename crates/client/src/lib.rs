@@ -4,6 +4,7 @@ mod client;
 mod clock;
 mod consumer;
 mod error;
+pub mod fleet;
 mod pacer;
 mod page_reader;
 pub mod progress;

@@ -13,6 +13,8 @@ pub mod consumer;
 
 mod generations;
 
+pub mod fleet;
+
 mod history;
 
 mod ids;

@@ -24,6 +24,8 @@ mod envelope;
 
 mod error;
 
+mod garbage;
+
 pub mod keys;
 
 mod segments;

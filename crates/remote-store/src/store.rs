@@ -1,5 +1,6 @@
 //! Requests to the object store, each with a timeout.
 
+use std::error::Error;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -7,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
 use object_store::{Attributes, GetOptions, ObjectStore, PutMode, PutOptions};
 use tokio::sync::OnceCell;
@@ -17,6 +19,8 @@ use crate::{StoreError, StoreSettings};
 
 /// The body size that doubles a request's timeout.
 const TIMEOUT_UNIT_BYTES: f64 = (16 << 20) as f64;
+
+const MAX_INTERRUPTED_RETRIES: usize = 3;
 
 /// The result of a conditional create. In both cases the store holds the given content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -217,7 +221,22 @@ impl RemoteStore {
         options: PutOptions,
     ) -> Result<(), StoreError> {
         let (path, byte_count) = (Path::from(key), data.len() as u64);
-        let request = self.shared.backend.put_opts(&path, data.into(), options);
+        // MinIO closes its connection after a 412, which interrupts the next request from the pool.
+        // `object_store` does not repeat an interrupted conditional PUT, but here content decides.
+        let request = async {
+            let send_request = || {
+                self.shared
+                    .backend
+                    .put_opts(&path, data.clone().into(), options.clone())
+            };
+            for _ in 0..MAX_INTERRUPTED_RETRIES {
+                match send_request().await {
+                    Err(error) if is_interrupted(&error) => {}
+                    result => return result,
+                }
+            }
+            send_request().await
+        };
         match self.await_request(key, byte_count, request).await {
             Err(StoreError::NotFound { .. }) => Err(StoreError::InvalidSettings(format!(
                 "the bucket of store {} does not exist",
@@ -270,6 +289,41 @@ impl RemoteStore {
         Ok(objects)
     }
 
+    /// Returns the distinct path components that follow `prefix` and precede another component.
+    pub(crate) async fn list_directories(&self, prefix: &str) -> Result<Vec<String>, StoreError> {
+        let path = Path::from(prefix);
+        let request = self.shared.backend.list_with_delimiter(Some(&path));
+        // The call reads every page, so it gets the timeout of a large body.
+        let directories = self
+            .await_request(prefix, 1 << 30, request)
+            .await?
+            .common_prefixes;
+        Ok(directories
+            .iter()
+            .filter_map(Path::filename)
+            .map(str::to_owned)
+            .collect())
+    }
+
+    /// Deletes every object below `prefix`, and returns their number.
+    pub(crate) async fn delete_prefix(&self, prefix: &str) -> Result<usize, StoreError> {
+        let objects = self.list_objects(prefix).await?;
+        let object_count = objects.len();
+        self.delete_objects(objects.into_iter().map(|object| object.key).collect())
+            .await?;
+        if let Some(path) = self
+            .shared
+            .directory
+            .as_ref()
+            .map(|directory| directory.join(prefix))
+            && let Err(cause) = tokio::fs::remove_dir_all(&path).await
+            && cause.kind() != std::io::ErrorKind::NotFound
+        {
+            return Err(StoreError::Io { path, cause });
+        }
+        Ok(object_count)
+    }
+
     /// Deletes `keys`. A key that does not exist is no error.
     pub(crate) async fn delete_objects(&self, keys: Vec<String>) -> Result<(), StoreError> {
         let Some(first_key) = keys.first().cloned() else {
@@ -307,6 +361,12 @@ impl RemoteStore {
             }),
         }
     }
+}
+
+fn is_interrupted(error: &(dyn Error + 'static)) -> bool {
+    std::iter::successors(Some(error), |&error| error.source())
+        .filter_map(|error| error.downcast_ref::<HttpError>())
+        .any(|error| error.kind() == HttpErrorKind::Interrupted)
 }
 
 /// Runs CPU or disk work off the caller's thread, which may be a node's only event loop.

@@ -69,6 +69,14 @@ impl Catalog {
         Ok(())
     }
 
+    /// Returns those of `changes` that are valid in order, for a caller whose changes are
+    /// independent of each other and were planned on an earlier version.
+    pub fn select_valid_changes(&self, changes: &[Change]) -> Vec<Change> {
+        let mut next = self.clone();
+        let is_valid = |change: &&Change| next.apply_change((*change).clone()).is_ok();
+        changes.iter().filter(is_valid).cloned().collect()
+    }
+
     fn build_next_version(
         &self,
         changes: impl IntoIterator<Item = Change>,

@@ -26,14 +26,18 @@
 mod batch;
 mod change;
 mod error;
+mod moves;
 mod placement;
 mod ring;
 mod specs;
 mod state;
+#[cfg(test)]
+pub(crate) mod tests;
 
 pub use batch::{Batch, BatchError};
 pub use change::{Change, SHARDS_PER_PAGE_SERVER};
 pub use error::CatalogError;
+pub use moves::PlannedMove;
 pub use placement::TimelineRequest;
 pub use specs::*;
 pub use state::{Catalog, CatalogScope};

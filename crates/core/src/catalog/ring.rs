@@ -74,6 +74,10 @@ impl Ring {
         })
     }
 
+    pub(super) fn get_nodes(&self) -> &[RingNode] {
+        &self.nodes
+    }
+
     /// Returns the log nodes for the timelines of `consumer`. They span at least 3 racks.
     pub(super) fn get_neighbourhood(&self, consumer: NodeId) -> Vec<RingNode> {
         let node_count = self.nodes.len();

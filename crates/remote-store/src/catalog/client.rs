@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, broadcast, watch};
 use tokio::time::{Instant, sleep};
+use walbroker_core::TimelineId;
 use walbroker_core::catalog::{Batch, Catalog, CatalogError, CatalogScope, Change};
 
 use super::cache::CatalogCache;
@@ -23,6 +24,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(25);
 /// How long a commit competes with other processes.
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_QUEUED_DELETION_BATCHES: usize = 1024;
 
 /// A process's view of the catalog. Its version never decreases, also across restarts with the
 /// same cache directory. The background task ends when all clones and subscribers are dropped.
@@ -38,6 +40,7 @@ struct Shared {
     /// Its lock also orders publications. Only blocking threads take it.
     cache: Mutex<Option<CatalogCache>>,
     refresh_request: Notify,
+    deletions: broadcast::Sender<Vec<TimelineId>>,
     /// Keeps the commits of one process from competing with each other.
     commit_lock: tokio::sync::Mutex<()>,
 }
@@ -69,6 +72,7 @@ impl CatalogClient {
             sender,
             cache: Mutex::new(cache),
             refresh_request: Notify::new(),
+            deletions: broadcast::Sender::new(MAX_QUEUED_DELETION_BATCHES),
             commit_lock: tokio::sync::Mutex::new(()),
         });
         match cached {
@@ -100,6 +104,11 @@ impl CatalogClient {
     /// Returns a receiver that has seen the current version. It may skip later versions.
     pub fn subscribe(&self) -> watch::Receiver<Arc<Catalog>> {
         self.shared.sender.subscribe()
+    }
+
+    /// Yields the timelines that were deleted while in scope, unlike those that only left it.
+    pub(crate) fn subscribe_deletions(&self) -> broadcast::Receiver<Vec<TimelineId>> {
+        self.shared.deletions.subscribe()
     }
 
     /// Asks the background task to read the chain now instead of at its next poll, about once a
@@ -195,10 +204,19 @@ impl Shared {
         catalog: &Catalog,
         batches: Vec<Batch>,
     ) -> Result<Arc<Catalog>, StoreError> {
-        self.store
-            .advance_catalog(catalog, batches)
-            .await
-            .map(Arc::new)
+        let tombstones = batches
+            .iter()
+            .flat_map(|batch| &batch.removed_timelines)
+            .copied();
+        let deletions: Vec<_> = tombstones
+            .filter(|id| catalog.get_timeline(*id).is_some())
+            .collect();
+        let advanced = self.store.advance_catalog(catalog, batches).await?;
+        if !deletions.is_empty() {
+            // Most processes run no garbage collector.
+            self.deletions.send(deletions).ok();
+        }
+        Ok(Arc::new(advanced))
     }
 
     async fn refresh_catalog(self: &Arc<Self>) -> Result<(), StoreError> {

@@ -1,0 +1,171 @@
+//! Drains, removes and rebalances nodes.
+//!
+//! The catalog holds all state of these operations: after an interruption, repeat the call.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use thiserror::Error;
+use walbroker_core::NodeId;
+use walbroker_core::catalog::{Change, NodeState};
+use walbroker_core::fleet::{
+    Coordinator, FleetGoal, Probe, ProbeAnswer, ROUND_INTERVAL, plan_drain_start,
+};
+pub use walbroker_core::fleet::{FleetProgress, FleetStatus, MoveLimits};
+use walbroker_core::protocol::Refusal;
+use walbroker_proto::Transport;
+use walbroker_remote_store::{CatalogClient, StoreError};
+
+use crate::{Clock, LogReader, ReplicaError};
+
+/// Bounds how long a frozen node delays a round.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Why a fleet change did not complete.
+#[derive(Debug, Error)]
+pub enum FleetError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("the fleet change made no progress for {timeout:?}: {cause}")]
+    Stalled { timeout: Duration, cause: String },
+}
+
+/// Changes the fleet. It needs write access to the catalog and an administrator's certificate.
+pub struct FleetClient {
+    catalog: CatalogClient,
+    reader: LogReader,
+    limits: MoveLimits,
+}
+
+impl FleetClient {
+    /// Creates a client in a tokio runtime. `catalog` must hold every timeline.
+    pub fn new(transport: Transport, catalog: CatalogClient, limits: MoveLimits) -> Self {
+        Self {
+            reader: LogReader::start(transport, catalog.clone(), PROBE_TIMEOUT),
+            catalog,
+            limits,
+        }
+    }
+
+    /// Moves every replica and shard away from `nodes`, which may be dead. They stay draining.
+    pub async fn drain_nodes(
+        &self,
+        nodes: &[NodeId],
+        report_progress: impl FnMut(&FleetProgress),
+    ) -> Result<FleetProgress, FleetError> {
+        self.catalog
+            .commit_changes(|catalog| plan_drain_start(catalog, nodes))
+            .await?;
+        self.run_rounds(FleetGoal::Drain(nodes.to_vec()), report_progress)
+            .await
+    }
+
+    /// Drains `nodes`, retires their ids for good, and deletes their offloaded tails.
+    pub async fn remove_nodes(
+        &self,
+        nodes: &[NodeId],
+        report_progress: impl FnMut(&FleetProgress),
+    ) -> Result<FleetProgress, FleetError> {
+        let progress = self.drain_nodes(nodes, report_progress).await?;
+        self.set_node_states(nodes, NodeState::Removed).await?;
+        self.catalog.delete_removed_tails().await?;
+        Ok(progress)
+    }
+
+    /// Lets draining `nodes` receive replicas and shards again.
+    pub async fn activate_nodes(&self, nodes: &[NodeId]) -> Result<(), FleetError> {
+        self.set_node_states(nodes, NodeState::Active).await
+    }
+
+    /// Evens out the replica counts of the active log nodes.
+    pub async fn rebalance_replicas(
+        &self,
+        report_progress: impl FnMut(&FleetProgress),
+    ) -> Result<FleetProgress, FleetError> {
+        self.catalog.refresh_catalog().await?;
+        self.run_rounds(FleetGoal::Rebalance, report_progress).await
+    }
+
+    async fn set_node_states(&self, nodes: &[NodeId], state: NodeState) -> Result<(), FleetError> {
+        let changes: Vec<_> = nodes
+            .iter()
+            .map(|&node| Change::SetNodeState { node, state })
+            .collect();
+        self.catalog.commit_changes(|_| Ok(changes.clone())).await?;
+        Ok(())
+    }
+
+    async fn run_rounds(
+        &self,
+        goal: FleetGoal,
+        mut report_progress: impl FnMut(&FleetProgress),
+    ) -> Result<FleetProgress, FleetError> {
+        let (clock, timeout) = (Clock::start(), self.limits.stall_timeout);
+        let mut coordinator = Coordinator::new(clock.now(), goal, self.limits);
+        let mut commit_time = clock.now();
+        loop {
+            let catalog = self.catalog.get_catalog();
+            let probes = coordinator.begin_round(clock.now(), &catalog);
+            let results = join_all(probes.into_iter().map(|probe| self.send_probe(probe))).await;
+            let answers = results
+                .iter()
+                .filter_map(|(probe, result)| Some((*probe, *result.as_ref().ok()?)));
+            let changes = coordinator
+                .finish_round(clock.now(), &catalog, answers)
+                .map_err(StoreError::from)?;
+            let progress = coordinator.get_progress();
+            match progress.status {
+                FleetStatus::Running => report_progress(progress),
+                FleetStatus::Complete => return Ok(progress.clone()),
+                FleetStatus::Stalled => {
+                    return Err(FleetError::Stalled {
+                        timeout,
+                        cause: describe_stall(progress, &results),
+                    });
+                }
+            }
+            match self
+                .catalog
+                .commit_changes(|latest| Ok(latest.select_valid_changes(&changes)))
+                .await
+            {
+                Ok(_) => commit_time = clock.now(),
+                Err(error) if error.is_transient() && clock.now() - commit_time < timeout => {
+                    tracing::warn!(%error, "cannot commit replica moves");
+                }
+                Err(error) => return Err(error.into()),
+            }
+            tokio::time::sleep(ROUND_INTERVAL).await;
+        }
+    }
+
+    async fn send_probe(&self, probe: Probe) -> (Probe, Result<ProbeAnswer, ReplicaError>) {
+        let result = match self.reader.get_replica_state(probe.0, probe.1).await {
+            Ok(state) => Ok(ProbeAnswer::State(state.membership_version, state.progress)),
+            Err(ReplicaError::Refused(Refusal::UnknownTimeline)) => Ok(ProbeAnswer::Refused),
+            Err(error) => Err(error),
+        };
+        (probe, result)
+    }
+}
+
+fn describe_stall(
+    progress: &FleetProgress,
+    results: &[(Probe, Result<ProbeAnswer, ReplicaError>)],
+) -> String {
+    let failure = results
+        .iter()
+        .find_map(|((node, _), result)| Some((node, result.as_ref().err()?)));
+    match failure {
+        _ if progress.waiting_shard_count > 0 => {
+            format!(
+                "no running page server has taken the remaining {} shards",
+                progress.waiting_shard_count
+            )
+        }
+        Some((node, error)) => format!("log node {node} is unavailable: {error}"),
+        None => {
+            "a staying replica is unverified, or a joining node cannot store its copy".to_owned()
+        }
+    }
+}

@@ -1,0 +1,311 @@
+//! Decides in rounds which replica moves begin, finish and abort.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::{FleetGoal, FleetProgress, FleetStatus, MoveLimits};
+use crate::catalog::{Catalog, CatalogError, Change, NodeState, PlannedMove};
+use crate::progress::{NodeRole, Progress};
+use crate::{Instant, Lsn, MembershipVersion, NodeId, TimelineId};
+
+/// The pause between rounds. Each round commits at most one catalog version.
+pub const ROUND_INTERVAL: Duration = Duration::from_millis(200);
+/// While a joining node is down, its timelines tolerate no failure of a staying member.
+const JOINING_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Ends a move whose joining node answers but copies nothing, for example with a full disk.
+const COPY_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Planning scans every timeline several times.
+const PLAN_INTERVAL: Duration = Duration::from_secs(1);
+/// Any answer about this timeline, a refusal included, shows that a node is alive.
+const LIVENESS_TIMELINE: TimelineId = TimelineId { high: 0, low: 0 };
+
+/// A `GetState` request that the caller sends.
+pub type Probe = (NodeId, TimelineId);
+
+/// The answer to a [`Probe`]. An unreachable node gives none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProbeAnswer {
+    Refused,
+    State(MembershipVersion, Progress),
+}
+
+type Answers = FxHashMap<Probe, ProbeAnswer>;
+
+#[derive(Clone, Copy, Debug)]
+struct ActiveMove {
+    version: MembershipVersion,
+    joining: NodeId,
+    answer_time: Instant,
+    advance_time: Instant,
+    flush_lsn: Lsn,
+    retained_bytes: u64,
+}
+
+/// Drives one [`FleetGoal`], and ends every move in the catalog, whoever began it.
+///
+/// In each round the caller calls [`Self::begin_round`], sends the probes, calls
+/// [`Self::finish_round`] with the same catalog, and commits those of the changes that
+/// [`Catalog::select_valid_changes`] keeps. A commit may fail.
+#[derive(Clone, Debug)]
+pub struct Coordinator {
+    goal: FleetGoal,
+    limits: MoveLimits,
+    progress: FleetProgress,
+    planned_moves: VecDeque<PlannedMove>,
+    /// The planned moves whose staying members this round probes.
+    probed_moves: Vec<PlannedMove>,
+    active_moves: BTreeMap<TimelineId, ActiveMove>,
+    next_plan_time: Instant,
+    /// When the byte rate permits the next move.
+    next_begin_time: Instant,
+    advance_time: Instant,
+}
+
+impl Coordinator {
+    /// Creates a coordinator, which plans in its first round.
+    pub fn new(now: Instant, goal: FleetGoal, limits: MoveLimits) -> Self {
+        Self {
+            goal,
+            limits,
+            progress: FleetProgress::default(),
+            planned_moves: VecDeque::new(),
+            probed_moves: Vec::new(),
+            active_moves: BTreeMap::new(),
+            next_plan_time: now,
+            next_begin_time: now,
+            advance_time: now,
+        }
+    }
+
+    /// Returns the progress at the catalog version of the last round.
+    pub fn get_progress(&self) -> &FleetProgress {
+        &self.progress
+    }
+
+    /// Returns the probes of a round. `catalog` holds every timeline.
+    pub fn begin_round(&mut self, now: Instant, catalog: &Catalog) -> Vec<Probe> {
+        self.follow_catalog(now, catalog);
+        if self.is_rate_limited(now) {
+            self.advance_time = now;
+        } else if !self.is_stalled(now) {
+            let free_count = self
+                .limits
+                .max_concurrent_moves
+                .get()
+                .saturating_sub(self.active_moves.len());
+            self.probed_moves = self
+                .planned_moves
+                .drain(..free_count.min(self.planned_moves.len()))
+                .collect();
+        }
+        let liveness = iter_log_nodes(catalog).map(|node| (node, LIVENESS_TIMELINE));
+        let joining = self
+            .active_moves
+            .iter()
+            .map(|(timeline, active)| (active.joining, *timeline));
+        let staying = self
+            .probed_moves
+            .iter()
+            .flat_map(|planned| planned.staying.map(|node| (node, planned.timeline)));
+        liveness.chain(joining).chain(staying).collect()
+    }
+
+    /// Returns the changes that follow from the answers to this round's probes.
+    pub fn finish_round(
+        &mut self,
+        now: Instant,
+        catalog: &Catalog,
+        answers: impl IntoIterator<Item = (Probe, ProbeAnswer)>,
+    ) -> Result<Vec<Change>, CatalogError> {
+        let answers = Answers::from_iter(answers);
+        let unreachable_nodes: Vec<_> = iter_log_nodes(catalog)
+            .filter(|&node| !answers.contains_key(&(node, LIVENESS_TIMELINE)))
+            .collect();
+        if unreachable_nodes != self.progress.unreachable_nodes {
+            self.progress.unreachable_nodes = unreachable_nodes;
+            self.planned_moves.clear();
+            self.probed_moves.clear();
+        }
+        let mut changes = self.end_moves(now, catalog, &answers);
+        if self.probed_moves.is_empty()
+            && self.planned_moves.is_empty()
+            && now >= self.next_plan_time
+        {
+            self.plan_moves(now, catalog)?;
+        }
+        self.count_waiting_work(now, catalog);
+        changes.extend(self.begin_moves(now, &answers));
+        if self.progress.status == FleetStatus::Running
+            && self.is_stalled(now)
+            && self.active_moves.is_empty()
+            && changes.is_empty()
+        {
+            self.progress.status = FleetStatus::Stalled;
+        }
+        Ok(changes)
+    }
+
+    fn is_stalled(&self, now: Instant) -> bool {
+        now - self.advance_time > self.limits.stall_timeout
+    }
+
+    fn is_rate_limited(&self, now: Instant) -> bool {
+        self.next_begin_time > now + ROUND_INTERVAL
+    }
+
+    /// Counts the moves that have ended, and adopts those that have begun.
+    fn follow_catalog(&mut self, now: Instant, catalog: &Catalog) {
+        self.active_moves.retain(|timeline, active| {
+            match catalog.get_timeline(*timeline).map(|spec| spec.membership) {
+                Some(membership) if membership.version == active.version => return true,
+                Some(membership) if membership.members.contains(&active.joining) => {
+                    self.progress.finished_move_count += 1;
+                    self.progress.moved_bytes += active.retained_bytes;
+                    self.advance_time = now;
+                }
+                Some(_) => self.progress.aborted_move_count += 1,
+                None => {}
+            }
+            false
+        });
+        for spec in catalog.iter_timelines() {
+            if let Some(replacement) = spec.membership.replacement {
+                self.active_moves.entry(spec.id).or_insert(ActiveMove {
+                    version: spec.membership.version,
+                    joining: replacement.joining,
+                    answer_time: now,
+                    advance_time: now,
+                    flush_lsn: spec.start_lsn,
+                    retained_bytes: 0,
+                });
+            }
+        }
+        self.progress.active_move_count = self.active_moves.len();
+    }
+
+    fn end_moves(&mut self, now: Instant, catalog: &Catalog, answers: &Answers) -> Vec<Change> {
+        let mut changes = Vec::new();
+        for (&timeline, active) in &mut self.active_moves {
+            let version = active.version;
+            let answer = answers.get(&(active.joining, timeline));
+            if answer.is_some() {
+                active.answer_time = now;
+            }
+            // A state of another version may belong to a replica from an earlier membership.
+            if let Some(ProbeAnswer::State(answered_version, progress)) = answer
+                && *answered_version == version
+            {
+                active.retained_bytes = progress.flush_lsn - progress.start_lsn;
+                if progress.is_verified {
+                    changes.push(Change::FinishMove { timeline, version });
+                    continue;
+                }
+                if progress.flush_lsn > active.flush_lsn {
+                    (active.flush_lsn, active.advance_time) = (progress.flush_lsn, now);
+                }
+            }
+            if now - active.answer_time > JOINING_SILENCE_TIMEOUT
+                || now - active.advance_time > COPY_STALL_TIMEOUT
+                || catalog
+                    .get_node(active.joining)
+                    .is_none_or(|node| node.state != NodeState::Active)
+            {
+                changes.push(Change::AbortMove { timeline, version });
+            }
+        }
+        changes
+    }
+
+    /// Begins the probed moves whose staying members are verified. A later plan repeats the others.
+    fn begin_moves(&mut self, now: Instant, answers: &Answers) -> Vec<Change> {
+        let mut changes = Vec::new();
+        for planned in std::mem::take(&mut self.probed_moves) {
+            let PlannedMove {
+                timeline,
+                replacement,
+                staying,
+            } = planned;
+            let retained_bytes = staying.map(|node| match answers.get(&(node, timeline)) {
+                Some(ProbeAnswer::State(_, progress)) if progress.is_verified => {
+                    Some(progress.flush_lsn - progress.start_lsn)
+                }
+                _ => None,
+            });
+            if self.is_rate_limited(now) {
+                self.planned_moves.push_front(planned);
+            } else if let [Some(first_bytes), Some(second_bytes)] = retained_bytes {
+                let seconds = first_bytes.max(second_bytes) as f64
+                    / self.limits.max_bytes_per_second.get() as f64;
+                self.next_begin_time =
+                    self.next_begin_time.max(now) + Duration::from_micros((seconds * 1e6) as u64);
+                changes.push(Change::BeginMove {
+                    timeline,
+                    replacement,
+                });
+            }
+        }
+        changes
+    }
+
+    fn plan_moves(&mut self, now: Instant, catalog: &Catalog) -> Result<(), CatalogError> {
+        let unreachable_nodes = &self.progress.unreachable_nodes;
+        let is_available = |node| unreachable_nodes.binary_search(&node).is_err();
+        let (moves, is_goal_reached) = match &self.goal {
+            FleetGoal::Drain(nodes) => (
+                catalog.plan_drain(nodes, is_available)?,
+                count_holdings(catalog, nodes) == (0, 0),
+            ),
+            FleetGoal::Rebalance => {
+                let moves = catalog.plan_rebalance(is_available)?;
+                // An imbalance that involves an unreachable node is not resolved.
+                let is_balanced = moves.is_empty()
+                    && (unreachable_nodes.is_empty()
+                        || catalog.plan_rebalance(|_| true)?.is_empty());
+                (moves, is_balanced)
+            }
+        };
+        if is_goal_reached && self.active_moves.is_empty() {
+            self.progress.status = FleetStatus::Complete;
+        }
+        self.planned_moves = moves.into();
+        self.next_plan_time = now + PLAN_INTERVAL;
+        Ok(())
+    }
+
+    fn count_waiting_work(&mut self, now: Instant, catalog: &Catalog) {
+        let (move_count, shard_count) = match &self.goal {
+            FleetGoal::Drain(nodes) => count_holdings(catalog, nodes),
+            FleetGoal::Rebalance => (self.planned_moves.len() + self.probed_moves.len(), 0),
+        };
+        if shard_count < self.progress.waiting_shard_count {
+            self.advance_time = now;
+        }
+        (
+            self.progress.waiting_move_count,
+            self.progress.waiting_shard_count,
+        ) = (move_count, shard_count);
+    }
+}
+
+/// Returns how many replicas `nodes` keep after the moves in progress, and how many shards they own.
+fn count_holdings(catalog: &Catalog, nodes: &[NodeId]) -> (usize, usize) {
+    let members = catalog
+        .iter_timelines()
+        .flat_map(|spec| spec.membership.get_target_members());
+    (
+        members.filter(|member| nodes.contains(member)).count(),
+        catalog
+            .iter_shards()
+            .filter(|shard| nodes.contains(&shard.owner))
+            .count(),
+    )
+}
+
+fn iter_log_nodes(catalog: &Catalog) -> impl Iterator<Item = NodeId> {
+    catalog
+        .iter_nodes()
+        .filter(|node| node.role == NodeRole::LogNode && node.state != NodeState::Removed)
+        .map(|node| node.id)
+}

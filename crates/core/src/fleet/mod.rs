@@ -1,0 +1,108 @@
+//! Fleet changes: draining nodes and rebalancing replicas.
+//!
+//! The catalog holds all state of a change, and the nodes do the work: a joining log node copies
+//! its replicas, and page servers take the shards of a draining peer. A [`Coordinator`] only begins,
+//! finishes and aborts moves, so any number of them may run, crash or pause at any time.
+
+mod coordinator;
+#[cfg(test)]
+mod tests;
+
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+pub use coordinator::{Coordinator, Probe, ProbeAnswer, ROUND_INTERVAL};
+
+use crate::NodeId;
+use crate::catalog::{Catalog, CatalogError, Change, NodeState};
+use crate::progress::NodeRole;
+
+/// What a [`Coordinator`] works toward.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FleetGoal {
+    /// These nodes, marked by [`plan_drain_start`], hold no replica and no shard.
+    Drain(Vec<NodeId>),
+    /// The active log nodes have even replica counts.
+    Rebalance,
+}
+
+/// The limits of one [`Coordinator`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MoveLimits {
+    pub max_concurrent_moves: NonZeroUsize,
+    /// Paces the start of moves by the retained bytes of their timelines.
+    pub max_bytes_per_second: NonZeroU64,
+    /// The coordinator gives up after this long without progress.
+    pub stall_timeout: Duration,
+}
+
+impl Default for MoveLimits {
+    fn default() -> Self {
+        Self {
+            max_concurrent_moves: const { NonZeroUsize::new(256).unwrap() },
+            max_bytes_per_second: const { NonZeroU64::new(128 << 20).unwrap() },
+            stall_timeout: Duration::from_secs(120),
+        }
+    }
+}
+
+/// Whether a fleet change goes on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FleetStatus {
+    #[default]
+    Running,
+    Complete,
+    /// Nothing has advanced for [`MoveLimits::stall_timeout`], and no move is in progress.
+    Stalled,
+}
+
+/// The progress of a fleet change. The totals cover this coordinator only.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FleetProgress {
+    pub status: FleetStatus,
+    pub finished_move_count: usize,
+    pub aborted_move_count: usize,
+    pub active_move_count: usize,
+    /// The moves that have not begun. A rebalance may find more later.
+    pub waiting_move_count: usize,
+    /// The shards that draining page servers still own.
+    pub waiting_shard_count: usize,
+    /// The bytes that the joining nodes of finished moves retained.
+    pub moved_bytes: u64,
+    pub unreachable_nodes: Vec<NodeId>,
+}
+
+/// Returns the changes that mark `nodes` as draining. It skips removed nodes, and fails if the
+/// remaining active nodes could not take over their replicas or shards.
+pub fn plan_drain_start(catalog: &Catalog, nodes: &[NodeId]) -> Result<Vec<Change>, CatalogError> {
+    let changes: Vec<_> = nodes
+        .iter()
+        .filter(|&&node| {
+            catalog
+                .get_node(node)
+                .is_none_or(|spec| spec.state != NodeState::Removed)
+        })
+        .map(|&node| Change::SetNodeState {
+            node,
+            state: NodeState::Draining,
+        })
+        .collect();
+    let mut drained = catalog.clone();
+    drained.apply_changes(changes.clone())?;
+    drained.plan_drain(nodes, |_| true)?;
+    let has_shards = drained
+        .iter_shards()
+        .any(|shard| nodes.contains(&shard.owner));
+    if has_shards
+        && drained
+            .iter_active_nodes(NodeRole::PageServer)
+            .next()
+            .is_none()
+    {
+        return Err(CatalogError::NoPageServer);
+    }
+    Ok(changes)
+}
