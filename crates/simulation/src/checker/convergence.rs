@@ -1,0 +1,134 @@
+//! Convergence: without faults and writes, all work finishes and nothing is left behind.
+
+use std::time::Duration;
+
+use walbroker_core::NodeId;
+use walbroker_core::catalog::TimelineSpec;
+
+use crate::process::{BrokerProcess, LogNodeProcess};
+use crate::timeline::round_to_segment;
+use crate::{BROKERS, Simulation, WRITERS};
+
+/// P2's limit, which also covers reconciliation, streaming and trimming here.
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Unreferenced tail objects are found by a listing every 30 s.
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(70);
+
+impl Simulation {
+    /// Runs until every timeline is committed, replicated, streamed, uploaded and trimmed, and no
+    /// data of deleted replicas remains.
+    ///
+    /// # Panics
+    /// If that takes too long.
+    pub fn check_convergence(&mut self) {
+        self.wait_for_absence(CONVERGENCE_TIMEOUT, Self::find_unfinished_work);
+        self.wait_for_absence(CLEANUP_TIMEOUT, |simulation| {
+            simulation
+                .find_leak()
+                .or_else(|| simulation.find_unfinished_work())
+        });
+    }
+
+    fn wait_for_absence(&mut self, timeout: Duration, find_problem: fn(&Self) -> Option<String>) {
+        self.run_until(timeout, |simulation| find_problem(simulation).is_none());
+        if let Some(problem) = find_problem(self) {
+            panic!("convergence: {problem}");
+        }
+    }
+
+    fn find_unfinished_work(&self) -> Option<String> {
+        self.world.catalog.iter_timelines().find_map(|spec| {
+            let problem = self
+                .find_timeline_problem(spec)
+                .map(str::to_owned)
+                .or_else(|| {
+                    spec.membership.iter_nodes().find_map(|node| {
+                        Some(format!(
+                            "{} on node {node}",
+                            self.find_replica_problem(spec, node)?
+                        ))
+                    })
+                })?;
+            Some(format!("{problem}, timeline {}", spec.id))
+        })
+    }
+
+    fn find_timeline_problem(&self, spec: &TimelineSpec) -> Option<&'static str> {
+        let end_lsn = self.get_committed_lsn(spec.id);
+        if spec.membership.replacement.is_some() {
+            Some("a move is unfinished")
+        } else if WRITERS
+            .iter()
+            .any(|&writer| self.is_writer_waiting(writer, spec.id))
+        {
+            Some("a writer is waiting")
+        } else if self.get_applied_lsn(spec.id) != Some(end_lsn) {
+            Some("the page server is behind")
+        } else if self.get_stored_lsn(spec.id) != round_to_segment(end_lsn) {
+            Some("a segment is missing")
+        } else if self.get_checkpoint_lsn(spec.id) != end_lsn {
+            Some("the checkpoint is behind")
+        } else {
+            None
+        }
+    }
+
+    fn find_replica_problem(&self, spec: &TimelineSpec, node: NodeId) -> Option<&'static str> {
+        let end_lsn = self.get_committed_lsn(spec.id);
+        match self.get_progress(node, spec.id) {
+            None => Some("a replica has not reported"),
+            Some(progress) if !progress.is_verified => Some("a replica is unverified"),
+            Some(progress) if progress.commit_lsn != end_lsn => Some("a replica is behind"),
+            Some(_) if self.get_disk_range(node, spec.id).end != end_lsn => {
+                Some("a replica has an uncommitted tail")
+            }
+            Some(_) if self.get_disk_range(node, spec.id).start < round_to_segment(end_lsn) => {
+                Some("a replica has not trimmed")
+            }
+            Some(_) => None,
+        }
+    }
+
+    fn find_leak(&self) -> Option<String> {
+        let world = &self.world;
+        let is_member = |node, timeline| {
+            world
+                .catalog
+                .get_timeline(timeline)
+                .is_some_and(|spec| spec.membership.contains(node))
+        };
+        let is_running = |node| self.find_process::<LogNodeProcess>(node).is_some();
+        for (&node, disk) in world.disks.iter().filter(|entry| is_running(*entry.0)) {
+            if let Some(timeline) = disk
+                .logs
+                .keys()
+                .find(|&&timeline| !is_member(node, timeline))
+            {
+                return Some(format!(
+                    "a removed replica remains on node {node}, timeline {timeline}"
+                ));
+            }
+        }
+        for (&(node, tail), object) in &world.store.tails {
+            let is_needed = object.ranges.iter().any(|(timeline, range)| {
+                is_member(node, *timeline)
+                    && range.end > self.get_stored_lsn(*timeline)
+                    && range.end <= self.get_disk_range(node, *timeline).start
+            });
+            if !is_needed && is_running(node) {
+                return Some(format!(
+                    "an unused tail object remains: {tail:?} of node {node}"
+                ));
+            }
+        }
+        let brokers = BROKERS
+            .iter()
+            .filter_map(|&broker| self.find_process::<BrokerProcess>(broker));
+        let registration_count = brokers
+            .map(|broker| broker.router.get_statistics().registration_count)
+            .max()?;
+        (registration_count > 4 * world.catalog.get_timeline_count())
+            .then(|| format!("a broker keeps {registration_count} registrations"))
+    }
+}

@@ -1,0 +1,32 @@
+//! Checks of the promises. Each panics with a message that starts with the broken promise.
+
+mod convergence;
+mod reports;
+mod retention;
+mod streaming;
+mod uploads;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+use walbroker_core::progress::Progress;
+use walbroker_core::{LeaseEpoch, Lsn, NodeId, Term, TimelineId, WriterId};
+
+pub(crate) use self::reports::ReportOrder;
+pub(crate) use self::streaming::{AppliedLog, StreamEpochs};
+
+/// What the checkers remember of a run.
+#[derive(Default)]
+pub(crate) struct History {
+    /// Indexed by LSN: each byte that anyone has treated as committed. `None` for a byte whose
+    /// commit is known but whose value has not been observed.
+    committed_logs: FxHashMap<TimelineId, Vec<Option<u8>>>,
+    /// The winner of each term, and the end of the log that it adopted.
+    elections: FxHashMap<(TimelineId, Term), (WriterId, Lsn)>,
+    lease_holders: FxHashMap<TimelineId, BTreeMap<LeaseEpoch, NodeId>>,
+    publications: FxHashMap<(TimelineId, NodeId), Vec<Progress>>,
+    /// The replicas that have lost their disk and have not been verified since.
+    pub(crate) lost_replicas: BTreeSet<(TimelineId, NodeId)>,
+    /// The timelines for which a scenario has stored a wrong segment.
+    pub(crate) corrupted_timelines: BTreeSet<TimelineId>,
+}

@@ -1,0 +1,148 @@
+//! P1: committed bytes never change, stay on two disks, and are not trimmed early.
+
+use walbroker_core::protocol::{Request, RequestBody};
+use walbroker_core::storage::WriteOperation;
+use walbroker_core::{Lsn, NodeId, TimelineId};
+
+use crate::world::World;
+
+/// Appends are random, so two logs that agree on this many bytes have the same writer there.
+const COMPARED_SUFFIX_BYTES: u64 = 64;
+
+impl World {
+    pub(crate) fn get_committed_lsn(&self, timeline: TimelineId) -> Lsn {
+        Lsn(self.history.committed_logs[&timeline].len() as u64)
+    }
+
+    pub(crate) fn record_creation(&mut self, timeline: TimelineId, start_lsn: Lsn) {
+        self.history
+            .committed_logs
+            .insert(timeline, vec![None; start_lsn.0 as usize]);
+    }
+
+    /// Records that `observer` treats `data` at `lsn`, and everything before it, as committed.
+    pub(crate) fn check_committed(
+        &mut self,
+        observer: &str,
+        timeline: TimelineId,
+        lsn: Lsn,
+        data: &[u8],
+    ) {
+        let log = self.history.committed_logs.entry(timeline).or_default();
+        let end_index = lsn.0 as usize + data.len();
+        let is_extension = end_index > log.len();
+        if is_extension {
+            log.resize(end_index, None);
+        }
+        let mut pairs = log[lsn.0 as usize..].iter_mut().zip(data);
+        if let Some(offset) = pairs.position(|(known, &byte)| *known.get_or_insert(byte) != byte) {
+            panic!(
+                "P1: {observer} contradicts the committed byte of {timeline} at {}",
+                lsn + offset as u64
+            );
+        }
+        if is_extension {
+            self.check_copies(observer, timeline);
+        }
+    }
+
+    /// Checks that two members hold the end of the committed log, counting one whose disk is lost.
+    pub(crate) fn check_copies(&self, observer: &str, timeline: TimelineId) {
+        let end_lsn = self.get_committed_lsn(timeline);
+        let Some(spec) = self
+            .catalog
+            .get_timeline(timeline)
+            .filter(|spec| spec.start_lsn < end_lsn)
+        else {
+            return;
+        };
+        let holders = spec.membership.members.iter().filter(|&&node| {
+            self.history.lost_replicas.contains(&(timeline, node))
+                || self.has_committed_suffix(node, timeline)
+        });
+        assert!(
+            holders.count() >= 2,
+            "P1: after {observer}, no quorum of disks holds {timeline} up to the commit at {end_lsn}"
+        );
+    }
+
+    /// Checks a write before the disk applies it.
+    pub(crate) fn check_write(&mut self, node: NodeId, operation: &WriteOperation) {
+        match *operation {
+            WriteOperation::Trim { timeline, lsn } => self.check_trim(node, timeline, lsn),
+            WriteOperation::Reset { timeline, lsn } => {
+                if self.disks[&node].logs.contains_key(&timeline) {
+                    self.coverage.count_path("disk.reset");
+                }
+                self.check_trim(node, timeline, lsn);
+            }
+            WriteOperation::Truncate { .. } => self.coverage.count_path("disk.truncate"),
+            _ => {}
+        }
+    }
+
+    /// Checks that each term has one winner, which adopts one log.
+    pub(crate) fn check_requests(&mut self, requests: &[Request]) {
+        for Request { timeline, body } in requests {
+            if let RequestBody::Elected(elected) = body {
+                let (term, election) = (
+                    elected.history.get_term(),
+                    (elected.writer, elected.history.get_adopted_lsn()),
+                );
+                let first = *self
+                    .history
+                    .elections
+                    .entry((*timeline, term))
+                    .or_insert(election);
+                assert_eq!(
+                    first, election,
+                    "P1: term {term} of {timeline} was won twice"
+                );
+            }
+        }
+    }
+
+    fn check_trim(&self, node: NodeId, timeline: TimelineId, lsn: Lsn) {
+        let checkpoint_lsn = self.store.manifests[&timeline].lsn;
+        assert!(
+            lsn <= checkpoint_lsn,
+            "P1: node {node} trims {timeline} to {lsn}, past the checkpoint at {checkpoint_lsn}"
+        );
+        self.check_remote_prefix(node, timeline, lsn);
+    }
+
+    /// Checks that the segments and the node's tail objects hold everything below `lsn`.
+    pub(crate) fn check_remote_prefix(&self, node: NodeId, timeline: TimelineId, lsn: Lsn) {
+        let Some(mut stored_lsn) = self.find_stored_lsn(timeline) else {
+            return;
+        };
+        let tails = self.store.tails.iter().filter(|(key, _)| key.0 == node);
+        let ranges = tails
+            .flat_map(|(_, object)| &object.ranges)
+            .filter(|entry| entry.0 == timeline);
+        while stored_lsn < lsn {
+            let Some((_, range)) = ranges
+                .clone()
+                .find(|(_, range)| range.contains(&stored_lsn))
+            else {
+                panic!(
+                    "P2: node {node} discards {timeline} below {lsn}, but the object store ends at {stored_lsn}"
+                );
+            };
+            stored_lsn = range.end;
+        }
+    }
+
+    fn has_committed_suffix(&self, node: NodeId, timeline: TimelineId) -> bool {
+        let committed = &self.history.committed_logs[&timeline];
+        let end_lsn = self.get_committed_lsn(timeline);
+        self.disks[&node].logs.get(&timeline).is_some_and(|log| {
+            let start_lsn = Lsn(end_lsn.0.saturating_sub(COMPARED_SUFFIX_BYTES)).max(log.start_lsn);
+            log.read_range(start_lsn..end_lsn).is_some_and(|data| {
+                data.iter()
+                    .zip(&committed[start_lsn.0 as usize..])
+                    .all(|(&byte, known)| known.is_none_or(|known| known == byte))
+            })
+        })
+    }
+}

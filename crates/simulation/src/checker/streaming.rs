@@ -1,0 +1,115 @@
+//! P3: streams are ordered, committed and fenced at both ends.
+
+use std::collections::BTreeMap;
+
+use walbroker_core::consumer::Chunk;
+use walbroker_core::protocol::{ReplyBody, Response};
+use walbroker_core::{Lsn, NodeId, StreamEpoch, Term, TimelineId};
+
+use crate::store::Manifest;
+use crate::world::World;
+
+/// What a page server has received of one timeline under one claim.
+pub(crate) struct AppliedLog {
+    pub(crate) lsn: Lsn,
+    /// The highest term of any chunk or member's report.
+    pub(crate) term: Term,
+    pub(crate) epoch: StreamEpoch,
+    source: Option<NodeId>,
+}
+
+impl AppliedLog {
+    pub(crate) fn new(Manifest { claim, lsn, term }: Manifest) -> Self {
+        Self {
+            lsn,
+            term,
+            epoch: StreamEpoch { claim, counter: 0 },
+            source: None,
+        }
+    }
+
+    pub(crate) fn check_chunk(&mut self, world: &mut World, chunk: &Chunk) {
+        let Chunk {
+            timeline,
+            lsn,
+            term,
+            epoch,
+            ..
+        } = *chunk;
+        let source = Some(chunk.source);
+        assert_eq!(lsn, self.lsn, "P3: a chunk of {timeline} is out of order");
+        assert!(
+            term >= self.term,
+            "P3: a chunk of {timeline} has term {term} after term {}",
+            self.term
+        );
+        assert!(
+            epoch >= self.epoch && epoch.claim == self.epoch.claim,
+            "P3: a chunk of {timeline} has {epoch:?} after {:?}",
+            self.epoch
+        );
+        assert!(
+            epoch > self.epoch || source == self.source,
+            "lease: {epoch:?} of {timeline} has two sources"
+        );
+        world.check_committed("a delivery", timeline, lsn, &chunk.data);
+        *self = Self {
+            lsn: lsn + chunk.data.len() as u64,
+            term,
+            epoch,
+            source,
+        };
+    }
+}
+
+/// The highest epoch under which one log node process has streamed each timeline.
+#[derive(Default)]
+pub(crate) struct StreamEpochs(BTreeMap<TimelineId, StreamEpoch>);
+
+impl StreamEpochs {
+    pub(crate) fn remove_timeline(&mut self, timeline: TimelineId) {
+        self.0.remove(&timeline);
+    }
+
+    /// Checks responses that leave together. They are grouped by session, so their order says
+    /// nothing about the order in which they were produced.
+    pub(crate) fn check_responses<'a>(
+        &mut self,
+        world: &mut World,
+        node: NodeId,
+        responses: impl Iterator<Item = &'a Response>,
+    ) {
+        let mut epochs = Vec::new();
+        for response in responses {
+            match response {
+                Response::Reply {
+                    timeline,
+                    body: ReplyBody::Data(message),
+                } => {
+                    assert!(
+                        self.0.get(timeline) <= Some(&message.epoch),
+                        "P3: node {node} streams {timeline} under the stale {:?}",
+                        message.epoch
+                    );
+                    let end_lsn = message.lsn + message.data.len() as u64;
+                    let is_flushed = world.disks[&node]
+                        .logs
+                        .get(timeline)
+                        .is_none_or(|log| log.get_end_lsn() >= end_lsn);
+                    assert!(
+                        is_flushed,
+                        "P3: node {node} streams {timeline} at {end_lsn}, beyond its disk"
+                    );
+                    epochs.push((*timeline, message.epoch));
+                }
+                Response::Reply {
+                    body: ReplyBody::Refused(refused),
+                    ..
+                } => world.coverage.count_variant("refusal", &refused.refusal),
+                _ => {}
+            }
+        }
+        epochs.sort_unstable();
+        self.0.extend(epochs);
+    }
+}

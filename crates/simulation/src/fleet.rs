@@ -1,0 +1,194 @@
+//! What operators and applications do to the fleet, and what a scenario can observe.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use walbroker_core::catalog::{Change, ConsumerSpec, NodeRegistration, TimelineSpec};
+use walbroker_core::progress::{NodeRole, Progress};
+use walbroker_core::{Lsn, Membership, NodeId, SegmentIndex, ShardId, TenantId, TimelineId};
+
+use crate::process::{Input, LogNodeProcess, PageServerProcess, WriterProcess};
+use crate::store::Manifest;
+use crate::world::World;
+use crate::{LOG_NODES, PAGE_SERVERS, SEGMENT_BYTES, Simulation};
+
+impl World {
+    /// Returns whether the catalog accepted `change`.
+    pub(crate) fn commit_change(&mut self, change: Change) -> bool {
+        let is_accepted = Rc::make_mut(&mut self.catalog)
+            .apply_changes([change.clone()])
+            .is_ok();
+        if is_accepted {
+            self.trace_line(format_args!(
+                "catalog {}: {change:?}",
+                self.catalog.get_version()
+            ));
+            self.coverage.count_variant("catalog", &change);
+            self.history.lost_replicas.retain(|&(timeline, node)| {
+                self.catalog
+                    .get_timeline(timeline)
+                    .is_some_and(|spec| spec.membership.contains(node))
+            });
+        }
+        is_accepted
+    }
+}
+
+impl Simulation {
+    pub(crate) fn register_nodes(&mut self) {
+        for (role, nodes) in [
+            (NodeRole::LogNode, &LOG_NODES[..]),
+            (NodeRole::PageServer, &PAGE_SERVERS),
+        ] {
+            for &id in nodes {
+                let registration = NodeRegistration {
+                    id,
+                    role,
+                    rack: format!("rack-{id}"),
+                    address: format!("node-{id}:1"),
+                };
+                assert!(self.commit_change(Change::RegisterNode(registration)));
+            }
+        }
+    }
+
+    /// Returns whether the catalog accepted `change`. A move that has begun finishes by itself.
+    pub fn commit_change(&mut self, change: Change) -> bool {
+        self.world.commit_change(change)
+    }
+
+    /// Creates one of at most 32 timelines, in a shard of its own. `members[0]` uploads first.
+    pub fn create_timeline(&mut self, members: [NodeId; 3], start_lsn: Lsn) -> TimelineId {
+        let index = self.world.store.manifests.len() as u32;
+        let id = TimelineId::from(u128::from(index));
+        assert!(
+            self.commit_change(Change::CreateTimeline(TimelineSpec {
+                id,
+                tenant: TenantId(0),
+                segment_size: SEGMENT_BYTES
+                    .try_into()
+                    .expect("SEGMENT_BYTES is a valid segment size"),
+                start_lsn,
+                membership: Membership::new(members),
+                first_uploader: members[0],
+                consumer: ConsumerSpec::Shard(ShardId(index)),
+            }))
+        );
+        self.world.store.manifests.insert(
+            id,
+            Manifest {
+                lsn: start_lsn,
+                ..Manifest::default()
+            },
+        );
+        self.world.record_creation(id, start_lsn);
+        id
+    }
+
+    /// Gives the timeline's shard to the page server `owner`.
+    pub fn assign_timeline(&mut self, timeline: TimelineId, owner: NodeId) {
+        assert!(self.commit_change(Change::AssignShard {
+            shard: ShardId(timeline.low as u32),
+            owner
+        }));
+    }
+
+    /// Makes `writer` start an election.
+    pub fn open_timeline(&mut self, writer: NodeId, timeline: TimelineId) {
+        self.send_input(writer, Input::Open(timeline));
+    }
+
+    /// Makes `writer` append random bytes, if it has opened the timeline.
+    pub fn append_bytes(&mut self, writer: NodeId, timeline: TimelineId, byte_count: u64) {
+        self.send_input(writer, Input::Append(timeline, byte_count));
+    }
+
+    /// Stores wrong content under the key of a segment.
+    pub fn corrupt_segment(&mut self, timeline: TimelineId, segment: SegmentIndex) {
+        self.world.history.corrupted_timelines.insert(timeline);
+        self.world
+            .store
+            .segments
+            .insert((timeline, segment), vec![0; SEGMENT_BYTES as usize].into());
+    }
+
+    /// Removes a segment from the object store.
+    pub fn delete_segment(&mut self, timeline: TimelineId, segment: SegmentIndex) {
+        self.world.store.segments.remove(&(timeline, segment));
+    }
+
+    /// Returns whether `writer` is opening the timeline, or has opened it and is not known fenced.
+    pub fn has_writer(&self, writer: NodeId, timeline: TimelineId) -> bool {
+        self.find_process::<WriterProcess>(writer)
+            .is_some_and(|process| process.has_timeline(timeline))
+    }
+
+    /// Returns whether `writer` has an unfinished election or append.
+    pub fn is_writer_waiting(&self, writer: NodeId, timeline: TimelineId) -> bool {
+        self.find_process::<WriterProcess>(writer)
+            .is_some_and(|process| process.is_waiting(timeline))
+    }
+
+    /// Returns the catalog entry of a timeline that is not deleted.
+    pub fn get_spec(&self, timeline: TimelineId) -> TimelineSpec {
+        *self
+            .world
+            .catalog
+            .require_timeline(timeline)
+            .expect("the timeline exists")
+    }
+
+    /// Returns the highest LSN that any process has treated as committed.
+    pub fn get_committed_lsn(&self, timeline: TimelineId) -> Lsn {
+        self.world.get_committed_lsn(timeline)
+    }
+
+    /// Returns the end of the contiguous segments in the object store.
+    pub fn get_stored_lsn(&self, timeline: TimelineId) -> Lsn {
+        self.world
+            .find_stored_lsn(timeline)
+            .expect("the timeline exists")
+    }
+
+    /// Returns the LSN of the last committed checkpoint.
+    pub fn get_checkpoint_lsn(&self, timeline: TimelineId) -> Lsn {
+        self.world.store.manifests[&timeline].lsn
+    }
+
+    /// Returns the position of the page server that owns the timeline.
+    pub fn get_applied_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
+        self.find_page_server(timeline)?.get_applied_lsn(timeline)
+    }
+
+    /// Returns the source of the page server that owns the timeline.
+    pub fn get_source(&self, timeline: TimelineId) -> Option<NodeId> {
+        self.find_page_server(timeline)?
+            .consumer
+            .get_source(timeline)
+    }
+
+    /// Returns the last progress that the log node's running process has published.
+    pub fn get_progress(&self, node: NodeId, timeline: TimelineId) -> Option<Progress> {
+        self.find_process::<LogNodeProcess>(node)?
+            .published
+            .get(&timeline)
+            .copied()
+    }
+
+    /// Returns the synced part of the timeline on a log node's disk.
+    pub fn get_disk_range(&self, node: NodeId, timeline: TimelineId) -> Range<Lsn> {
+        let start_lsn = self.get_spec(timeline).start_lsn;
+        self.world.disks[&node]
+            .logs
+            .get(&timeline)
+            .map_or(start_lsn..start_lsn, |log| log.start_lsn..log.get_end_lsn())
+    }
+
+    fn find_page_server(&self, timeline: TimelineId) -> Option<&PageServerProcess> {
+        self.find_process(
+            self.world
+                .catalog
+                .get_consumer_node(self.get_spec(timeline).consumer)?,
+        )
+    }
+}

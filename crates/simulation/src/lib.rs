@@ -1,0 +1,33 @@
+//! Deterministic simulation of a fleet: the state machines of `walbroker-core` on simulated
+//! sessions, disks, clocks and object store.
+//!
+//! [`Simulation`] is the fixture for handwritten scenarios, and [`run_seed`] drives it with random
+//! load and faults. Checkers observe every run and panic at the first violation. They judge by the
+//! simulated disks and object store, and use no decision code of `walbroker-core`.
+//!
+//! ```text
+//! cargo run --profile simulation --example simulate -- --seed-count 100000
+//! cargo run --profile simulation --example simulate -- --first-seed 17 --trace
+//! ```
+
+mod checker;
+mod coverage;
+mod disk;
+mod faults;
+mod fleet;
+mod host;
+mod network;
+mod process;
+mod random;
+mod simulation;
+mod store;
+mod timeline;
+mod world;
+
+pub use coverage::Coverage;
+pub use faults::{DiskLoss, Fault, Shutdown};
+pub use host::{BROKERS, LOG_NODES, OPERATOR, PAGE_SERVERS, WRITERS};
+pub use random::{SeedResults, run_seed, run_seeds};
+pub use simulation::{Simulation, SimulationSettings};
+pub use store::StoreFault;
+pub use timeline::SEGMENT_BYTES;

@@ -1,0 +1,228 @@
+//! The driver of [`LogNode`].
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use walbroker_core::TimelineId;
+use walbroker_core::catalog::Change;
+use walbroker_core::log_node::{
+    Action, DiskVerification, LogNode, NodeIdentity, SessionId, Startup, TICK_INTERVAL,
+};
+use walbroker_core::progress::{Incarnation, NodeRole, Progress};
+use walbroker_core::protocol::SessionRole;
+
+use super::catalog::{CatalogFollower, read_catalog};
+use super::progress::ProgressClient;
+use super::sessions::SessionPool;
+use super::tasks::{build_completion, start_task};
+use super::{Environment, Input, Process};
+use crate::checker::StreamEpochs;
+use crate::network::{Packet, Socket};
+
+pub(crate) struct LogNodeProcess {
+    pub(crate) node: LogNode,
+    /// The last progress that this process has published for each of its replicas.
+    pub(crate) published: BTreeMap<TimelineId, Progress>,
+    peers: SessionPool,
+    progress: ProgressClient,
+    catalog: CatalogFollower,
+    stream_epochs: StreamEpochs,
+}
+
+impl LogNodeProcess {
+    pub(crate) fn recover(environment: &mut Environment<'_>) -> Self {
+        let id = environment.id.node;
+        let marker = environment.world.get_disk_mut(id).marker;
+        let mut verification = DiskVerification::Verified;
+        let generation = marker.unwrap_or_else(|| {
+            assert!(
+                environment
+                    .world
+                    .commit_change(Change::AdvanceGeneration(id))
+            );
+            environment.world.get_disk_mut(id).cached_catalog = read_catalog(environment);
+            verification = DiskVerification::Unverified {
+                stored_tails: environment.world.store.list_tails(id),
+            };
+            environment
+                .world
+                .catalog
+                .require_node(id)
+                .expect("the node is registered")
+                .generation
+        });
+        let world = &mut *environment.world;
+        let incarnation = Incarnation {
+            generation,
+            boot_count: environment.id.boot_count,
+        };
+        let startup = Startup {
+            identity: NodeIdentity {
+                cluster: world.catalog.get_cluster_id(),
+                node: id,
+                incarnation,
+            },
+            stored: world.disks[&id].to_stored_state(),
+            verification,
+            disk_usage: world.get_disk_usage(id),
+        };
+        let (settings, catalog) = (
+            world.settings.log_node,
+            world.disks[&id].cached_catalog.clone(),
+        );
+        let mut node = LogNode::recover(environment.now, settings, startup, &catalog)
+            .expect("stored metadata");
+        if marker.is_none() {
+            let disk = world.get_disk_mut(id);
+            disk.unsynced_batch = node.poll_write_batch().expect("a new generation is stored");
+            disk.marker = Some(generation);
+            world.sync_disk(id);
+            node.handle_write_synced(environment.now, world.get_disk_usage(id));
+        }
+        Self {
+            node,
+            published: BTreeMap::new(),
+            peers: SessionPool::new(
+                SessionRole::Peer {
+                    node: id,
+                    generation,
+                },
+                settings.lease_duration / 3,
+                settings.lease_duration,
+            ),
+            progress: ProgressClient::new(environment, NodeRole::LogNode, incarnation),
+            catalog: CatalogFollower::new(catalog),
+            stream_epochs: StreamEpochs::default(),
+        }
+    }
+
+    fn handle_tick(&mut self, environment: &mut Environment<'_>) {
+        let (now, id) = (environment.now, environment.id.node);
+        let disk = environment.world.get_disk_mut(id);
+        disk.garbage_bytes = disk.garbage_bytes * 3 / 4;
+        self.peers.handle_tick(environment, |peer, event| {
+            self.node.handle_link_event(now, peer, event)
+        });
+        self.progress.handle_tick(environment);
+        self.catalog.handle_tick(environment);
+        self.node
+            .handle_tick(now, environment.world.get_disk_usage(id));
+    }
+
+    fn handle_packet(&mut self, environment: &mut Environment<'_>, socket: Socket, packet: Packet) {
+        let (now, session) = (environment.now, SessionId(socket.0 as u64));
+        match (packet, self.progress.find_broker(socket)) {
+            (packet, Some(index)) => self.progress.handle_packet(environment, index, packet),
+            (Packet::Hello(hello), _) => {
+                if let Err(error) = self.node.open_session(now, session, &hello) {
+                    environment.world.coverage.count_variant("session", &error);
+                    environment.world.close_socket(socket);
+                }
+            }
+            (Packet::Requests(requests), _) => self.node.handle_requests(now, session, requests),
+            _ if socket.is_server() => self.node.close_session(session),
+            (packet, _) => self
+                .peers
+                .handle_packet(environment, socket, packet, |peer, event| {
+                    self.node.handle_link_event(now, peer, event)
+                }),
+        }
+    }
+
+    fn execute_action(&mut self, environment: &mut Environment<'_>, action: Action) {
+        let id = environment.id.node;
+        environment
+            .world
+            .trace_line(format_args!("{id} executes {action:?}"));
+        match action {
+            Action::RefreshCatalog => self.catalog.needs_refresh = true,
+            Action::RegisterTimeline(timeline, tenant) => self
+                .progress
+                .state
+                .register_timeline(timeline, Some(tenant)),
+            Action::UnregisterTimeline(timeline) => {
+                self.published.remove(&timeline);
+                self.stream_epochs.remove_timeline(timeline);
+                self.progress.unregister_timeline(timeline);
+            }
+            Action::PublishProgress(timeline, progress) => {
+                environment.world.check_progress(timeline, id, &progress);
+                self.published.insert(timeline, progress);
+                self.progress
+                    .publish_progress(environment, timeline, progress);
+            }
+            Action::PublishLoad(load) => self.progress.state.publish_load(load),
+            Action::RecordEvent(event) => environment.world.check_event(id, &event),
+            task => environment.defer_input(Input::Task(task)),
+        }
+    }
+
+    fn flush_outputs(&mut self, environment: &mut Environment<'_>) {
+        for report in self.progress.take_reports(environment) {
+            self.node.handle_report(environment.now, &report);
+        }
+        while let Some(action) = self.node.poll_action() {
+            self.execute_action(environment, action);
+        }
+        if let Some(operations) = self.node.poll_write_batch() {
+            environment
+                .world
+                .get_disk_mut(environment.id.node)
+                .unsynced_batch = operations;
+            environment.defer_input(Input::Synced);
+        }
+        let batches: Vec<_> = std::iter::from_fn(|| self.node.poll_responses()).collect();
+        self.stream_epochs.check_responses(
+            environment.world,
+            environment.id.node,
+            batches.iter().flat_map(|batch| &batch.1),
+        );
+        for (session, responses) in batches {
+            environment
+                .world
+                .send_packet(Socket(session.0 as usize), Packet::Responses(responses));
+        }
+        self.peers
+            .execute_commands(environment, self.node.links_mut());
+        self.progress.send_messages(environment);
+    }
+}
+
+impl Process for LogNodeProcess {
+    fn get_tick_interval(&self) -> Duration {
+        TICK_INTERVAL
+    }
+
+    fn handle_input(&mut self, environment: &mut Environment<'_>, input: Input) {
+        let (now, id) = (environment.now, environment.id.node);
+        match input {
+            Input::Tick => self.handle_tick(environment),
+            Input::Packet(socket, packet) => self.handle_packet(environment, socket, packet),
+            Input::Catalog(snapshot) => {
+                self.catalog.accept_snapshot(snapshot);
+                self.node.handle_catalog(now, &self.catalog.current);
+                // The cache is written independently of the log, so either can be the older one.
+                if environment.world.rng.random() {
+                    environment.world.get_disk_mut(id).cached_catalog =
+                        self.catalog.current.clone();
+                }
+            }
+            Input::Synced => {
+                environment.world.sync_disk(id);
+                self.node
+                    .handle_write_synced(now, environment.world.get_disk_usage(id));
+            }
+            Input::Task(action) => start_task(environment, action),
+            Input::StoreReply(request, reply) => {
+                if let Some(completion) = build_completion(&request, reply) {
+                    self.node.handle_completion(now, completion);
+                }
+            }
+            Input::Completion(completion) => self.node.handle_completion(now, completion),
+            Input::Drain => self.node.start_draining(now),
+            input => unreachable!("a log node received {input:?}"),
+        }
+        self.flush_outputs(environment);
+    }
+}

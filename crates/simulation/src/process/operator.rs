@@ -1,0 +1,112 @@
+//! A client that finishes replica moves and reads random ranges back from every replica.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use walbroker_core::catalog::Change;
+use walbroker_core::links::{LinkEvent, Links};
+use walbroker_core::protocol::{Read, ReplyBody, RequestBody, Response};
+use walbroker_core::{Lsn, NodeId};
+
+use super::sessions::SessionPool;
+use super::{Environment, Input, Process};
+use crate::world::World;
+use crate::{LOG_NODES, SEGMENT_BYTES};
+
+pub(crate) struct OperatorProcess {
+    links: Links,
+    sessions: SessionPool,
+}
+
+impl OperatorProcess {
+    pub(crate) fn new() -> Self {
+        let mut links = Links::default();
+        LOG_NODES
+            .into_iter()
+            .for_each(|node| links.connect_node(node));
+        Self {
+            links,
+            sessions: SessionPool::for_client(),
+        }
+    }
+
+    fn send_requests(&mut self, world: &mut World) {
+        for spec in world.catalog.iter_timelines() {
+            if let Some(replacement) = spec.membership.replacement {
+                self.links
+                    .send_request(replacement.joining, spec.id, RequestBody::GetState);
+            }
+        }
+        if let Some(spec) = world.catalog.iter_timelines().choose(&mut world.rng)
+            && let Some(node) = spec.membership.iter_nodes().choose(&mut world.rng)
+        {
+            let end_lsn = world.get_committed_lsn(spec.id);
+            let lsn = Lsn(end_lsn
+                .0
+                .saturating_sub(world.rng.random_range(0..3 * SEGMENT_BYTES)))
+            .max(spec.start_lsn);
+            let read = Read {
+                request_id: lsn.0,
+                lsn,
+                max_bytes: u32::MAX,
+            };
+            self.links
+                .send_request(node, spec.id, RequestBody::Read(read));
+        }
+    }
+}
+
+fn handle_response(world: &mut World, node: NodeId, response: Response) {
+    match response {
+        Response::Reply {
+            timeline,
+            body: ReplyBody::Read(reply),
+        } if !reply.data.is_empty() => {
+            world.check_committed("a read", timeline, Lsn(reply.request_id), &reply.data);
+        }
+        Response::Reply {
+            timeline,
+            body: ReplyBody::State(state),
+        } if state.progress.is_verified => {
+            let replacement = world
+                .catalog
+                .get_timeline(timeline)
+                .and_then(|spec| spec.membership.replacement);
+            if replacement.is_some_and(|replacement| replacement.joining == node) {
+                world.commit_change(Change::FinishMove {
+                    timeline,
+                    version: state.membership_version,
+                });
+            }
+        }
+        _ => {}
+    }
+}
+
+impl Process for OperatorProcess {
+    fn get_tick_interval(&self) -> Duration {
+        Duration::from_millis(200)
+    }
+
+    fn handle_input(&mut self, environment: &mut Environment<'_>, input: Input) {
+        let mut responses = Vec::new();
+        let handle_link_event = |node, event| match event {
+            LinkEvent::Responses(batch) => {
+                responses.extend(batch.into_iter().map(|response| (node, response)))
+            }
+            event => self.links.set_open(node, event == LinkEvent::Opened),
+        };
+        if let Input::Packet(socket, packet) = input {
+            self.sessions
+                .handle_packet(environment, socket, packet, handle_link_event);
+        } else {
+            self.sessions.handle_tick(environment, handle_link_event);
+            self.send_requests(environment.world);
+        }
+        for (node, response) in responses {
+            handle_response(environment.world, node, response);
+        }
+        self.sessions.execute_commands(environment, &mut self.links);
+    }
+}

@@ -1,0 +1,141 @@
+//! The driver of [`Links`]: connects, detects silence and reconnects.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use walbroker_core::links::{LinkCommand, LinkEvent, Links};
+use walbroker_core::protocol::{Hello, SessionRole};
+use walbroker_core::{Instant, NodeId};
+
+use super::Environment;
+use crate::network::{Packet, Socket};
+
+const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
+
+/// A client's connection to one server.
+#[derive(Default)]
+pub(super) struct Connection {
+    pub(super) socket: Option<Socket>,
+    /// Whether the server has accepted `socket`.
+    pub(super) is_open: bool,
+    /// When to close `socket`, or to connect if there is none.
+    pub(super) deadline: Instant,
+}
+
+impl Connection {
+    pub(super) fn connect_socket(
+        &mut self,
+        environment: &mut Environment<'_>,
+        server: NodeId,
+        hello: Packet,
+    ) {
+        self.socket = Some(
+            environment
+                .world
+                .connect_socket(environment.id.node, server, hello),
+        );
+        self.deadline = environment.now + OPEN_TIMEOUT;
+    }
+
+    /// Returns whether the connection was open.
+    pub(super) fn close_socket(&mut self, environment: &mut Environment<'_>) -> bool {
+        if let Some(socket) = self.socket.take() {
+            environment.world.close_socket(socket);
+        }
+        self.deadline = environment.now + environment.world.draw_duration(MAX_RECONNECT_DELAY);
+        std::mem::take(&mut self.is_open)
+    }
+}
+
+pub(super) struct SessionPool {
+    role: SessionRole,
+    heartbeat_interval: Duration,
+    silence_timeout: Duration,
+    connections: BTreeMap<NodeId, Connection>,
+}
+
+impl SessionPool {
+    pub(super) fn new(
+        role: SessionRole,
+        heartbeat_interval: Duration,
+        silence_timeout: Duration,
+    ) -> Self {
+        Self {
+            role,
+            heartbeat_interval,
+            silence_timeout,
+            connections: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn for_client() -> Self {
+        Self::new(
+            SessionRole::Client { tenant: None },
+            Duration::from_secs(1),
+            Duration::from_secs(3),
+        )
+    }
+
+    pub(super) fn execute_commands(
+        &mut self,
+        environment: &mut Environment<'_>,
+        links: &mut Links,
+    ) {
+        while let Some((node, command)) = links.poll_command() {
+            let connection = self.connections.entry(node).or_default();
+            if let LinkCommand::Send(requests) = command {
+                let socket = connection.socket.filter(|_| connection.is_open);
+                environment.world.check_requests(&requests);
+                environment.world.send_packet(
+                    socket.expect("links: a send on a closed session"),
+                    Packet::Requests(requests),
+                );
+            }
+        }
+    }
+
+    pub(super) fn handle_tick(
+        &mut self,
+        environment: &mut Environment<'_>,
+        mut handle_event: impl FnMut(NodeId, LinkEvent),
+    ) {
+        for (&target, connection) in &mut self.connections {
+            if environment.now < connection.deadline {
+                continue;
+            }
+            if connection.socket.is_none() {
+                let cluster = environment.world.catalog.get_cluster_id();
+                let hello = Hello {
+                    cluster,
+                    target,
+                    role: self.role,
+                    heartbeat_interval: self.heartbeat_interval,
+                };
+                connection.connect_socket(environment, target, Packet::Hello(hello));
+            } else if connection.close_socket(environment) {
+                handle_event(target, LinkEvent::Closed);
+            }
+        }
+    }
+
+    pub(super) fn handle_packet(
+        &mut self,
+        environment: &mut Environment<'_>,
+        socket: Socket,
+        packet: Packet,
+        mut handle_event: impl FnMut(NodeId, LinkEvent),
+    ) {
+        let node = environment.world.get_socket_node(socket.get_peer());
+        let connection = self.connections.entry(node).or_default();
+        if let Packet::Responses(responses) = packet {
+            connection.deadline = environment.now + self.silence_timeout;
+            if !std::mem::replace(&mut connection.is_open, true) {
+                handle_event(node, LinkEvent::Opened);
+            }
+            handle_event(node, LinkEvent::Responses(responses));
+        } else if connection.close_socket(environment) {
+            handle_event(node, LinkEvent::Closed);
+        }
+    }
+}

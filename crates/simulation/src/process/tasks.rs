@@ -1,0 +1,93 @@
+//! The actions of a log node that wait for its disk or the object store.
+
+use walbroker_core::log_node::{Action, Completion, UploadOutcome};
+
+use super::{Environment, Input};
+use crate::store::{StoreReply, StoreRequest, TailObject};
+
+/// Reads the task's bytes, and then either completes it or sends its store request.
+pub(super) fn start_task(environment: &mut Environment<'_>, action: Action) {
+    match build_request(environment, action) {
+        Ok(request) => environment
+            .world
+            .send_store_request(environment.id, request),
+        Err(completion) => environment.defer_input(Input::Completion(completion)),
+    }
+}
+
+fn build_request(
+    environment: &mut Environment<'_>,
+    action: Action,
+) -> Result<StoreRequest, Completion> {
+    let (world, node) = (&mut *environment.world, environment.id.node);
+    match action {
+        Action::Read { task, plan } => Err(Completion::Read {
+            task,
+            result: world
+                .read_plan(node, &plan)
+                .ok_or_else(|| "read failed".to_owned()),
+        }),
+        Action::Upload { plan, segment, .. } => {
+            let timeline = plan.timeline;
+            let data = world.read_plan(node, &plan).ok_or(Completion::Upload {
+                timeline,
+                segment,
+                outcome: UploadOutcome::Failed,
+            })?;
+            world.check_segment(timeline, segment, &data);
+            Ok(StoreRequest::PutSegment(timeline, segment, data))
+        }
+        Action::Offload { tail, plans } => {
+            let parts: Option<Vec<_>> = plans
+                .iter()
+                .map(|plan| world.read_plan(node, plan))
+                .collect();
+            let data = parts
+                .ok_or(Completion::Offload { is_stored: false })?
+                .concat()
+                .into();
+            let ranges = plans
+                .into_iter()
+                .map(|plan| (plan.timeline, plan.range))
+                .collect();
+            Ok(StoreRequest::PutTail(
+                node,
+                tail,
+                TailObject { data, ranges },
+            ))
+        }
+        Action::ListTails => Ok(StoreRequest::ListTails(node)),
+        Action::ProbeStore => Ok(StoreRequest::Probe),
+        Action::DeleteTail(tail) => Ok(StoreRequest::DeleteTail(node, tail)),
+        action => panic!("node {node} has the unexpected action {action:?}"),
+    }
+}
+
+pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Option<Completion> {
+    let is_success = matches!(reply, StoreReply::Success);
+    match (request, reply) {
+        (&StoreRequest::PutSegment(timeline, segment, _), reply) => {
+            let outcome = match reply {
+                StoreReply::Success => UploadOutcome::Stored,
+                StoreReply::Conflict => UploadOutcome::Mismatch,
+                _ => UploadOutcome::Failed,
+            };
+            Some(Completion::Upload {
+                timeline,
+                segment,
+                outcome,
+            })
+        }
+        (StoreRequest::PutTail(..), _) => Some(Completion::Offload {
+            is_stored: is_success,
+        }),
+        (StoreRequest::ListTails(_), StoreReply::Tails(tails)) => {
+            Some(Completion::ListTails(Some(tails)))
+        }
+        (StoreRequest::ListTails(_), _) => Some(Completion::ListTails(None)),
+        (StoreRequest::Probe, _) => Some(Completion::ProbeStore {
+            is_writable: is_success,
+        }),
+        _ => None,
+    }
+}

@@ -1,0 +1,158 @@
+//! Random runs. A seed determines the settings, the load and the faults.
+//!
+//! Three of four seeds inject faults anywhere, and check safety and convergence. The fourth keeps
+//! its faults to one log node, the brokers and the writers, and also checks the time limits of P2
+//! and P3 while the faults last.
+
+mod deadlines;
+mod operations;
+mod runner;
+
+use std::time::Duration;
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use walbroker_core::log_node::LogNodeSettings;
+use walbroker_core::{NodeId, TimelineId};
+
+use self::deadlines::Deadlines;
+use self::operations::{OPERATIONS, Repair};
+pub use self::runner::{SeedResults, run_seeds};
+use crate::{Coverage, LOG_NODES, SEGMENT_BYTES, Simulation, SimulationSettings, WRITERS};
+
+struct RandomRun {
+    simulation: Simulation,
+    /// Separate from the world's generator, so that a change in the number of packets does not
+    /// change the schedule of faults.
+    rng: Xoshiro256PlusPlus,
+    /// The only log node with faults, in a run that checks deadlines.
+    faulty_node: Option<NodeId>,
+    repairs: Vec<(Duration, Repair)>,
+}
+
+/// Runs one seed and returns the paths that it reached.
+///
+/// # Panics
+/// If a promise is violated.
+pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let faulty_node = (seed % 4 == 3).then_some(LOG_NODES[0]);
+    let settings = SimulationSettings {
+        is_traced,
+        ..draw_settings(&mut rng, faulty_node.is_none())
+    };
+    let mut run = RandomRun {
+        simulation: Simulation::new(settings),
+        rng,
+        faulty_node,
+        repairs: Vec::new(),
+    };
+    run.simulation
+        .world
+        .trace_line(format_args!("{settings:?}"));
+    run.inject_faults();
+    run.heal_fleet();
+    run.simulation.check_convergence();
+    let mut world = run.simulation.world;
+    world.coverage.add_count("run.events", world.event_count);
+    world.coverage.add_count("run.seconds", world.now.as_secs());
+    world.coverage
+}
+
+fn draw_item<T: Copy>(rng: &mut Xoshiro256PlusPlus, items: &[T]) -> T {
+    *items.choose(rng).expect("items is not empty")
+}
+
+fn draw_settings(rng: &mut Xoshiro256PlusPlus, has_disk_pressure: bool) -> SimulationSettings {
+    let defaults = SimulationSettings::default();
+    let budgets = [
+        defaults.disk_budget_bytes,
+        4 * SEGMENT_BYTES,
+        12 * SEGMENT_BYTES,
+    ];
+    SimulationSettings {
+        seed: rng.random(),
+        broker_count: rng.random_range(1..=2),
+        max_latency: Duration::from_millis(draw_item(rng, &[1, 10, 60])),
+        disk_budget_bytes: if has_disk_pressure {
+            draw_item(rng, &budgets)
+        } else {
+            defaults.disk_budget_bytes
+        },
+        checkpoint_interval: Duration::from_millis(draw_item(rng, &[200, 1000, 4000])),
+        log_node: LogNodeSettings {
+            cache_bytes: draw_item(rng, &[0, 2000, defaults.log_node.cache_bytes]),
+            transfer_bytes: draw_item(rng, &[4 * SEGMENT_BYTES, defaults.log_node.transfer_bytes]),
+            ..defaults.log_node
+        },
+        ..defaults
+    }
+}
+
+impl RandomRun {
+    fn inject_faults(&mut self) {
+        for _ in 0..self.rng.random_range(1..=4) {
+            self.create_timeline();
+        }
+        // A run that omits most operations reaches deeper states with the remaining ones.
+        let operation_count = self.rng.random_range(2..=OPERATIONS.len());
+        let operations = Vec::from_iter(OPERATIONS.sample(&mut self.rng, operation_count).copied());
+        let steps_per_operation = self.draw_item(&[4, 12, 40]);
+        let steps_per_append = self.draw_item(&[1, 2, 20]);
+        let duration = Duration::from_secs(if self.faulty_node.is_some() { 45 } else { 20 });
+        let mut deadlines = Deadlines::default();
+        while self.simulation.world.now < duration {
+            let step = self.draw_millis(100);
+            self.simulation.run_for(step);
+            self.apply_repairs(self.simulation.world.now);
+            if self.rng.random_ratio(1, steps_per_append) {
+                self.write_timeline();
+            }
+            if self.rng.random_ratio(1, steps_per_operation) {
+                // The operation then meets the append in flight.
+                let latency = self.simulation.world.draw_latency();
+                self.simulation.run_for(latency.min(step) * 3);
+                self.draw_item(&operations)(self);
+            }
+            if self.faulty_node.is_some() {
+                deadlines.check_deadlines(&mut self.simulation);
+            }
+        }
+    }
+
+    fn write_timeline(&mut self) {
+        let (timeline, writer) = (self.draw_timeline(), self.draw_item(&WRITERS));
+        let byte_count = self.rng.random_range(1..=SEGMENT_BYTES / 2);
+        if !WRITERS
+            .iter()
+            .any(|&writer| self.simulation.has_writer(writer, timeline))
+        {
+            self.simulation.open_timeline(writer, timeline);
+        }
+        for writer in WRITERS {
+            self.simulation.append_bytes(writer, timeline, byte_count);
+        }
+    }
+
+    fn draw_item<T: Copy>(&mut self, items: &[T]) -> T {
+        draw_item(&mut self.rng, items)
+    }
+
+    fn draw_millis(&mut self, max_millis: u64) -> Duration {
+        Duration::from_micros(self.rng.random_range(0..=max_millis * 1000))
+    }
+
+    fn list_timelines(&self) -> Vec<TimelineId> {
+        self.simulation
+            .world
+            .catalog
+            .iter_timelines()
+            .map(|spec| spec.id)
+            .collect()
+    }
+
+    fn draw_timeline(&mut self) -> TimelineId {
+        self.draw_item(&self.list_timelines())
+    }
+}

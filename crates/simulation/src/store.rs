@@ -1,0 +1,221 @@
+//! The object store: segments, offloaded tails and checkpoint manifests.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::RngExt;
+use walbroker_core::log_node::{ReadPart, ReadPlan};
+use walbroker_core::storage::TailId;
+use walbroker_core::{Lsn, NodeId, SegmentIndex, Term, TimelineId};
+
+use crate::process::Input;
+use crate::world::{Event, ProcessId, World};
+use crate::{Fault, SEGMENT_BYTES};
+
+/// The longest time after its failure at which a request can still take effect.
+const MAX_LATE_DELAY: Duration = Duration::from_secs(8);
+
+/// How the object store treats one node's requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreFault {
+    /// Every request fails and has no effect.
+    Refusal,
+    /// Half of the requests fail, and half of those still take effect later.
+    Intermittent,
+    /// Every write takes effect and reports a failure.
+    LostReply,
+    /// Every write takes this long.
+    Latency(Duration),
+}
+
+/// The checkpoint state of a timeline. Each simulated timeline has its own shard.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Manifest {
+    pub(crate) claim: u64,
+    pub(crate) lsn: Lsn,
+    pub(crate) term: Term,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct TailObject {
+    pub(crate) data: Bytes,
+    pub(crate) ranges: Vec<(TimelineId, Range<Lsn>)>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum StoreRequest {
+    PutSegment(TimelineId, SegmentIndex, Bytes),
+    PutTail(NodeId, TailId, TailObject),
+    DeleteTail(NodeId, TailId),
+    ListTails(NodeId),
+    Probe,
+    Claim(TimelineId),
+    Checkpoint(TimelineId, Manifest),
+}
+
+#[derive(Debug)]
+pub(crate) enum StoreReply {
+    Success,
+    Failure,
+    /// A conditional write met other content.
+    Conflict,
+    Tails(Vec<TailId>),
+    Claimed(Manifest),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct ObjectStore {
+    pub(crate) segments: BTreeMap<(TimelineId, SegmentIndex), Bytes>,
+    pub(crate) tails: BTreeMap<(NodeId, TailId), TailObject>,
+    pub(crate) manifests: BTreeMap<TimelineId, Manifest>,
+}
+
+impl ObjectStore {
+    pub(crate) fn list_tails(&self, node: NodeId) -> Vec<TailId> {
+        self.tails
+            .keys()
+            .filter(|key| key.0 == node)
+            .map(|key| key.1)
+            .collect()
+    }
+
+    fn apply_request(&mut self, request: StoreRequest) -> StoreReply {
+        match request {
+            StoreRequest::PutSegment(timeline, segment, data) => {
+                if *self
+                    .segments
+                    .entry((timeline, segment))
+                    .or_insert(data.clone())
+                    != data
+                {
+                    return StoreReply::Conflict;
+                }
+            }
+            StoreRequest::PutTail(node, tail, object) => {
+                drop(self.tails.insert((node, tail), object))
+            }
+            StoreRequest::DeleteTail(node, tail) => drop(self.tails.remove(&(node, tail))),
+            StoreRequest::ListTails(node) => return StoreReply::Tails(self.list_tails(node)),
+            StoreRequest::Probe => {}
+            StoreRequest::Claim(timeline) => {
+                let manifest = self.manifests.entry(timeline).or_default();
+                manifest.claim += 1;
+                return StoreReply::Claimed(*manifest);
+            }
+            StoreRequest::Checkpoint(timeline, manifest) => {
+                if self.manifests[&timeline].claim != manifest.claim {
+                    return StoreReply::Conflict;
+                }
+                // A late checkpoint loses its conditional create to the one that superseded it.
+                if manifest.lsn > self.manifests[&timeline].lsn {
+                    self.manifests.insert(timeline, manifest);
+                }
+            }
+        }
+        StoreReply::Success
+    }
+}
+
+impl World {
+    /// Answers with [`Input::StoreReply`].
+    pub(crate) fn send_store_request(&mut self, process: ProcessId, request: StoreRequest) {
+        let latency = self.draw_latency();
+        let (effect_delay, has_failed) = match self.find_store_fault(process.node) {
+            Some(StoreFault::Refusal) => (None, true),
+            Some(StoreFault::LostReply) => (Some(latency), true),
+            Some(StoreFault::Latency(delay)) => (Some(delay), false),
+            Some(StoreFault::Intermittent) if self.rng.random() => (
+                self.rng
+                    .random::<bool>()
+                    .then(|| self.draw_duration(MAX_LATE_DELAY)),
+                true,
+            ),
+            Some(StoreFault::Intermittent) | None => (Some(latency), false),
+        };
+        if let Some(delay) = effect_delay {
+            self.schedule_event(
+                delay,
+                Event::Store(request.clone(), (!has_failed).then_some(process)),
+            );
+        }
+        if has_failed {
+            self.schedule_input(
+                latency,
+                process,
+                Input::StoreReply(request, StoreReply::Failure),
+            );
+        }
+    }
+
+    pub(crate) fn execute_store_request(
+        &mut self,
+        request: StoreRequest,
+        process: Option<ProcessId>,
+    ) {
+        if let StoreRequest::PutSegment(timeline, segment, _) = request
+            && self.store.segments.contains_key(&(timeline, segment))
+        {
+            self.coverage.count_path("store.duplicate_upload");
+        }
+        let reply = self.store.apply_request(request.clone());
+        let latency = self.draw_latency();
+        match process {
+            Some(process) => {
+                self.schedule_input(latency, process, Input::StoreReply(request, reply))
+            }
+            None => self.coverage.count_path("store.write_after_failure"),
+        }
+    }
+
+    /// Returns whether a read by `node` succeeds now.
+    pub(crate) fn draw_store_success(&mut self, node: NodeId) -> bool {
+        match self.find_store_fault(node) {
+            Some(StoreFault::Refusal) => false,
+            Some(StoreFault::Intermittent) => self.rng.random(),
+            _ => true,
+        }
+    }
+
+    /// Returns `None` if a part of `plan` is absent or the object store fails.
+    pub(crate) fn read_plan(&mut self, node: NodeId, plan: &ReadPlan) -> Option<Bytes> {
+        let is_local = plan
+            .parts
+            .iter()
+            .all(|part| matches!(part, ReadPart::Disk(_)));
+        if !is_local && !self.draw_store_success(node) {
+            return None;
+        }
+        let mut data = Vec::new();
+        for part in &plan.parts {
+            self.coverage.count_variant("read", part);
+            data.extend_from_slice(match part {
+                ReadPart::Disk(range) => self.disks[&node]
+                    .logs
+                    .get(&plan.timeline)?
+                    .read_range(range.clone())?,
+                ReadPart::Segment(range) => {
+                    let segment = self
+                        .store
+                        .segments
+                        .get(&(plan.timeline, SegmentIndex(range.start.0 / SEGMENT_BYTES)))?;
+                    &segment[(range.start.0 % SEGMENT_BYTES) as usize..]
+                        [..(range.end - range.start) as usize]
+                }
+                ReadPart::Tail(tail, range) => {
+                    &self.store.tails.get(&(node, *tail))?.data
+                        [range.start as usize..range.end as usize]
+                }
+            });
+        }
+        Some(data.into())
+    }
+
+    fn find_store_fault(&self, node: NodeId) -> Option<StoreFault> {
+        self.faults.iter().find_map(|fault| match *fault {
+            Fault::Store(target, fault) if target == node => Some(fault),
+            _ => None,
+        })
+    }
+}
