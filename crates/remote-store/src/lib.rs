@@ -20,6 +20,8 @@
 
 mod catalog;
 
+pub mod checkpoints;
+
 mod envelope;
 
 mod error;

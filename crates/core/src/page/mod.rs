@@ -1,10 +1,20 @@
 //! Page records, and the decisions of a page server.
 
 mod applied_log;
+mod checkpoint;
+mod compaction;
+mod delta;
+mod ownership;
 mod record;
+mod replay;
 
 pub use applied_log::{AppliedLogDecoder, AppliedLogEncoder, AppliedLogError, AppliedRange};
+pub use checkpoint::{Checkpoint, ReplayPosition, TimelineCheckpoint};
+pub use compaction::{RunSize, plan_compaction};
+pub use delta::{DeltaMerger, PageDelta, apply_delta, is_valid_delta};
+pub use ownership::{PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, may_claim_shard};
 pub use record::{MAX_RECORD_BYTES, RECORD_OVERHEAD_BYTES, Record, RecordDecoder, RecordError};
+pub use replay::{ApplyOutcome, CheckpointTicket, RecentPage, Replay, ReplaySettings};
 
 /// The size of a page in bytes. A page that no record has changed is all zeros.
 pub const PAGE_SIZE: usize = 8192;

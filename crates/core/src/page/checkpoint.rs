@@ -1,0 +1,44 @@
+//! The content of a shard's checkpoint.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{PageDelta, RecordDecoder};
+use crate::{Lsn, Term, TimelineId};
+
+/// Everything but the pages that is needed to continue replaying a timeline.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplayPosition {
+    pub timeline: TimelineId,
+    /// The end of the consumed bytes, which may lie inside a record.
+    pub lsn: Lsn,
+    /// The term of the last chunk.
+    pub term: Term,
+    /// Holds the partial record below `lsn`, so that a torn record does not hold trimming back.
+    pub decoder: RecordDecoder,
+}
+
+/// One timeline's position, and its page changes since the previous checkpoint.
+#[derive(Clone, Debug, Default)]
+pub struct TimelineCheckpoint {
+    pub position: ReplayPosition,
+    pub pages: BTreeMap<u32, PageDelta>,
+}
+
+/// The changes of a shard since its previous checkpoint.
+#[derive(Clone, Debug, Default)]
+pub struct Checkpoint {
+    /// All timelines of the shard, in id order. One that is absent has been deleted.
+    pub timelines: Vec<TimelineCheckpoint>,
+}
+
+impl Checkpoint {
+    pub(super) fn find_delta(&self, timeline: TimelineId, page_number: u32) -> Option<&PageDelta> {
+        let index = self
+            .timelines
+            .binary_search_by_key(&timeline, |entry| entry.position.timeline)
+            .ok()?;
+        self.timelines[index].pages.get(&page_number)
+    }
+}

@@ -1,0 +1,205 @@
+//! Changes to one page.
+//!
+//! An encoded delta is a sequence of patches, each `offset (2) | length (2) | data`. A later patch
+//! overwrites an earlier one, so concatenating deltas composes them. A page image is a delta with
+//! one patch over the whole page.
+
+use super::PAGE_SIZE;
+
+const PATCH_HEADER_BYTES: usize = 4;
+
+/// A delta of this size is merged instead of grown, which bounds a hot page's memory and read time.
+const MERGE_THRESHOLD_BYTES: usize = 2 * PAGE_SIZE;
+
+/// The updates of one page since a checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PageDelta {
+    encoded: Vec<u8>,
+}
+
+impl PageDelta {
+    /// Overwrites the bytes from `offset` with `data`.
+    ///
+    /// # Panics
+    /// If `data` extends beyond the page.
+    pub fn push_patch(&mut self, offset: u16, data: &[u8]) {
+        assert!(usize::from(offset) + data.len() <= PAGE_SIZE);
+        let patch_bytes = PATCH_HEADER_BYTES + data.len();
+        let length = self.encoded.len();
+        if length >= MERGE_THRESHOLD_BYTES && length + patch_bytes > self.encoded.capacity() {
+            let mut merger = DeltaMerger::default();
+            merger.add_delta(&self.encoded);
+            self.encoded.clear();
+            merger.write_delta(&mut self.encoded);
+            // As much free space as content keeps the cost of merging constant per byte.
+            self.encoded.reserve(self.encoded.len());
+        }
+        write_patch(&mut self.encoded, offset.into(), data);
+    }
+
+    /// Returns the encoded delta.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.encoded
+    }
+
+    pub(super) fn get_allocated_bytes(&self) -> usize {
+        self.encoded.capacity()
+    }
+}
+
+/// Combines deltas of one page into a delta without overwritten bytes.
+#[derive(Clone, Debug)]
+pub struct DeltaMerger {
+    page: [u8; PAGE_SIZE],
+    /// One bit for each byte of `page` that a patch has written.
+    coverage: [u64; PAGE_SIZE / 64],
+}
+
+impl Default for DeltaMerger {
+    fn default() -> Self {
+        Self {
+            page: [0; _],
+            coverage: [0; _],
+        }
+    }
+}
+
+impl DeltaMerger {
+    /// Adds a delta that is newer than those added before.
+    pub fn add_delta(&mut self, mut delta: &[u8]) {
+        while let Some((mut start, data)) = take_patch(&mut delta) {
+            let end = start + data.len();
+            self.page[start..end].copy_from_slice(data);
+            while start < end {
+                let bit_count = (64 - start % 64).min(end - start);
+                self.coverage[start / 64] |= u64::MAX >> (64 - bit_count) << (start % 64);
+                start += bit_count;
+            }
+        }
+    }
+
+    /// Returns the combined delta and resets the merger. `is_base` states that the page has no
+    /// older delta, which allows a page image if that is smaller.
+    pub fn take_delta(&mut self, is_base: bool) -> Vec<u8> {
+        let mut delta = Vec::new();
+        self.write_delta(&mut delta);
+        self.coverage.fill(0);
+        if is_base && delta.len() > PATCH_HEADER_BYTES + PAGE_SIZE {
+            self.page.fill(0);
+            apply_delta(&delta, &mut self.page);
+            delta.clear();
+            write_patch(&mut delta, 0, &self.page);
+        }
+        delta
+    }
+
+    fn write_delta(&self, output: &mut Vec<u8>) {
+        let mut start = self.find_byte(0, true);
+        while start < PAGE_SIZE {
+            let end = self.find_byte(start, false);
+            write_patch(output, start, &self.page[start..end]);
+            start = self.find_byte(end, true);
+        }
+    }
+
+    /// Returns the first offset from `offset` whose coverage is `is_covered`, or the page size.
+    fn find_byte(&self, mut offset: usize, is_covered: bool) -> usize {
+        while let Some(&word) = self.coverage.get(offset / 64) {
+            let matches = (if is_covered { word } else { !word }) >> (offset % 64);
+            if matches != 0 {
+                return offset + matches.trailing_zeros() as usize;
+            }
+            offset += 64 - offset % 64;
+        }
+        PAGE_SIZE
+    }
+}
+
+/// Writes the patches of an encoded delta into `page`.
+pub fn apply_delta(mut delta: &[u8], page: &mut [u8; PAGE_SIZE]) {
+    while let Some((offset, data)) = take_patch(&mut delta) {
+        page[offset..][..data.len()].copy_from_slice(data);
+    }
+}
+
+/// Returns whether `delta` consists of whole patches that lie within a page.
+pub fn is_valid_delta(mut delta: &[u8]) -> bool {
+    while take_patch(&mut delta).is_some() {}
+    delta.is_empty()
+}
+
+fn write_patch(output: &mut Vec<u8>, offset: usize, data: &[u8]) {
+    output.reserve(PATCH_HEADER_BYTES + data.len());
+    output.extend_from_slice(&(offset as u16).to_le_bytes());
+    output.extend_from_slice(&(data.len() as u16).to_le_bytes());
+    output.extend_from_slice(data);
+}
+
+fn take_patch<'a>(delta: &mut &'a [u8]) -> Option<(usize, &'a [u8])> {
+    let (offset, rest) = delta.split_first_chunk()?;
+    let (length, rest) = rest.split_first_chunk()?;
+    let offset = usize::from(u16::from_le_bytes(*offset));
+    let (data, rest) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
+    if offset + data.len() > PAGE_SIZE {
+        return None;
+    }
+    *delta = rest;
+    Some((offset, data))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::page::create_proptest_config;
+
+    proptest! {
+        #![proptest_config(create_proptest_config())]
+
+        #[test]
+        fn merging_preserves_the_page(
+            patches in vec((0..PAGE_SIZE, 0..PAGE_SIZE, 0..13u32, any::<u8>()), 0..200),
+            is_base: bool,
+        ) {
+            let older_page = [u8::from(!is_base); PAGE_SIZE];
+            let mut expected = older_page;
+            let mut delta = PageDelta::default();
+            for (offset, length, shift, value) in patches {
+                let data = vec![value; (length >> shift).min(PAGE_SIZE - offset)];
+                expected[offset..][..data.len()].copy_from_slice(&data);
+                delta.push_patch(offset as u16, &data);
+                prop_assert!(delta.get_allocated_bytes() <= 8 * PAGE_SIZE);
+            }
+            let mut merger = DeltaMerger::default();
+            merger.add_delta(delta.as_bytes());
+            for encoded in [delta.as_bytes(), &merger.take_delta(is_base)] {
+                let mut page = older_page;
+                apply_delta(encoded, &mut page);
+                prop_assert!(is_valid_delta(encoded) && page == expected);
+            }
+            prop_assert!(merger.take_delta(is_base).is_empty());
+        }
+    }
+
+    #[test]
+    fn fragmented_base_becomes_an_image() {
+        let mut delta = PageDelta::default();
+        for offset in (0..PAGE_SIZE as u16).step_by(2) {
+            delta.push_patch(offset, &[9]);
+        }
+        let mut merger = DeltaMerger::default();
+        merger.add_delta(delta.as_bytes());
+        assert_eq!(
+            merger.take_delta(true)[PATCH_HEADER_BYTES..],
+            [9, 0].repeat(PAGE_SIZE / 2)
+        );
+    }
+
+    #[test]
+    fn truncated_or_overlong_patch_is_invalid() {
+        assert!(!is_valid_delta(&[0, 0, 2, 0, 9]));
+        assert!(!is_valid_delta(&[0xFF, 0x1F, 2, 0, 9, 9]));
+    }
+}

@@ -1,0 +1,258 @@
+//! Decides which page server owns which shard.
+//!
+//! A wrong move costs time but no data, because the manifest chain fences the previous owner.
+//! Liveness is judged by direct probes, so the broker has no influence.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::catalog::{Catalog, Change, NodeSpec, NodeState, ShardSpec};
+use crate::progress::NodeRole;
+use crate::{CatalogVersion, Generation, NodeId, ShardId};
+
+/// The interval between probe rounds, and the timeout of a probe.
+pub const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The consecutive silent rounds after which a peer is down. A restart takes fewer. Counting
+/// rounds instead of time keeps the server's own pause from counting against its peers.
+const FAILURE_ROUND_COUNT: u32 = 5;
+
+// One round passes before the first failed probe, and 4 s remain to claim and replay a shard.
+const _: () = assert!((FAILURE_ROUND_COUNT as u64 + 1) * PROBE_INTERVAL.as_secs() + 4 <= 10);
+
+/// Replaces [`FAILURE_ROUND_COUNT`] after a silent peer has taken this server's shards. Servers
+/// that are cut off only from each other would otherwise take all shards in turn.
+const CONTESTED_ROUND_COUNT: u32 = 60;
+
+/// A server takes shards from live peers only after this many connected rounds in a row.
+const STABLE_ROUND_COUNT: u32 = 2;
+
+/// Returns whether the process with `node` and `generation` may claim the manifest that follows
+/// one written at `manifest_version` of the catalog.
+///
+/// A catalog at least that new knows every assignment and restart that the manifest's writer knew,
+/// so a superseded owner cannot claim the shard back. It also has each timeline of the checkpoint
+/// that is not deleted, so the claimant drops no live timeline.
+pub fn may_claim_shard(
+    catalog: &Catalog,
+    shard: ShardId,
+    node: NodeId,
+    generation: Generation,
+    manifest_version: CatalogVersion,
+) -> bool {
+    catalog.get_version() >= manifest_version
+        && catalog
+            .get_shard(shard)
+            .is_some_and(|spec| spec.owner == node)
+        && catalog
+            .get_node(node)
+            .is_some_and(|spec| spec.generation == generation)
+}
+
+/// A peer's answer to a probe.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ProbeReply {
+    pub accepts_shards: bool,
+    /// The page servers that answered the peer's last round.
+    pub reachable_peers: Vec<NodeId>,
+}
+
+/// The result of probing all peers once.
+#[derive(Clone, Debug, Default)]
+pub struct ProbeRound {
+    pub replies: BTreeMap<NodeId, ProbeReply>,
+    /// The active log nodes that answered, if [`PeerMonitor::needs_log_node_probes`].
+    pub reachable_log_node_count: usize,
+    /// False while this server shuts down or cannot commit checkpoints.
+    pub accepts_shards: bool,
+}
+
+/// One page server's view of its peers, and the shard moves that follow from it.
+#[derive(Clone, Debug, Default)]
+pub struct PeerMonitor {
+    node: NodeId,
+    round: ProbeRound,
+    has_peer_majority: bool,
+    connected_round_count: u32,
+    /// For each peer that missed the last round, the connected rounds that it missed in a row.
+    silent_round_counts: BTreeMap<NodeId, u32>,
+    contested_peers: BTreeSet<NodeId>,
+    owned_shards: BTreeSet<ShardId>,
+}
+
+impl PeerMonitor {
+    /// Creates the monitor of page server `node`.
+    pub fn new(node: NodeId) -> Self {
+        Self {
+            node,
+            has_peer_majority: true,
+            ..Self::default()
+        }
+    }
+
+    /// Iterates over the page servers to probe.
+    pub fn iter_peers<'a>(
+        &self,
+        catalog: &'a Catalog,
+    ) -> impl Iterator<Item = &'a NodeSpec> + use<'a> {
+        let node = self.node;
+        catalog.iter_nodes().filter(move |spec| {
+            spec.role == NodeRole::PageServer && spec.state != NodeState::Removed && spec.id != node
+        })
+    }
+
+    /// Returns whether the next round must probe the log nodes too. A server that reaches no
+    /// majority of page servers needs them to tell its own isolation from its peers' failure.
+    pub fn needs_log_node_probes(&self) -> bool {
+        !self.has_peer_majority
+    }
+
+    /// Records a round that probed the peers in `catalog`.
+    pub fn handle_round(&mut self, catalog: &Catalog, round: ProbeRound) {
+        let peers = self.iter_peers(catalog).map(|peer| peer.id);
+        let silent_peers: BTreeSet<_> = peers
+            .filter(|peer| !round.replies.contains_key(peer))
+            .collect();
+        let log_node_count = catalog.iter_active_nodes(NodeRole::LogNode).count();
+        self.has_peer_majority = round.replies.len() + 1 > silent_peers.len();
+        let is_connected =
+            self.has_peer_majority || 2 * round.reachable_log_node_count > log_node_count;
+        let count_round = |count: u32| {
+            if is_connected {
+                count.saturating_add(1)
+            } else {
+                0
+            }
+        };
+        self.connected_round_count = count_round(self.connected_round_count);
+        self.silent_round_counts = silent_peers
+            .iter()
+            .map(|&peer| {
+                (
+                    peer,
+                    count_round(self.silent_round_counts.get(&peer).copied().unwrap_or(0)),
+                )
+            })
+            .collect();
+
+        self.contested_peers
+            .retain(|peer| silent_peers.contains(peer));
+        if catalog.iter_shards().any(|shard| {
+            self.owned_shards.contains(&shard.id) && silent_peers.contains(&shard.owner)
+        }) {
+            self.silent_round_counts
+                .values_mut()
+                .for_each(|count| *count = 0);
+            self.contested_peers = silent_peers;
+        }
+        self.owned_shards = catalog.iter_owned_shards(self.node).collect();
+        self.round = round;
+    }
+
+    /// Spreads the shards of failed peers over the live servers. If there are none, takes shards
+    /// from live peers until this server has its share.
+    pub fn plan_moves(&self, catalog: &Catalog) -> Vec<Change> {
+        let changes = self.spread_shards(catalog, |owner| self.is_down(owner));
+        if changes.is_empty() && self.connected_round_count >= STABLE_ROUND_COUNT {
+            return self.take_fair_share(catalog);
+        }
+        changes
+    }
+
+    /// Spreads this server's shards over its live peers, after a round without `accepts_shards`.
+    pub fn plan_handover(&self, catalog: &Catalog) -> Vec<Change> {
+        self.spread_shards(catalog, |owner| owner == self.node)
+    }
+
+    fn is_down(&self, peer: NodeId) -> bool {
+        let limit = if self.contested_peers.contains(&peer) {
+            CONTESTED_ROUND_COUNT
+        } else {
+            FAILURE_ROUND_COUNT
+        };
+        self.silent_round_counts
+            .get(&peer)
+            .is_some_and(|&count| count >= limit)
+            && !self
+                .round
+                .replies
+                .values()
+                .any(|reply| reply.reachable_peers.contains(&peer))
+    }
+
+    /// Returns the shard count of each server that may receive shards.
+    fn count_recipient_shards(&self, catalog: &Catalog) -> BTreeMap<NodeId, usize> {
+        let accepts_shards = |node: &NodeId| match self.round.replies.get(node) {
+            Some(reply) => reply.accepts_shards,
+            None => *node == self.node && self.round.accepts_shards,
+        };
+        let servers = catalog
+            .iter_active_nodes(NodeRole::PageServer)
+            .map(|spec| spec.id);
+        let mut counts: BTreeMap<_, _> = servers
+            .filter(accepts_shards)
+            .map(|node| (node, 0))
+            .collect();
+        for shard in catalog.iter_shards() {
+            counts.entry(shard.owner).and_modify(|count| *count += 1);
+        }
+        counts
+    }
+
+    fn spread_shards(&self, catalog: &Catalog, is_leaving: impl Fn(NodeId) -> bool) -> Vec<Change> {
+        let mut counts = self.count_recipient_shards(catalog);
+        let assign_shard = |shard: &ShardSpec| {
+            let (&owner, count) = counts
+                .iter_mut()
+                .min_by_key(|(node, count)| (**count, **node != shard.first_owner))?;
+            *count += 1;
+            Some(Change::AssignShard {
+                shard: shard.id,
+                owner,
+            })
+        };
+        catalog
+            .iter_shards()
+            .filter(|shard| is_leaving(shard.owner))
+            .filter_map(assign_shard)
+            .collect()
+    }
+
+    /// Each move reduces the sum of the squared shard counts, so the servers' moves come to an end.
+    fn take_fair_share(&self, catalog: &Catalog) -> Vec<Change> {
+        let mut counts = self.count_recipient_shards(catalog);
+        let Some(own_count) = counts.remove(&self.node) else {
+            return Vec::new();
+        };
+        let mut taken_shards = BTreeSet::new();
+        while let Some(shard) = catalog
+            .iter_shards()
+            .filter(|shard| !taken_shards.contains(&shard.id))
+            .filter(|shard| {
+                counts
+                    .get(&shard.owner)
+                    .is_some_and(|&count| count > own_count + taken_shards.len() + 1)
+            })
+            .max_by_key(|shard| {
+                (
+                    shard.first_owner == self.node,
+                    counts[&shard.owner],
+                    shard.first_owner != shard.owner,
+                )
+            })
+        {
+            counts.entry(shard.owner).and_modify(|count| *count -= 1);
+            taken_shards.insert(shard.id);
+        }
+        taken_shards
+            .into_iter()
+            .map(|shard| Change::AssignShard {
+                shard,
+                owner: self.node,
+            })
+            .collect()
+    }
+}

@@ -1,0 +1,159 @@
+use super::*;
+use crate::catalog::NodeRegistration;
+
+const LOG_NODES: [u32; 3] = [101, 102, 103];
+
+/// Page servers `0..count`, which all reach the catalog.
+struct Fleet {
+    catalog: Catalog,
+    monitors: Vec<PeerMonitor>,
+    move_count: usize,
+}
+
+impl Fleet {
+    fn new(count: u32) -> Self {
+        let register_node = |id| {
+            Change::RegisterNode(NodeRegistration {
+                id: NodeId(id),
+                role: if id < count {
+                    NodeRole::PageServer
+                } else {
+                    NodeRole::LogNode
+                },
+                rack: format!("rack-{id}"),
+                address: format!("node-{id}:1"),
+            })
+        };
+        let mut catalog = Catalog::new(1.into());
+        catalog
+            .apply_changes((0..count).chain(LOG_NODES).map(register_node))
+            .unwrap();
+        let monitors = (0..count).map(NodeId).map(PeerMonitor::new).collect();
+        let mut fleet = Self {
+            catalog,
+            monitors,
+            move_count: 0,
+        };
+        fleet.run_rounds(3, |_, _| true);
+        fleet
+    }
+
+    fn run_rounds(&mut self, round_count: u32, is_linked: impl Fn(u32, u32) -> bool) {
+        for index in (0..self.monitors.len())
+            .cycle()
+            .take(round_count as usize * self.monitors.len())
+        {
+            let is_reachable = |other| {
+                other != index as u32
+                    && is_linked(index as u32, other)
+                    && is_linked(other, index as u32)
+            };
+            let replies = self
+                .monitors
+                .iter()
+                .filter(|peer| is_reachable(peer.node.0))
+                .map(|peer| {
+                    let reachable_peers = peer.round.replies.keys().copied().collect();
+                    (
+                        peer.node,
+                        ProbeReply {
+                            accepts_shards: true,
+                            reachable_peers,
+                        },
+                    )
+                });
+            let probes_log_nodes = self.monitors[index].needs_log_node_probes();
+            let round = ProbeRound {
+                replies: replies.collect(),
+                reachable_log_node_count: LOG_NODES
+                    .into_iter()
+                    .filter(|&node| probes_log_nodes && is_reachable(node))
+                    .count(),
+                accepts_shards: true,
+            };
+            self.monitors[index].handle_round(&self.catalog, round);
+            let changes = self.monitors[index].plan_moves(&self.catalog);
+            self.move_count += changes.len();
+            self.catalog.apply_changes(changes).unwrap();
+        }
+    }
+
+    fn get_shard_counts(&self) -> Vec<usize> {
+        self.monitors
+            .iter()
+            .map(|monitor| self.catalog.iter_owned_shards(monitor.node).count())
+            .collect()
+    }
+}
+
+#[test]
+fn isolated_server_loses_its_shards_evenly_and_gets_the_same_ones_back() {
+    let mut fleet = Fleet::new(5);
+    fleet.run_rounds(FAILURE_ROUND_COUNT - 1, |node, _| node != 0);
+    assert_eq!(fleet.move_count, 0);
+    fleet.run_rounds(1, |node, _| node != 0);
+    assert_eq!(fleet.get_shard_counts(), [0, 20, 20, 20, 20]);
+    fleet.run_rounds(3 * CONTESTED_ROUND_COUNT, |node, _| node != 0);
+    fleet.run_rounds(5, |_, _| true);
+    assert_eq!(fleet.move_count, 32);
+    assert!(
+        fleet
+            .catalog
+            .iter_shards()
+            .all(|shard| shard.owner == shard.first_owner)
+    );
+}
+
+#[test]
+fn only_survivor_takes_over_if_it_reaches_the_log_nodes() {
+    let mut fleet = Fleet::new(3);
+    fleet.run_rounds(20, |_, _| false);
+    assert_eq!(fleet.move_count, 0);
+    fleet.run_rounds(FAILURE_ROUND_COUNT, |node, _| node >= 2);
+    assert_eq!(fleet.get_shard_counts(), [0, 0, 48]);
+}
+
+#[test]
+fn server_that_a_third_one_reaches_keeps_its_shards() {
+    let mut fleet = Fleet::new(3);
+    fleet.run_rounds(100, |node, other| (node, other) != (0, 1));
+    assert_eq!(fleet.move_count, 0);
+}
+
+#[test]
+fn servers_cut_off_only_from_each_other_do_not_retake_shards_at_once() {
+    let mut fleet = Fleet::new(2);
+    fleet.run_rounds(CONTESTED_ROUND_COUNT, |node, other| (node, other) != (0, 1));
+    assert_eq!(fleet.move_count, 16);
+}
+
+#[test]
+fn handover_skips_peers_that_accept_no_shards() {
+    let mut fleet = Fleet::new(4);
+    let mut round = fleet.monitors[0].round.clone();
+    round.accepts_shards = false;
+    round.replies.insert(NodeId(1), ProbeReply::default());
+    fleet.monitors[0].handle_round(&fleet.catalog, round);
+    let changes = fleet.monitors[0].plan_handover(&fleet.catalog);
+    fleet.catalog.apply_changes(changes).unwrap();
+    assert_eq!(fleet.get_shard_counts(), [0, 16, 24, 24]);
+}
+
+#[test]
+fn claim_needs_the_assignment_the_generation_and_a_current_catalog() {
+    let catalog = Fleet::new(2).catalog;
+    let version = catalog.get_version();
+    let may_claim = |node, generation, version| {
+        may_claim_shard(
+            &catalog,
+            ShardId(0),
+            NodeId(node),
+            Generation(generation),
+            version,
+        )
+    };
+    assert!(may_claim(0, 0, version));
+    assert!(!may_claim(1, 0, version));
+    assert!(!may_claim(0, 1, version));
+    assert!(!may_claim(0, 0, version.next()));
+}

@@ -1,0 +1,367 @@
+//! The in-memory state of a page server: what it applied since each shard's last checkpoint.
+
+mod schedule;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+pub use self::schedule::CheckpointTicket;
+use self::schedule::Schedule;
+use super::{Checkpoint, PageDelta, Record, ReplayPosition, TimelineCheckpoint};
+use crate::consumer::Chunk;
+use crate::{Instant, Lsn, ShardId, TimelineId};
+
+/// An estimate of a page's share of a map node and of the allocator's header.
+const PAGE_OVERHEAD_BYTES: usize = 80;
+
+/// The limits of a [`Replay`].
+#[derive(Clone, Copy, Debug)]
+pub struct ReplaySettings {
+    /// The longest time between the starts of two checkpoints of a shard that changes.
+    pub checkpoint_interval: Duration,
+    /// The size of a shard's deltas that starts a checkpoint.
+    pub checkpoint_bytes: usize,
+    /// The limit on all deltas that are not in a committed checkpoint. Chunks that were delivered
+    /// before a timeline was paused can exceed it.
+    pub memory_limit_bytes: usize,
+    pub jitter_seed: u64,
+}
+
+/// The effect of one chunk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ApplyOutcome {
+    pub record_count: usize,
+    /// The bytes that belong to no record.
+    pub skipped_bytes: usize,
+    /// The caller pauses the stream until [`Replay::take_resumable_timelines`] returns it.
+    pub must_pause: bool,
+}
+
+/// The part of a page that is not in a committed checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecentPage {
+    /// The encoded changes in `durable_lsn..lsn`.
+    pub delta: Vec<u8>,
+    pub lsn: Lsn,
+    pub durable_lsn: Lsn,
+}
+
+#[derive(Debug, Default)]
+struct Timeline {
+    shard: ShardId,
+    position: ReplayPosition,
+    durable_lsn: Lsn,
+    pages: BTreeMap<u32, PageDelta>,
+    /// The memory of `pages`.
+    active_bytes: usize,
+    /// The memory of this timeline's pages in [`Shard::pending`].
+    pending_bytes: usize,
+}
+
+impl Timeline {
+    fn get_memory_bytes(&self) -> usize {
+        self.active_bytes + self.pending_bytes
+    }
+}
+
+#[derive(Debug)]
+struct Shard {
+    timelines: BTreeSet<TimelineId>,
+    paused_timelines: BTreeSet<TimelineId>,
+    active_bytes: usize,
+    /// The checkpoint that is being written. Reads use it until it commits.
+    pending: Option<Arc<Checkpoint>>,
+    pending_bytes: usize,
+    schedule: Schedule,
+}
+
+/// Applies log chunks to page deltas, and decides when to checkpoint and which streams to pause.
+///
+/// Methods that take a shard panic unless it was added.
+#[derive(Debug)]
+pub struct Replay {
+    settings: ReplaySettings,
+    timelines: FxHashMap<TimelineId, Timeline>,
+    shards: FxHashMap<ShardId, Shard>,
+    memory_bytes: usize,
+}
+
+const SHARD_INVARIANT: &str = "the shard was added";
+
+impl Replay {
+    /// Creates a state without shards.
+    pub fn new(settings: ReplaySettings) -> Self {
+        Self {
+            settings,
+            timelines: FxHashMap::default(),
+            shards: FxHashMap::default(),
+            memory_bytes: 0,
+        }
+    }
+
+    /// Adds a shard that is not present, without timelines.
+    pub fn add_shard(&mut self, now: Instant, shard: ShardId) {
+        let jitter_seed = self.settings.jitter_seed ^ u64::from(shard.0);
+        let state = Shard {
+            timelines: BTreeSet::new(),
+            paused_timelines: BTreeSet::new(),
+            active_bytes: 0,
+            pending: None,
+            pending_bytes: 0,
+            schedule: Schedule::new(now, self.settings.checkpoint_interval, jitter_seed),
+        };
+        assert!(self.shards.insert(shard, state).is_none());
+    }
+
+    /// Discards a shard and returns its timelines.
+    pub fn remove_shard(&mut self, shard: ShardId) -> BTreeSet<TimelineId> {
+        let shard = self.shards.remove(&shard).expect(SHARD_INVARIANT);
+        self.memory_bytes -= shard.active_bytes + shard.pending_bytes;
+        for timeline in &shard.timelines {
+            self.timelines.remove(timeline);
+        }
+        shard.timelines
+    }
+
+    /// Adds a timeline that is not present. The log below `position` is durable.
+    pub fn add_timeline(&mut self, shard: ShardId, position: ReplayPosition) {
+        let (timeline, durable_lsn) = (position.timeline, position.lsn);
+        self.shards
+            .get_mut(&shard)
+            .expect(SHARD_INVARIANT)
+            .timelines
+            .insert(timeline);
+        let state = Timeline {
+            shard,
+            position,
+            durable_lsn,
+            ..Timeline::default()
+        };
+        assert!(self.timelines.insert(timeline, state).is_none());
+    }
+
+    /// Drops a timeline, from the next checkpoint too. Returns whether it was present.
+    pub fn delete_timeline(&mut self, timeline: TimelineId) -> bool {
+        let Some(state) = self.timelines.remove(&timeline) else {
+            return false;
+        };
+        let shard = self.shards.get_mut(&state.shard).expect(SHARD_INVARIANT);
+        shard.timelines.remove(&timeline);
+        shard.paused_timelines.remove(&timeline);
+        shard.active_bytes -= state.active_bytes;
+        shard.schedule.record_change();
+        self.memory_bytes -= state.active_bytes;
+        true
+    }
+
+    /// Applies the records that end in `chunk`.
+    ///
+    /// # Panics
+    /// Unless the chunk starts at the applied LSN of an added timeline.
+    pub fn apply_chunk(&mut self, chunk: &Chunk) -> ApplyOutcome {
+        let timeline = self
+            .timelines
+            .get_mut(&chunk.timeline)
+            .expect("the timeline was added");
+        assert_eq!(
+            chunk.lsn, timeline.position.lsn,
+            "gap in timeline {}",
+            chunk.timeline
+        );
+        let (mut record_count, mut added_bytes) = (0, 0);
+        let skipped_bytes = timeline
+            .position
+            .decoder
+            .decode_chunk(&chunk.data, |record, _| {
+                record_count += 1;
+                if let Record::Update {
+                    page_number,
+                    offset,
+                    data,
+                } = record
+                {
+                    let delta = timeline.pages.entry(page_number).or_insert_with(|| {
+                        added_bytes += PAGE_OVERHEAD_BYTES;
+                        PageDelta::default()
+                    });
+                    let previous_bytes = delta.get_allocated_bytes();
+                    delta.push_patch(offset, data);
+                    added_bytes += delta.get_allocated_bytes() - previous_bytes;
+                }
+            });
+        timeline.position.lsn = chunk.lsn + chunk.data.len() as u64;
+        timeline.position.term = chunk.term;
+        timeline.active_bytes += added_bytes;
+        let shard = self.shards.get_mut(&timeline.shard).expect(SHARD_INVARIANT);
+        shard.active_bytes += added_bytes;
+        shard.schedule.record_change();
+        self.memory_bytes += added_bytes;
+
+        // A timeline may use as much memory as remains free. N busy timelines therefore stop at
+        // N / (N + 1) of the limit, and leave the rest to the quiet ones.
+        let free_bytes = self
+            .settings
+            .memory_limit_bytes
+            .saturating_sub(self.memory_bytes);
+        let must_pause = timeline.get_memory_bytes() > free_bytes
+            && shard.paused_timelines.insert(chunk.timeline);
+        ApplyOutcome {
+            record_count,
+            skipped_bytes,
+            must_pause,
+        }
+    }
+
+    /// Returns the paused timelines for which enough memory is free again.
+    pub fn take_resumable_timelines(&mut self) -> Vec<TimelineId> {
+        let free_bytes = self
+            .settings
+            .memory_limit_bytes
+            .saturating_sub(self.memory_bytes);
+        let is_resumable =
+            |timeline: &TimelineId| self.timelines[timeline].get_memory_bytes() < free_bytes / 2;
+        self.shards
+            .values_mut()
+            .flat_map(|shard| shard.paused_timelines.extract_if(.., is_resumable))
+            .collect()
+    }
+
+    /// Asks for a checkpoint of all that is applied to `shard` now.
+    pub fn request_checkpoint(&mut self, shard: ShardId) -> CheckpointTicket {
+        self.shards
+            .get_mut(&shard)
+            .expect(SHARD_INVARIANT)
+            .schedule
+            .request_checkpoint()
+    }
+
+    /// Returns whether the checkpoint that `ticket` requested is committed.
+    pub fn is_committed(&self, shard: ShardId, ticket: CheckpointTicket) -> bool {
+        self.shards[&shard].schedule.is_committed(ticket)
+    }
+
+    /// Starts a checkpoint of `shard` if one is due. It moves the deltas without copying them.
+    /// `needs_checkpoint` tells whether a log node of a timeline is short of disk space.
+    pub fn poll_checkpoint(
+        &mut self,
+        now: Instant,
+        shard: ShardId,
+        needs_checkpoint: impl Fn(TimelineId) -> bool,
+    ) -> Option<Arc<Checkpoint>> {
+        let size_threshold = self.get_size_threshold();
+        let shard = self.shards.get_mut(&shard).expect(SHARD_INVARIANT);
+        let is_full = shard.active_bytes >= size_threshold || !shard.paused_timelines.is_empty();
+        let is_needed_by_log_node = || {
+            shard.timelines.iter().any(|id| {
+                needs_checkpoint(*id)
+                    && self.timelines[id].position.lsn > self.timelines[id].durable_lsn
+            })
+        };
+        if !shard
+            .schedule
+            .try_start(now, is_full, is_needed_by_log_node)
+        {
+            return None;
+        }
+        let timelines = shard.timelines.iter().map(|id| {
+            let timeline = self
+                .timelines
+                .get_mut(id)
+                .expect("a shard lists only added timelines");
+            timeline.pending_bytes = std::mem::take(&mut timeline.active_bytes);
+            TimelineCheckpoint {
+                position: timeline.position.clone(),
+                pages: std::mem::take(&mut timeline.pages),
+            }
+        });
+        shard.pending = Some(Arc::new(Checkpoint {
+            timelines: timelines.collect(),
+        }));
+        shard.pending_bytes = std::mem::take(&mut shard.active_bytes);
+        shard.pending.clone()
+    }
+
+    /// From a quarter of the memory limit, the larger shards are checkpointed whatever their size,
+    /// so that no stream is paused while the object store keeps up.
+    fn get_size_threshold(&self) -> usize {
+        let ReplaySettings {
+            checkpoint_bytes,
+            memory_limit_bytes,
+            ..
+        } = self.settings;
+        if self.memory_bytes < memory_limit_bytes / 4 {
+            return checkpoint_bytes;
+        }
+        checkpoint_bytes.min(self.memory_bytes / self.shards.len())
+    }
+
+    /// Records that the manifest of the started checkpoint is committed, and returns that
+    /// checkpoint. Only its positions may be reported as durable.
+    pub fn handle_commit(&mut self, shard: ShardId) -> Arc<Checkpoint> {
+        let shard = self.shards.get_mut(&shard).expect(SHARD_INVARIANT);
+        let checkpoint = shard.pending.take().expect("a checkpoint was started");
+        shard.schedule.record_commit();
+        self.memory_bytes -= std::mem::take(&mut shard.pending_bytes);
+        for TimelineCheckpoint { position, .. } in &checkpoint.timelines {
+            if let Some(timeline) = self.timelines.get_mut(&position.timeline) {
+                timeline.durable_lsn = position.lsn;
+                timeline.pending_bytes = 0;
+            }
+        }
+        checkpoint
+    }
+
+    /// Returns the changes to a page since the last committed checkpoint.
+    pub fn get_recent_page(&self, timeline: TimelineId, page_number: u32) -> Option<RecentPage> {
+        let state = self.timelines.get(&timeline)?;
+        let pending = self.shards[&state.shard].pending.as_ref();
+        let deltas = [
+            pending.and_then(|checkpoint| checkpoint.find_delta(timeline, page_number)),
+            state.pages.get(&page_number),
+        ];
+        Some(RecentPage {
+            delta: deltas
+                .map(|delta| delta.map(PageDelta::as_bytes).unwrap_or_default())
+                .concat(),
+            lsn: state.position.lsn,
+            durable_lsn: state.durable_lsn,
+        })
+    }
+
+    /// Returns the end of the applied bytes, or `None` if the timeline is not present.
+    pub fn get_applied_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
+        Some(self.timelines.get(&timeline)?.position.lsn)
+    }
+
+    /// Returns the memory of the deltas that are not in a committed checkpoint.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    /// Returns the number of timelines.
+    pub fn get_timeline_count(&self) -> usize {
+        self.timelines.len()
+    }
+
+    /// Returns the number of paused timelines.
+    pub fn get_paused_count(&self) -> usize {
+        self.shards
+            .values()
+            .map(|shard| shard.paused_timelines.len())
+            .sum()
+    }
+
+    /// Returns the age of the oldest checkpoint that has started and is not committed.
+    pub fn get_pending_duration(&self, now: Instant) -> Duration {
+        let start_times = self
+            .shards
+            .values()
+            .filter_map(|shard| shard.schedule.get_pending_start_time());
+        now - start_times.min().unwrap_or(now)
+    }
+}

@@ -1,0 +1,157 @@
+use super::*;
+use crate::page::{PAGE_SIZE, apply_delta};
+use crate::{NodeId, StreamEpoch, Term};
+
+const SHARD: ShardId = ShardId(0);
+const BUSY: TimelineId = TimelineId { high: 0, low: 1 };
+const QUIET: TimelineId = TimelineId { high: 0, low: 2 };
+const INTERVAL: Duration = Duration::from_secs(3600);
+const MEMORY_LIMIT_BYTES: usize = 1 << 20;
+
+fn create_replay() -> Replay {
+    let mut replay = Replay::new(ReplaySettings {
+        checkpoint_interval: INTERVAL,
+        checkpoint_bytes: 64 << 10,
+        memory_limit_bytes: MEMORY_LIMIT_BYTES,
+        jitter_seed: 1,
+    });
+    replay.add_shard(Instant::ZERO, SHARD);
+    for timeline in [BUSY, QUIET] {
+        replay.add_timeline(
+            SHARD,
+            ReplayPosition {
+                timeline,
+                ..ReplayPosition::default()
+            },
+        );
+    }
+    replay
+}
+
+fn encode_update(page_number: u32, data: &[u8]) -> Vec<u8> {
+    let mut encoded = Vec::new();
+    Record::Update {
+        page_number,
+        offset: 0,
+        data,
+    }
+    .encode_into(&mut encoded)
+    .unwrap();
+    encoded
+}
+
+fn apply_bytes(replay: &mut Replay, timeline: TimelineId, data: &[u8]) -> ApplyOutcome {
+    replay.apply_chunk(&Chunk {
+        timeline,
+        lsn: replay.get_applied_lsn(timeline).unwrap(),
+        term: Term(1),
+        source: NodeId(1),
+        epoch: StreamEpoch::default(),
+        data: data.to_vec().into(),
+    })
+}
+
+fn poll_after(replay: &mut Replay, elapsed: Duration) -> Option<Arc<Checkpoint>> {
+    replay.poll_checkpoint(Instant::ZERO + elapsed, SHARD, |_| false)
+}
+
+#[test]
+fn durable_lsn_advances_only_to_the_committed_checkpoint() {
+    let mut replay = create_replay();
+    apply_bytes(&mut replay, BUSY, &encode_update(0, b"first"));
+    let checkpoint_lsn = replay.get_applied_lsn(BUSY).unwrap();
+    poll_after(&mut replay, INTERVAL).unwrap();
+    apply_bytes(&mut replay, BUSY, &encode_update(0, b"wo"));
+    let ticket = replay.request_checkpoint(SHARD);
+    assert!(poll_after(&mut replay, 3 * INTERVAL).is_none());
+
+    let recent = replay.get_recent_page(BUSY, 0).unwrap();
+    let mut page = [0; PAGE_SIZE];
+    apply_delta(&recent.delta, &mut page);
+    assert_eq!((&page[..5], recent.durable_lsn), (&b"worst"[..], Lsn(0)));
+
+    replay.handle_commit(SHARD);
+    assert_eq!(
+        replay.get_recent_page(BUSY, 0).unwrap().durable_lsn,
+        checkpoint_lsn
+    );
+    assert!(!replay.is_committed(SHARD, ticket));
+    poll_after(&mut replay, 3 * INTERVAL).unwrap();
+    replay.handle_commit(SHARD);
+    assert!(replay.is_committed(SHARD, ticket));
+    assert_eq!(replay.get_memory_bytes(), 0);
+}
+
+#[test]
+fn checkpoint_covers_bytes_that_change_no_page_and_keeps_the_partial_record() {
+    let mut replay = create_replay();
+    assert!(poll_after(&mut replay, INTERVAL).is_none());
+    let partial_record = &encode_update(0, b"data")[..10];
+    let outcome = apply_bytes(&mut replay, BUSY, &[b"text", partial_record].concat());
+    assert_eq!((outcome.record_count, outcome.skipped_bytes), (0, 4));
+    let checkpoint = poll_after(&mut replay, 2 * INTERVAL).unwrap();
+    let position = &checkpoint.timelines[0].position;
+    assert_eq!(
+        (position.lsn, position.decoder.get_partial_record()),
+        (Lsn(14), partial_record)
+    );
+}
+
+#[test]
+fn stalled_checkpoint_pauses_only_the_busy_timeline() {
+    let mut replay = create_replay();
+    let is_paused = (0..1000).any(|page_number| {
+        poll_after(&mut replay, Duration::ZERO);
+        apply_bytes(
+            &mut replay,
+            BUSY,
+            &encode_update(page_number, &[1; PAGE_SIZE]),
+        )
+        .must_pause
+    });
+    assert!(is_paused);
+    for page_number in 0..500 {
+        assert!(
+            !apply_bytes(&mut replay, QUIET, &encode_update(page_number, &[1; 200])).must_pause
+        );
+    }
+    assert!(replay.get_memory_bytes() < MEMORY_LIMIT_BYTES);
+    assert_eq!(replay.take_resumable_timelines(), []);
+
+    replay.handle_commit(SHARD);
+    poll_after(&mut replay, Duration::ZERO).unwrap();
+    replay.handle_commit(SHARD);
+    assert_eq!(replay.take_resumable_timelines(), [BUSY]);
+}
+
+#[test]
+fn log_node_request_is_rate_limited_and_concerns_only_its_timelines() {
+    let mut replay = create_replay();
+    let mut is_checkpointed = |seconds, requested| {
+        apply_bytes(&mut replay, BUSY, b"text");
+        let now = Instant::ZERO + Duration::from_secs(seconds);
+        let checkpoint = replay.poll_checkpoint(now, SHARD, |timeline| timeline == requested);
+        checkpoint.map(|_| replay.handle_commit(SHARD)).is_some()
+    };
+    assert!(!is_checkpointed(0, QUIET));
+    assert!(is_checkpointed(2, BUSY));
+    assert!(!is_checkpointed(3, BUSY));
+    assert!(is_checkpointed(4, BUSY));
+}
+
+#[test]
+fn deletion_during_a_checkpoint_frees_memory_and_reaches_the_next_checkpoint() {
+    let mut replay = create_replay();
+    apply_bytes(&mut replay, BUSY, &encode_update(0, b"data"));
+    poll_after(&mut replay, INTERVAL).unwrap();
+    assert!(replay.delete_timeline(BUSY));
+    replay.handle_commit(SHARD);
+    assert_eq!(replay.get_memory_bytes(), 0);
+    assert_eq!(
+        poll_after(&mut replay, 2 * INTERVAL)
+            .unwrap()
+            .timelines
+            .len(),
+        1
+    );
+}

@@ -1,0 +1,117 @@
+//! Reads several runs as one sorted sequence of pages, in bounded memory.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use walbroker_core::ShardId;
+use walbroker_core::page::DeltaMerger;
+
+use super::block::{Block, PageKey};
+use super::run::{BlockEntry, Run, RunId};
+use crate::{RemoteStore, StoreError};
+
+/// The input that one merge buffers, divided among its runs.
+const READ_BUFFER_BYTES: u64 = 16 << 20;
+
+struct RunCursor<'a> {
+    id: RunId,
+    unread_blocks: &'a [BlockEntry],
+    entries: VecDeque<(PageKey, Bytes)>,
+}
+
+impl RunCursor<'_> {
+    /// Reads, in one request, at least one unread block and about `max_bytes`.
+    async fn read_blocks(
+        &mut self,
+        store: &RemoteStore,
+        shard: ShardId,
+        max_bytes: u64,
+    ) -> Result<(), StoreError> {
+        let (part, start) = (
+            self.unread_blocks[0].part,
+            self.unread_blocks[0].range.start,
+        );
+        let block_count = self
+            .unread_blocks
+            .partition_point(|block| block.part == part && block.range.start <= start + max_bytes);
+        let (blocks, unread_blocks) = self.unread_blocks.split_at(block_count);
+        let key = self.id.format_part_key(shard, part);
+        let mut data = store
+            .read_part(&key, Some(start..blocks[block_count - 1].range.end))
+            .await?
+            .data;
+        for block in blocks {
+            // A truncated object fails the block's checksum.
+            let encoded = data.split_to(
+                data.len()
+                    .min((block.range.end - block.range.start) as usize),
+            );
+            self.entries
+                .extend(Block::from_encoded(&key, &encoded)?.entries);
+        }
+        self.unread_blocks = unread_blocks;
+        Ok(())
+    }
+}
+
+pub(super) struct RunMerger<'a> {
+    store: &'a RemoteStore,
+    shard: ShardId,
+    /// Oldest first.
+    cursors: Vec<RunCursor<'a>>,
+    /// Whether the shard has no older run.
+    is_base: bool,
+    delta_merger: Box<DeltaMerger>,
+}
+
+impl<'a> RunMerger<'a> {
+    pub(super) fn new(
+        store: &'a RemoteStore,
+        shard: ShardId,
+        runs: &'a [Arc<Run>],
+        is_base: bool,
+    ) -> Self {
+        let cursors = runs.iter().map(|run| RunCursor {
+            id: run.reference.id,
+            unread_blocks: &run.index.blocks,
+            entries: VecDeque::new(),
+        });
+        Self {
+            store,
+            shard,
+            cursors: cursors.collect(),
+            is_base,
+            delta_merger: Box::default(),
+        }
+    }
+
+    /// Returns the next page with the combination of its deltas.
+    pub(super) async fn read_page(&mut self) -> Result<Option<(PageKey, Bytes)>, StoreError> {
+        let max_bytes = READ_BUFFER_BYTES / self.cursors.len() as u64;
+        for cursor in &mut self.cursors {
+            while cursor.entries.is_empty() && !cursor.unread_blocks.is_empty() {
+                cursor
+                    .read_blocks(self.store, self.shard, max_bytes)
+                    .await?;
+            }
+        }
+        let Some(page) = self
+            .cursors
+            .iter()
+            .filter_map(|cursor| Some(cursor.entries.front()?.0))
+            .min()
+        else {
+            return Ok(None);
+        };
+        for cursor in &mut self.cursors {
+            if let Some((_, delta)) = cursor.entries.pop_front_if(|(key, _)| *key == page) {
+                self.delta_merger.add_delta(&delta);
+            }
+        }
+        Ok(Some((
+            page,
+            self.delta_merger.take_delta(self.is_base).into(),
+        )))
+    }
+}

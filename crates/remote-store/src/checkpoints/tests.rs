@@ -1,0 +1,281 @@
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use proptest::sample::Index;
+use proptest::test_runner::RngSeed;
+use tempfile::TempDir;
+use walbroker_core::page::{
+    Checkpoint, PAGE_SIZE, PageDelta, ReplayPosition, TimelineCheckpoint, apply_delta,
+};
+use walbroker_core::{CatalogVersion, Generation, NodeId, ShardId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::block::BLOCK_ENVELOPE;
+use super::manifest::{MANIFEST_ENVELOPE, Manifest, format_manifest_key};
+use super::run::{INDEX_ENVELOPE, RunBuilder, RunId, RunIndex};
+use super::*;
+use crate::{RemoteStore, StoreError, StoreSettings};
+
+const SHARD: ShardId = ShardId(3);
+const VERSION: CatalogVersion = CatalogVersion(1);
+const CLAIMANT: Claimant = Claimant {
+    node: NodeId(1),
+    generation: Generation(1),
+    catalog_version: VERSION,
+};
+
+struct Fixture {
+    directory: TempDir,
+    store: RemoteStore,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let store = RemoteStore::open(&StoreSettings::from_directory(directory.path())).unwrap();
+        Self { directory, store }
+    }
+
+    async fn find_latest(&self) -> LatestManifest {
+        self.store
+            .find_latest_manifest(SHARD, &LatestManifest::default())
+            .await
+            .unwrap()
+    }
+
+    async fn claim_shard(&self) -> (ShardWriter, ShardView) {
+        let latest = self.find_latest().await;
+        ShardWriter::claim_shard(self.store.clone(), SHARD, &latest, CLAIMANT, |error| {
+            panic!("{error}")
+        })
+        .await
+        .unwrap()
+    }
+
+    async fn read_page(
+        &self,
+        view: &ShardView,
+        timeline: u128,
+        page_number: u32,
+    ) -> Result<[u8; PAGE_SIZE], StoreError> {
+        let key = PageKey {
+            timeline: timeline.into(),
+            page_number,
+        };
+        let mut page = [0; PAGE_SIZE];
+        for address in view.find_blocks(key) {
+            apply_delta(
+                self.store
+                    .read_block(&address)
+                    .await?
+                    .find_delta(key)
+                    .unwrap_or_default(),
+                &mut page,
+            );
+        }
+        Ok(page)
+    }
+
+    async fn list_run_sizes(&self) -> Vec<u64> {
+        let objects = self
+            .store
+            .list_objects(&RunId::format_prefix(SHARD))
+            .await
+            .unwrap();
+        objects.iter().map(|object| object.byte_count).collect()
+    }
+}
+
+/// Fills `pages` of each of `timelines` with `value`.
+fn create_checkpoint(timelines: Range<u128>, pages: Range<u32>, value: u8) -> Checkpoint {
+    let mut delta = PageDelta::default();
+    delta.push_patch(0, &[value; PAGE_SIZE]);
+    let timelines = timelines.map(|timeline| TimelineCheckpoint {
+        position: ReplayPosition {
+            timeline: timeline.into(),
+            ..ReplayPosition::default()
+        },
+        pages: pages
+            .clone()
+            .map(|page_number| (page_number, delta.clone()))
+            .collect(),
+    });
+    Checkpoint {
+        timelines: timelines.collect(),
+    }
+}
+
+#[tokio::test]
+async fn pages_match_a_model_through_concurrent_compactions_and_claims() {
+    let fixture = Fixture::new();
+    let mut model = BTreeMap::new();
+    let mut numbers = (0u64..).map(|index| xxh3_64(&index.to_le_bytes()) as usize);
+    let mut draw_number = |limit| numbers.next().unwrap() % limit;
+    let (mut writer, _) = fixture.claim_shard().await;
+    for round in 1..=60 {
+        let mut checkpoint = create_checkpoint(0..3, 0..0, 0);
+        for _ in 0..1 << draw_number(8) {
+            let (timeline, page_number, offset) =
+                (draw_number(3), draw_number(8) as u32, draw_number(7000));
+            let data = vec![draw_number(256) as u8; draw_number(1192)];
+            model
+                .entry((timeline as u128, page_number))
+                .or_insert([0; PAGE_SIZE])[offset..][..data.len()]
+                .copy_from_slice(&data);
+            checkpoint.timelines[timeline]
+                .pages
+                .entry(page_number)
+                .or_default()
+                .push_patch(offset as u16, &data);
+        }
+        tokio::try_join!(
+            writer.compact_runs(false),
+            writer.write_checkpoint(&checkpoint, VERSION),
+            writer.delete_unused_objects()
+        )
+        .unwrap();
+        if round % 6 == 0 {
+            let view;
+            (writer, view) = fixture.claim_shard().await;
+            for (&(timeline, page_number), expected) in &model {
+                assert!(
+                    fixture
+                        .read_page(&view, timeline, page_number)
+                        .await
+                        .unwrap()
+                        == *expected
+                );
+            }
+        }
+    }
+    writer.compact_runs(false).await.unwrap();
+    writer.delete_unused_objects().await.unwrap();
+    let stored_bytes: u64 = fixture.list_run_sizes().await.iter().sum();
+    assert!(stored_bytes as f64 <= 2.1 * (model.len() * PAGE_SIZE) as f64);
+}
+
+#[tokio::test]
+async fn fenced_owner_commits_nothing_and_deletes_nothing_that_its_successor_needs() {
+    let fixture = Fixture::new();
+    let (predecessor, _) = fixture.claim_shard().await;
+    let stale_view = predecessor
+        .write_checkpoint(&create_checkpoint(0..1, 0..2, 1), VERSION)
+        .await
+        .unwrap();
+    let stale_latest = fixture.find_latest().await;
+    assert!(!predecessor.check_fenced().await.unwrap());
+
+    let (successor, _) = fixture.claim_shard().await;
+    for _ in 0..3 {
+        successor
+            .write_checkpoint(&create_checkpoint(0..1, 1..2, 2), VERSION)
+            .await
+            .unwrap();
+    }
+    assert!(predecessor.check_fenced().await.unwrap());
+    predecessor.delete_unused_objects().await.unwrap();
+    let result = predecessor
+        .write_checkpoint(&create_checkpoint(0..1, 0..2, 9), VERSION)
+        .await;
+    assert!(matches!(result, Err(CheckpointError::Fenced)));
+    let result = ShardWriter::claim_shard(
+        fixture.store.clone(),
+        SHARD,
+        &stale_latest,
+        CLAIMANT,
+        |_| (),
+    )
+    .await;
+    assert!(matches!(result, Err(CheckpointError::Fenced)));
+
+    let view = successor.compact_runs(false).await.unwrap().unwrap();
+    successor.delete_unused_objects().await.unwrap();
+    assert_eq!(fixture.list_run_sizes().await.len(), 1);
+    assert!(fixture.read_page(&view, 0, 0).await.unwrap() == [1; PAGE_SIZE]);
+    assert!(fixture.read_page(&view, 0, 1).await.unwrap() == [2; PAGE_SIZE]);
+    assert!(matches!(
+        fixture.read_page(&stale_view, 0, 0).await,
+        Err(StoreError::NotFound { .. })
+    ));
+}
+
+#[tokio::test]
+async fn compaction_of_a_run_with_several_parts_drops_a_deleted_timeline() {
+    let fixture = Fixture::new();
+    let (writer, _) = fixture.claim_shard().await;
+    writer
+        .write_checkpoint(&create_checkpoint(0..2, 0..1100, 1), VERSION)
+        .await
+        .unwrap();
+    writer
+        .write_checkpoint(&create_checkpoint(1..2, 0..0, 0), VERSION)
+        .await
+        .unwrap();
+    writer.compact_runs(false).await.unwrap().unwrap();
+    writer.delete_unused_objects().await.unwrap();
+    let sizes = fixture.list_run_sizes().await;
+    assert!(sizes.len() == 2 && sizes.iter().sum::<u64>() < 1110 * PAGE_SIZE as u64);
+    let (_, view) = fixture.claim_shard().await;
+    for page_number in 0..1100 {
+        assert!(fixture.read_page(&view, 1, page_number).await.unwrap() == [1; PAGE_SIZE]);
+    }
+}
+
+#[tokio::test]
+async fn finds_the_end_of_a_chain_of_any_length() {
+    let fixture = Fixture::new();
+    fixture.claim_shard().await;
+    let get_path = |number| {
+        fixture
+            .directory
+            .path()
+            .join(format_manifest_key(SHARD, number))
+    };
+    for number in 2..=5000 {
+        std::fs::hard_link(get_path(1), get_path(number)).unwrap();
+        if number < 80 || number % 512 < 3 {
+            assert_eq!(fixture.find_latest().await.number, number);
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn decoders_reject_damage_and_survive_a_valid_checksum_over_it(
+        data in proptest::collection::vec(any::<u8>(), 0..40),
+        index: Index,
+        mask in 1..=u8::MAX,
+    ) {
+        let mut delta = PageDelta::default();
+        delta.push_patch(5, &data);
+        let mut builder = RunBuilder::new(SHARD, RunId::default(), [ReplayPosition::default()].iter());
+        let page = PageKey { timeline: 0.into(), page_number: 1 };
+        let delta = Bytes::copy_from_slice(delta.as_bytes());
+        builder.add_page(page, delta.clone());
+        let (run, _) = builder.finish_run();
+        let manifest = Manifest { nonce: [0; 8], claimant: CLAIMANT, runs: vec![run.reference] };
+        let is_decodable = |encoded: &[u8]| {
+            Block::from_encoded("", &Bytes::copy_from_slice(encoded)).is_ok()
+                || INDEX_ENVELOPE.decode_value::<RunIndex>("", encoded).is_ok()
+                || MANIFEST_ENVELOPE.decode_value::<Manifest>("", encoded).is_ok()
+        };
+        for encoded in [
+            BLOCK_ENVELOPE.encode_value(&vec![(page, delta)]),
+            INDEX_ENVELOPE.encode_value(&run.index),
+            MANIFEST_ENVELOPE.encode_value(&manifest),
+        ] {
+            prop_assert!(is_decodable(&encoded));
+            prop_assert!(!is_decodable(&encoded[..index.index(encoded.len())]));
+            let mut damaged = encoded.to_vec();
+            *index.get_mut(&mut damaged) ^= mask;
+            prop_assert!(!is_decodable(&damaged));
+            let (content, checksum) = damaged.split_last_chunk_mut().unwrap();
+            *checksum = xxh3_64(content).to_le_bytes();
+            is_decodable(&damaged);
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! The owner's side of a shard: claim, checkpoints, compaction and deletion of unused objects.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tokio::sync::Mutex;
+use tokio::task::coop::consume_budget;
+use walbroker_core::page::{Checkpoint, DeltaMerger, plan_compaction};
+use walbroker_core::{CatalogVersion, ShardId};
+
+use super::block::PageKey;
+use super::manifest::{Claimant, LatestManifest, MANIFEST_ENVELOPE, Manifest, format_manifest_key};
+use super::merge::RunMerger;
+use super::run::{Run, RunBuilder, RunId};
+use super::view::ShardView;
+use crate::{RemoteStore, StoreError};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Why a shard's manifest was not committed.
+#[derive(Debug, thiserror::Error)]
+pub enum CheckpointError {
+    #[error("another process has created the shard's next manifest")]
+    Fenced,
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+struct ChainEnd {
+    view: ShardView,
+    claimant: Claimant,
+    next_run: RunId,
+    /// False once the next manifest may exist: after a lost race or a cancelled commit.
+    is_current: bool,
+}
+
+impl ChainEnd {
+    fn allocate_run(&mut self) -> RunId {
+        let id = self.next_run;
+        self.next_run.sequence += 1;
+        id
+    }
+}
+
+/// Extends the manifest chain of one shard under one claim. Checkpoints commit while a compaction
+/// runs. Writes are retried until they succeed or the shard is fenced.
+pub struct ShardWriter {
+    store: RemoteStore,
+    shard: ShardId,
+    /// Held for a whole checkpoint, and for the commit of a compaction.
+    chain_end: Mutex<ChainEnd>,
+    /// Held for a whole compaction, and taken before `chain_end`.
+    compaction_lock: Mutex<()>,
+    report_retry: Box<dyn Fn(&StoreError) + Send + Sync>,
+}
+
+impl ShardWriter {
+    /// Creates the manifest after `latest` with the same runs, which fences the previous owner.
+    /// The number of the returned view is the claim. `report_retry` sees each later failed write.
+    pub async fn claim_shard(
+        store: RemoteStore,
+        shard: ShardId,
+        latest: &LatestManifest,
+        claimant: Claimant,
+        report_retry: impl Fn(&StoreError) + Send + Sync + 'static,
+    ) -> Result<(Self, ShardView), CheckpointError> {
+        let claim = latest.number + 1;
+        let runs = latest
+            .manifest
+            .as_ref()
+            .map(|manifest| manifest.runs.clone())
+            .unwrap_or_default();
+        // A process that cannot read the shard must not fence an owner that can.
+        let loaded_runs =
+            try_join_all(runs.iter().map(|run| store.load_run(shard, run.clone()))).await?;
+        let manifest = Manifest {
+            nonce: rand::random(),
+            claimant,
+            runs,
+        };
+        match store
+            .create_object(
+                &format_manifest_key(shard, claim),
+                MANIFEST_ENVELOPE.encode_value(&manifest),
+            )
+            .await
+        {
+            Err(StoreError::Mismatch { .. }) => return Err(CheckpointError::Fenced),
+            result => result?,
+        };
+        let view = ShardView {
+            shard,
+            manifest_number: claim,
+            runs: loaded_runs.into_iter().map(Arc::new).collect(),
+        };
+        let chain_end = ChainEnd {
+            view: view.clone(),
+            claimant,
+            next_run: RunId { claim, sequence: 0 },
+            is_current: true,
+        };
+        let writer = Self {
+            store,
+            shard,
+            chain_end: Mutex::new(chain_end),
+            compaction_lock: Mutex::default(),
+            report_retry: Box::new(report_retry),
+        };
+        Ok((writer, view))
+    }
+
+    /// Stores `checkpoint` as a run and commits it. Its timelines are those of `catalog_version`.
+    pub async fn write_checkpoint(
+        &self,
+        checkpoint: &Checkpoint,
+        catalog_version: CatalogVersion,
+    ) -> Result<ShardView, CheckpointError> {
+        let mut chain_end = self.chain_end.lock().await;
+        let positions = checkpoint
+            .timelines
+            .iter()
+            .map(|timeline| &timeline.position);
+        let mut builder = RunBuilder::new(self.shard, chain_end.allocate_run(), positions);
+        let mut merger = Box::<DeltaMerger>::default();
+        for timeline in &checkpoint.timelines {
+            for (&page_number, delta) in &timeline.pages {
+                let page = PageKey {
+                    timeline: timeline.position.timeline,
+                    page_number,
+                };
+                merger.add_delta(delta.as_bytes());
+                self.write_page(&mut builder, page, merger.take_delta(false).into())
+                    .await?;
+            }
+        }
+        let mut runs = chain_end.view.runs.clone();
+        runs.push(self.finish_run(builder).await?);
+        chain_end.claimant.catalog_version =
+            catalog_version.max(chain_end.claimant.catalog_version);
+        self.commit_runs(&mut chain_end, runs).await
+    }
+
+    /// Merges the runs that [`plan_compaction`] selects, and returns `None` if there are none. The
+    /// inputs stay in the store until [`Self::delete_unused_objects`].
+    pub async fn compact_runs(
+        &self,
+        is_purge_due: bool,
+    ) -> Result<Option<ShardView>, CheckpointError> {
+        let _compaction_guard = self.compaction_lock.lock().await;
+        let (view, id) = {
+            let mut chain_end = self.chain_end.lock().await;
+            (chain_end.view.clone(), chain_end.allocate_run())
+        };
+        let Some(start) = plan_compaction(&view.compute_run_sizes(), is_purge_due) else {
+            return Ok(None);
+        };
+        let mut builder = RunBuilder::new(self.shard, id, view.iter_positions());
+        let mut merger = RunMerger::new(&self.store, self.shard, &view.runs[start..], start == 0);
+        while let Some((page, delta)) = merger.read_page().await? {
+            self.write_page(&mut builder, page, delta).await?;
+        }
+        let merged = self.finish_run(builder).await?;
+
+        // Checkpoints only append, so the inputs are still at the same indexes.
+        let mut chain_end = self.chain_end.lock().await;
+        let mut runs = chain_end.view.runs.clone();
+        runs.splice(start..view.runs.len(), [merged]);
+        self.commit_runs(&mut chain_end, runs).await.map(Some)
+    }
+
+    /// Deletes superseded runs, and the uncommitted runs of this and earlier claims.
+    ///
+    /// It is safe however late the deletions take effect, and after fencing: every later manifest
+    /// holds only runs of this writer's last one and runs with ids from `next_run` on.
+    pub async fn delete_unused_objects(&self) -> Result<(), CheckpointError> {
+        let (view, next_run) = {
+            // With both locks held, no run below `next_run` is still being written.
+            let _compaction_guard = self.compaction_lock.lock().await;
+            let chain_end = self.chain_end.lock().await;
+            if !chain_end.is_current {
+                return Err(CheckpointError::Fenced);
+            }
+            (chain_end.view.clone(), chain_end.next_run)
+        };
+        let is_unused = |id| id < next_run && view.runs.iter().all(|run| run.reference.id != id);
+        let objects = self
+            .store
+            .list_objects(&RunId::format_prefix(self.shard))
+            .await?;
+        let mut keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
+        keys.retain(|key| RunId::parse_part_key(key).is_some_and(is_unused));
+        Ok(self.store.delete_objects(keys).await?)
+    }
+
+    /// Returns whether another process has claimed the shard.
+    pub async fn check_fenced(&self) -> Result<bool, StoreError> {
+        let number = self.chain_end.lock().await.view.manifest_number;
+        let next = self
+            .store
+            .read_object(&format_manifest_key(self.shard, number + 1))
+            .await?;
+        Ok(next.is_some() && self.chain_end.lock().await.view.manifest_number == number)
+    }
+
+    async fn write_page(
+        &self,
+        builder: &mut RunBuilder,
+        page: PageKey,
+        delta: Bytes,
+    ) -> Result<(), CheckpointError> {
+        // Page reads and probes share the runtime.
+        consume_budget().await;
+        match builder.add_page(page, delta) {
+            Some(part) => self.create_with_retries(&part.key, part.data).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn finish_run(&self, builder: RunBuilder) -> Result<Arc<Run>, CheckpointError> {
+        let (run, part) = builder.finish_run();
+        self.create_with_retries(&part.key, part.data).await?;
+        Ok(Arc::new(run))
+    }
+
+    async fn commit_runs(
+        &self,
+        chain_end: &mut ChainEnd,
+        runs: Vec<Arc<Run>>,
+    ) -> Result<ShardView, CheckpointError> {
+        if !std::mem::take(&mut chain_end.is_current) {
+            return Err(CheckpointError::Fenced);
+        }
+        let manifest = Manifest {
+            nonce: rand::random(),
+            claimant: chain_end.claimant,
+            runs: runs.iter().map(|run| run.reference.clone()).collect(),
+        };
+        let manifest_number = chain_end.view.manifest_number + 1;
+        let key = format_manifest_key(self.shard, manifest_number);
+        self.create_with_retries(&key, MANIFEST_ENVELOPE.encode_value(&manifest))
+            .await?;
+        chain_end.view = ShardView {
+            shard: self.shard,
+            manifest_number,
+            runs,
+        };
+        chain_end.is_current = true;
+        Ok(chain_end.view.clone())
+    }
+
+    /// A failed create may still take effect, so only repeating it with the same data settles it.
+    async fn create_with_retries(&self, key: &str, data: Bytes) -> Result<(), CheckpointError> {
+        let mut retry_delay = MIN_RETRY_DELAY;
+        loop {
+            match Box::pin(self.store.create_object(key, data.clone())).await {
+                Ok(_) => return Ok(()),
+                Err(StoreError::Mismatch { .. }) => return Err(CheckpointError::Fenced),
+                Err(error) => (self.report_retry)(&error),
+            }
+            tokio::time::sleep(retry_delay.mul_f64(rand::random_range(0.5..1.0))).await;
+            retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
+        }
+    }
+}
