@@ -9,6 +9,8 @@ use std::process::ExitCode;
 
 use walbroker_service::{SettingsError, load_settings};
 
+use crate::commands::find_restore_exit_code;
+
 /// A replicated write-ahead log service with a soft-state progress broker
 #[derive(clap::Parser)]
 #[command(name = "walbroker", version)]
@@ -20,7 +22,11 @@ struct Arguments {
 fn main() -> ExitCode {
     let result = match load_settings::<Arguments>(std::env::args_os()) {
         Ok(arguments) => commands::run_command(arguments.command),
-        Err(SettingsError::Arguments(error)) => error.exit(),
+        Err(SettingsError::Arguments(error)) if !error.use_stderr() => error.exit(),
+        Err(SettingsError::Arguments(error)) => {
+            _ = error.print();
+            return find_restore_exit_code(&error.into()).unwrap_or(ExitCode::from(2));
+        }
         Err(error) => Err(error.into()),
     };
     match result {
@@ -28,7 +34,7 @@ fn main() -> ExitCode {
         Err(error) if error.is::<output::OutputClosed>() => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            find_restore_exit_code(&error).unwrap_or(ExitCode::FAILURE)
         }
     }
 }

@@ -84,6 +84,19 @@ pub enum ClientError {
 }
 
 impl ClientError {
+    /// Returns whether the condition may end without an operator's action.
+    pub fn is_transient(&self) -> bool {
+        match self {
+            Self::Store(error) => error.is_transient(),
+            Self::Refused { refusal, .. } => matches!(refusal, Refusal::RetentionExceeded { .. }),
+            Self::BufferFull(_)
+            | Self::NoQuorum { .. }
+            | Self::CommitPending { .. }
+            | Self::Unreadable { .. } => true,
+            _ => false,
+        }
+    }
+
     pub(crate) fn from_refusal(timeline: TimelineId, identity: Identity, refusal: Refusal) -> Self {
         match refusal {
             Refusal::PermissionDenied => Self::PermissionDenied { timeline, identity },

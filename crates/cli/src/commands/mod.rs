@@ -1,12 +1,15 @@
 //! One module per command.
 
+mod certs;
 mod cluster;
 mod page;
+mod postgres;
 mod status;
 mod timeline;
 
 use walbroker_broker::{BrokerSettings, run_broker};
 
+pub(crate) use self::postgres::find_restore_exit_code;
 use crate::runtime::{run_client, run_node};
 
 #[derive(clap::Subcommand)]
@@ -22,6 +25,12 @@ pub(crate) enum Command {
     /// Read and write pages
     #[command(subcommand)]
     Page(page::Command),
+    /// Store and restore the WAL of a PostgreSQL server
+    #[command(subcommand)]
+    Postgres(Box<postgres::Command>),
+    /// Create certificates for mutual TLS
+    #[command(subcommand)]
+    Certs(certs::Command),
     /// Run a broker
     Broker(Box<BrokerSettings>),
 }
@@ -32,6 +41,8 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Status(arguments) => run_client(status::run_command(arguments)),
         Command::Timeline(command) => run_client(timeline::run_command(command)),
         Command::Page(command) => run_client(page::run_command(command)),
+        Command::Postgres(command) => postgres::run_command(*command),
+        Command::Certs(command) => certs::run_command(command),
         Command::Broker(settings) => run_node(settings.node.clone(), |context| {
             run_broker(*settings, context)
         }),

@@ -1,0 +1,94 @@
+//! `walbroker certs`
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use serde::Serialize;
+use walbroker_core::{NodeId, TenantId};
+use walbroker_proto::{CertificateAuthority, Identity};
+
+use crate::output::OutputArguments;
+
+const MAX_RANGE_LENGTH: u32 = 100_000;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Create a certificate authority and one TLS directory per identity
+    ///
+    /// The identities always include admin and broker. Run it again on the same directory to add
+    /// identities: existing certificates are kept.
+    Create(CreateArguments),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct CreateArguments {
+    /// Directory that receives the authority and the TLS directories
+    output_directory: PathBuf,
+    /// Log node ids, such as 1-6,9
+    #[arg(long, value_name = "IDS", value_delimiter = ',', value_parser = parse_id_range)]
+    log_nodes: Vec<RangeInclusive<u32>>,
+    /// Page server and external consumer ids
+    #[arg(long, value_name = "IDS", value_delimiter = ',', value_parser = parse_id_range)]
+    page_servers: Vec<RangeInclusive<u32>>,
+    /// Tenant ids; a writer's certificate reaches only its tenant's timelines
+    #[arg(long, value_name = "TENANTS", value_delimiter = ',', value_parser = parse_id_range)]
+    writers: Vec<RangeInclusive<u32>>,
+    /// Time until the new certificates expire
+    #[arg(long, value_name = "DURATION", default_value = "5years", value_parser = humantime::parse_duration)]
+    validity: Duration,
+    /// Reissue the existing certificates of these identities, keeping their keys
+    #[arg(long)]
+    renew: bool,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(Serialize)]
+struct CertificateSummary {
+    identity: String,
+    action: &'static str,
+    tls_directory: PathBuf,
+}
+
+pub(crate) fn run_command(Command::Create(arguments): Command) -> anyhow::Result<()> {
+    let mut identities = BTreeSet::from([Identity::Admin, Identity::Broker]);
+    let iter_ids = |ranges: Vec<RangeInclusive<u32>>| ranges.into_iter().flatten();
+    identities.extend(iter_ids(arguments.log_nodes).map(|id| Identity::LogNode(NodeId(id))));
+    identities.extend(iter_ids(arguments.page_servers).map(|id| Identity::PageServer(NodeId(id))));
+    identities.extend(iter_ids(arguments.writers).map(|id| Identity::Writer(TenantId(id))));
+
+    let authority = CertificateAuthority::open(&arguments.output_directory)?;
+    let mut summaries = Vec::new();
+    for identity in identities {
+        let issue_certificate = || authority.issue_certificate(identity, arguments.validity);
+        let (action, tls_directory) = match authority.find_certificate(identity) {
+            None => ("created", issue_certificate()?),
+            Some(_) if arguments.renew => ("renewed", issue_certificate()?),
+            Some(tls_directory) => ("kept", tls_directory),
+        };
+        summaries.push(CertificateSummary {
+            identity: identity.to_string(),
+            action,
+            tls_directory,
+        });
+    }
+    // Printing comes last, so that a closed pipe cannot leave certificates missing.
+    summaries.iter().try_for_each(|summary| {
+        arguments.output.print_value(summary, |summary| {
+            format!("{:8}{}", summary.action, summary.tls_directory.display())
+        })
+    })
+}
+
+fn parse_id_range(text: &str) -> anyhow::Result<RangeInclusive<u32>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let (first, last): (u32, u32) = (first.parse()?, last.parse()?);
+    ensure!(
+        first <= last && last - first < MAX_RANGE_LENGTH,
+        "expected an id, or FIRST-LAST with 1 to {MAX_RANGE_LENGTH} ids"
+    );
+    Ok(first..=last)
+}

@@ -1,0 +1,227 @@
+//! A physical replication connection: framing, authentication and simple queries.
+//!
+//! `tokio-postgres` has neither the `replication` startup parameter nor the copy-both mode, so this
+//! module uses the message and SCRAM code beneath it.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use fallible_iterator::FallibleIterator;
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::message::backend::{ErrorResponseBody, Header, Message};
+use postgres_protocol::message::frontend;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+
+use crate::socket::Socket;
+use crate::{PostgresError, PrimarySettings};
+
+/// A streaming primary answers a status update every second, so this much silence is a failure.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// PostgreSQL sends at most 16 WAL pages in a message, which is 1 MiB at the largest page size.
+const MAX_MESSAGE_BYTES: usize = 2 << 20;
+
+const READ_BUFFER_BYTES: usize = 256 << 10;
+const COPY_BOTH_RESPONSE_TAG: u8 = b'W';
+
+enum Frame {
+    Message(Message),
+    /// `postgres-protocol` does not parse this message.
+    CopyBothResponse,
+}
+
+pub(crate) struct MessageReader {
+    socket: ReadHalf<Box<dyn Socket>>,
+    buffer: BytesMut,
+}
+
+impl MessageReader {
+    /// Skips notices, and converts an error response to an error.
+    pub(crate) async fn read_message(&mut self) -> Result<Message, PostgresError> {
+        match self.read_frame().await? {
+            Frame::Message(message) => Ok(message),
+            Frame::CopyBothResponse => Err(build_protocol_error("no CopyBothResponse")),
+        }
+    }
+
+    async fn read_frame(&mut self) -> Result<Frame, PostgresError> {
+        loop {
+            match self.parse_frame()? {
+                Some(Frame::Message(Message::ErrorResponse(body))) => {
+                    return Err(parse_error(&body)?);
+                }
+                Some(Frame::Message(Message::NoticeResponse(_) | Message::ParameterStatus(_))) => {}
+                Some(frame) => return Ok(frame),
+                None => self.fill_buffer().await?,
+            }
+        }
+    }
+
+    fn parse_frame(&mut self) -> Result<Option<Frame>, PostgresError> {
+        let Some(header) = Header::parse(&self.buffer)? else {
+            return Ok(None);
+        };
+        let byte_count = header.len() as usize + 1;
+        if byte_count > MAX_MESSAGE_BYTES {
+            return Err(build_protocol_error("a message of at most 2 MiB"));
+        }
+        if self.buffer.len() < byte_count {
+            return Ok(None);
+        }
+        if header.tag() == COPY_BOTH_RESPONSE_TAG {
+            self.buffer.advance(byte_count);
+            return Ok(Some(Frame::CopyBothResponse));
+        }
+        Ok(Message::parse(&mut self.buffer)?.map(Frame::Message))
+    }
+
+    async fn fill_buffer(&mut self) -> io::Result<()> {
+        if self.buffer.capacity() == self.buffer.len() {
+            self.buffer.reserve(READ_BUFFER_BYTES);
+        }
+        match tokio::time::timeout(SILENCE_TIMEOUT, self.socket.read_buf(&mut self.buffer))
+            .await??
+        {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            _ => Ok(()),
+        }
+    }
+}
+
+pub(crate) struct MessageWriter {
+    socket: WriteHalf<Box<dyn Socket>>,
+    buffer: BytesMut,
+}
+
+impl MessageWriter {
+    pub(crate) async fn send_message(
+        &mut self,
+        encode: impl FnOnce(&mut BytesMut) -> io::Result<()>,
+    ) -> io::Result<()> {
+        encode(&mut self.buffer)?;
+        self.socket.write_all_buf(&mut self.buffer).await?;
+        self.socket.flush().await
+    }
+}
+
+pub(crate) struct Connection {
+    pub(crate) reader: MessageReader,
+    pub(crate) writer: MessageWriter,
+}
+
+impl Connection {
+    pub(crate) async fn open(settings: &PrimarySettings) -> Result<Self, PostgresError> {
+        let socket = tokio::time::timeout(SILENCE_TIMEOUT, settings.open_socket()).await;
+        let (read_half, write_half) = tokio::io::split(socket.map_err(io::Error::from)??);
+        let mut connection = Self {
+            reader: MessageReader {
+                socket: read_half,
+                buffer: BytesMut::new(),
+            },
+            writer: MessageWriter {
+                socket: write_half,
+                buffer: BytesMut::new(),
+            },
+        };
+        let parameters = [
+            ("user", settings.pg_user.as_str()),
+            ("application_name", &settings.pg_application_name),
+            ("replication", "true"),
+        ];
+        connection
+            .writer
+            .send_message(|buffer| frontend::startup_message(parameters, buffer))
+            .await?;
+        loop {
+            match connection.reader.read_message().await? {
+                Message::AuthenticationOk | Message::BackendKeyData(_) => {}
+                Message::AuthenticationSasl(_) => {
+                    connection
+                        .exchange_scram(&settings.read_password()?)
+                        .await?
+                }
+                Message::ReadyForQuery(_) => return Ok(connection),
+                _ => {
+                    let cause = "the method in pg_hba.conf must be scram-sha-256, peer or trust";
+                    return Err(PostgresError::Authentication(cause.into()));
+                }
+            }
+        }
+    }
+
+    /// Runs a command that returns at most one row, and returns its columns. Null becomes empty.
+    pub(crate) async fn query_row(&mut self, command: &str) -> Result<Vec<String>, PostgresError> {
+        self.writer
+            .send_message(|buffer| frontend::query(command, buffer))
+            .await?;
+        let mut columns = Vec::new();
+        loop {
+            match self.reader.read_message().await? {
+                Message::DataRow(row) => {
+                    let get_text =
+                        |range| String::from_utf8_lossy(&row.buffer()[range]).into_owned();
+                    columns = row
+                        .ranges()
+                        .map(|range| Ok(get_text(range.unwrap_or_default())))
+                        .collect()?;
+                }
+                Message::RowDescription(_) | Message::CommandComplete(_) => {}
+                Message::ReadyForQuery(_) => return Ok(columns),
+                _ => return Err(build_protocol_error("a query result")),
+            }
+        }
+    }
+
+    /// Runs a command that switches the connection to copy-both mode.
+    pub(crate) async fn start_copy(&mut self, command: &str) -> Result<(), PostgresError> {
+        self.writer
+            .send_message(|buffer| frontend::query(command, buffer))
+            .await?;
+        match self.reader.read_frame().await? {
+            Frame::CopyBothResponse => Ok(()),
+            Frame::Message(_) => Err(build_protocol_error("CopyBothResponse")),
+        }
+    }
+
+    async fn exchange_scram(&mut self, password: &str) -> Result<(), PostgresError> {
+        let convert_error = |error: io::Error| PostgresError::Authentication(error.to_string());
+        let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
+        self.writer
+            .send_message(|buffer| {
+                frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), buffer)
+            })
+            .await?;
+        let Message::AuthenticationSaslContinue(challenge) = self.reader.read_message().await?
+        else {
+            return Err(build_protocol_error("AuthenticationSASLContinue"));
+        };
+        scram.update(challenge.data()).map_err(convert_error)?;
+        self.writer
+            .send_message(|buffer| frontend::sasl_response(scram.message(), buffer))
+            .await?;
+        let Message::AuthenticationSaslFinal(proof) = self.reader.read_message().await? else {
+            return Err(build_protocol_error("AuthenticationSASLFinal"));
+        };
+        scram.finish(proof.data()).map_err(convert_error)
+    }
+}
+
+pub(crate) fn build_protocol_error(expected: &str) -> PostgresError {
+    PostgresError::Protocol(format!("expected {expected}"))
+}
+
+fn parse_error(body: &ErrorResponseBody) -> io::Result<PostgresError> {
+    let find_field = |tag| {
+        let field = body.fields().find(|field| Ok(field.type_() == tag))?;
+        io::Result::Ok(
+            field
+                .map(|field| String::from_utf8_lossy(field.value_bytes()).into_owned())
+                .unwrap_or_default(),
+        )
+    };
+    Ok(PostgresError::Server {
+        code: find_field(b'C')?,
+        message: find_field(b'M')?,
+    })
+}

@@ -1,0 +1,148 @@
+//! PostgreSQL's names for positions and files, and the link between a primary and its timeline.
+
+use std::fmt;
+
+use walbroker_core::{Lsn, SegmentIndex, SegmentSize, TimelineId};
+
+use crate::PostgresError;
+
+/// One linear history of WAL: a database system and one of PostgreSQL's own timelines.
+///
+/// It is the first 96 bits of the id of the timeline that holds this WAL, so every command can
+/// refuse another system's WAL without stored metadata.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WalSource {
+    pub system_id: u64,
+    pub postgres_timeline: u32,
+}
+
+impl WalSource {
+    pub(crate) fn generate_timeline_id(self) -> TimelineId {
+        TimelineId {
+            high: self.system_id,
+            low: u64::from(self.postgres_timeline) << 32 | u64::from(rand::random::<u32>()),
+        }
+    }
+
+    pub(crate) fn check_timeline(self, timeline: TimelineId) -> Result<(), PostgresError> {
+        if self != Self::from(timeline) {
+            return Err(PostgresError::WrongSource {
+                timeline,
+                actual: self,
+            });
+        }
+        Ok(())
+    }
+}
+
+impl From<TimelineId> for WalSource {
+    fn from(timeline: TimelineId) -> Self {
+        Self {
+            system_id: timeline.high,
+            postgres_timeline: (timeline.low >> 32) as u32,
+        }
+    }
+}
+
+impl fmt::Display for WalSource {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "database system {} on PostgreSQL timeline {}",
+            self.system_id, self.postgres_timeline
+        )
+    }
+}
+
+/// The parts of a WAL segment's file name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WalFileName {
+    pub postgres_timeline: u32,
+    pub segment: SegmentIndex,
+}
+
+impl WalFileName {
+    /// Parses three groups of 8 hexadecimal digits: the PostgreSQL timeline, the high half of the
+    /// LSN, and the index of the segment within those 4 GiB.
+    pub fn parse(name: &str, segment_size: SegmentSize) -> Result<Self, PostgresError> {
+        let parse_group =
+            |index: usize| u32::from_str_radix(name.get(index * 8..index * 8 + 8)?, 16).ok();
+        let segments_per_group = (1 << 32) / segment_size.to_bytes();
+        match [0, 1, 2].map(parse_group) {
+            [Some(postgres_timeline), Some(high), Some(low)]
+                if name.len() == 24
+                    && !name.contains('+')
+                    && u64::from(low) < segments_per_group =>
+            {
+                let segment = SegmentIndex(u64::from(high) * segments_per_group + u64::from(low));
+                Ok(Self {
+                    postgres_timeline,
+                    segment,
+                })
+            }
+            _ => Err(PostgresError::InvalidFileName(name.to_owned())),
+        }
+    }
+
+    pub(crate) fn check_timeline(self, timeline: TimelineId) -> Result<(), PostgresError> {
+        WalSource {
+            postgres_timeline: self.postgres_timeline,
+            ..timeline.into()
+        }
+        .check_timeline(timeline)
+    }
+}
+
+/// Formats `lsn` as PostgreSQL does, such as `1/6B3F4A8`.
+pub fn format_lsn(lsn: Lsn) -> String {
+    format!("{:X}/{:X}", lsn.0 >> 32, lsn.0 as u32)
+}
+
+pub(crate) fn parse_lsn(text: &str) -> Option<Lsn> {
+    let (high, low) = text.split_once('/')?;
+    let parse_half = |half| u32::from_str_radix(half, 16).ok().map(u64::from);
+    Some(Lsn(parse_half(high)? << 32 | parse_half(low)?))
+}
+
+/// Each timeline has its own slot, because a shared one would release WAL that one of them lacks.
+pub(crate) fn format_slot_name(timeline: TimelineId) -> String {
+    format!("walbroker_{timeline}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_name_gives_the_lsn_for_each_segment_size() {
+        for (name, segment_bytes, expected) in [
+            ("0000000200000003000000FF", 16 << 20, "3/FF000000"),
+            ("000000020000000300000FFF", 1 << 20, "3/FFF00000"),
+        ] {
+            let segment_size = SegmentSize::try_from(segment_bytes).unwrap();
+            let file = WalFileName::parse(name, segment_size).unwrap();
+            let lsn = segment_size.get_range(file.segment).start;
+            assert_eq!(
+                (file.postgres_timeline, format_lsn(lsn).as_str()),
+                (2, expected)
+            );
+            assert_eq!(parse_lsn(expected), Some(lsn));
+        }
+    }
+
+    #[test]
+    fn malformed_file_name_is_refused() {
+        for name in [
+            "",
+            "000000010000000000000100",
+            "+00000010000000000000001",
+            "0000000é000000000000001",
+            "000000010000000000000001.partial",
+        ] {
+            assert!(
+                WalFileName::parse(name, SegmentSize::default()).is_err(),
+                "{name}"
+            );
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! The commands and messages of PostgreSQL's streaming replication protocol.
+
+use std::io;
+use std::time::{Duration, UNIX_EPOCH};
+
+use bytes::{Buf, BufMut, Bytes};
+use postgres_protocol::message::backend::Message;
+use postgres_protocol::message::frontend::CopyData;
+use walbroker_core::{Lsn, SegmentSize, TimelineId};
+
+use crate::connection::{Connection, MessageReader, MessageWriter, build_protocol_error};
+use crate::names::{format_slot_name, parse_lsn};
+use crate::{PostgresError, WalSource, format_lsn};
+
+/// PostgreSQL's timestamps count from 2000-01-01.
+const POSTGRES_EPOCH: Duration = Duration::from_secs(946_684_800);
+
+/// The start LSN, the server's end LSN and its clock.
+const WAL_HEADER_BYTES: usize = 24;
+
+impl Connection {
+    /// Returns the primary's identity and the end of its flushed WAL.
+    pub(crate) async fn identify_system(&mut self) -> Result<(WalSource, Lsn), PostgresError> {
+        let row = self.query_row("IDENTIFY_SYSTEM").await?;
+        let parse_row = || {
+            let [system_id, postgres_timeline, flush_lsn] = row.first_chunk()?;
+            let source = WalSource {
+                system_id: system_id.parse().ok()?,
+                postgres_timeline: postgres_timeline.parse().ok()?,
+            };
+            Some((source, parse_lsn(flush_lsn)?))
+        };
+        parse_row()
+            .ok_or_else(|| PostgresError::Protocol(format!("IDENTIFY_SYSTEM returned {row:?}")))
+    }
+
+    pub(crate) async fn get_segment_size(&mut self) -> Result<SegmentSize, PostgresError> {
+        let text = self.query_row("SHOW wal_segment_size").await?.concat();
+        let parse_unit = |unit, shift: u32| {
+            Some(u64::from(text.strip_suffix(unit)?.parse::<u16>().ok()?) << shift)
+        };
+        let byte_count = parse_unit("MB", 20)
+            .or(parse_unit("GB", 30))
+            .ok_or_else(|| PostgresError::Protocol(format!("wal_segment_size is {text:?}")))?;
+        byte_count.try_into().map_err(PostgresError::SegmentSize)
+    }
+
+    /// Makes the primary keep its WAL from now on, until the timeline has committed it.
+    pub(crate) async fn create_slot(&mut self, timeline: TimelineId) -> Result<(), PostgresError> {
+        let command = format!(
+            "CREATE_REPLICATION_SLOT {} PHYSICAL RESERVE_WAL",
+            format_slot_name(timeline)
+        );
+        self.query_row(&command).await.map(drop)
+    }
+
+    pub(crate) async fn drop_slot(&mut self, timeline: TimelineId) -> Result<(), PostgresError> {
+        let command = format!("DROP_REPLICATION_SLOT {}", format_slot_name(timeline));
+        self.query_row(&command).await.map(drop)
+    }
+
+    pub(crate) async fn start_replication(
+        &mut self,
+        timeline: TimelineId,
+        lsn: Lsn,
+    ) -> Result<(), PostgresError> {
+        self.start_copy(&format!(
+            "START_REPLICATION SLOT {} PHYSICAL {} TIMELINE {}",
+            format_slot_name(timeline),
+            format_lsn(lsn),
+            WalSource::from(timeline).postgres_timeline
+        ))
+        .await
+    }
+}
+
+impl MessageReader {
+    /// Returns the next WAL bytes, which must start at `expected_lsn`.
+    pub(crate) async fn read_wal(&mut self, expected_lsn: Lsn) -> Result<Bytes, PostgresError> {
+        loop {
+            let Message::CopyData(body) = self.read_message().await? else {
+                return Err(io::Error::other("the primary ended replication").into());
+            };
+            if let Some(data) = parse_wal_message(body.into_bytes(), expected_lsn)? {
+                return Ok(data);
+            }
+        }
+    }
+}
+
+/// Returns `None` for a keepalive, which the periodic status update answers.
+fn parse_wal_message(
+    mut message: Bytes,
+    expected_lsn: Lsn,
+) -> Result<Option<Bytes>, PostgresError> {
+    match message.try_get_u8() {
+        Ok(b'k') => Ok(None),
+        Ok(b'w') if message.len() >= WAL_HEADER_BYTES => {
+            match Lsn(message.split_to(WAL_HEADER_BYTES).get_u64()) {
+                lsn if lsn == expected_lsn => Ok(Some(message)),
+                lsn => Err(PostgresError::Protocol(format!(
+                    "WAL at LSN {} instead of {}",
+                    format_lsn(lsn),
+                    format_lsn(expected_lsn)
+                ))),
+            }
+        }
+        _ => Err(build_protocol_error("XLogData or a keepalive")),
+    }
+}
+
+impl MessageWriter {
+    /// Reports `commit_lsn` as both written and flushed, so that `remote_write` waits for a quorum
+    /// too. Nothing is reported as applied.
+    pub(crate) async fn send_status(
+        &mut self,
+        commit_lsn: Lsn,
+        needs_reply: bool,
+    ) -> io::Result<()> {
+        let time = (UNIX_EPOCH + POSTGRES_EPOCH).elapsed().unwrap_or_default();
+        let mut body = vec![b'r'];
+        for value in [commit_lsn.0, commit_lsn.0, 0, time.as_micros() as u64] {
+            body.put_u64(value);
+        }
+        body.put_u8(needs_reply.into());
+        self.send_message(|buffer| CopyData::new(&body[..]).map(|message| message.write(buffer)))
+            .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn truncated_or_misplaced_wal_message_is_refused() {
+        let message = Bytes::from([&b"w"[..], &7u64.to_be_bytes(), &[0; 16], b"data"].concat());
+        assert_eq!(
+            parse_wal_message(message.clone(), Lsn(7)).unwrap().unwrap(),
+            "data"
+        );
+        assert!(parse_wal_message(message.clone(), Lsn(8)).is_err());
+        for byte_count in 0..=WAL_HEADER_BYTES {
+            assert!(parse_wal_message(message.slice(..byte_count), Lsn(7)).is_err());
+        }
+    }
+}

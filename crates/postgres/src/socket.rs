@@ -1,0 +1,126 @@
+//! Opens the byte stream to a primary: a Unix socket, TCP or TLS.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use postgres_protocol::message::frontend;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpStream, UnixStream};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+
+use crate::PostgresError;
+
+pub(crate) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+/// How to reach a primary. No field holds the password, so that `ps` and logs cannot show it.
+#[derive(Clone, Debug, clap::Args)]
+pub struct PrimarySettings {
+    /// Host name or IP address of the primary, or the absolute path of its socket directory
+    #[arg(long, value_name = "HOST", default_value = "127.0.0.1")]
+    pub pg_host: String,
+    /// Port of the primary
+    #[arg(long, value_name = "PORT", default_value_t = 5432)]
+    pub pg_port: u16,
+    /// Role with the REPLICATION attribute
+    #[arg(long, value_name = "ROLE", default_value = "postgres")]
+    pub pg_user: String,
+    /// File whose first line is the role's password [default: the PGPASSWORD variable]
+    #[arg(long, value_name = "FILE")]
+    pub pg_password_file: Option<PathBuf>,
+    /// Requires TLS, and a certificate for the host from an authority in this PEM file
+    #[arg(long, value_name = "FILE")]
+    pub pg_root_certificate: Option<PathBuf>,
+    /// Allows an unencrypted connection to a primary beyond loopback
+    #[arg(long)]
+    pub pg_allow_plaintext: bool,
+    /// The name that synchronous_standby_names refers to
+    #[arg(long, value_name = "NAME", default_value = "walbroker")]
+    pub pg_application_name: String,
+}
+
+impl PrimarySettings {
+    pub(crate) fn read_password(&self) -> Result<String, PostgresError> {
+        match &self.pg_password_file {
+            Some(path) => Ok(read_text(path)?
+                .lines()
+                .next()
+                .unwrap_or_default()
+                .to_owned()),
+            None => std::env::var("PGPASSWORD").map_err(|_| {
+                PostgresError::Authentication(
+                    "it requires a password: set --pg-password-file or PGPASSWORD".into(),
+                )
+            }),
+        }
+    }
+
+    pub(crate) async fn open_socket(&self) -> Result<Box<dyn Socket>, PostgresError> {
+        if self.pg_host.starts_with('/') {
+            let path = Path::new(&self.pg_host).join(format!(".s.PGSQL.{}", self.pg_port));
+            return Ok(Box::new(UnixStream::connect(path).await?));
+        }
+        let stream = TcpStream::connect((self.pg_host.as_str(), self.pg_port)).await?;
+        stream.set_nodelay(true)?;
+        match &self.pg_root_certificate {
+            Some(path) => start_tls(stream, &self.pg_host, &read_text(path)?).await,
+            None if self.pg_allow_plaintext || stream.peer_addr()?.ip().is_loopback() => {
+                Ok(Box::new(stream))
+            }
+            None => Err(PostgresError::InsecureConnection(self.pg_host.clone())),
+        }
+    }
+}
+
+fn read_text(path: &Path) -> Result<String, PostgresError> {
+    std::fs::read_to_string(path).map_err(|cause| PostgresError::ReadFile {
+        path: path.to_owned(),
+        cause,
+    })
+}
+
+async fn start_tls(
+    mut stream: TcpStream,
+    host: &str,
+    authorities: &str,
+) -> Result<Box<dyn Socket>, PostgresError> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(authorities.as_bytes()) {
+        roots
+            .add(certificate.map_err(build_tls_error)?)
+            .map_err(build_tls_error)?;
+    }
+    let config = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()
+        .map_err(build_tls_error)?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let server_name = ServerName::try_from(host.to_owned()).map_err(build_tls_error)?;
+
+    let mut request = BytesMut::new();
+    frontend::ssl_request(&mut request);
+    stream.write_all(&request).await?;
+    if stream.read_u8().await? != b'S' {
+        return Err(build_tls_error("the server does not accept TLS"));
+    }
+    match TlsConnector::from(Arc::new(config))
+        .connect(server_name, stream)
+        .await
+    {
+        Ok(stream) => Ok(Box::new(stream)),
+        Err(error) if error.kind() == std::io::ErrorKind::InvalidData => {
+            Err(build_tls_error(error))
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn build_tls_error(cause: impl ToString) -> PostgresError {
+    PostgresError::Tls(cause.to_string())
+}

@@ -1,0 +1,93 @@
+//! Lets a PostgreSQL standby stand in for a timeline's page server.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use walbroker_client::progress::{BrokerStatus, Participant, ProgressClient, Reporter};
+use walbroker_client::{Client, ClientError};
+use walbroker_core::catalog::ConsumerSpec;
+use walbroker_core::progress::{Incarnation, NodeRole, Progress};
+use walbroker_core::{Lsn, TimelineId};
+
+use crate::{PostgresError, WalFileName};
+
+/// Reports the start of `restart_file` as the timeline's `page_durable_lsn`, and returns it once a
+/// quorum of replicas has received it.
+///
+/// `restart_file` is the `%r` of `archive_cleanup_command`: the first WAL file that the standby
+/// needs after a crash.
+pub async fn report_restart_point(
+    client: &Client,
+    brokers: &[String],
+    timeline: TimelineId,
+    restart_file: &str,
+    timeout: Duration,
+) -> Result<Lsn, PostgresError> {
+    let spec = client.find_timeline(timeline).await?;
+    let ConsumerSpec::External(node) = spec.consumer else {
+        return Err(PostgresError::NotExternal(timeline));
+    };
+    let file = WalFileName::parse(restart_file, spec.segment_size)?;
+    file.check_timeline(timeline)?;
+    let lsn = spec.segment_size.get_range(file.segment).start;
+
+    let participant = Participant {
+        cluster: client.get_catalog_client().get_catalog().get_cluster_id(),
+        reporter: Some(Reporter {
+            node,
+            role: NodeRole::PageServer,
+            rack: "external".to_owned(),
+            incarnation: Incarnation::default(),
+        }),
+    };
+    let progress = ProgressClient::start(client.get_transport(), brokers, participant)
+        .map_err(ClientError::from)?;
+    progress.register_timeline(timeline, Some(spec.tenant));
+    progress.publish_progress(
+        timeline,
+        Progress {
+            flush_lsn: lsn,
+            commit_lsn: lsn,
+            page_durable_lsn: lsn,
+            ..Progress::default()
+        },
+    );
+
+    // The broker withdraws the report when this process exits. The replicas pass it on.
+    let wait_for_quorum = async {
+        let mut informed_nodes = BTreeSet::new();
+        while !spec
+            .membership
+            .has_quorum(|node| informed_nodes.contains(&node))
+        {
+            let reports = progress.next_updates().await.reports.into_iter();
+            informed_nodes.extend(
+                reports
+                    .filter(|report| report.progress.page_durable_lsn >= lsn)
+                    .map(|report| report.node),
+            );
+        }
+    };
+    match tokio::time::timeout(timeout, wait_for_quorum).await {
+        Ok(()) => Ok(lsn),
+        Err(_) => {
+            let statuses: Vec<_> = progress
+                .get_broker_statuses()
+                .iter()
+                .map(describe_broker)
+                .collect();
+            Err(PostgresError::Unconfirmed {
+                timeout,
+                brokers: statuses.join("; "),
+            })
+        }
+    }
+}
+
+fn describe_broker(status: &BrokerStatus) -> String {
+    format!(
+        "broker {}: {}",
+        status.address,
+        status.last_error.as_deref().unwrap_or("no error")
+    )
+}
