@@ -1,1 +1,18 @@
-//! The page server process.
+//! The page server: replays timelines into pages, serves them, and checkpoints them by shard.
+//!
+//! The caller's thread runs the event loop, which applies the log and answers cached reads. A
+//! background runtime makes all store requests and probes, so that they never delay applying.
+
+mod audit;
+mod metrics;
+mod page_loader;
+mod peers;
+mod server;
+mod service;
+mod settings;
+mod shard_worker;
+mod startup;
+
+pub use audit::PageServerEvent;
+pub use settings::PageServerSettings;
+pub use startup::run_page_server;

@@ -8,6 +8,7 @@ mod status;
 mod timeline;
 
 use walbroker_broker::{BrokerSettings, run_broker};
+use walbroker_page_server::{PageServerSettings, run_page_server};
 
 pub(crate) use self::postgres::find_restore_exit_code;
 use crate::runtime::{run_client, run_node};
@@ -33,6 +34,8 @@ pub(crate) enum Command {
     Certs(certs::Command),
     /// Run a broker
     Broker(Box<BrokerSettings>),
+    /// Run a page server
+    PageServer(Box<PageServerSettings>),
 }
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
@@ -45,6 +48,9 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Certs(command) => certs::run_command(command),
         Command::Broker(settings) => run_node(settings.node.clone(), |context| {
             run_broker(*settings, context)
+        }),
+        Command::PageServer(settings) => run_node(settings.node.clone(), |context| {
+            run_page_server(*settings, context)
         }),
     }
 }

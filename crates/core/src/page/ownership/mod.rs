@@ -152,10 +152,19 @@ impl PeerMonitor {
         self.round = round;
     }
 
-    /// Spreads the shards of failed peers over the live servers. If there are none, takes shards
-    /// from live peers until this server has its share.
+    /// Spreads the shards of failed and draining servers over the live ones. If there are none,
+    /// takes shards from live peers until this server has its share. An isolated server moves none.
     pub fn plan_moves(&self, catalog: &Catalog) -> Vec<Change> {
-        let changes = self.spread_shards(catalog, |owner| self.is_down(owner));
+        if self.connected_round_count == 0 {
+            return Vec::new();
+        }
+        let is_draining = |owner| {
+            catalog
+                .get_node(owner)
+                .is_some_and(|spec| spec.state != NodeState::Active)
+        };
+        let changes =
+            self.spread_shards(catalog, |owner| self.is_down(owner) || is_draining(owner));
         if changes.is_empty() && self.connected_round_count >= STABLE_ROUND_COUNT {
             return self.take_fair_share(catalog);
         }

@@ -157,3 +157,18 @@ fn claim_needs_the_assignment_the_generation_and_a_current_catalog() {
     assert!(!may_claim(0, 1, version));
     assert!(!may_claim(0, 0, version.next()));
 }
+
+#[test]
+fn draining_server_gives_up_its_shards_and_takes_none_back() {
+    let mut fleet = Fleet::new(3);
+    let change = Change::SetNodeState {
+        node: NodeId(1),
+        state: NodeState::Draining,
+    };
+    fleet.catalog.apply_changes([change]).unwrap();
+    fleet.run_rounds(10, |_, _| true);
+    assert_eq!(
+        (fleet.get_shard_counts(), fleet.move_count),
+        (vec![24, 0, 24], 16)
+    );
+}

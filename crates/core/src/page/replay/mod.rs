@@ -159,6 +159,15 @@ impl Replay {
         true
     }
 
+    /// Records that the last checkpoint of `shard` has a timeline that was deleted before the claim.
+    pub fn record_deletion(&mut self, shard: ShardId) {
+        self.shards
+            .get_mut(&shard)
+            .expect(SHARD_INVARIANT)
+            .schedule
+            .record_change();
+    }
+
     /// Applies the records that end in `chunk`.
     ///
     /// # Panics

@@ -1,0 +1,98 @@
+//! The Prometheus metrics of a page server.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use walbroker_service::add_metric;
+
+pub(crate) struct Metrics {
+    pub(crate) applied_bytes: Counter,
+    pub(crate) applied_records: Counter,
+    pub(crate) skipped_bytes: Counter,
+    pub(crate) source_changes: Counter,
+    pub(crate) source_outages: Counter,
+    pub(crate) timelines: Gauge,
+    pub(crate) paused_timelines: Gauge,
+    pub(crate) shards: Gauge,
+    pub(crate) unclaimed_shards: Gauge,
+    pub(crate) delta_memory_bytes: Gauge,
+    pub(crate) pending_checkpoint_seconds: Gauge,
+    pub(crate) checkpoints: Counter,
+    pub(crate) compactions: Counter,
+    pub(crate) store_errors: Counter,
+    pub(crate) cache_bytes: Gauge,
+    pub(crate) cache_lookups: Counter,
+    pub(crate) cache_misses: Counter,
+    pub(crate) read_errors: Counter,
+    pub(crate) read_duration_seconds: Histogram,
+}
+
+impl Metrics {
+    pub(crate) fn new(registry: &mut Registry) -> Self {
+        let registry = registry.sub_registry_with_prefix("page_server");
+        let read_duration_seconds = Histogram::new(exponential_buckets(1e-4, 4.0, 10));
+        registry.register(
+            "read_duration_seconds",
+            "Duration of page reads, including the wait for min_lsn",
+            read_duration_seconds.clone(),
+        );
+        Self {
+            applied_bytes: add_metric(registry, "applied_bytes", "Log bytes consumed"),
+            applied_records: add_metric(registry, "applied_records", "Records applied"),
+            skipped_bytes: add_metric(
+                registry,
+                "skipped_bytes",
+                "Log bytes that belong to no record",
+            ),
+            source_changes: add_metric(
+                registry,
+                "source_changes",
+                "Streams that moved to another log node",
+            ),
+            source_outages: add_metric(
+                registry,
+                "source_outages",
+                "Times that no replica accepted a stream",
+            ),
+            timelines: add_metric(registry, "timelines", "Timelines served"),
+            paused_timelines: add_metric(
+                registry,
+                "paused_timelines",
+                "Timelines paused by memory_limit",
+            ),
+            shards: add_metric(registry, "shards", "Shards claimed and served"),
+            unclaimed_shards: add_metric(
+                registry,
+                "unclaimed_shards",
+                "Shards assigned but not yet claimed",
+            ),
+            delta_memory_bytes: add_metric(
+                registry,
+                "delta_memory_bytes",
+                "Memory of changes that are not checkpointed",
+            ),
+            pending_checkpoint_seconds: add_metric(
+                registry,
+                "pending_checkpoint_seconds",
+                "Age of the oldest uncommitted checkpoint",
+            ),
+            checkpoints: add_metric(registry, "checkpoints", "Checkpoints committed"),
+            compactions: add_metric(registry, "compactions", "Compactions committed"),
+            store_errors: add_metric(
+                registry,
+                "store_errors",
+                "Failed claims, checkpoint writes, compactions and reads",
+            ),
+            cache_bytes: add_metric(registry, "cache_bytes", "Memory of cached blocks"),
+            cache_lookups: add_metric(registry, "cache_lookups", "Blocks that page reads needed"),
+            cache_misses: add_metric(
+                registry,
+                "cache_misses",
+                "Blocks that page reads fetched from the store",
+            ),
+            read_errors: add_metric(registry, "read_errors", "Page reads that returned an error"),
+            read_duration_seconds,
+        }
+    }
+}

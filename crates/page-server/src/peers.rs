@@ -1,0 +1,176 @@
+//! Probes the other page servers, and commits the shard moves that [`PeerMonitor`] plans.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{MissedTickBehavior, timeout};
+use tonic::transport::Channel;
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_client::HealthClient;
+use walbroker_core::NodeId;
+use walbroker_core::catalog::{Catalog, Change, NodeSpec};
+use walbroker_core::page::{PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound};
+use walbroker_core::progress::NodeRole;
+use walbroker_proto::Identity;
+use walbroker_proto::v1::ProbeServerRequest;
+use walbroker_proto::v1::pages_client::PagesClient;
+
+use crate::startup::Shared;
+
+/// After this long, the probes behind a plan are too old to act on.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A connection is kept only while it answers, so a probe never waits for TCP's backoff.
+type Channels = HashMap<NodeId, Channel>;
+
+struct Prober {
+    shared: Arc<Shared>,
+    monitor: PeerMonitor,
+    peer_channels: Channels,
+    log_node_channels: Channels,
+}
+
+/// Moves shards until the shutdown signal, then gives this server's shards to its live peers.
+pub(crate) async fn monitor_peers(shared: Arc<Shared>) {
+    let shutdown = shared.context.shutdown.clone();
+    let mut prober = Prober {
+        monitor: PeerMonitor::new(shared.node),
+        shared,
+        peer_channels: Channels::new(),
+        log_node_channels: Channels::new(),
+    };
+    let mut ticker = tokio::time::interval(PROBE_INTERVAL);
+    ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let monitoring = async {
+        loop {
+            ticker.tick().await;
+            prober.run_round().await;
+            if prober.commit_moves(PeerMonitor::plan_moves).await {
+                // The next probes tell the new owners the catalog version.
+                ticker.reset_immediately();
+            }
+        }
+    };
+    shutdown.run_until_cancelled(monitoring).await;
+
+    // A peer that stops at the same time may still assign shards to this server, hence the loop.
+    loop {
+        prober.run_round().await;
+        if !prober.commit_moves(PeerMonitor::plan_handover).await {
+            return;
+        }
+    }
+}
+
+impl Prober {
+    async fn run_round(&mut self) {
+        let shared = &self.shared;
+        let catalog = shared.catalog.get_catalog();
+        let peers = self.monitor.iter_peers(&catalog).collect();
+        let log_nodes = match self.monitor.needs_log_node_probes() {
+            true => catalog.iter_active_nodes(NodeRole::LogNode).collect(),
+            false => Vec::new(),
+        };
+        let (replies, log_node_replies) = tokio::join!(
+            probe_nodes(shared, &mut self.peer_channels, peers, |node, channel| {
+                probe_peer(&catalog, node, channel)
+            }),
+            probe_nodes(
+                shared,
+                &mut self.log_node_channels,
+                log_nodes,
+                |_, channel| probe_log_node(channel)
+            ),
+        );
+        shared
+            .reachable_peers
+            .send_replace(Some(replies.iter().map(|(node, _)| *node).collect()));
+        let round = ProbeRound {
+            replies: replies.into_iter().collect(),
+            reachable_log_node_count: log_node_replies.len(),
+            accepts_shards: shared.accepts_shards(),
+        };
+        self.monitor.handle_round(&catalog, round);
+    }
+
+    /// Returns whether `plan_changes` had moves that are now committed or obsolete.
+    async fn commit_moves(&self, plan_changes: fn(&PeerMonitor, &Catalog) -> Vec<Change>) -> bool {
+        let client = &self.shared.catalog;
+        let changes = plan_changes(&self.monitor, &client.get_catalog());
+        if changes.is_empty() {
+            return false;
+        }
+        tracing::info!(shard_count = changes.len(), "moving shards");
+        let commit = client.commit_changes(|catalog| Ok(plan_changes(&self.monitor, catalog)));
+        match timeout(COMMIT_TIMEOUT, commit).await {
+            Ok(Ok(_)) => return true,
+            Ok(Err(error)) => tracing::warn!(%error, "cannot move shards"),
+            Err(error) => tracing::warn!(%error, "cannot move shards"),
+        }
+        false
+    }
+}
+
+/// Probes `nodes` in parallel, and returns the replies that arrive within the probe interval.
+async fn probe_nodes<T, F: Future<Output = Option<T>>>(
+    shared: &Shared,
+    channels: &mut Channels,
+    nodes: Vec<&NodeSpec>,
+    send_probe: impl Fn(NodeId, Channel) -> F,
+) -> Vec<(NodeId, T)> {
+    let mut probes = Vec::new();
+    for &NodeSpec {
+        id,
+        role,
+        ref address,
+        ..
+    } in nodes
+    {
+        let identity = match role {
+            NodeRole::LogNode => Identity::LogNode(id),
+            NodeRole::PageServer => Identity::PageServer(id),
+        };
+        let create_channel = || {
+            shared
+                .context
+                .transport
+                .create_lazy_channel(address, identity)
+                .ok()
+        };
+        if let Some(channel) = channels.remove(&id).or_else(create_channel) {
+            let probe = timeout(PROBE_INTERVAL, send_probe(id, channel.clone()));
+            probes.push(async move { Some(((id, channel), (id, probe.await.ok()??))) });
+        }
+    }
+    let replies;
+    (*channels, replies) = join_all(probes).await.into_iter().flatten().unzip();
+    replies
+}
+
+async fn probe_peer(catalog: &Catalog, node: NodeId, channel: Channel) -> Option<ProbeReply> {
+    let request = ProbeServerRequest {
+        catalog_version: catalog.get_version().0,
+    };
+    let response = PagesClient::new(channel)
+        .probe_server(request)
+        .await
+        .ok()?
+        .into_inner();
+    // Another process may have taken over the address of a dead peer.
+    let is_expected_node =
+        response.node == node.0 && response.cluster.parse() == Ok(catalog.get_cluster_id());
+    is_expected_node.then(|| ProbeReply {
+        accepts_shards: response.accepts_shards,
+        reachable_peers: response.reachable_peers.into_iter().map(NodeId).collect(),
+    })
+}
+
+async fn probe_log_node(channel: Channel) -> Option<()> {
+    HealthClient::new(channel)
+        .check(HealthCheckRequest::default())
+        .await
+        .ok()
+        .map(drop)
+}

@@ -1,0 +1,104 @@
+//! Page reads in the event loop: validation, and waiting for `min_lsn`.
+
+use std::collections::BTreeMap;
+
+use tokio::time::Instant;
+use tonic::Status;
+use walbroker_core::{Lsn, TenantId, TimelineId};
+use walbroker_remote_store::checkpoints::PageKey;
+
+use super::{Reply, Server};
+use crate::page_loader::PageSnapshot;
+
+pub(crate) struct PageRead {
+    /// `None` may read every timeline.
+    pub(crate) tenant: Option<TenantId>,
+    pub(crate) page: PageKey,
+    pub(crate) min_lsn: Lsn,
+    pub(crate) deadline: Instant,
+    pub(crate) reply: Reply<PageSnapshot>,
+}
+
+/// Keyed by timeline, `min_lsn` and arrival number.
+pub(super) type WaitingReads = BTreeMap<(TimelineId, Lsn, u64), PageRead>;
+
+impl Server {
+    pub(super) fn handle_read(&mut self, read: PageRead) {
+        match self.capture_snapshot(&read).transpose() {
+            Some(result) => _ = read.reply.send(result),
+            None => {
+                self.read_count += 1;
+                self.waiting_reads
+                    .insert((read.page.timeline, read.min_lsn, self.read_count), read);
+            }
+        }
+    }
+
+    /// Returns `None` while the shard is not claimed or `min_lsn` is not applied.
+    fn capture_snapshot(&self, read: &PageRead) -> Result<Option<PageSnapshot>, Status> {
+        let PageKey {
+            timeline,
+            page_number,
+        } = read.page;
+        let Some(spec) = self.catalog.get_timeline(timeline) else {
+            self.shared.catalog.request_refresh();
+            return Err(Status::not_found(format!(
+                "timeline {timeline} is not in the catalog"
+            )));
+        };
+        if let Some(tenant) = read.tenant.filter(|&tenant| tenant != spec.tenant) {
+            return Err(Status::permission_denied(format!(
+                "timeline {timeline} does not belong to tenant {tenant}"
+            )));
+        }
+        let Some((_, slot)) = self.find_slot(spec) else {
+            self.shared.catalog.request_refresh();
+            return Err(Status::failed_precondition(format!(
+                "page server {} does not own timeline {timeline}",
+                self.shared.node
+            )));
+        };
+        let recent = self
+            .replay
+            .get_recent_page(timeline, page_number)
+            .filter(|recent| recent.lsn >= read.min_lsn);
+        Ok(recent
+            .zip(slot.claim.as_ref())
+            .map(|(recent, claim)| PageSnapshot {
+                page: read.page,
+                blocks: claim.view.find_blocks(read.page),
+                recent,
+            }))
+    }
+
+    /// Answers the reads of `timeline` that wait for at most `applied_lsn`.
+    pub(super) fn resume_reads(&mut self, timeline: TimelineId, applied_lsn: Lsn) {
+        let range = (timeline, Lsn(0), 0)..=(timeline, applied_lsn, u64::MAX);
+        for (_, read) in Vec::from_iter(self.waiting_reads.extract_if(range, |_, _| true)) {
+            self.handle_read(read);
+        }
+    }
+
+    /// Fails the waiting reads whose timeline is deleted or whose shard is released.
+    pub(super) fn revalidate_reads(&mut self) {
+        for read in std::mem::take(&mut self.waiting_reads).into_values() {
+            self.handle_read(read);
+        }
+    }
+
+    pub(super) fn expire_reads(&mut self) {
+        let now = Instant::now();
+        let expired = self
+            .waiting_reads
+            .extract_if(.., |_, read| read.deadline <= now || read.reply.is_closed());
+        for ((timeline, min_lsn, _), read) in expired {
+            let message = match self.replay.get_applied_lsn(timeline) {
+                Some(lsn) => format!(
+                    "timeline {timeline} is applied up to LSN {lsn}, below min_lsn {min_lsn}"
+                ),
+                None => format!("the shard of timeline {timeline} is not claimed yet"),
+            };
+            let _ = read.reply.send(Err(Status::deadline_exceeded(message)));
+        }
+    }
+}

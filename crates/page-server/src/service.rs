@@ -1,0 +1,189 @@
+//! The gRPC service: authorization, limits and timeouts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, timeout_at};
+use tonic::{Request, Response, Status};
+use walbroker_core::{Lsn, ShardId};
+use walbroker_proto::v1::pages_server::Pages;
+use walbroker_proto::{Identity, v1};
+use walbroker_remote_store::StoreError;
+use walbroker_remote_store::checkpoints::PageKey;
+
+use crate::page_loader::PageLoader;
+use crate::server::{Command, PageRead, Reply};
+use crate::startup::Shared;
+
+/// Further reads are refused at once. It also bounds the command queue and the waiting reads.
+const MAX_CONCURRENT_READS: usize = 16_384;
+
+const DEFAULT_READ_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_READ_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(crate) struct PageService {
+    shared: Arc<Shared>,
+    commands: mpsc::Sender<Command>,
+    loader: PageLoader,
+    read_permits: Semaphore,
+}
+
+impl PageService {
+    /// Returns the service and the commands that it sends to the event loop.
+    pub(crate) fn new(shared: Arc<Shared>, cache_bytes: u64) -> (Self, mpsc::Receiver<Command>) {
+        let (commands, receiver) = mpsc::channel(MAX_CONCURRENT_READS);
+        let loader = PageLoader::new(shared.clone(), cache_bytes);
+        let service = Self {
+            shared,
+            commands,
+            loader,
+            read_permits: Semaphore::new(MAX_CONCURRENT_READS),
+        };
+        (service, receiver)
+    }
+
+    async fn send_command<T>(
+        &self,
+        create_command: impl FnOnce(Reply<T>) -> Command,
+    ) -> Result<T, Status> {
+        let (reply, receiver) = oneshot::channel();
+        // A failed send drops `reply`, which the receiver reports.
+        let _ = self.commands.send(create_command(reply)).await;
+        receiver
+            .await
+            .map_err(|_| Status::unavailable("the page server has stopped or released the shard"))?
+    }
+
+    fn authorize_peer<T>(&self, request: &Request<T>) -> Result<(), Status> {
+        match self.shared.context.transport.get_identity(request)? {
+            Identity::Unrestricted | Identity::Admin | Identity::PageServer(_) => Ok(()),
+            identity => Err(Status::permission_denied(format!(
+                "{identity} is neither a page server nor an administrator"
+            ))),
+        }
+    }
+
+    async fn read_page(
+        &self,
+        request: Request<v1::GetPageRequest>,
+    ) -> Result<v1::GetPageResponse, Status> {
+        let tenant = match self.shared.context.transport.get_identity(&request)? {
+            Identity::Unrestricted | Identity::Admin => None,
+            Identity::Writer(tenant) => Some(tenant),
+            identity => {
+                return Err(Status::permission_denied(format!(
+                    "{identity} is neither a writer nor an administrator"
+                )));
+            }
+        };
+        let _permit = self.read_permits.try_acquire().map_err(|_| {
+            Status::resource_exhausted(format!(
+                "the page server has reached its limit of {MAX_CONCURRENT_READS} concurrent reads"
+            ))
+        })?;
+        let request = request.into_inner();
+        let page = PageKey {
+            timeline: request
+                .timeline
+                .parse()
+                .map_err(|_| Status::invalid_argument("timeline is not 32 hexadecimal digits"))?,
+            page_number: request.page_number,
+        };
+        let timeout = match request.timeout_ms {
+            0 => DEFAULT_READ_TIMEOUT,
+            timeout_ms => Duration::from_millis(timeout_ms.into()).min(MAX_READ_TIMEOUT),
+        };
+        let (min_lsn, deadline) = (Lsn(request.min_lsn), Instant::now() + timeout);
+        let snapshot = self
+            .send_command(|reply| {
+                Command::ReadPage(PageRead {
+                    tenant,
+                    page,
+                    min_lsn,
+                    deadline,
+                    reply,
+                })
+            })
+            .await?;
+        let data = timeout_at(deadline, self.loader.load_page(&snapshot))
+            .await
+            .map_err(|_| {
+                Status::deadline_exceeded(
+                    "the object store did not return the page's blocks in time",
+                )
+            })?
+            .map_err(|error| self.convert_store_error(&error))?;
+        Ok(v1::GetPageResponse {
+            data,
+            lsn: snapshot.recent.lsn.0,
+            page_durable_lsn: snapshot.recent.durable_lsn.0,
+        })
+    }
+
+    fn convert_store_error(&self, error: &StoreError) -> Status {
+        // A compaction, here or on a successor, has replaced the run since the snapshot.
+        if matches!(error, StoreError::NotFound { .. }) {
+            return Status::aborted(error.to_string());
+        }
+        self.shared.metrics.store_errors.inc();
+        match error {
+            StoreError::Corrupt { .. } | StoreError::UnsupportedVersion { .. } => {
+                Status::data_loss(error.to_string())
+            }
+            _ => Status::unavailable(error.to_string()),
+        }
+    }
+}
+
+#[tonic::async_trait]
+impl Pages for PageService {
+    async fn get_page(
+        &self,
+        request: Request<v1::GetPageRequest>,
+    ) -> Result<Response<v1::GetPageResponse>, Status> {
+        let start_time = Instant::now();
+        let result = self.read_page(request).await;
+        let metrics = &self.shared.metrics;
+        metrics
+            .read_duration_seconds
+            .observe(start_time.elapsed().as_secs_f64());
+        metrics.read_errors.inc_by(result.is_err().into());
+        result.map(Response::new)
+    }
+
+    async fn checkpoint_shard(
+        &self,
+        request: Request<v1::CheckpointShardRequest>,
+    ) -> Result<Response<v1::CheckpointShardResponse>, Status> {
+        self.authorize_peer(&request)?;
+        let shard = ShardId(request.get_ref().shard);
+        self.send_command(|reply| Command::CheckpointShard(shard, reply))
+            .await?;
+        Ok(Response::new(v1::CheckpointShardResponse {}))
+    }
+
+    async fn probe_server(
+        &self,
+        request: Request<v1::ProbeServerRequest>,
+    ) -> Result<Response<v1::ProbeServerResponse>, Status> {
+        self.authorize_peer(&request)?;
+        let catalog = self.shared.catalog.get_catalog();
+        if request.get_ref().catalog_version > catalog.get_version().0 {
+            self.shared.catalog.request_refresh();
+        }
+        let shards = self.send_command(Command::ListShards).await?;
+        let reachable_peers = self.shared.reachable_peers.borrow();
+        Ok(Response::new(v1::ProbeServerResponse {
+            cluster: catalog.get_cluster_id().to_string(),
+            node: self.shared.node.0,
+            accepts_shards: self.shared.accepts_shards(),
+            reachable_peers: reachable_peers
+                .iter()
+                .flatten()
+                .map(|peer| peer.0)
+                .collect(),
+            shards: shards.iter().map(|shard| shard.0).collect(),
+        }))
+    }
+}

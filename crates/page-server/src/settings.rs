@@ -1,0 +1,68 @@
+//! The settings of a page server.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use walbroker_client::ConsumerArguments;
+use walbroker_core::page::ReplaySettings;
+use walbroker_remote_store::StoreSettings;
+use walbroker_service::{FleetSettings, NodeSettings};
+
+/// The settings of a page server.
+#[derive(Clone, Debug, clap::Args)]
+pub struct PageServerSettings {
+    #[command(flatten)]
+    pub fleet: FleetSettings,
+    #[command(flatten)]
+    pub node: NodeSettings,
+    #[command(flatten)]
+    pub store: StoreSettings,
+    /// Longest time between two checkpoints of a shard that changes
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
+    pub checkpoint_interval: Duration,
+    /// Size of a shard's changes that starts a checkpoint early
+    #[arg(long, value_name = "SIZE", default_value = "32MiB")]
+    pub checkpoint_size: ByteSize,
+    /// Memory for changes that are not checkpointed; the busiest timelines pause as it fills
+    #[arg(long, value_name = "SIZE", default_value = "512MiB")]
+    pub memory_limit: ByteSize,
+    /// Memory for checkpoint blocks that page reads have fetched
+    #[arg(long, value_name = "SIZE", default_value = "128MiB")]
+    pub cache_size: ByteSize,
+    /// File to which every applied log range is appended, for `walbroker check`
+    #[arg(long, value_name = "FILE")]
+    pub applied_log: Option<PathBuf>,
+    #[command(flatten)]
+    pub consumer: ConsumerArguments,
+}
+
+impl PageServerSettings {
+    pub(crate) fn to_replay_settings(&self) -> anyhow::Result<ReplaySettings> {
+        let Self {
+            checkpoint_interval,
+            checkpoint_size,
+            memory_limit,
+            ..
+        } = *self;
+        ensure!(
+            (Duration::from_millis(50)..=Duration::from_hours(24)).contains(&checkpoint_interval),
+            "checkpoint_interval is {checkpoint_interval:?}, expected 50ms to 24h"
+        );
+        ensure!(
+            checkpoint_size >= ByteSize::kib(8),
+            "checkpoint_size is {checkpoint_size}, expected at least 8 KiB"
+        );
+        ensure!(
+            memory_limit >= ByteSize::mib(1),
+            "memory_limit is {memory_limit}, expected at least 1 MiB"
+        );
+        Ok(ReplaySettings {
+            checkpoint_interval,
+            checkpoint_bytes: checkpoint_size.as_u64().try_into()?,
+            memory_limit_bytes: memory_limit.as_u64().try_into()?,
+            jitter_seed: rand::random(),
+        })
+    }
+}
