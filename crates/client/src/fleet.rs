@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use thiserror::Error;
 use walbroker_core::NodeId;
-use walbroker_core::catalog::{Change, NodeState};
+use walbroker_core::catalog::NodeState;
 use walbroker_core::fleet::{
     Coordinator, FleetGoal, Probe, ProbeAnswer, ROUND_INTERVAL, plan_drain_start,
 };
@@ -67,14 +67,11 @@ impl FleetClient {
         report_progress: impl FnMut(&FleetProgress),
     ) -> Result<FleetProgress, FleetError> {
         let progress = self.drain_nodes(nodes, report_progress).await?;
-        self.set_node_states(nodes, NodeState::Removed).await?;
+        self.catalog
+            .set_node_states(nodes, NodeState::Removed)
+            .await?;
         self.catalog.delete_removed_tails().await?;
         Ok(progress)
-    }
-
-    /// Lets draining `nodes` receive replicas and shards again.
-    pub async fn activate_nodes(&self, nodes: &[NodeId]) -> Result<(), FleetError> {
-        self.set_node_states(nodes, NodeState::Active).await
     }
 
     /// Evens out the replica counts of the active log nodes.
@@ -84,15 +81,6 @@ impl FleetClient {
     ) -> Result<FleetProgress, FleetError> {
         self.catalog.refresh_catalog().await?;
         self.run_rounds(FleetGoal::Rebalance, report_progress).await
-    }
-
-    async fn set_node_states(&self, nodes: &[NodeId], state: NodeState) -> Result<(), FleetError> {
-        let changes: Vec<_> = nodes
-            .iter()
-            .map(|&node| Change::SetNodeState { node, state })
-            .collect();
-        self.catalog.commit_changes(|_| Ok(changes.clone())).await?;
-        Ok(())
     }
 
     async fn run_rounds(

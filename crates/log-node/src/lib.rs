@@ -8,6 +8,7 @@ mod settings;
 mod startup;
 mod tasks;
 
+use tokio_util::task::AbortOnDropHandle;
 use walbroker_log_store::StoreError;
 use walbroker_proto::log::create_log_service;
 use walbroker_service::ServiceContext;
@@ -55,12 +56,15 @@ async fn run_incarnation(
     else {
         return Ok(());
     };
+    let recovered = recovered?;
+    let garbage_collector = recovered.catalog.run_garbage_collector();
+    let _garbage_task = AbortOnDropHandle::new(tokio::spawn(garbage_collector));
     let service = create_log_service(context.transport.clone());
     let mut event_loop = EventLoop::new(
         settings,
         context,
         metrics,
-        recovered?,
+        recovered,
         service.client_events,
         service.node_events,
     )?;

@@ -2,6 +2,7 @@
 
 mod certs;
 mod cluster;
+mod fleet;
 mod page;
 mod postgres;
 mod status;
@@ -32,6 +33,11 @@ pub(crate) enum Command {
     /// Create certificates for mutual TLS
     #[command(subcommand)]
     Certs(certs::Command),
+    /// List, drain and remove log nodes and page servers
+    #[command(subcommand)]
+    Node(fleet::NodeCommand),
+    /// Even out the replicas over the active log nodes. Repeat it to resume
+    Rebalance(fleet::MoveArguments),
     /// Run a broker
     Broker(Box<BrokerSettings>),
     /// Run a page server
@@ -46,6 +52,8 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Page(command) => run_client(page::run_command(command)),
         Command::Postgres(command) => postgres::run_command(*command),
         Command::Certs(command) => certs::run_command(command),
+        Command::Node(command) => run_client(fleet::run_node_command(command)),
+        Command::Rebalance(arguments) => run_client(fleet::run_rebalance(arguments)),
         Command::Broker(settings) => run_node(settings.node.clone(), |context| {
             run_broker(*settings, context)
         }),

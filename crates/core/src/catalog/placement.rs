@@ -5,6 +5,7 @@ use std::collections::BinaryHeap;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::ring::{Ring, RingNode};
 use super::{Catalog, CatalogError, ConsumerSpec, TimelineSpec};
@@ -202,7 +203,10 @@ impl<'a> Placement<'a> {
 
 /// Returns the cost of a replica of `request` on `node`. The lowest costs are chosen.
 fn compute_cost(request: &TimelineRequest, node: &RingNode, replica_count: usize) -> f64 {
-    let uniform = ((request.id.hash_with_node(node.id) >> 12) + 1) as f64 / (1u64 << 52) as f64;
+    // Source selection ranks members by `hash_with_node`. Choosing members for low values of the
+    // same hash would make every node that joins later the preferred source.
+    let hash = xxh3_64(&request.id.hash_with_node(node.id).to_le_bytes());
+    let uniform = ((hash >> 12) + 1) as f64 / (1u64 << 52) as f64;
     if request.placement_skew == 0.0 {
         replica_count as f64 + uniform
     } else {

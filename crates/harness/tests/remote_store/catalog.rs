@@ -8,7 +8,7 @@ use walbroker_core::catalog::{Catalog, CatalogError};
 use walbroker_core::{Generation, NodeId};
 use walbroker_harness::store_service::{FaultRule, RequestMethod, StoreFault};
 use walbroker_remote_store::{
-    CatalogClient, CatalogScope, RemoteStore, StoreError, StoreSettings, initialize_cluster,
+    CatalogClient, CatalogScope, RemoteStore, StoreError, initialize_cluster,
 };
 
 use crate::fixture::{
@@ -213,22 +213,26 @@ async fn node_with_a_cache_writes_nothing_to_another_store() {
     open_cached_client(&fixture, fixture.open_store("node"))
         .await
         .unwrap();
-    let settings = StoreSettings::from_directory(fixture.directory.path().join("other"));
+    let other = Fixture::new();
     for has_other_cluster in [false, true] {
         if has_other_cluster {
-            create_cluster(&RemoteStore::open(&settings).unwrap()).await;
+            create_cluster(&other.open_store("test")).await;
         }
-        let store = RemoteStore::open(&settings).unwrap();
-        let objects = store.list_objects("").await.unwrap();
-        let node = open_cached_client(&fixture, store.clone()).await.unwrap();
+        let objects = other.service.list_objects("");
+        // The outage hides the wrong setting at the start.
+        other.service.add_fault(FaultRule::new(StoreFault::Stall));
+        let node = open_cached_client(&fixture, other.open_store("node"))
+            .await
+            .unwrap();
+        other.service.clear_faults();
         assert!(matches!(
             node.advance_generation(NodeId(1)).await,
             Err(StoreError::WrongStore { .. })
         ));
         assert!(matches!(
-            store.probe_write(NodeId(1)).await,
+            node.get_store().probe_write(NodeId(1)).await,
             Err(StoreError::WrongStore { .. })
         ));
-        assert_eq!(store.list_objects("").await.unwrap(), objects);
+        assert_eq!(other.service.list_objects(""), objects);
     }
 }

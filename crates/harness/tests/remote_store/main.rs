@@ -4,4 +4,5 @@
 mod catalog;
 mod faults;
 mod fixture;
+mod garbage;
 mod objects;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, broadcast, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use walbroker_core::TimelineId;
 use walbroker_core::catalog::{Batch, Catalog, CatalogError, CatalogScope, Change};
 
@@ -24,6 +24,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(25);
 /// How long a commit competes with other processes.
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a start from the cache waits for the store to reveal a wrong setting.
+const STARTUP_CHECK_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_QUEUED_DELETION_BATCHES: usize = 1024;
 
 /// A process's view of the catalog. Its version never decreases, also across restarts with the
@@ -55,8 +57,8 @@ impl std::fmt::Debug for CatalogClient {
 }
 
 impl CatalogClient {
-    /// Loads the catalog from `cache_directory` without a store request if possible, and otherwise
-    /// from the store. Fails with [`StoreError::NotInitialized`] if neither has one.
+    /// Loads the catalog from `cache_directory` if possible, which works while the store is down,
+    /// and otherwise from the store. Fails with [`StoreError::NotInitialized`] if neither has one.
     pub async fn open(
         store: RemoteStore,
         scope: CatalogScope,
@@ -80,6 +82,12 @@ impl CatalogClient {
                 shared
                     .store
                     .expect_catalog(catalog.get_cluster_id(), catalog.get_version());
+                if let Ok(Err(error)) =
+                    timeout(STARTUP_CHECK_TIMEOUT, shared.store.validate_store()).await
+                    && !error.is_transient()
+                {
+                    return Err(error);
+                }
                 shared.refresh_request.notify_one();
             }
             None => {

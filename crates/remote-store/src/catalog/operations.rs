@@ -1,6 +1,6 @@
 //! The common commits.
 
-use walbroker_core::catalog::{Change, NodeRegistration, TimelineRequest, TimelineSpec};
+use walbroker_core::catalog::{Change, NodeRegistration, NodeState, TimelineRequest, TimelineSpec};
 use walbroker_core::{Generation, NodeId, ShardId, TimelineId};
 
 use super::CatalogClient;
@@ -50,6 +50,19 @@ impl CatalogClient {
         })
         .await?;
         Ok(previous.next())
+    }
+
+    /// Sets the state of all of `nodes` or none.
+    pub async fn set_node_states(
+        &self,
+        nodes: &[NodeId],
+        state: NodeState,
+    ) -> Result<(), StoreError> {
+        let changes: Vec<_> = nodes
+            .iter()
+            .map(|&node| Change::SetNodeState { node, state })
+            .collect();
+        self.commit_changes(|_| Ok(changes.clone())).await.map(drop)
     }
 
     /// Places and creates all of `requests` or none, and returns their specs in the same order.

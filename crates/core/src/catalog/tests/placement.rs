@@ -206,6 +206,7 @@ fn rebalancing_fills_new_nodes_with_few_moves() {
             &catalog,
         );
         assert_even(quality.replica_range, 0.05);
+        assert_even(quality.stream_range, 0.25);
         assert!(move_count <= 2 * minimum_count && quality.max_peer_count <= 60);
     }
 }

@@ -1,0 +1,255 @@
+//! `walbroker node` and `walbroker rebalance`.
+
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use serde::Serialize;
+use walbroker_client::fleet::{FleetClient, FleetProgress, FleetStatus, MoveLimits};
+use walbroker_core::NodeId;
+use walbroker_core::catalog::{Catalog, CatalogScope, NodeSpec, NodeState};
+use walbroker_proto::{Transport, TransportSettings};
+use walbroker_remote_store::{CatalogClient, RemoteStore, StoreSettings};
+
+use crate::output::{OutputArguments, format_role, format_table};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Subcommand)]
+pub(crate) enum NodeCommand {
+    /// List the nodes in the catalog
+    List(CatalogArguments),
+    /// Move all replicas or shards away from nodes, alive or dead. Repeat it to resume
+    Drain(DrainArguments),
+    /// Drain nodes, then retire their ids for good. Repeat it to resume
+    Remove(DrainArguments),
+    /// Let draining nodes receive replicas or shards again
+    Activate {
+        #[command(flatten)]
+        selection: NodeSelection,
+        #[command(flatten)]
+        catalog: CatalogArguments,
+    },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct CatalogArguments {
+    #[command(flatten)]
+    store: StoreSettings,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub(crate) struct NodeSelection {
+    /// Ids of log nodes or page servers
+    #[arg(value_name = "NODE")]
+    nodes: Vec<NodeId>,
+    /// Select every node of this rack
+    #[arg(long, value_name = "RACK")]
+    all_in_rack: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct DrainArguments {
+    #[command(flatten)]
+    selection: NodeSelection,
+    #[command(flatten)]
+    moves: MoveArguments,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct MoveArguments {
+    /// Limit on the replica moves in progress
+    #[arg(long, value_name = "COUNT", default_value_t = MoveLimits::default().max_concurrent_moves)]
+    max_moves: NonZeroUsize,
+    /// Limit on the log bytes that all moves together copy per second
+    #[arg(long, value_name = "SIZE", default_value_t = ByteSize(MoveLimits::default().max_bytes_per_second.get()))]
+    max_rate: ByteSize,
+    /// Fail after this long without progress
+    #[arg(long, value_name = "DURATION", default_value_t = MoveLimits::default().stall_timeout.into())]
+    stall_timeout: humantime::Duration,
+    #[command(flatten)]
+    catalog: CatalogArguments,
+    #[command(flatten)]
+    transport: TransportSettings,
+}
+
+#[derive(Serialize)]
+struct NodeRow<'a> {
+    #[serde(flatten)]
+    spec: &'a NodeSpec,
+    timeline_count: usize,
+    shard_count: usize,
+    joining_count: usize,
+    leaving_count: usize,
+}
+
+pub(crate) async fn run_node_command(command: NodeCommand) -> anyhow::Result<()> {
+    let is_removal = matches!(command, NodeCommand::Remove(_));
+    match command {
+        NodeCommand::List(arguments) => print_nodes(
+            &arguments.open_client().await?.get_catalog(),
+            arguments.output,
+        ),
+        NodeCommand::Activate { selection, catalog } => {
+            let client = catalog.open_client().await?;
+            let nodes = selection.resolve_nodes(&client.get_catalog())?;
+            client.set_node_states(&nodes, NodeState::Active).await?;
+            print_nodes(&client.get_catalog(), catalog.output)
+        }
+        NodeCommand::Drain(DrainArguments { selection, moves })
+        | NodeCommand::Remove(DrainArguments { selection, moves }) => {
+            let catalog = moves.catalog.open_client().await?;
+            let nodes = selection.resolve_nodes(&catalog.get_catalog())?;
+            let (fleet, output) = (moves.create_client(catalog)?, moves.catalog.output);
+            let progress = if is_removal {
+                fleet
+                    .remove_nodes(&nodes, create_progress_printer(output))
+                    .await?
+            } else {
+                fleet
+                    .drain_nodes(&nodes, create_progress_printer(output))
+                    .await?
+            };
+            output.print_value(&progress, format_progress)
+        }
+    }
+}
+
+pub(crate) async fn run_rebalance(arguments: MoveArguments) -> anyhow::Result<()> {
+    let output = arguments.catalog.output;
+    let fleet = arguments.create_client(arguments.catalog.open_client().await?)?;
+    let progress = fleet
+        .rebalance_replicas(create_progress_printer(output))
+        .await?;
+    output.print_value(&progress, format_progress)
+}
+
+impl CatalogArguments {
+    async fn open_client(&self) -> anyhow::Result<CatalogClient> {
+        Ok(CatalogClient::open(RemoteStore::open(&self.store)?, CatalogScope::All, None).await?)
+    }
+}
+
+impl MoveArguments {
+    fn create_client(&self, catalog: CatalogClient) -> anyhow::Result<FleetClient> {
+        let limits = MoveLimits {
+            max_concurrent_moves: self.max_moves,
+            max_bytes_per_second: NonZeroU64::new(self.max_rate.as_u64())
+                .context("--max-rate must be above 0")?,
+            stall_timeout: *self.stall_timeout,
+        };
+        Ok(FleetClient::new(
+            Transport::new(&self.transport)?,
+            catalog,
+            limits,
+        ))
+    }
+}
+
+impl NodeSelection {
+    fn resolve_nodes(self, catalog: &Catalog) -> anyhow::Result<Vec<NodeId>> {
+        let Some(rack) = self.all_in_rack else {
+            return Ok(self.nodes);
+        };
+        let nodes: Vec<_> = catalog
+            .iter_nodes()
+            .filter(|node| node.rack == rack)
+            .map(|node| node.id)
+            .collect();
+        anyhow::ensure!(!nodes.is_empty(), "no node is registered in rack {rack:?}");
+        Ok(nodes)
+    }
+}
+
+fn print_nodes(catalog: &Catalog, output: OutputArguments) -> anyhow::Result<()> {
+    let moves: Vec<_> = catalog
+        .iter_timelines()
+        .filter_map(|spec| spec.membership.replacement)
+        .collect();
+    let rows: Vec<_> = catalog
+        .iter_nodes()
+        .map(|spec| NodeRow {
+            spec,
+            timeline_count: catalog.get_replica_count(spec.id)
+                + catalog.get_owned_timeline_count(spec.id),
+            shard_count: catalog.iter_owned_shards(spec.id).count(),
+            joining_count: moves
+                .iter()
+                .filter(|replacement| replacement.joining == spec.id)
+                .count(),
+            leaving_count: moves
+                .iter()
+                .filter(|replacement| replacement.leaving == spec.id)
+                .count(),
+        })
+        .collect();
+    output.print_value(&rows, |rows| {
+        let header =
+            "NODE\tROLE\tRACK\tADDRESS\tSTATE\tGENERATION\tTIMELINES\tSHARDS\tJOINING\tLEAVING";
+        format_table(header, rows.iter().map(format_row))
+    })
+}
+
+fn format_row(row: &NodeRow) -> String {
+    let NodeSpec {
+        id,
+        role,
+        rack,
+        address,
+        generation,
+        state,
+    } = row.spec;
+    format!(
+        "{id}\t{}\t{rack}\t{address}\t{state}\t{generation}\t{}\t{}\t{}\t{}",
+        format_role(*role),
+        row.timeline_count,
+        row.shard_count,
+        row.joining_count,
+        row.leaving_count
+    )
+}
+
+fn create_progress_printer(output: OutputArguments) -> impl FnMut(&FleetProgress) {
+    let mut next_print_time = Instant::now();
+    move |progress| {
+        if Instant::now() >= next_print_time {
+            next_print_time = Instant::now() + PROGRESS_INTERVAL;
+            // A closed standard output must not interrupt the change.
+            output.print_value(progress, format_progress).ok();
+        }
+    }
+}
+
+fn format_progress(progress: &FleetProgress) -> String {
+    let mut text = format!(
+        "{} replicas moved ({})",
+        progress.finished_move_count,
+        ByteSize(progress.moved_bytes)
+    );
+    for (count, label) in [
+        (progress.active_move_count, "in progress"),
+        (progress.waiting_move_count, "waiting"),
+        (progress.aborted_move_count, "aborted"),
+        (progress.waiting_shard_count, "shards waiting"),
+    ] {
+        if count > 0 {
+            text += &format!(", {count} {label}");
+        }
+    }
+    if !progress.unreachable_nodes.is_empty() {
+        let nodes: Vec<_> = progress
+            .unreachable_nodes
+            .iter()
+            .map(NodeId::to_string)
+            .collect();
+        text += &format!("; unreachable log nodes: {}", nodes.join(", "));
+    }
+    if progress.status == FleetStatus::Complete {
+        text.insert_str(0, "complete: ");
+    }
+    text
+}

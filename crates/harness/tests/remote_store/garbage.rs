@@ -1,0 +1,100 @@
+//! The deletion of objects that no timeline or node needs.
+
+use walbroker_core::catalog::NodeState;
+use walbroker_core::storage::TailId;
+use walbroker_core::{Generation, NodeId, SegmentIndex};
+use walbroker_remote_store::keys::{SEGMENTS_PREFIX, parse_segment_key};
+use walbroker_remote_store::{CatalogScope, RemoteStore};
+
+use crate::fixture::{
+    Fixture, PAGE_SERVERS, build_registration, build_requests, create_cluster, generate_bytes,
+    open_client, wait_until,
+};
+
+async fn upload_segments(store: &RemoteStore, timelines: std::ops::Range<u128>) {
+    for timeline in timelines {
+        store
+            .upload_segment(timeline.into(), SegmentIndex(0), generate_bytes(1, 1024))
+            .await
+            .unwrap();
+    }
+}
+
+async fn list_timelines(store: &RemoteStore) -> Vec<u128> {
+    let objects = store.list_objects(SEGMENTS_PREFIX).await.unwrap();
+    objects
+        .iter()
+        .map(|object| parse_segment_key(&object.key).unwrap().0.into())
+        .collect()
+}
+
+#[tokio::test]
+async fn full_sweep_deletes_late_uploads_and_nothing_else() {
+    let fixture = Fixture::new();
+    let tail = TailId {
+        generation: Generation(1),
+        boot_count: 1,
+        sequence: 1,
+    };
+    for store in fixture.open_all_stores() {
+        let client = create_cluster(&store).await;
+        client
+            .create_timelines(&build_requests(0..3))
+            .await
+            .unwrap();
+        client.delete_timelines(&[1.into()]).await.unwrap();
+        client.register_node(build_registration(11)).await.unwrap();
+        client
+            .set_node_states(&[NodeId(11)], NodeState::Removed)
+            .await
+            .unwrap();
+        client
+            .set_node_states(&[NodeId(1)], NodeState::Draining)
+            .await
+            .unwrap();
+        // Timeline 3 and node 111 stand for entries that are newer than the collector's catalog.
+        upload_segments(&store, 0..4).await;
+        for node in [1, 11, 111] {
+            store
+                .put_tail(NodeId(node), tail, generate_bytes(1, 10))
+                .await
+                .unwrap();
+        }
+        assert_eq!(client.collect_garbage().await.unwrap(), 2);
+        assert_eq!(list_timelines(&store).await, [0, 2, 3]);
+        for (node, tail_count) in [(1, 1), (11, 0), (111, 1)] {
+            assert_eq!(
+                store.list_tails(NodeId(node)).await.unwrap().len(),
+                tail_count
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn collector_sweeps_a_deleted_timeline_but_not_one_that_left_its_scope() {
+    let fixture = Fixture::new();
+    let store = fixture.open_store("test");
+    let client = create_cluster(&store).await;
+    client
+        .create_timelines(&build_requests(0..4))
+        .await
+        .unwrap();
+    upload_segments(&store, 0..4).await;
+    let node = open_client(&store, CatalogScope::Node(PAGE_SERVERS[0])).await;
+    tokio::spawn(node.run_garbage_collector());
+    let catalog = node.get_catalog();
+    assert_eq!(catalog.get_timeline_count(), 2);
+    let deleted = catalog.iter_timelines().last().unwrap().id;
+    client.delete_timelines(&[deleted]).await.unwrap();
+    let assignments: Vec<_> = catalog
+        .iter_shards()
+        .map(|shard| (shard.id, PAGE_SERVERS[1]))
+        .collect();
+    node.assign_shards(&assignments).await.unwrap();
+    wait_until("the segment is deleted", async || {
+        !list_timelines(&store).await.contains(&deleted.into())
+    })
+    .await;
+    assert_eq!(list_timelines(&store).await.len(), 3);
+}
