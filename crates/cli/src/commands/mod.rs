@@ -9,6 +9,7 @@ mod status;
 mod timeline;
 
 use walbroker_broker::{BrokerSettings, run_broker};
+use walbroker_log_node::{LogNodeSettings, run_log_node};
 use walbroker_page_server::{PageServerSettings, run_page_server};
 
 pub(crate) use self::postgres::find_restore_exit_code;
@@ -40,6 +41,8 @@ pub(crate) enum Command {
     Rebalance(fleet::MoveArguments),
     /// Run a broker
     Broker(Box<BrokerSettings>),
+    /// Run a log node
+    LogNode(Box<LogNodeSettings>),
     /// Run a page server
     PageServer(Box<PageServerSettings>),
 }
@@ -56,6 +59,9 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Rebalance(arguments) => run_client(fleet::run_rebalance(arguments)),
         Command::Broker(settings) => run_node(settings.node.clone(), |context| {
             run_broker(*settings, context)
+        }),
+        Command::LogNode(settings) => run_node(settings.node.clone(), |context| {
+            run_log_node(*settings, context)
         }),
         Command::PageServer(settings) => run_node(settings.node.clone(), |context| {
             run_page_server(*settings, context)
