@@ -1,5 +1,7 @@
 //! Local cluster, load generator, fault injection and history checker.
 
+pub mod broker_bench;
+
 pub mod cluster;
 
 pub mod faults;

@@ -1,5 +1,6 @@
 //! One module per command.
 
+mod bench;
 mod certs;
 mod cluster;
 mod fleet;
@@ -39,6 +40,9 @@ pub(crate) enum Command {
     Node(fleet::NodeCommand),
     /// Even out the replicas over the active log nodes. Repeat it to resume
     Rebalance(fleet::MoveArguments),
+    /// Measure one component
+    #[command(subcommand)]
+    Bench(bench::Command),
     /// Run a broker
     Broker(Box<BrokerSettings>),
     /// Run a log node
@@ -57,6 +61,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Certs(command) => certs::run_command(command),
         Command::Node(command) => run_client(fleet::run_node_command(command)),
         Command::Rebalance(arguments) => run_client(fleet::run_rebalance(arguments)),
+        Command::Bench(command) => run_client(bench::run_command(command)),
         Command::Broker(settings) => run_node(settings.node.clone(), |context| {
             run_broker(*settings, context)
         }),

@@ -172,6 +172,11 @@ impl ProgressClient {
         self.update_state(|client| client.publish_progress(timeline, progress));
     }
 
+    /// Like [`Self::publish_progress`] for each element of `batch`, at a lower cost per element.
+    pub fn publish_batch(&self, batch: &[(TimelineId, Progress)]) {
+        self.update_state(|client| client.publish_batch(batch));
+    }
+
     /// Replaces the node's load. The client must have a [`Reporter`].
     pub fn publish_load(&self, load: NodeLoad) {
         self.update_state(|client| client.publish_load(load));

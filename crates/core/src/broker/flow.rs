@@ -16,8 +16,13 @@ pub const BROKER_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// operator can still see the last positions of a node that stopped.
 pub const CLIENT_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A sender with this much unacknowledged cost sends only acknowledgements and heartbeats.
-const WINDOW_COST: u64 = 256 << 10;
+/// The window of a client. It bounds the broker's receive buffers when a fleet republishes at once.
+pub(super) const CLIENT_WINDOW: u64 = 64 << 10;
+/// The window of a broker. It exceeds three deliveries per update, so an overload first slows the
+/// publishers, where conflation costs the broker nothing.
+pub(super) const BROKER_WINDOW: u64 = 4 * CLIENT_WINDOW;
+/// A receiver acknowledges at once when it has applied this much.
+const ACKNOWLEDGEMENT_COST: u64 = CLIENT_WINDOW / 2;
 /// A backlog of this size amortizes a system call, so it is sent without pacing.
 pub(super) const BATCH_BYTES: usize = 32 << 10;
 
@@ -29,8 +34,9 @@ pub(super) enum Backlog {
     FullBatch,
 }
 
+/// A sender with `WINDOW` unacknowledged cost sends only acknowledgements and heartbeats.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Flow {
+pub(super) struct Flow<const WINDOW: u64> {
     sent_cost: u64,
     /// The part of `sent_cost` that the peer has acknowledged.
     acknowledged_cost: u64,
@@ -42,15 +48,15 @@ pub(super) struct Flow {
     waiting_since: Option<Instant>,
 }
 
-impl Flow {
+impl<const WINDOW: u64> Flow<WINDOW> {
     pub(super) fn has_credit(&self) -> bool {
-        self.sent_cost - self.acknowledged_cost < WINDOW_COST
+        self.sent_cost - self.acknowledged_cost < WINDOW
     }
 
     /// Returns when the next message is due. An idle sender's deadline has already passed.
     pub(super) fn get_deadline(&self, backlog: Backlog, flush_interval: Duration) -> Instant {
         let delay = match backlog {
-            _ if self.received_cost - self.reported_cost >= WINDOW_COST / 2 => Duration::ZERO,
+            _ if self.received_cost - self.reported_cost >= ACKNOWLEDGEMENT_COST => Duration::ZERO,
             Backlog::FullBatch if self.has_credit() => Duration::ZERO,
             Backlog::PartialBatch if self.has_credit() => flush_interval.min(HEARTBEAT_INTERVAL),
             _ => HEARTBEAT_INTERVAL,

@@ -8,6 +8,7 @@
 mod client;
 mod flow;
 mod messages;
+mod prefetch;
 mod router;
 mod rows;
 

@@ -5,6 +5,7 @@ use std::mem;
 
 use smallvec::SmallVec;
 
+use crate::broker::prefetch::prefetch_values;
 use crate::broker::rows::{Source, Version};
 use crate::progress::{Incarnation, NodeLoad, Report};
 use crate::{NodeId, TimelineId};
@@ -64,6 +65,12 @@ impl Inbox {
 
     pub(super) fn get_timeline(&self, handle: u32) -> Option<TimelineId> {
         self.subscriptions[handle as usize].timeline
+    }
+
+    pub(super) fn prefetch_subscriptions(&self, handles: impl Iterator<Item = usize>) {
+        let subscriptions = handles.filter_map(|handle| self.subscriptions.get(handle));
+        let watermarks = subscriptions.flat_map(|subscription| &subscription.watermarks);
+        prefetch_values(watermarks.map(|watermark| watermark.node.0.into()));
     }
 
     /// Accepts each node's newest report once more.

@@ -9,7 +9,8 @@ use smallvec::SmallVec;
 use super::Timeline;
 use super::inbox::Inbox;
 use crate::Instant;
-use crate::broker::flow::{BATCH_BYTES, BROKER_SILENCE_TIMEOUT, Backlog, Flow};
+use crate::broker::flow::{BATCH_BYTES, BROKER_SILENCE_TIMEOUT, Backlog, CLIENT_WINDOW, Flow};
+use crate::broker::prefetch::prefetch_values;
 use crate::broker::rows::{Delta, MAX_HANDLE_COUNT, RowWriter, Source, Version};
 use crate::broker::{BrokerMessage, ClientMessage, ProtocolError, Registration, Rows};
 use crate::progress::NodeLoad;
@@ -37,7 +38,7 @@ struct Incoming {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Link {
-    flow: Flow,
+    flow: Flow<CLIENT_WINDOW>,
     /// Indexed by handle.
     outgoing: Vec<Outgoing>,
     /// Indexed by handle.
@@ -79,6 +80,10 @@ impl Link {
         if !std::mem::replace(&mut self.outgoing[handle as usize].is_queued, true) {
             self.queue.push_back(handle);
         }
+    }
+
+    pub(super) fn prefetch_outgoing(&self, handles: impl Iterator<Item = usize>) {
+        prefetch_values(handles.map(|handle| self.outgoing[handle].is_queued.into()));
     }
 
     pub(super) fn replay_reports(&self, handle: u32, inbox: &mut Inbox) {
@@ -182,6 +187,16 @@ impl Link {
     /// Rows of a handle's previous timeline may still be in flight. Their full rows name another
     /// timeline and leave the slot without a base, so their deltas are discarded too.
     fn apply_rows(&mut self, rows: &Rows, inbox: &mut Inbox) -> Result<(), ProtocolError> {
+        let handles = rows.iter_keys().map(|key| key.get_handle() as usize);
+        let bases = handles
+            .clone()
+            .filter_map(|handle| self.incoming.get(handle));
+        prefetch_values(
+            bases
+                .flatten()
+                .map(|base| base.version.sequence ^ u64::from(base.slot)),
+        );
+        inbox.prefetch_subscriptions(handles);
         let mut values = rows.read_values()?;
         for key in rows.iter_keys() {
             let (handle, slot) = (key.get_handle(), key.get_slot());

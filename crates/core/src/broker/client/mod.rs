@@ -9,6 +9,7 @@ use slab::Slab;
 use self::inbox::Inbox;
 pub use self::inbox::Updates;
 use self::link::Link;
+use super::prefetch::prefetch_values;
 use super::rows::Version;
 use super::{BrokerMessage, ClientMessage, ProtocolError};
 use crate::progress::{NodeLoad, Progress};
@@ -94,9 +95,30 @@ impl ClientState {
     /// Replaces the node's report. Does nothing if `progress` is unchanged, or if `timeline` was
     /// not passed to [`Self::register_timeline`].
     pub fn publish_progress(&mut self, timeline: TimelineId, progress: Progress) {
-        let Some(&handle) = self.handles.get(&timeline) else {
-            return;
-        };
+        if let Some(&handle) = self.handles.get(&timeline) {
+            self.replace_progress(handle, progress);
+        }
+    }
+
+    /// Like [`Self::publish_progress`] for each element of `batch`, but overlaps the cache misses.
+    pub fn publish_batch(&mut self, batch: &[(TimelineId, Progress)]) {
+        let changes: Vec<_> = (batch.iter())
+            .filter_map(|(timeline, progress)| Some((*self.handles.get(timeline)?, progress)))
+            .collect();
+        let handles = changes.iter().map(|(handle, _)| *handle as usize);
+        let versions = handles
+            .clone()
+            .filter_map(|handle| self.timelines[handle].latest.as_ref());
+        prefetch_values(versions.map(|version| version.sequence));
+        for link in self.links.iter().flatten() {
+            link.prefetch_outgoing(handles.clone());
+        }
+        for (handle, progress) in changes {
+            self.replace_progress(handle, *progress);
+        }
+    }
+
+    fn replace_progress(&mut self, handle: u32, progress: Progress) {
         let entry = &mut self.timelines[handle as usize];
         let sequence = match &entry.latest {
             _ if !entry.is_publisher => return,

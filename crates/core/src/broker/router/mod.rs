@@ -266,6 +266,8 @@ impl Router {
         for &handle in &message.removed_handles {
             self.table.remove_registration(index, handle);
         }
+        self.table
+            .prefetch_registrations(cluster, &message.registrations);
         for registration in &message.registrations {
             if registration.is_publisher && node.is_none() {
                 return Err(ProtocolError::MissingReporter);

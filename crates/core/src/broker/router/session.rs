@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::MAX_RACK_BYTES;
-use crate::broker::flow::{Backlog, Flow};
+use crate::broker::flow::{BROKER_WINDOW, Backlog, Flow};
 use crate::broker::{MAX_PUBLISHER_COUNT, Participant, ProtocolError, Reporter};
 use crate::progress::{Incarnation, NodeLoad, NodeRole};
 use crate::{Instant, NodeId, TenantId, TimelineId};
@@ -47,7 +47,7 @@ pub(super) struct Session {
     pub(super) id: SessionId,
     pub(super) participant: Participant,
     pub(super) tenant: Option<TenantId>,
-    pub(super) flow: Flow,
+    pub(super) flow: Flow<BROKER_WINDOW>,
     pub(super) last_heard_at: Instant,
     /// The latest refusal of a registration that the client has not been sent.
     pub(super) refusal: Option<SessionError>,

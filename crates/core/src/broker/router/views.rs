@@ -215,7 +215,9 @@ impl Router {
         let indexes = scan.next_index..capacity.min(scan.next_index.saturating_add(step_size));
         scan.next_index = indexes.end;
         let mut view = TimelineView::default();
-        for topic in indexes.filter_map(|index| self.table.get_topic(scan.cluster, index)) {
+        let topics = indexes.filter_map(|index| self.table.get_topic(scan.cluster, index));
+        self.table.prefetch_reports(topics.clone());
+        for topic in topics {
             view.reports.clear();
             view.reports
                 .extend(self.iter_report_views(now, topic, None));

@@ -4,6 +4,7 @@
 //! copy of its routes. Routing therefore needs no hash lookup, and reads a timeline's topic only
 //! after the topic's members have changed.
 
+mod blocks;
 mod entry;
 mod routing;
 
@@ -13,12 +14,17 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 use smallvec::SmallVec;
 
+use self::blocks::BlockArray;
 use self::entry::{Entry, EntryDetails, EntryState};
 use super::SessionError;
 use super::outbox::Outboxes;
+use crate::broker::prefetch::prefetch_values;
 use crate::broker::rows::{MAX_PUBLISHER_COUNT, Source, Version};
 use crate::broker::{Participant, Registration};
 use crate::{ClusterId, Instant, TenantId, TimelineId};
+
+/// The number of handles whose topics and reports fit in the L1 cache.
+const PREFETCH_COUNT: u32 = 64;
 
 /// A registration, as its timeline lists it.
 #[derive(Clone, Copy, Debug)]
@@ -60,9 +66,11 @@ struct HandleTable {
     /// The tenant to which the session is restricted.
     tenant: Option<TenantId>,
     /// Indexed by handle.
-    entries: Vec<Entry>,
+    entries: BlockArray<Entry>,
     /// Indexed by handle.
-    details: Vec<EntryDetails>,
+    details: BlockArray<EntryDetails>,
+    /// One more than the highest handle that was ever registered.
+    handle_count: usize,
     counts: EntryCounts,
 }
 
@@ -88,8 +96,8 @@ impl<'a> StoredReport<'a> {
         let report = Self {
             session: member.session,
             source: table.source.as_ref()?,
-            entry: &table.entries[member.handle as usize],
-            details: &table.details[member.handle as usize],
+            entry: &table.entries[member.handle],
+            details: &table.details[member.handle],
         };
         (report.entry.has_value() && report.details.is_visible(tenant)).then_some(report)
     }
@@ -135,15 +143,18 @@ impl RoutingTable {
     }
 
     pub(super) fn remove_session(&mut self, session: u16) {
-        for handle in 0..self.get_handle_count(session) {
-            self.remove_registration(session, handle as u32);
+        for handle in 0..self.get_handle_count(session) as u32 {
+            if handle.is_multiple_of(PREFETCH_COUNT) {
+                self.prefetch_handles(session, handle..handle + PREFETCH_COUNT);
+            }
+            self.remove_registration(session, handle);
         }
         self.tables[usize::from(session)] = HandleTable::default();
         self.outboxes.reset_session(session);
     }
 
     pub(super) fn get_handle_count(&self, session: u16) -> usize {
-        self.tables[usize::from(session)].entries.len()
+        self.tables[usize::from(session)].handle_count
     }
 
     pub(super) fn get_entry_counts(&self, session: u16) -> EntryCounts {
@@ -151,15 +162,36 @@ impl RoutingTable {
     }
 
     pub(super) fn get_sequence(&self, session: u16, handle: u32) -> Option<u64> {
-        let entry = &self.tables[usize::from(session)].entries[handle as usize];
+        let entry = &self.tables[usize::from(session)].entries[handle];
         entry.has_value().then_some(entry.sequence)
     }
 
     pub(super) fn grow_handles(&mut self, session: u16, handle_count: usize) {
         let table = &mut self.tables[usize::from(session)];
-        table.entries.resize_with(handle_count, Entry::default);
-        (table.details).resize_with(handle_count, EntryDetails::default);
+        table.handle_count = handle_count;
+        table.entries.grow_to(handle_count);
+        table.details.grow_to(handle_count);
         self.outboxes.get_mut(session).grow_handles(handle_count);
+    }
+
+    /// Loads what adding `registrations` and building their snapshots will read.
+    pub(super) fn prefetch_registrations(
+        &self,
+        cluster: ClusterId,
+        registrations: &[Registration],
+    ) {
+        let topics: Vec<_> = (registrations.iter())
+            .filter_map(|registration| self.find_topic(cluster, registration.timeline))
+            .collect();
+        self.prefetch_reports(topics.into_iter());
+    }
+
+    /// Loads the stored reports of `topics`.
+    pub(super) fn prefetch_reports<'a>(&self, topics: impl Iterator<Item = &'a Topic>) {
+        prefetch_values(topics.flat_map(Topic::iter_publishers).map(|(member, _)| {
+            let table = &self.tables[usize::from(member.session)];
+            table.entries[member.handle].sequence ^ u64::from(table.details[member.handle].topic)
+        }));
     }
 
     /// Adds a registration, whose handle is below [`Self::get_handle_count`], and queues its
@@ -194,9 +226,9 @@ impl RoutingTable {
         };
         topic.members.insert(member_index, member);
         let table = &mut self.tables[usize::from(session)];
-        let entry = &mut table.entries[handle as usize];
+        let entry = &mut table.entries[handle];
         (entry.state, entry.slot) = (state, slot.unwrap_or_default());
-        table.details[handle as usize] = EntryDetails::new(topic_index, registration.tenant);
+        table.details[handle] = EntryDetails::new(topic_index, registration.tenant);
         table.counts.registration_count += 1;
         self.outboxes.get_mut(session).mark_dirty(handle, slot_mask);
         Ok(())
@@ -204,14 +236,14 @@ impl RoutingTable {
 
     pub(super) fn remove_registration(&mut self, session: u16, handle: u32) {
         let table = &mut self.tables[usize::from(session)];
-        let entry = table.entries.get_mut(handle as usize);
+        let entry = table.entries.get_mut(handle);
         let Some(entry) = entry.filter(|entry| entry.state != EntryState::Vacant) else {
             return;
         };
         table.counts.registration_count -= 1;
         table.counts.report_count -= u32::from(entry.has_value());
         entry.state = EntryState::Vacant;
-        let (cluster, topic_index) = (table.cluster, table.details[handle as usize].topic as usize);
+        let (cluster, topic_index) = (table.cluster, table.details[handle].topic as usize);
         let topic = &mut self.topics[topic_index];
         topic.members.retain(|member| member.session != session);
         if topic.members.len() == topic.members.inline_size() {
@@ -262,6 +294,19 @@ impl RoutingTable {
             .filter_map(move |(member, _)| StoredReport::find(&self.tables, member, tenant))
     }
 
+    fn find_handle_topic(&self, session: u16, handle: u32) -> Option<&Topic> {
+        let table = &self.tables[usize::from(session)];
+        (table.entries.get(handle)?.state != EntryState::Vacant)
+            .then(|| &self.topics[table.details[handle].topic as usize])
+    }
+
+    fn prefetch_handles(&self, session: u16, handles: impl Iterator<Item = u32>) {
+        let topics: Vec<_> = handles
+            .filter_map(|handle| self.find_handle_topic(session, handle))
+            .collect();
+        self.prefetch_reports(topics.into_iter());
+    }
+
     fn find_or_insert_topic(&mut self, session: u16, timeline: TimelineId) -> u32 {
         let cluster = self.tables[usize::from(session)].cluster;
         let indexes = self.topic_indexes.entry(cluster).or_default();
@@ -275,7 +320,7 @@ impl RoutingTable {
 /// Makes each publisher of `topic` read the topic's members when it routes its next row.
 fn invalidate_routes(tables: &mut [HandleTable], topic: &Topic) {
     for (member, _) in topic.iter_publishers() {
-        let entry = &mut tables[usize::from(member.session)].entries[member.handle as usize];
+        let entry = &mut tables[usize::from(member.session)].entries[member.handle];
         if entry.state == EntryState::InlineRoutes {
             entry.state = EntryState::TopicRoutes;
         }

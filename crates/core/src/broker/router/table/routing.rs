@@ -2,10 +2,12 @@
 
 use std::mem;
 
+use super::blocks::BlockArray;
 use super::entry::{Entry, EntryState, INLINE_ROUTE_COUNT, convert_to_tick};
-use super::{RoutingTable, StoredReport};
+use super::{PREFETCH_COUNT, RoutingTable, StoredReport};
 use crate::Instant;
 use crate::broker::flow::BATCH_BYTES;
+use crate::broker::prefetch::prefetch_values;
 use crate::broker::rows::{RowWriter, encode_delivery};
 use crate::broker::{ProtocolError, Rows};
 
@@ -26,18 +28,31 @@ impl RoutingTable {
 
     /// Returns the buffered rows of `session`, followed by a batch of its dirty reports.
     pub(in crate::broker::router) fn take_rows(&mut self, session: u16) -> Rows {
-        let outbox = self.outboxes.get_mut(session);
+        let byte_limit = self.outboxes.get(session).writer.get_byte_count() + BATCH_BYTES;
+        loop {
+            let outbox = self.outboxes.get_mut(session);
+            if outbox.count_dirty_handles() == 0 || outbox.writer.get_byte_count() >= byte_limit {
+                return outbox.writer.take_rows();
+            }
+            let dirty: Vec<_> = (0..PREFETCH_COUNT)
+                .map_while(|_| outbox.pop_dirty())
+                .collect();
+            self.prefetch_handles(session, dirty.iter().map(|(handle, _)| *handle));
+            self.write_dirty_reports(session, &dirty);
+        }
+    }
+
+    /// Appends a full row for each bit of the slot masks in `dirty`.
+    fn write_dirty_reports(&mut self, session: u16, dirty: &[(u32, u16)]) {
+        let writer = &mut self.outboxes.get_mut(session).writer;
         let table = &self.tables[usize::from(session)];
-        let byte_limit = outbox.writer.get_byte_count() + BATCH_BYTES;
         let mut buffer = Vec::new();
-        while outbox.writer.get_byte_count() < byte_limit
-            && let Some((handle, slot_mask)) = outbox.pop_dirty()
-        {
+        for &(handle, slot_mask) in dirty {
             // A dirty bit may outlive its registration or its publisher.
-            if table.entries[handle as usize].state == EntryState::Vacant {
+            if table.entries[handle].state == EntryState::Vacant {
                 continue;
             }
-            let topic = &self.topics[table.details[handle as usize].topic as usize];
+            let topic = &self.topics[table.details[handle].topic as usize];
             for (member, slot) in topic.iter_publishers() {
                 if slot_mask & 1 << slot != 0
                     && member.session != session
@@ -45,27 +60,29 @@ impl RoutingTable {
                 {
                     let version = report.get_version();
                     encode_delivery(&mut buffer, topic.timeline, report.source, &version);
-                    outbox.writer.write_delivery(handle, slot, &buffer);
+                    writer.write_delivery(handle, slot, &buffer);
                 }
             }
         }
-        outbox.writer.take_rows()
     }
 
     fn apply_rows(
         &mut self,
         tick: u32,
         session: u16,
-        entries: &mut [Entry],
+        entries: &mut BlockArray<Entry>,
         rows: &Rows,
     ) -> Result<(), ProtocolError> {
+        let batch_entries = rows
+            .iter_keys()
+            .filter_map(|key| entries.get(key.get_handle()));
+        prefetch_values(batch_entries.map(|entry| entry.sequence));
         let mut values = rows.read_values()?;
         let mut buffer = Vec::new();
         for key in rows.iter_keys() {
             let handle = key.get_handle();
             // The client publishes on a refused handle too, because it does not know which it is.
-            let entry = (entries.get_mut(handle as usize))
-                .filter(|entry| entry.state != EntryState::Vacant);
+            let entry = (entries.get_mut(handle)).filter(|entry| entry.state != EntryState::Vacant);
             if key.get_step() != 0 {
                 let delta = values.read_delta(key.get_step())?;
                 let Some(entry) = entry else { continue };
@@ -83,7 +100,7 @@ impl RoutingTable {
                 let source = (table.source)
                     .filter(|_| entry.state != EntryState::Subscriber)
                     .ok_or(ProtocolError::NotPublisher(handle))?;
-                let details = &mut table.details[handle as usize];
+                let details = &mut table.details[handle];
                 table.counts.report_count += u32::from(!entry.has_value());
                 entry.set_version(details, tick, &version);
                 let timeline = self.topics[details.topic as usize].timeline;
@@ -126,7 +143,7 @@ impl RoutingTable {
         entry: &mut Entry,
         write_row: impl Fn(&mut RowWriter, u32, u8),
     ) {
-        let details = &self.tables[usize::from(publisher)].details[handle as usize];
+        let details = &self.tables[usize::from(publisher)].details[handle];
         let slot = entry.slot;
         let mut route_count = 0;
         entry.route_sessions.fill(publisher);
