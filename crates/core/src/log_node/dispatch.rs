@@ -49,6 +49,8 @@ impl LogNode {
                     });
                 }
                 context.raise_generations([(node, generation)]);
+                // A peer that drained and restarted may use its leases again.
+                context.peers.track_peer(now, node).is_draining = false;
             }
             _ => {}
         }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::{Candidacy, Elected, Refusal, TermPromise, Vote};
+use crate::protocol::{Candidacy, Elected, Refusal, ReplicaState, TermPromise, Vote};
 use crate::{LogPosition, Lsn, Term, TermHistory};
 
 /// The replica has promised a term that excludes the request.
@@ -105,6 +105,11 @@ impl Acceptor {
         } else {
             Err(Refusal::NotElected)
         }
+    }
+
+    /// Returns whether a verified replica may switch to the log of `donor`.
+    pub fn accepts_donor(&self, donor: &ReplicaState) -> bool {
+        donor.progress.is_verified && donor.history.get_term() >= self.history.get_term()
     }
 
     /// Switches to the log that `history` describes, and lowers `end_lsn` to the prefix that the

@@ -25,6 +25,7 @@ pub enum HolderStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct LeaseGrantor {
     pub promise: LeasePromise,
+    /// `None` if it is unknown, so that nobody is granted before `grant_expiry`.
     grantee: Option<NodeId>,
     grant_expiry: Instant,
     /// Until this time the promised epoch is not renewed, so that its grant can expire.
@@ -32,11 +33,12 @@ pub struct LeaseGrantor {
 }
 
 impl LeaseGrantor {
-    /// Restores a grantor, which assumes that it renewed the lease just before `now`.
+    /// Restores a grantor, which assumes that it gave a grant just before `now`. After epoch 1 that
+    /// grant may belong to an earlier holder than the promised one.
     pub fn new(promise: LeasePromise, now: Instant, duration: Duration) -> Self {
         Self {
             promise,
-            grantee: promise.holder,
+            grantee: promise.holder.filter(|_| promise.epoch == LeaseEpoch(1)),
             grant_expiry: now + add_drift_margin(duration),
             withdrawal_expiry: Instant::ZERO,
         }
@@ -59,7 +61,7 @@ impl LeaseGrantor {
             match status {
                 HolderStatus::Healthy => return false,
                 HolderStatus::Released if self.grantee == self.promise.holder => {
-                    self.grantee = None
+                    self.grant_expiry = now;
                 }
                 _ => {}
             }
@@ -110,7 +112,7 @@ impl LeaseGrantor {
     }
 
     fn is_available(&self, now: Instant, candidate: NodeId) -> bool {
-        self.grantee.is_none_or(|grantee| grantee == candidate) || now >= self.grant_expiry
+        self.grantee == Some(candidate) || now >= self.grant_expiry
     }
 }
 

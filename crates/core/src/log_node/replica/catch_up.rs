@@ -194,8 +194,7 @@ impl Replica {
     /// over the donor's promises.
     fn judge_donor(&mut self, context: &mut Context, donor: NodeId, state: &ReplicaState) -> bool {
         let Some(reconciliation) = &mut self.reconciliation else {
-            return state.progress.is_verified
-                && state.history.get_term() >= self.acceptor.history.get_term();
+            return self.acceptor.accepts_donor(state);
         };
         reconciliation.record_answer(
             donor,

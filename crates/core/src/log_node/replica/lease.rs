@@ -145,7 +145,7 @@ impl Replica {
         self.update_grantor(context, |grantor| learn(grantor, promise));
     }
 
-    /// Assumes an unexpired grant to the promised holder, which a lost disk may have given.
+    /// Assumes an unexpired grant, which a lost disk may have given.
     pub(super) fn restart_grantor(&mut self, context: &Context) {
         self.grantor = LeaseGrantor::new(
             self.grantor.promise,

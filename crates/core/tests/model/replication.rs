@@ -1,0 +1,693 @@
+//! Replication with rival writers, peer catch-up, disk loss, disk restore and a replica move.
+//!
+//! The network is implicit. A request can reach a replica at any time after it could first be
+//! sent, any number of times, and a writer can use any subset of its replies at any later time.
+
+use smallvec::SmallVec;
+use stateright::{Checker, Model, Property};
+use walbroker_core::progress::Progress;
+use walbroker_core::protocol::{Candidacy, Elected, ReplicaState, Vote};
+use walbroker_core::rules::{Acceptor, Reconciliation, UnverifiedCause};
+use walbroker_core::{
+    Lsn, Membership, MembershipVersion, NodeId, Replacement, Term, TermHistory, WriterId,
+};
+
+use crate::check_model;
+
+const LEAVING: usize = 2;
+const JOINING: usize = 3;
+
+/// Each byte is the index of the writer that appended it.
+type Log = SmallVec<[u8; 8]>;
+type Generations = [u8; 4];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Defect {
+    IgnoreGenerations,
+    TrustLostDisk,
+    AdoptLongestLog,
+    FinalizeBeforeVerified,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Replication {
+    /// The term for which each writer stands.
+    terms: &'static [u64],
+    max_log_bytes: usize,
+    /// A disk is lost only while no other replica is unverified.
+    max_loss_count: u8,
+    /// A lost disk comes back as any of its earlier states, and not only empty.
+    has_restore: bool,
+    has_move: bool,
+    has_catch_up: bool,
+    defect: Option<Defect>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Disk {
+    acceptor: Acceptor,
+    log: Log,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Replica {
+    disk: Disk,
+    generations: Generations,
+    version: u32,
+    reconciliation: Option<Box<Reconciliation>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Phase {
+    Electing {
+        votes: Box<[Option<((TermHistory, Log), Generations)>; 4]>,
+    },
+    Leading {
+        history: TermHistory,
+        log: Log,
+        flushes: [Option<(usize, Generations)>; 4],
+        commit: Option<usize>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Writer {
+    version: u32,
+    phase: Phase,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct State {
+    replicas: Vec<Replica>,
+    writers: Vec<Writer>,
+    generations: Generations,
+    version: u32,
+    snapshot: Option<Disk>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Vote {
+        writer: usize,
+        node: usize,
+    },
+    /// Announces the election and the commit.
+    Announce {
+        writer: usize,
+        node: usize,
+    },
+    Append {
+        writer: usize,
+        node: usize,
+    },
+    /// Wins the election or commits, with the replies of the nodes in `mask`.
+    CountQuorum {
+        writer: usize,
+        mask: u8,
+    },
+    Fetch {
+        node: usize,
+        donor: usize,
+    },
+    TakeSnapshot,
+    LoseDisk {
+        node: usize,
+    },
+    AdvanceCatalog,
+    UpdateReplica {
+        node: usize,
+    },
+    UpdateWriter {
+        writer: usize,
+    },
+}
+
+fn get_membership(version: u32) -> Membership {
+    let to_id = |index: usize| NodeId(index as u32);
+    Membership {
+        version: MembershipVersion(version),
+        members: [0, 1, if version < 3 { LEAVING } else { JOINING }].map(to_id),
+        replacement: (version == 2).then_some(Replacement {
+            leaving: to_id(LEAVING),
+            joining: to_id(JOINING),
+        }),
+    }
+}
+
+impl Disk {
+    fn new() -> Self {
+        Self {
+            acceptor: Acceptor::new(Lsn(0)),
+            log: Log::new(),
+        }
+    }
+
+    fn truncate_log(&mut self) {
+        self.log.truncate(self.acceptor.end_lsn.0 as usize);
+    }
+
+    fn copy_next_byte(&mut self, source: &Log) {
+        self.log.extend(source.get(self.log.len()).copied());
+        self.acceptor.end_lsn = Lsn(self.log.len() as u64);
+    }
+}
+
+impl Replica {
+    fn start_reconciliation(&mut self, node: usize, cause: UnverifiedCause) {
+        self.reconciliation = Some(Box::new(Reconciliation::new(
+            cause,
+            NodeId(node as u32),
+            get_membership(self.version),
+        )));
+    }
+
+    fn build_state(&self) -> ReplicaState {
+        let acceptor = &self.disk.acceptor;
+        ReplicaState {
+            progress: Progress {
+                flush_lsn: acceptor.end_lsn,
+                is_verified: self.reconciliation.is_none(),
+                ..Progress::default()
+            },
+            membership_version: MembershipVersion(self.version),
+            history: acceptor.history.clone(),
+            promise: acceptor.promise,
+            writer_promise: acceptor.writer_promise,
+            // Zero disables the alarm, which would hide a loss from the model.
+            witnessed_lsn: Lsn(0),
+            stream_epoch: Default::default(),
+            is_streaming: false,
+            is_writer_active: false,
+            alarm: None,
+        }
+    }
+}
+
+impl Replication {
+    fn deliver_request(
+        &self,
+        state: &mut State,
+        step: Step,
+        index: usize,
+        node: usize,
+    ) -> Option<()> {
+        let (replica, writer) = (&mut state.replicas[node], &mut state.writers[index]);
+        let is_member = |version| get_membership(version).contains(NodeId(node as u32));
+        let has_version = (replica.version..=replica.version + 1).contains(&writer.version);
+        (replica.reconciliation.is_none()
+            && has_version
+            && is_member(replica.version)
+            && is_member(writer.version))
+        .then_some(())?;
+        let (term, membership_version, id) = (
+            Term(self.terms[index]),
+            MembershipVersion(writer.version),
+            WriterId(index as u64),
+        );
+        let (disk, candidacy) = (&mut replica.disk, Candidacy::TailRecovery);
+        match (step, &mut writer.phase) {
+            (Step::Vote { .. }, Phase::Electing { votes }) => {
+                disk.acceptor
+                    .grant_vote(&Vote {
+                        membership_version,
+                        term,
+                        writer: id,
+                        candidacy,
+                    })
+                    .ok()?;
+                votes[node] = Some((
+                    (disk.acceptor.history.clone(), disk.log.clone()),
+                    replica.generations,
+                ));
+            }
+            (
+                Step::Announce { .. },
+                Phase::Leading {
+                    history,
+                    flushes,
+                    commit,
+                    ..
+                },
+            ) => {
+                disk.acceptor
+                    .accept_election(&Elected {
+                        membership_version,
+                        writer: id,
+                        candidacy,
+                        history: history.clone(),
+                    })
+                    .ok()?;
+                disk.truncate_log();
+                disk.acceptor
+                    .advance_commit(term, Lsn(commit.unwrap_or(0) as u64));
+                flushes[node] = Some((disk.log.len(), replica.generations));
+            }
+            (Step::Append { .. }, Phase::Leading { log, flushes, .. }) => {
+                disk.acceptor.check_append(term).ok()?;
+                disk.copy_next_byte(log);
+                flushes[node] = Some((disk.log.len(), replica.generations));
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// Returns the replies in `mask`, if none of them knows that another's disk was replaced.
+    fn select_replies<T: Clone>(
+        &self,
+        replies: &[Option<(T, Generations)>; 4],
+        mask: u8,
+    ) -> Option<Vec<T>> {
+        let nodes = (0..4).filter(|node| mask >> node & 1 == 1);
+        let selected: Vec<_> = nodes
+            .map(|node| Some((node, replies[node].as_ref()?)))
+            .collect::<Option<_>>()?;
+        let is_current = selected.iter().all(|&(node, own)| {
+            selected
+                .iter()
+                .all(|(_, other)| other.1[node] <= own.1[node])
+        });
+        (is_current || self.defect == Some(Defect::IgnoreGenerations))
+            .then(|| selected.iter().map(|(_, reply)| reply.0.clone()).collect())
+    }
+
+    fn count_quorum(&self, writer: &mut Writer, index: usize, mask: u8) -> Option<()> {
+        match &mut writer.phase {
+            Phase::Electing { votes } => {
+                let get_position = |(history, log): &(TermHistory, Log)| match self.defect {
+                    Some(Defect::AdoptLongestLog) => {
+                        TermHistory::default().get_position(Lsn(log.len() as u64))
+                    }
+                    _ => history.get_position(Lsn(log.len() as u64)),
+                };
+                let (history, mut log) = self
+                    .select_replies(votes, mask)?
+                    .into_iter()
+                    .max_by_key(get_position)?;
+                let history = history.start_term(Term(self.terms[index]), Lsn(log.len() as u64));
+                // The writer's own bytes exist from the start: it may send any prefix of them.
+                log.resize(self.max_log_bytes, index as u8);
+                writer.phase = Phase::Leading {
+                    history,
+                    log,
+                    flushes: [None; 4],
+                    commit: None,
+                };
+            }
+            Phase::Leading {
+                history,
+                flushes,
+                commit,
+                ..
+            } => {
+                let length = self.select_replies(flushes, mask)?.into_iter().min()?;
+                let is_adopted = Lsn(length as u64) >= history.get_adopted_lsn();
+                *commit = is_adopted.then_some(length).max(*commit);
+            }
+        }
+        Some(())
+    }
+
+    fn fetch_byte(&self, state: &mut State, node: usize, donor: usize) -> Option<()> {
+        let [replica, source] = state.replicas.get_disjoint_mut([node, donor]).ok()?;
+        let are_peers = |version| {
+            [node, donor]
+                .iter()
+                .all(|&peer| get_membership(version).contains(NodeId(peer as u32)))
+        };
+        (are_peers(replica.version) && are_peers(source.version)).then_some(())?;
+        source.generations[node] = replica.generations[node];
+        let (answer, disk) = (source.build_state(), &mut replica.disk);
+        let is_accepted = match &mut replica.reconciliation {
+            None if self.has_catch_up => disk.acceptor.accepts_donor(&answer),
+            None => return None,
+            Some(reconciliation) => {
+                reconciliation.record_answer(NodeId(donor as u32), &answer);
+                disk.acceptor
+                    .raise_promises(answer.promise.term, answer.writer_promise);
+                reconciliation.accepts_donor(&disk.acceptor, &answer)
+            }
+        };
+        if is_accepted {
+            disk.acceptor.adopt_history(&answer.history);
+            disk.truncate_log();
+            disk.copy_next_byte(&source.disk.log);
+        }
+        disk.acceptor
+            .advance_commit(answer.history.get_term(), source.disk.acceptor.commit_lsn);
+        replica
+            .reconciliation
+            .take_if(|reconciliation| reconciliation.is_complete(&disk.acceptor));
+        Some(())
+    }
+
+    fn lose_disk(&self, state: &mut State, node: usize) {
+        state.generations[node] += 1;
+        let disk = state
+            .snapshot
+            .take_if(|_| node == 0)
+            .unwrap_or_else(Disk::new);
+        state.replicas[node] = Replica {
+            disk,
+            generations: state.generations,
+            version: state.version,
+            reconciliation: None,
+        };
+        if self.defect != Some(Defect::TrustLostDisk) {
+            state.replicas[node].start_reconciliation(node, UnverifiedCause::DiskUnverified);
+        }
+    }
+
+    /// Drops acknowledgements that can no longer raise a commit, which merges equivalent states.
+    fn discard_useless_flushes(&self, state: &mut State) {
+        for writer in &mut state.writers {
+            if let Phase::Leading {
+                history,
+                flushes,
+                commit,
+                ..
+            } = &mut writer.phase
+            {
+                let adopted_length = history.get_adopted_lsn().0 as usize;
+                for flush in flushes {
+                    flush.take_if(|(length, _)| {
+                        *length <= commit.unwrap_or(0) || *length < adopted_length
+                    });
+                }
+            }
+        }
+    }
+
+    /// Iterates over each elected term, its log and its committed length.
+    fn iter_leaders<'a>(
+        &self,
+        state: &'a State,
+    ) -> impl Iterator<Item = (u64, &'a TermHistory, &'a Log, usize)> {
+        self.terms
+            .iter()
+            .zip(&state.writers)
+            .filter_map(|(&term, writer)| match &writer.phase {
+                Phase::Leading {
+                    history,
+                    log,
+                    commit,
+                    ..
+                } => Some((term, history, log, commit.unwrap_or(0))),
+                Phase::Electing { .. } => None,
+            })
+    }
+}
+
+impl Model for Replication {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let replica = Replica {
+            disk: Disk::new(),
+            generations: [0; 4],
+            version: 1,
+            reconciliation: None,
+        };
+        let writer = Writer {
+            version: 1,
+            phase: Phase::Electing {
+                votes: Box::default(),
+            },
+        };
+        let replicas = vec![replica; 3 + usize::from(self.has_move)];
+        vec![State {
+            replicas,
+            writers: vec![writer; self.terms.len()],
+            generations: [0; 4],
+            version: 1,
+            snapshot: None,
+        }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        let nodes = 0..state.replicas.len();
+        for (writer, Writer { version, phase }) in state.writers.iter().enumerate() {
+            for node in nodes.clone() {
+                match phase {
+                    Phase::Electing { .. } => steps.push(Step::Vote { writer, node }),
+                    Phase::Leading { .. } => steps.extend([
+                        Step::Announce { writer, node },
+                        Step::Append { writer, node },
+                    ]),
+                }
+            }
+            let masks = (0..1 << nodes.end)
+                .filter(|mask| get_membership(*version).has_quorum(|node| mask >> node.0 & 1 == 1));
+            steps.extend(masks.map(|mask| Step::CountQuorum { writer, mask }));
+            steps.extend((*version < state.version).then_some(Step::UpdateWriter { writer }));
+        }
+        let loss_count: u8 = state.generations.iter().sum();
+        let mut causes = state
+            .replicas
+            .iter()
+            .filter_map(|replica| Some(replica.reconciliation.as_ref()?.cause));
+        let may_lose_disk = loss_count < self.max_loss_count
+            && causes.all(|cause| cause == UnverifiedCause::Joining);
+        for (node, replica) in state.replicas.iter().enumerate() {
+            if self.has_catch_up || replica.reconciliation.is_some() {
+                steps.extend(
+                    nodes
+                        .clone()
+                        .filter(|&donor| donor != node)
+                        .map(|donor| Step::Fetch { node, donor }),
+                );
+            }
+            steps.extend((replica.version < state.version).then_some(Step::UpdateReplica { node }));
+            // Without a move the nodes are symmetric, so the first loss is that of node 0.
+            let is_distinct = self.has_move || node <= loss_count.into();
+            let is_member = get_membership(state.version).contains(NodeId(node as u32));
+            steps.extend(
+                (may_lose_disk && is_distinct && is_member).then_some(Step::LoseDisk { node }),
+            );
+        }
+        steps.extend(
+            (self.has_restore && may_lose_disk && state.snapshot.is_none())
+                .then_some(Step::TakeSnapshot),
+        );
+        if let Some(joining) = state.replicas.get(JOINING) {
+            let is_ready = (joining.version == 2 && joining.reconciliation.is_none())
+                || self.defect == Some(Defect::FinalizeBeforeVerified);
+            steps.extend(
+                (state.version == 1 || (state.version == 2 && is_ready))
+                    .then_some(Step::AdvanceCatalog),
+            );
+        }
+    }
+
+    fn next_state(&self, previous: &State, step: Step) -> Option<State> {
+        let mut state = previous.clone();
+        match step {
+            Step::Vote { writer, node }
+            | Step::Announce { writer, node }
+            | Step::Append { writer, node } => {
+                self.deliver_request(&mut state, step, writer, node)?
+            }
+            Step::CountQuorum { writer, mask } => {
+                self.count_quorum(&mut state.writers[writer], writer, mask)?
+            }
+            Step::Fetch { node, donor } => self.fetch_byte(&mut state, node, donor)?,
+            Step::TakeSnapshot => state.snapshot = Some(state.replicas[0].disk.clone()),
+            Step::LoseDisk { node } => self.lose_disk(&mut state, node),
+            Step::AdvanceCatalog => state.version += 1,
+            Step::UpdateWriter { writer } => state.writers[writer].version = state.version,
+            Step::UpdateReplica { node } => {
+                let replica = &mut state.replicas[node];
+                (replica.version, replica.generations) = (state.version, state.generations);
+                let cause = replica
+                    .reconciliation
+                    .as_ref()
+                    .map(|reconciliation| reconciliation.cause);
+                if let Some(cause) = cause
+                    .or((node == JOINING && state.version == 2).then_some(UnverifiedCause::Joining))
+                {
+                    replica.start_reconciliation(node, cause);
+                }
+            }
+        }
+        self.discard_useless_flushes(&mut state);
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always("a term has one winner", |model, state| {
+                model
+                    .iter_leaders(state)
+                    .map(|leader| leader.0)
+                    .is_sorted_by(|left, right| left < right)
+            }),
+            Property::<Self>::always("later terms adopt every commit", |model, state| {
+                model.iter_leaders(state).all(|(term, _, log, commit)| {
+                    let mut successors = model.iter_leaders(state).filter(|later| later.0 > term);
+                    successors.all(|(_, history, later_log, _)| {
+                        history.get_adopted_lsn() >= Lsn(commit as u64)
+                            && later_log.starts_with(&log[..commit])
+                    })
+                })
+            }),
+            Property::<Self>::always("a replica serves only committed bytes", |model, state| {
+                state.replicas.iter().all(|Replica { disk, .. }| {
+                    let served = &disk.log[..disk.acceptor.commit_lsn.0 as usize];
+                    served.is_empty()
+                        || model
+                            .iter_leaders(state)
+                            .any(|(_, _, log, commit)| log[..commit].starts_with(served))
+                })
+            }),
+            Property::<Self>::always("a member holds every commit", |model, state| {
+                model.iter_leaders(state).all(|(_, _, log, commit)| {
+                    get_membership(state.version).iter_nodes().any(|node| {
+                        state.replicas[node.0 as usize]
+                            .disk
+                            .log
+                            .starts_with(&log[..commit])
+                    })
+                })
+            }),
+            Property::<Self>::sometimes(
+                "the last writer commits after every fault",
+                |model, state| {
+                    matches!(
+                        state.writers.last(),
+                        Some(Writer {
+                            phase: Phase::Leading {
+                                commit: Some(1..),
+                                ..
+                            },
+                            ..
+                        })
+                    ) && state.generations.iter().sum::<u8>() == model.max_loss_count
+                        && state
+                            .replicas
+                            .iter()
+                            .all(|replica| replica.reconciliation.is_none())
+                        && (state.version == 3) == model.has_move
+                },
+            ),
+        ]
+    }
+}
+
+const BASE: Replication = Replication {
+    terms: &[1, 2],
+    max_log_bytes: 1,
+    max_loss_count: 0,
+    has_restore: false,
+    has_move: false,
+    has_catch_up: false,
+    defect: None,
+};
+const RIVALS_WITH_WIPE: Replication = Replication {
+    terms: &[1, 1, 2],
+    max_loss_count: 1,
+    ..BASE
+};
+const CATCH_UP: Replication = Replication {
+    has_catch_up: true,
+    ..BASE
+};
+const RESTORE: Replication = Replication {
+    max_loss_count: 1,
+    has_restore: true,
+    ..CATCH_UP
+};
+const MOVE: Replication = Replication {
+    has_move: true,
+    ..BASE
+};
+
+#[test]
+fn catch_up_is_safe() {
+    check_model(Replication {
+        max_log_bytes: 2,
+        ..CATCH_UP
+    })
+    .assert_properties();
+    check_model(Replication {
+        terms: &[1, 2, 3],
+        ..CATCH_UP
+    })
+    .assert_properties();
+}
+
+#[test]
+fn rivals_for_one_term_are_safe_across_a_wipe() {
+    check_model(RIVALS_WITH_WIPE).assert_properties();
+}
+
+#[test]
+fn a_restored_disk_is_safe() {
+    check_model(RESTORE).assert_properties();
+}
+
+#[test]
+fn two_consecutive_wipes_are_safe() {
+    check_model(Replication {
+        max_loss_count: 2,
+        ..BASE
+    })
+    .assert_properties();
+}
+
+#[test]
+fn a_move_is_safe_across_an_election() {
+    check_model(MOVE).assert_properties();
+}
+
+#[test]
+fn a_move_is_safe_across_a_wipe() {
+    check_model(Replication {
+        terms: &[1],
+        max_loss_count: 1,
+        ..MOVE
+    })
+    .assert_properties();
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn larger_models_are_safe() {
+    check_model(Replication {
+        terms: &[1, 2, 3],
+        max_log_bytes: 2,
+        ..CATCH_UP
+    })
+    .assert_properties();
+    check_model(Replication {
+        max_log_bytes: 2,
+        ..RESTORE
+    })
+    .assert_properties();
+}
+
+#[test]
+fn each_removed_rule_causes_a_violation() {
+    for (model, defect) in [
+        (RIVALS_WITH_WIPE, Defect::IgnoreGenerations),
+        (RIVALS_WITH_WIPE, Defect::TrustLostDisk),
+        (
+            Replication {
+                terms: &[1, 2, 3],
+                max_log_bytes: 2,
+                ..BASE
+            },
+            Defect::AdoptLongestLog,
+        ),
+        (MOVE, Defect::FinalizeBeforeVerified),
+    ] {
+        let checker = check_model(Replication {
+            defect: Some(defect),
+            ..model
+        });
+        assert!(
+            crate::has_violation(&checker),
+            "{defect:?} caused no violation"
+        );
+    }
+}
