@@ -20,6 +20,8 @@ const JOINING: usize = 3;
 /// Each byte is the index of the writer that appended it.
 type Log = SmallVec<[u8; 8]>;
 type Generations = [u8; 4];
+/// Each node's last reply, with the generations that it knew then.
+type Replies<T> = [Option<(T, Generations)>; 4];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Defect {
@@ -60,12 +62,12 @@ struct Replica {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Phase {
     Electing {
-        votes: Box<[Option<((TermHistory, Log), Generations)>; 4]>,
+        votes: Box<Replies<(TermHistory, Log)>>,
     },
     Leading {
         history: TermHistory,
         log: Log,
-        flushes: [Option<(usize, Generations)>; 4],
+        flushes: Replies<usize>,
         commit: Option<usize>,
     },
 }
@@ -253,11 +255,7 @@ impl Replication {
     }
 
     /// Returns the replies in `mask`, if none of them knows that another's disk was replaced.
-    fn select_replies<T: Clone>(
-        &self,
-        replies: &[Option<(T, Generations)>; 4],
-        mask: u8,
-    ) -> Option<Vec<T>> {
+    fn select_replies<T: Clone>(&self, replies: &Replies<T>, mask: u8) -> Option<Vec<T>> {
         let nodes = (0..4).filter(|node| mask >> node & 1 == 1);
         let selected: Vec<_> = nodes
             .map(|node| Some((node, replies[node].as_ref()?)))
