@@ -3,4 +3,6 @@
 //! The clusters use the directory store. If `WALBROKER_TEST_S3_ENDPOINT` is set, they use the bucket
 //! `walbroker-test` there, with `AWS_ACCESS_KEY_ID` and `AWS_SECRET_ACCESS_KEY`.
 
+mod page_server;
+
 pub mod support;

@@ -1,0 +1,201 @@
+use std::time::Duration;
+
+use walbroker_core::progress::NodeRole;
+use walbroker_harness::cluster::NodeName;
+use walbroker_harness::faults::{LinkConditions, Network};
+use walbroker_harness::store_service::{FaultRule, RequestOutcome, StoreFault};
+use walbroker_proto::v1::pages_client::PagesClient;
+use walbroker_proto::{Identity, v1};
+use walbroker_remote_store::keys::CATALOG_PREFIX;
+
+use super::fixture::{
+    FIRST_SERVER, FIRST_SERVER_ID, Fixture, create_checkpoint_fault, create_cluster,
+};
+use crate::support::wait_until;
+
+/// Longer than a takeover needs.
+const OBSERVATION_PERIOD: Duration = Duration::from_secs(8);
+
+async fn wait_for_shard_counts(fixture: &Fixture, expected: &[usize]) {
+    wait_until(&format!("the shard counts are {expected:?}"), async || {
+        let catalog = fixture.fetch_catalog().await;
+        let counts = catalog
+            .iter_active_nodes(NodeRole::PageServer)
+            .map(|node| catalog.iter_owned_shards(node.id).count());
+        Vec::from_iter(counts) == expected
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn broker_outage_moves_no_shard_and_does_not_prevent_a_takeover() {
+    let mut fixture = Fixture::start(|settings| settings.page_server_count = 3).await;
+    fixture.append_updates().await;
+    fixture.wait_until_trimmed().await;
+    let version = fixture.fetch_catalog().await.get_version();
+    fixture
+        .cluster
+        .get_node_mut(NodeName::Broker(1))
+        .kill_process()
+        .unwrap();
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    assert_eq!(fixture.fetch_catalog().await.get_version(), version);
+
+    fixture.get_first_server().kill_process().unwrap();
+    fixture.append_updates().await;
+    fixture.verify_pages().await;
+    wait_for_shard_counts(&fixture, &[0, 24, 24]).await;
+}
+
+#[tokio::test]
+async fn terminated_server_hands_its_shards_over_and_gets_its_share_back() {
+    let mut fixture = Fixture::start(|settings| {
+        settings.page_server_count = 3;
+        settings.page_server_arguments = vec!["--checkpoint-interval=24h".to_owned()];
+    })
+    .await;
+    fixture.append_updates().await;
+    fixture.cluster.stop_node(FIRST_SERVER).await.unwrap();
+    assert_eq!(
+        fixture
+            .fetch_catalog()
+            .await
+            .iter_owned_shards(FIRST_SERVER_ID)
+            .count(),
+        0
+    );
+    fixture.append_updates().await;
+    fixture.verify_pages().await;
+
+    fixture.cluster.start_node(FIRST_SERVER).await.unwrap();
+    wait_for_shard_counts(&fixture, &[16, 16, 16]).await;
+    fixture.append_updates().await;
+    fixture.verify_pages().await;
+}
+
+#[tokio::test]
+async fn paused_owner_with_a_stale_catalog_neither_checkpoints_nor_trims_nor_serves_a_wrong_page() {
+    let (mut cluster, store) = create_cluster(|settings| settings.page_server_count = 2).await;
+    cluster.get_node_mut(FIRST_SERVER).store = store.get_store_settings("paused");
+    let mut fixture = Fixture::start_cluster(cluster, store).await;
+    let catalog = fixture.fetch_catalog().await;
+    fixture.timelines.retain(|timeline| {
+        catalog.get_consumer_node(timeline.spec.consumer) == Some(FIRST_SERVER_ID)
+    });
+    assert!(!fixture.timelines.is_empty());
+    fixture.append_updates().await;
+    fixture.wait_until_trimmed().await;
+
+    // The owner is paused with a checkpoint in progress, and never learns of the move.
+    let restrict_rule = |caller: &str, rule| FaultRule {
+        callers: vec![caller.to_owned()],
+        ..rule
+    };
+    let write_fault = fixture.store.add_fault(restrict_rule(
+        "paused",
+        create_checkpoint_fault(StoreFault::Refusal),
+    ));
+    let catalog_rule = FaultRule {
+        key_prefix: CATALOG_PREFIX.to_owned(),
+        ..FaultRule::new(StoreFault::Refusal)
+    };
+    fixture
+        .store
+        .add_fault(restrict_rule("paused", catalog_rule));
+    fixture.append_updates().await;
+    fixture.verify_pages().await;
+    wait_until("a checkpoint is in progress", async || {
+        fixture.fetch_metric("store_errors_total").await > 0.0
+    })
+    .await;
+    fixture.get_first_server().pause_process().unwrap();
+    wait_for_shard_counts(&fixture, &[0, 32]).await;
+    fixture.verify_pages().await;
+    fixture.wait_until_trimmed().await;
+
+    // From here on only the old owner's writes reach the store.
+    let durable_lsns = Vec::from_iter(
+        fixture
+            .timelines
+            .iter()
+            .map(|timeline| timeline.get_commit_lsn()),
+    );
+    fixture.store.add_fault(restrict_rule(
+        "cluster",
+        create_checkpoint_fault(StoreFault::Refusal),
+    ));
+    fixture.store.remove_fault(write_fault);
+    fixture.append_updates().await;
+    fixture.store.take_records();
+    fixture.get_first_server().resume_process().unwrap();
+    let address = fixture.get_first_server().address.to_string();
+    let channel = fixture
+        .client
+        .get_transport()
+        .create_lazy_channel(&address, Identity::PageServer(FIRST_SERVER_ID));
+    let mut old_owner = PagesClient::new(channel.unwrap());
+    wait_until("the old owner has released its timelines", async || {
+        for timeline in &fixture.timelines {
+            let request = v1::GetPageRequest {
+                timeline: timeline.spec.id.to_string(),
+                page_number: 0,
+                min_lsn: timeline.get_commit_lsn().0,
+                timeout_ms: 100,
+            };
+            if let Ok(response) = old_owner.get_page(request).await {
+                assert!(response.get_ref().data == timeline.pages[0]);
+            }
+        }
+        fixture.fetch_metric("timelines").await == 0.0
+    })
+    .await;
+
+    let mut manifest_requests = fixture.store.take_records();
+    manifest_requests
+        .retain(|record| record.caller == "paused" && record.key.contains("/manifests/"));
+    assert!(
+        manifest_requests
+            .iter()
+            .all(|record| record.outcome != RequestOutcome::Created)
+    );
+    for (timeline, durable_lsn) in fixture.timelines.iter().zip(durable_lsns) {
+        for progress in fixture.fetch_progress(timeline).await {
+            assert!(progress.page_durable_lsn == durable_lsn && progress.start_lsn <= durable_lsn);
+        }
+    }
+    fixture.store.clear_faults();
+    wait_for_shard_counts(&fixture, &[16, 16]).await;
+    fixture.verify_pages().await;
+    fixture.wait_until_trimmed().await;
+}
+
+#[tokio::test]
+async fn isolated_server_that_reaches_the_store_takes_no_shard() {
+    let (mut cluster, store) = create_cluster(|settings| settings.page_server_count = 2).await;
+    let mut network = Network::start(&cluster.get_directory().join("network")).unwrap();
+    let (mut endpoints, mut isolated) = (Vec::new(), Vec::new());
+    for node in cluster.iter_nodes_mut() {
+        let endpoint = network.add_endpoint(&[node.address]).unwrap();
+        node.environment.extend(network.get_environment(endpoint));
+        endpoints.push(endpoint);
+        isolated.extend((node.name == FIRST_SERVER).then_some(endpoint));
+    }
+    let mut fixture = Fixture::start_cluster(cluster, store).await;
+    let version = fixture.fetch_catalog().await.get_version();
+    let cut = LinkConditions {
+        is_cut: true,
+        ..LinkConditions::default()
+    };
+    network.set_conditions(&isolated, &endpoints, cut).unwrap();
+    network.set_conditions(&endpoints, &isolated, cut).unwrap();
+    fixture.append_updates().await;
+    wait_for_shard_counts(&fixture, &[0, 32]).await;
+    fixture.verify_pages().await;
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    assert_eq!(fixture.fetch_catalog().await.get_version(), version.next());
+
+    network.heal_links();
+    wait_for_shard_counts(&fixture, &[16, 16]).await;
+    fixture.append_updates().await;
+    fixture.verify_pages().await;
+}
