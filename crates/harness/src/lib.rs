@@ -7,3 +7,5 @@ pub mod cluster;
 pub mod faults;
 
 pub mod store_service;
+
+pub mod postgres;

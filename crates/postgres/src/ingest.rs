@@ -9,6 +9,7 @@ use walbroker_core::catalog::TimelineSpec;
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::connection::{Connection, MessageReader, MessageWriter};
+use crate::replication::SlotUse;
 use crate::{PostgresError, PrimarySettings, format_lsn};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -61,20 +62,35 @@ struct Ingester<'a> {
 impl Ingester<'_> {
     async fn run_connection(&mut self) -> Result<Infallible, PostgresError> {
         let timeline = self.spec.id;
-        let mut connection = Connection::open(self.primary).await?;
-        // This check comes first, so that a mistyped command fences no healthy writer.
-        connection
-            .identify_system()
-            .await?
-            .0
-            .check_timeline(timeline)?;
-        let writer = match &self.writer {
-            Some(writer) => writer,
-            None => self.writer.insert(self.client.open_writer(timeline).await?),
-        };
+        if self.writer.is_none() {
+            // A trial comes first, so that the wrong primary fences no healthy writer.
+            let end_lsn = self.client.get_reader().get_commit_lsn(timeline).await?;
+            self.start_stream(end_lsn, SlotUse::Skip).await?;
+            self.writer = Some(self.client.open_writer(timeline).await?);
+        }
+        let writer = self.writer.as_ref().expect("the writer was just opened");
         // An empty append finds the end, whatever became of the previous connection's last append.
         let end_lsn = writer.append(Bytes::new()).await?;
-        let (_, flush_lsn) = connection.identify_system().await?;
+        let (mut connection, first_data) = self.start_stream(end_lsn, SlotUse::Acquire).await?;
+        tracing::info!(%timeline, lsn = format_lsn(end_lsn), "streaming WAL");
+        tokio::select! {
+            result = append_wal(&mut connection.reader, writer, first_data) => result,
+            result = confirm_commits(&mut connection.writer, writer) => result,
+            result = report_stalls(writer) => result,
+        }
+    }
+
+    /// Verifies that the primary's WAL continues the timeline at `end_lsn`, and returns the stream
+    /// with the bytes already received from that LSN on.
+    async fn start_stream(
+        &self,
+        end_lsn: Lsn,
+        slot_use: SlotUse,
+    ) -> Result<(Connection, Bytes), PostgresError> {
+        let timeline = self.spec.id;
+        let mut connection = Connection::open(self.primary).await?;
+        let (source, flush_lsn) = connection.identify_system().await?;
+        source.check_timeline(timeline)?;
         if flush_lsn < end_lsn {
             return Err(PostgresError::Diverged(flush_lsn));
         }
@@ -86,14 +102,11 @@ impl Ingester<'_> {
             .get_reader()
             .read_range(timeline, overlap_lsn..end_lsn)
             .await?;
-        connection.start_replication(timeline, overlap_lsn).await?;
+        connection
+            .start_replication(timeline, overlap_lsn, slot_use)
+            .await?;
         let first_data = verify_overlap(&mut connection.reader, overlap_lsn, overlap).await?;
-        tracing::info!(%timeline, lsn = format_lsn(end_lsn), "streaming WAL");
-        tokio::select! {
-                    result = append_wal(&mut connection.reader, writer, first_data) => result,
-                    result = confirm_commits(&mut connection.writer, writer) => result,
-        result = report_stalls(writer) => result,
-                }
+        Ok((connection, first_data))
     }
 }
 

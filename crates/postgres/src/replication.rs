@@ -18,6 +18,13 @@ const POSTGRES_EPOCH: Duration = Duration::from_secs(946_684_800);
 /// The start LSN, the server's end LSN and its clock.
 const WAL_HEADER_BYTES: usize = 24;
 
+/// Whether a stream uses the timeline's slot, which admits one stream at a time.
+#[derive(Clone, Copy)]
+pub(crate) enum SlotUse {
+    Acquire,
+    Skip,
+}
+
 impl Connection {
     /// Returns the primary's identity and the end of its flushed WAL.
     pub(crate) async fn identify_system(&mut self) -> Result<(WalSource, Lsn), PostgresError> {
@@ -63,12 +70,15 @@ impl Connection {
         &mut self,
         timeline: TimelineId,
         lsn: Lsn,
+        slot_use: SlotUse,
     ) -> Result<(), PostgresError> {
+        let slot_clause = match slot_use {
+            SlotUse::Acquire => format!("SLOT {}", format_slot_name(timeline)),
+            SlotUse::Skip => String::new(),
+        };
+        let (lsn, number) = (format_lsn(lsn), WalSource::from(timeline).postgres_timeline);
         self.start_copy(&format!(
-            "START_REPLICATION SLOT {} PHYSICAL {} TIMELINE {}",
-            format_slot_name(timeline),
-            format_lsn(lsn),
-            WalSource::from(timeline).postgres_timeline
+            "START_REPLICATION {slot_clause} PHYSICAL {lsn} TIMELINE {number}"
         ))
         .await
     }

@@ -15,6 +15,10 @@ pub async fn create_timeline(
     tenant: TenantId,
     consumer: NodeId,
 ) -> Result<TimelineSpec, PostgresError> {
+    client
+        .get_transport()
+        .require_administrator()
+        .map_err(ClientError::from)?;
     let mut connection = Connection::open(primary).await?;
     let segment_size = connection.get_segment_size().await?;
     let timeline = connection.identify_system().await?.0.generate_timeline_id();

@@ -10,6 +10,7 @@ use walbroker_core::{NodeId, TenantId, TimelineId};
 use walbroker_postgres::{PrimarySettings, format_lsn};
 use walbroker_service::{LogFormat, initialize_logging, listen_for_shutdown};
 
+use crate::brokers::BrokerAddresses;
 use crate::output::OutputArguments;
 use crate::runtime::run_client;
 
@@ -80,14 +81,8 @@ pub(crate) struct ReportArguments {
     timeline: TimelineId,
     /// Name of the WAL file with the last restart point: %r
     restart_file: String,
-    /// Address of a broker; repeat it for a standby broker
-    #[arg(
-        long = "broker",
-        value_name = "HOST:PORT",
-        value_delimiter = ',',
-        required = true
-    )]
-    brokers: Vec<String>,
+    #[command(flatten)]
+    brokers: BrokerAddresses,
     #[command(flatten)]
     client: ClientSettings,
 }
@@ -168,7 +163,7 @@ async fn report_durable(arguments: ReportArguments) -> anyhow::Result<()> {
     let ReportArguments {
         timeline,
         restart_file,
-        brokers,
+        brokers: BrokerAddresses { brokers },
         client: settings,
     } = arguments;
     let client = Client::connect(&settings).await?;

@@ -6,3 +6,5 @@
 mod page_server;
 
 pub mod support;
+
+mod postgres;

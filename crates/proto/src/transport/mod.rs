@@ -75,6 +75,8 @@ pub enum TransportError {
         address: SocketAddr,
         source: io::Error,
     },
+    #[error("permission denied: only admin changes the catalog, but the certificate names {0}")]
+    NotAdministrator(Identity),
     #[error("the gRPC server failed")]
     Serve(#[source] tonic::transport::Error),
 }
@@ -105,6 +107,15 @@ impl Transport {
         self.credentials
             .as_ref()
             .map_or(Identity::Unrestricted, |credentials| credentials.identity)
+    }
+
+    /// Refuses an administrative command that runs with another role's certificate. This prevents
+    /// mistakes only: the object store's permissions are what protects the catalog.
+    pub fn require_administrator(&self) -> Result<(), TransportError> {
+        match self.get_own_identity() {
+            Identity::Admin | Identity::Unrestricted => Ok(()),
+            identity => Err(TransportError::NotAdministrator(identity)),
+        }
     }
 
     /// Connects to `address` (`host:port`). With TLS, its certificate must name `server`.

@@ -1,0 +1,667 @@
+//! `walbroker postgres` with a real server. These tests need `pg_config` on `PATH`:
+//! `cargo test --test end_to_end postgres:: -- --ignored`.
+
+use std::collections::BTreeMap;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use walbroker_client::Client;
+use walbroker_core::catalog::{TimelineRequest, TimelineSpec};
+use walbroker_core::progress::Progress;
+use walbroker_core::{Lsn, NodeId, SegmentIndex, TimelineId};
+use walbroker_harness::cluster::{ChildProcess, NodeName, Signal};
+use walbroker_harness::postgres::{LocalPostgres, PASSWORD, read_output};
+use walbroker_postgres::format_lsn;
+use walbroker_remote_store::keys::format_segment_key;
+
+use crate::support::{BINARY, TIMEOUT, TestCluster, expect_failure, wait_until};
+
+const SEGMENT_BYTES: u64 = 1 << 20;
+
+/// A transfer that also records the client's transaction number.
+const PGBENCH_SCRIPT: &str = r"
+\set number :number + 1
+\set account random(1, 100000)
+\set delta random(-5000, 5000)
+BEGIN;
+UPDATE pgbench_accounts SET abalance = abalance + :delta WHERE aid = :account;
+INSERT INTO transfers VALUES (:client_id, :number, :delta);
+END;
+";
+
+/// A primary whose synchronous standby is `postgres ingest`.
+struct Fixture {
+    ingest: ChildProcess,
+    primary: LocalPostgres,
+    spec: TimelineSpec,
+    client: Client,
+    cluster: TestCluster,
+}
+
+fn build_primary_command(
+    cluster: &TestCluster,
+    primary: &LocalPostgres,
+    arguments: &[&str],
+) -> Command {
+    let mut command = cluster.build_command(&["postgres"]);
+    command
+        .args(arguments)
+        .arg(format!("--pg-port={}", primary.port))
+        .env("PGPASSWORD", PASSWORD);
+    command
+}
+
+fn spawn_ingest(cluster: &TestCluster, primary: &LocalPostgres, timeline: &str) -> ChildProcess {
+    let command = build_primary_command(cluster, primary, &["ingest", timeline]);
+    ChildProcess::spawn(command, &cluster.get_directory().join("ingest.log")).unwrap()
+}
+
+async fn start_primary(cluster: &mut TestCluster, name: &str) -> LocalPostgres {
+    let port = cluster.allocate_address().unwrap().port();
+    let mut primary = LocalPostgres::create(&cluster.get_directory().join(name), port, 1)
+        .await
+        .unwrap();
+    primary
+        .append_settings("synchronous_standby_names = 'walbroker'")
+        .unwrap();
+    primary.start_server().await.unwrap();
+    primary
+}
+
+/// Asserts that `process` fails with `expected_message` in its log.
+async fn expect_exit(process: &mut ChildProcess, expected_message: &str) {
+    let status = tokio::time::timeout(TIMEOUT, process.wait_for_exit()).await;
+    let log = process.read_log_tail().unwrap();
+    assert!(
+        matches!(status, Ok(Ok(status)) if !status.success()) && log.contains(expected_message),
+        "{status:?}\n{log}"
+    );
+}
+
+fn get_log_node(id: u32) -> NodeName {
+    NodeName::LogNode(NodeId(id))
+}
+
+fn format_file_name(segment_index: u64) -> String {
+    format!(
+        "00000001{:08X}{:08X}",
+        segment_index / 4096,
+        segment_index % 4096
+    )
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let mut cluster =
+            TestCluster::start(|settings| (settings.page_server_count, settings.store) = (0, None))
+                .await;
+        // The server's user runs the binary and reads the store.
+        fs::set_permissions(cluster.get_directory(), Permissions::from_mode(0o755)).unwrap();
+        read_output(Command::new("cp").arg(BINARY).arg(cluster.get_directory()))
+            .await
+            .unwrap();
+        let primary = start_primary(&mut cluster, "postgres").await;
+        let timeline = read_output(&mut build_primary_command(
+            &cluster,
+            &primary,
+            &["init", "--consumer=5000"],
+        ))
+        .await
+        .unwrap();
+        let client = cluster.connect_client().await;
+        let spec = client
+            .find_timeline(timeline.parse().unwrap())
+            .await
+            .unwrap();
+        let ingest = spawn_ingest(&cluster, &primary, &timeline);
+        primary
+            .run_query("CREATE TABLE transfers (client int, number int, delta int)")
+            .await
+            .unwrap();
+        Self {
+            ingest,
+            primary,
+            spec,
+            client,
+            cluster,
+        }
+    }
+
+    fn build_ingest_command(&self, primary: &LocalPostgres) -> Command {
+        build_primary_command(
+            &self.cluster,
+            primary,
+            &["ingest", &self.spec.id.to_string()],
+        )
+    }
+
+    fn format_shell_command(&self, subcommand: &str, arguments: &str) -> String {
+        let (directory, profile) = (
+            self.cluster.get_directory().display(),
+            self.cluster.get_profile_path(),
+        );
+        format!(
+            "'{directory}/walbroker postgres {subcommand} {} {arguments} --profile {}'",
+            self.spec.id,
+            profile.display()
+        )
+    }
+
+    /// Returns a stopped base backup that has no WAL of its own.
+    async fn create_backup(&mut self, signal_file: &str) -> LocalPostgres {
+        let port = self.cluster.allocate_address().unwrap().port();
+        let backup = self
+            .primary
+            .create_backup("backup", port, "none")
+            .await
+            .unwrap();
+        let restore_command = self.format_shell_command("restore-wal", "%f %p --timeout 90s");
+        backup
+            .append_settings(&format!(
+                "synchronous_standby_names = ''\nrestore_command = {restore_command}"
+            ))
+            .unwrap();
+        backup
+            .write_file(&format!("backup/{signal_file}"), b"")
+            .unwrap();
+        backup
+    }
+
+    async fn insert_rows(&self, row_count: u32) {
+        let sql = format!("INSERT INTO transfers SELECT 0, generate_series(1, {row_count}), 0");
+        self.primary.run_query(&sql).await.unwrap();
+    }
+
+    async fn wait_for_transactions(&mut self) {
+        let row_count = self
+            .primary
+            .run_query("SELECT count(*) FROM transfers")
+            .await
+            .unwrap();
+        self.primary
+            .wait_for_condition(&format!("count(*) > {row_count} + 2000 FROM transfers"))
+            .await
+            .unwrap();
+    }
+
+    fn kill_nodes(&mut self, names: &[NodeName]) {
+        for &name in names {
+            self.cluster.get_node_mut(name).kill_process().unwrap();
+        }
+    }
+
+    async fn destroy_primary(&mut self) {
+        self.ingest.kill_process().unwrap();
+        self.primary.stop_server(Signal::QUIT).await.unwrap();
+        fs::remove_dir_all(&self.primary.data_directory).unwrap();
+    }
+
+    async fn get_progress(&self, node: NodeId) -> Progress {
+        let state = self
+            .client
+            .get_reader()
+            .get_replica_state(node, self.spec.id)
+            .await;
+        state.map(|state| state.progress).unwrap_or_default()
+    }
+
+    /// Returns the number of transactions that pgbench logged as complete, for each client.
+    fn count_acknowledged_transactions(&self) -> BTreeMap<String, usize> {
+        let mut paths = fs::read_dir(&self.primary.directory)
+            .unwrap()
+            .map(|entry| entry.unwrap().path());
+        let log_path = paths
+            .find(|path| path.file_stem().unwrap() == "pgbench_log")
+            .unwrap();
+        let mut counts = BTreeMap::new();
+        for line in fs::read_to_string(log_path).unwrap().lines() {
+            *counts
+                .entry(line.split(' ').next().unwrap().to_owned())
+                .or_default() += 1;
+        }
+        counts
+    }
+
+    /// Runs `pg_waldump` from the first uploaded segment through the last.
+    async fn check_uploaded_segments(&self) {
+        let end_lsn = self
+            .client
+            .get_reader()
+            .get_commit_lsn(self.spec.id)
+            .await
+            .unwrap();
+        let indexes = self.spec.start_lsn.0 / SEGMENT_BYTES..end_lsn.0 / SEGMENT_BYTES;
+        assert!(indexes.end - indexes.start > 10);
+        let store_directory = self.cluster.get_settings().directory.join("store");
+        for index in indexes.clone() {
+            let path = store_directory.join(format_segment_key(self.spec.id, SegmentIndex(index)));
+            wait_until("the segment is uploaded", async || path.exists()).await;
+            self.primary
+                .write_file(&format_file_name(index), &fs::read(path).unwrap())
+                .unwrap();
+        }
+        // The last record of the last uploaded segment continues in the incomplete one.
+        let name = format_file_name(indexes.end);
+        let mut command = self.cluster.build_command(&[
+            "postgres",
+            "restore-wal",
+            &self.spec.id.to_string(),
+            &name,
+        ]);
+        if end_lsn.0 % SEGMENT_BYTES > 0 {
+            read_output(command.arg(self.primary.directory.join(&name)))
+                .await
+                .unwrap();
+        }
+        // It verifies each record's checksum and back link, and stops at the first invalid one.
+        let mut command = self.primary.build_command("pg_waldump");
+        let output = command
+            .args(["--path=.", "--start", &format_lsn(self.spec.start_lsn)])
+            .output()
+            .unwrap();
+        let records = String::from_utf8(output.stdout).unwrap();
+        let last_lsn = records
+            .rsplit_once("lsn: 0/")
+            .map(|(_, rest)| Lsn(u64::from_str_radix(&rest[..8], 16).unwrap()));
+        let max_record_bytes = 32 << 10;
+        assert!(
+            end_lsn - last_lsn.unwrap_or_default() < max_record_bytes,
+            "{}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn recovery_after_faults_finds_every_acknowledged_transaction() {
+    let mut fixture = Fixture::start().await;
+    let mut backup = fixture.create_backup("recovery.signal").await;
+    read_output(fixture.primary.build_command("pgbench").arg("--initialize"))
+        .await
+        .unwrap();
+    fixture
+        .primary
+        .write_file("script.sql", PGBENCH_SCRIPT.as_bytes())
+        .unwrap();
+    let mut command = fixture.primary.build_command("pgbench");
+    command.args([
+        "--file=script.sql",
+        "--define=number=0",
+        "--client=4",
+        "--time=3600",
+        "--log",
+        "--no-vacuum",
+    ]);
+    let mut pgbench = ChildProcess::spawn(
+        command,
+        &fixture.cluster.get_directory().join("pgbench.log"),
+    )
+    .unwrap();
+
+    for name in [1, 2, 3].map(get_log_node) {
+        fixture.wait_for_transactions().await;
+        fixture.kill_nodes(&[name, NodeName::Broker(1)]);
+        fixture.wait_for_transactions().await;
+        fixture.cluster.start_nodes().await.unwrap();
+    }
+    fixture.ingest.kill_process().unwrap();
+    fixture.ingest = spawn_ingest(
+        &fixture.cluster,
+        &fixture.primary,
+        &fixture.spec.id.to_string(),
+    );
+    fixture.wait_for_transactions().await;
+    // The last transactions are on nodes 2 and 3, and recovery reaches nodes 1 and 3.
+    fixture.kill_nodes(&[get_log_node(1)]);
+    fixture.wait_for_transactions().await;
+    fixture.destroy_primary().await;
+    fixture.kill_nodes(&[get_log_node(2)]);
+    fixture.cluster.start_node(get_log_node(1)).await.unwrap();
+    expect_exit(&mut pgbench, "aborted").await;
+
+    backup.spawn_server().unwrap();
+    backup
+        .wait_for_condition("NOT pg_is_in_recovery()")
+        .await
+        .unwrap();
+    let counts = fixture.count_acknowledged_transactions();
+    assert!(counts.values().sum::<usize>() > 15_000, "{counts:?}");
+    for (client, count) in counts {
+        let sql = format!(
+            "SELECT count(DISTINCT number) FROM transfers WHERE client = {client} AND number <= {count}"
+        );
+        assert_eq!(
+            backup.run_query(&sql).await.unwrap(),
+            count.to_string(),
+            "client {client}"
+        );
+    }
+    let sql = "SELECT sum(abalance) = (SELECT sum(delta) FROM transfers) FROM pgbench_accounts";
+    assert_eq!(backup.run_query(sql).await.unwrap(), "t");
+    fixture.check_uploaded_segments().await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn outage_blocks_commits_and_aborts_recovery() {
+    let mut fixture = Fixture::start().await;
+    let mut backup = fixture.create_backup("recovery.signal").await;
+    fixture.insert_rows(10).await;
+    fixture.kill_nodes(&[1, 2].map(get_log_node));
+
+    let mut command = fixture.primary.build_command("psql");
+    command.args([
+        "--no-psqlrc",
+        "--command=INSERT INTO transfers VALUES (1, 1, 0)",
+    ]);
+    let mut insertion =
+        ChildProcess::spawn(command, &fixture.cluster.get_directory().join("psql.log")).unwrap();
+    let is_waiting_after_status = "reply_time > query_start + '1.5s' FROM pg_stat_replication, pg_stat_activity WHERE wait_event = 'SyncRep'";
+    fixture
+        .primary
+        .wait_for_condition(is_waiting_after_status)
+        .await
+        .unwrap();
+    fixture.destroy_primary().await;
+    expect_exit(&mut insertion, "connection").await;
+
+    let restore_command = fixture.format_shell_command("restore-wal", "%f %p --timeout 1s");
+    backup
+        .write_file(
+            "backup/postgresql.auto.conf",
+            format!("restore_command = {restore_command}").as_bytes(),
+        )
+        .unwrap();
+    expect_exit(backup.spawn_server().unwrap(), "exit code 200").await;
+
+    backup
+        .write_file("backup/postgresql.auto.conf", b"")
+        .unwrap();
+    fixture.cluster.start_nodes().await.unwrap();
+    backup.spawn_server().unwrap();
+    backup
+        .wait_for_condition("NOT pg_is_in_recovery()")
+        .await
+        .unwrap();
+    assert_eq!(
+        backup
+            .run_query("SELECT count(*) FROM transfers WHERE client = 0")
+            .await
+            .unwrap(),
+        "10"
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn standby_releases_the_log_and_takes_over() {
+    let mut fixture = Fixture::start().await;
+    let mut standby = fixture.create_backup("standby.signal").await;
+    let cleanup_command = fixture.format_shell_command("report-durable", "%r --timeout 90s");
+    standby
+        .append_settings(&format!(
+            "wal_retrieve_retry_interval = '100ms'\narchive_cleanup_command = {cleanup_command}"
+        ))
+        .unwrap();
+    standby.start_server().await.unwrap();
+    fixture.insert_rows(100_000).await;
+    fixture.primary.run_query("CHECKPOINT").await.unwrap();
+    fixture.insert_rows(100_000).await;
+    standby
+        .wait_for_condition("count(*) = 200000 FROM transfers")
+        .await
+        .unwrap();
+
+    let redo_lsn = fixture
+        .primary
+        .run_query("SELECT redo_lsn - '0/0' FROM pg_control_checkpoint()")
+        .await
+        .unwrap();
+    let expected_lsn = fixture
+        .spec
+        .segment_size
+        .round_down(redo_lsn.parse().unwrap());
+    assert!(fixture.get_progress(NodeId(1)).await.start_lsn < expected_lsn);
+    standby.run_query("CHECKPOINT").await.unwrap();
+    for node in fixture.spec.membership.members {
+        wait_until(
+            "the replica has trimmed exactly to the restart point",
+            async || {
+                let progress = fixture.get_progress(node).await;
+                progress.uploaded_lsn > expected_lsn && progress.start_lsn == expected_lsn
+            },
+        )
+        .await;
+    }
+
+    standby.stop_server(Signal::QUIT).await.unwrap();
+    fixture.insert_rows(1).await;
+    fixture
+        .cluster
+        .run_command(&["postgres", "fence", &fixture.spec.id.to_string()])
+        .await;
+    fixture
+        .primary
+        .run_query("SET synchronous_commit = local; DELETE FROM transfers")
+        .await
+        .unwrap();
+    expect_exit(&mut fixture.ingest, "fenced").await;
+    fs::rename(
+        standby.data_directory.join("standby.signal"),
+        standby.data_directory.join("recovery.signal"),
+    )
+    .unwrap();
+    standby.spawn_server().unwrap();
+    standby
+        .wait_for_condition("NOT pg_is_in_recovery()")
+        .await
+        .unwrap();
+    assert_eq!(
+        standby
+            .run_query("SELECT count(*) FROM transfers")
+            .await
+            .unwrap(),
+        "200001"
+    );
+    expect_failure(
+        fixture.build_ingest_command(&standby),
+        "on PostgreSQL timeline 2",
+    )
+    .await;
+
+    let timeline = read_output(&mut build_primary_command(
+        &fixture.cluster,
+        &standby,
+        &["init", "--consumer=5001"],
+    ))
+    .await
+    .unwrap();
+    fixture.ingest = spawn_ingest(&fixture.cluster, &standby, &timeline);
+    fixture.spec = fixture
+        .client
+        .find_timeline(timeline.parse().unwrap())
+        .await
+        .unwrap();
+    standby
+        .append_settings("synchronous_standby_names = 'walbroker'\narchive_cleanup_command = ''")
+        .unwrap();
+    standby.stop_server(Signal::INT).await.unwrap();
+    let data_directory = standby.directory.join("promoted");
+    fs::rename(
+        std::mem::replace(&mut standby.data_directory, data_directory.clone()),
+        data_directory,
+    )
+    .unwrap();
+    standby.start_server().await.unwrap();
+    fixture.primary = standby;
+    let mut backup = fixture.create_backup("recovery.signal").await;
+    fixture.insert_rows(1).await;
+    fixture.destroy_primary().await;
+    backup.spawn_server().unwrap();
+    backup
+        .wait_for_condition("NOT pg_is_in_recovery()")
+        .await
+        .unwrap();
+    assert_eq!(
+        backup
+            .run_query("SELECT count(*) FROM transfers")
+            .await
+            .unwrap(),
+        "200002"
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn ingest_follows_restarts_and_refuses_other_primaries() {
+    let mut fixture = Fixture::start().await;
+    let port = fixture.cluster.allocate_address().unwrap().port();
+    let mut snapshot = fixture
+        .primary
+        .create_backup("snapshot", port, "stream")
+        .await
+        .unwrap();
+    for signal in [Signal::QUIT, Signal::INT] {
+        fixture.primary.stop_server(signal).await.unwrap();
+        fixture.primary.start_server().await.unwrap();
+        fixture.insert_rows(10).await;
+    }
+
+    let mut command = fixture.build_ingest_command(&fixture.primary);
+    command.env("PGPASSWORD", "incorrect");
+    expect_failure(command, "password authentication failed").await;
+    let other = start_primary(&mut fixture.cluster, "other").await;
+    expect_failure(
+        fixture.build_ingest_command(&other),
+        "holds the WAL of database system",
+    )
+    .await;
+    fixture.insert_rows(10).await;
+
+    snapshot
+        .append_settings("synchronous_standby_names = ''")
+        .unwrap();
+    snapshot.start_server().await.unwrap();
+    snapshot
+        .run_query(&format!(
+            "SELECT pg_create_physical_replication_slot('walbroker_{}', true)",
+            fixture.spec.id
+        ))
+        .await
+        .unwrap();
+    snapshot
+        .run_query("CREATE TABLE diverged AS SELECT generate_series(1, 100000)")
+        .await
+        .unwrap();
+    expect_failure(fixture.build_ingest_command(&snapshot), "has diverged").await;
+    fixture.insert_rows(10).await;
+    assert!(!fixture.ingest.read_log_tail().unwrap().contains(PASSWORD));
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn ingest_verifies_the_certificate_of_the_primary() {
+    let mut fixture = Fixture::start().await;
+    fixture.ingest.kill_process().unwrap();
+    let [trusted, untrusted] = ["trusted.pem", "untrusted.pem"].map(|name| {
+        let generated = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        fixture
+            .primary
+            .write_file(
+                &format!("{name}.key"),
+                generated.signing_key.serialize_pem().as_bytes(),
+            )
+            .unwrap();
+        let mut command = fixture.build_ingest_command(&fixture.primary);
+        command.arg("--pg-root-certificate").arg(
+            fixture
+                .primary
+                .write_file(name, generated.cert.pem().as_bytes())
+                .unwrap(),
+        );
+        command
+    });
+    fixture
+        .primary
+        .append_settings(
+            "ssl = on\nssl_cert_file = '../trusted.pem'\nssl_key_file = '../trusted.pem.key'",
+        )
+        .unwrap();
+    fixture.primary.stop_server(Signal::INT).await.unwrap();
+    fixture.primary.start_server().await.unwrap();
+
+    expect_failure(untrusted, "invalid peer certificate").await;
+    fixture.ingest =
+        ChildProcess::spawn(trusted, &fixture.cluster.get_directory().join("ingest.log")).unwrap();
+    fixture.insert_rows(10).await;
+    let sql = "SELECT ssl FROM pg_stat_ssl JOIN pg_stat_replication USING (pid)";
+    assert_eq!(fixture.primary.run_query(sql).await.unwrap(), "t");
+}
+
+#[tokio::test]
+async fn restore_reports_a_missing_file_only_beyond_the_end_of_the_log() {
+    let cluster = TestCluster::start(|_| {}).await;
+    let client = cluster.connect_client().await;
+    let request = TimelineRequest {
+        segment_size: SEGMENT_BYTES.try_into().unwrap(),
+        start_lsn: Lsn(SEGMENT_BYTES),
+        ..TimelineRequest::new(TimelineId {
+            high: 77,
+            low: 1 << 32,
+        })
+    };
+    let timeline = request.id.to_string();
+    let spec = client
+        .get_catalog_client()
+        .create_timelines(&[request])
+        .await
+        .unwrap()[0];
+    client
+        .open_writer(spec.id)
+        .await
+        .unwrap()
+        .append("record")
+        .await
+        .unwrap();
+    let restore_file = async |arguments: &[&str]| {
+        let command = cluster.build_command(&[&["postgres", "restore-wal"], arguments].concat());
+        tokio::process::Command::from(command)
+            .output()
+            .await
+            .unwrap()
+            .status
+            .code()
+            .unwrap()
+    };
+
+    let name = format_file_name(1);
+    for (arguments, expected_code) in [
+        ([&timeline, &name, "output"], 0),
+        ([&timeline, &format_file_name(2), "output"], 1),
+        ([&timeline, "00000002.history", "output"], 1),
+        ([&timeline, &format_file_name(0), "output"], 200),
+        ([&timeline, "000000020000000000000001", "output"], 200),
+        ([&timeline, &name, "missing/output"], 200),
+        ([&timeline, &name, "--unknown-flag"], 200),
+        ([&TimelineId::from(5).to_string(), &name, "output"], 200),
+    ] {
+        assert_eq!(
+            restore_file(&arguments).await,
+            expected_code,
+            "{arguments:?}"
+        );
+    }
+    let mut expected = b"record".to_vec();
+    expected.resize(SEGMENT_BYTES as usize, 0);
+    assert!(fs::read(cluster.get_directory().join("output")).unwrap() == expected);
+
+    fs::create_dir(cluster.get_directory().join("global")).unwrap();
+    fs::write(
+        cluster.get_directory().join("global/pg_control"),
+        78u64.to_ne_bytes(),
+    )
+    .unwrap();
+    assert_eq!(restore_file(&[&timeline, &name, "output"]).await, 200);
+}
