@@ -1,10 +1,21 @@
 //! Local cluster, load generator, fault injection and history checker.
 
 pub mod broker_bench;
+pub mod checker;
 
 pub mod cluster;
 
 pub mod faults;
+
+pub mod history;
+
+pub mod load;
+
+pub mod report;
+
+pub mod runner;
+
+pub mod scenario;
 
 pub mod store_service;
 

@@ -2,10 +2,13 @@
 
 mod bench;
 mod certs;
+mod check;
 mod cluster;
 mod fleet;
+mod load;
 mod page;
 mod postgres;
+mod scenario;
 mod status;
 mod timeline;
 
@@ -43,6 +46,13 @@ pub(crate) enum Command {
     /// Measure one component
     #[command(subcommand)]
     Bench(bench::Command),
+    /// Run fault scenarios and check the promises
+    #[command(subcommand)]
+    Scenario(scenario::Command),
+    /// Offer a scenario's load to a running cluster, and record its history
+    Load(load::Arguments),
+    /// Check the recorded history of a run against the promises
+    Check(check::Arguments),
     /// Run a broker
     Broker(Box<BrokerSettings>),
     /// Run a log node
@@ -62,6 +72,9 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Node(command) => run_client(fleet::run_node_command(command)),
         Command::Rebalance(arguments) => run_client(fleet::run_rebalance(arguments)),
         Command::Bench(command) => run_client(bench::run_command(command)),
+        Command::Scenario(command) => scenario::run_command(command),
+        Command::Load(arguments) => load::run_command(arguments),
+        Command::Check(arguments) => check::run_command(arguments),
         Command::Broker(settings) => run_node(settings.node.clone(), |context| {
             run_broker(*settings, context)
         }),

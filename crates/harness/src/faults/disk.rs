@@ -98,7 +98,7 @@ pub(super) fn remove_directory(path: &Path) -> Result<()> {
 }
 
 /// Lists regular files recursively in name order, skipping those that are removed meanwhile.
-pub(super) fn list_files(directory: &Path) -> Result<Vec<(PathBuf, Metadata)>> {
+pub(crate) fn list_files(directory: &Path) -> Result<Vec<(PathBuf, Metadata)>> {
     let mut files = Vec::new();
     for entry in WalkDir::new(directory).sort_by_file_name() {
         match entry.and_then(|entry| Ok((entry.metadata()?, entry.into_path()))) {

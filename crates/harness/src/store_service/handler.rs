@@ -40,9 +40,9 @@ pub(super) struct State {
 }
 
 impl State {
-    pub(super) fn new(directory: PathBuf, seed: u64) -> Self {
+    pub(super) fn new(directory: PathBuf, seed: u64, secret_access_key: String) -> Self {
         Self {
-            secret_access_key: format!("{:032x}", rand::random::<u128>()),
+            secret_access_key,
             objects: ObjectTable::new(directory),
             faults: Mutex::new(FaultTable::new(seed)),
             log: Mutex::default(),

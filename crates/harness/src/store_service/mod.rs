@@ -30,13 +30,15 @@ pub use record::{RequestMethod, RequestOutcome, RequestRecord};
 const BUCKET: &str = "walbroker";
 
 /// How to start a [`StoreService`].
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct StoreServiceSettings {
     /// The parent of a temporary directory for the objects.
     pub directory: PathBuf,
     pub listen: SocketAddr,
     /// Seeds the faults that have a probability.
     pub seed: u64,
+    /// The secret of every caller.
+    pub secret_access_key: String,
 }
 
 impl StoreServiceSettings {
@@ -46,6 +48,7 @@ impl StoreServiceSettings {
             directory: directory.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             seed: 0,
+            secret_access_key: format!("{:032x}", rand::random::<u128>()),
         }
     }
 }
@@ -64,7 +67,11 @@ impl StoreService {
     pub fn start(settings: StoreServiceSettings) -> io::Result<Self> {
         std::fs::create_dir_all(&settings.directory)?;
         let directory = tempfile::tempdir_in(&settings.directory)?;
-        let state = Arc::new(State::new(directory.path().to_owned(), settings.seed));
+        let state = Arc::new(State::new(
+            directory.path().to_owned(),
+            settings.seed,
+            settings.secret_access_key,
+        ));
         let mut builder = S3ServiceBuilder::new(Handler(state.clone()));
         builder.set_auth(Handler(state.clone()));
 

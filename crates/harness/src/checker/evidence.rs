@@ -1,0 +1,156 @@
+//! Everything that was recorded about a run, on one clock and grouped by timeline.
+
+use std::collections::BTreeMap;
+
+use walbroker_core::progress::Progress;
+use walbroker_core::{LeaseEpoch, Lsn, NodeId, SegmentIndex, ShardId, StreamEpoch, Term};
+
+use crate::history::{AppendFailure, Micros, Read, ResourceSample, RunEvent};
+use crate::load::Plan;
+use crate::scenario::{ProcessId, Role};
+
+/// The input of the checker.
+#[derive(Clone, Debug)]
+pub(super) struct Evidence {
+    pub(super) plan: Plan,
+    pub(super) nodes: BTreeMap<ProcessId, NodeId>,
+    pub(super) is_external: bool,
+    /// Two recorded times that differ by at most this may be in either order.
+    pub(super) clock_error: Micros,
+    pub(super) run_events: Vec<(Micros, RunEvent)>,
+    pub(super) offered_count: u64,
+    /// In the order of the plan.
+    pub(super) timelines: Vec<TimelineEvidence>,
+    pub(super) manifest_commits: Vec<ManifestCommit>,
+    /// Present if the run used the recording S3 service.
+    pub(super) store: Option<StoreEvidence>,
+}
+
+impl Evidence {
+    pub(super) fn iter_nodes(&self, role: Role) -> impl Iterator<Item = NodeId> {
+        self.nodes
+            .iter()
+            .filter(move |(process, _)| process.role == role)
+            .map(|(_, node)| *node)
+    }
+
+    pub(super) fn iter_resource_samples(&self) -> impl Iterator<Item = (Micros, &ResourceSample)> {
+        self.run_events.iter().flat_map(|(time, event)| {
+            let samples = match event {
+                RunEvent::Resources(samples) => samples.as_slice(),
+                _ => &[],
+            };
+            samples.iter().map(|sample| (*time, sample))
+        })
+    }
+}
+
+/// What the recording S3 service saw, apart from segments.
+#[derive(Clone, Debug, Default)]
+pub(super) struct StoreEvidence {
+    pub(super) manifest_creation_times: BTreeMap<(ShardId, u64), Micros>,
+    pub(super) offloaded_tail_bytes: u64,
+}
+
+/// A page server's statement that it created a manifest. A claim has `manifest == claim`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ManifestCommit {
+    pub(super) shard: ShardId,
+    pub(super) manifest: u64,
+    pub(super) claim: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct TimelineEvidence {
+    /// Every node that held a replica at some time.
+    pub(super) replicas: Vec<NodeId>,
+    /// Every node that owned the timeline's shard at some time.
+    pub(super) page_servers: Vec<NodeId>,
+    pub(super) writer_index: u32,
+    pub(super) deletion_time: Option<Micros>,
+    pub(super) openings: Vec<Opening>,
+    pub(super) append_failures: Vec<(Micros, AppendFailure)>,
+    pub(super) reads: Vec<(Micros, Read)>,
+    /// The streams of one claim are in the order in which they were applied.
+    pub(super) streams: Vec<Stream>,
+    pub(super) checkpoints: Vec<Checkpoint>,
+    pub(super) trims: Vec<Trim>,
+    pub(super) leases: Vec<LeaseUse>,
+    pub(super) upload_starts: Vec<LeaseUse>,
+    /// When a log node learned that a segment is stored.
+    pub(super) upload_completions: Vec<(SegmentIndex, Micros)>,
+    pub(super) puts: Vec<SegmentPut>,
+    pub(super) alarms: Vec<(NodeId, String)>,
+    pub(super) final_replicas: Vec<(NodeId, Option<Progress>)>,
+    pub(super) final_segments: Vec<(SegmentIndex, Option<u32>)>,
+}
+
+/// One writer's tenure on a timeline.
+#[derive(Clone, Debug)]
+pub(super) struct Opening {
+    pub(super) time: Micros,
+    pub(super) term: Term,
+    pub(super) lsn: Lsn,
+    pub(super) content_seed: u64,
+    pub(super) acknowledgements: Vec<Acknowledgement>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Acknowledgement {
+    pub(super) end_lsn: Lsn,
+    pub(super) due_time: Micros,
+    pub(super) time: Micros,
+}
+
+/// Contiguous ranges that a page server applied from one source.
+#[derive(Clone, Debug)]
+pub(super) struct Stream {
+    pub(super) time: Micros,
+    pub(super) source: NodeId,
+    pub(super) term: Term,
+    pub(super) epoch: StreamEpoch,
+    pub(super) lsn: Lsn,
+    pub(super) end_lsn: Lsn,
+    pub(super) chunks: Vec<Chunk>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Chunk {
+    pub(super) time: Micros,
+    pub(super) byte_count: u32,
+    pub(super) checksum: u32,
+}
+
+/// A page server's statement that a manifest covers the log below `lsn`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Checkpoint {
+    pub(super) time: Micros,
+    pub(super) lsn: Lsn,
+    pub(super) commit: ManifestCommit,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Trim {
+    pub(super) time: Micros,
+    pub(super) node: NodeId,
+    pub(super) lsn: Lsn,
+}
+
+/// A log node acted as the holder of `epoch`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct LeaseUse {
+    pub(super) time: Micros,
+    pub(super) node: NodeId,
+    pub(super) epoch: LeaseEpoch,
+}
+
+/// A PUT of a segment, as the store received it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SegmentPut {
+    pub(super) index: SegmentIndex,
+    pub(super) byte_count: u64,
+    /// `None` if the body did not arrive completely.
+    pub(super) body_hash: Option<u64>,
+    /// `None` if the request did not create the object.
+    pub(super) creation_time: Option<Micros>,
+}

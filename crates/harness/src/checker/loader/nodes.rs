@@ -1,0 +1,206 @@
+//! Loads what log nodes, page servers and the S3 service recorded.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+
+use anyhow::Result;
+use serde::Deserialize;
+use walbroker_core::log_node::{Event, UploadOutcome};
+use walbroker_core::page::{AppliedLogDecoder, AppliedRange};
+use walbroker_core::{Lsn, NodeId, ShardId, TimelineId};
+use walbroker_remote_store::keys::{CHECKPOINTS_PREFIX, TAILS_PREFIX, parse_segment_key};
+
+use super::{Loader, Source, read_json_lines};
+use crate::checker::evidence::{
+    Checkpoint, Chunk, LeaseUse, ManifestCommit, SegmentPut, StoreEvidence, Stream,
+    TimelineEvidence, Trim,
+};
+use crate::history::Micros;
+use crate::store_service::{RequestMethod, RequestOutcome, RequestRecord};
+
+/// The events of a page server that the checker needs.
+#[derive(Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+enum PageServerEvent {
+    ShardClaimed {
+        shard: ShardId,
+        claim: u64,
+        positions: Vec<(TimelineId, Lsn)>,
+    },
+    CheckpointCommitted {
+        shard: ShardId,
+        claim: u64,
+        manifest: u64,
+        positions: Vec<(TimelineId, Lsn)>,
+    },
+    #[serde(other)]
+    Other,
+}
+
+impl Loader<'_> {
+    pub(super) fn load_log_node_events(&self, source: &Source, node: NodeId) -> Result<()> {
+        source.read_events(|time, event| match event {
+            Event::Trimmed { timeline, lsn } => self.update_timeline(timeline, |timeline| {
+                timeline.trims.push(Trim { time, node, lsn })
+            }),
+            Event::LeaseAcquired {
+                timeline, epoch, ..
+            } => self.update_timeline(timeline, |timeline| {
+                timeline.leases.push(LeaseUse { time, node, epoch })
+            }),
+            Event::UploadStarted {
+                timeline, epoch, ..
+            } => self.update_timeline(timeline, |timeline| {
+                timeline.upload_starts.push(LeaseUse { time, node, epoch })
+            }),
+            Event::UploadFinished {
+                timeline,
+                segment,
+                outcome: UploadOutcome::Stored,
+            } => {
+                self.update_timeline(timeline, |timeline| {
+                    timeline.upload_completions.push((segment, time))
+                });
+            }
+            Event::AlarmRaised { timeline, alarm } => self.update_timeline(timeline, |timeline| {
+                timeline.alarms.push((node, alarm.to_string()))
+            }),
+            _ => {}
+        })
+    }
+
+    pub(super) fn load_page_server_events(&self, source: &Source) -> Result<()> {
+        source.read_events(|time, event| {
+            let (commit, positions) = match event {
+                PageServerEvent::ShardClaimed {
+                    shard,
+                    claim,
+                    positions,
+                } => (
+                    ManifestCommit {
+                        shard,
+                        manifest: claim,
+                        claim,
+                    },
+                    positions,
+                ),
+                PageServerEvent::CheckpointCommitted {
+                    shard,
+                    claim,
+                    manifest,
+                    positions,
+                } => (
+                    ManifestCommit {
+                        shard,
+                        manifest,
+                        claim,
+                    },
+                    positions,
+                ),
+                PageServerEvent::Other => return,
+            };
+            self.manifest_commits.lock().push(commit);
+            for (timeline, lsn) in positions {
+                self.update_timeline(timeline, |timeline| {
+                    timeline.checkpoints.push(Checkpoint { time, lsn, commit })
+                });
+            }
+        })
+    }
+
+    pub(super) fn load_applied_log(&self, source: &Source) -> Result<()> {
+        let mut input = BufReader::with_capacity(1 << 20, File::open(&source.path)?);
+        let mut decoder = AppliedLogDecoder::default();
+        while let chunk @ [_, ..] = input.fill_buf()? {
+            decoder.decode_chunk(chunk, |range| {
+                self.update_timeline(range.timeline, |timeline| {
+                    add_range(timeline, source.convert_nanos(range.monotonic_nanos), range)
+                });
+            })?;
+            input.consume(input.buffer().len());
+        }
+        Ok(())
+    }
+
+    pub(super) fn load_store_requests(&self, source: &Source) -> Result<()> {
+        let mut store = StoreEvidence::default();
+        read_json_lines(&source.path, |record: RequestRecord| {
+            if record.method != RequestMethod::Put {
+                return;
+            }
+            let has_effect = matches!(
+                record.outcome,
+                RequestOutcome::Created | RequestOutcome::Overwritten
+            );
+            let creation_time = has_effect.then(|| source.convert_nanos(record.completed_nanos));
+            if let Some((timeline, index)) = parse_segment_key(&record.key) {
+                let put = SegmentPut {
+                    index,
+                    byte_count: record.byte_count,
+                    body_hash: record.content_hash,
+                    creation_time,
+                };
+                self.update_timeline(timeline, |timeline| timeline.puts.push(put));
+            } else if has_effect && record.key.starts_with(TAILS_PREFIX) {
+                store.offloaded_tail_bytes += record.byte_count;
+            } else {
+                store
+                    .manifest_creation_times
+                    .extend(parse_manifest_key(&record.key).zip(creation_time));
+            }
+        })?;
+        anyhow::ensure!(
+            self.store.lock().replace(store).is_none(),
+            "the evidence has two request logs"
+        );
+        Ok(())
+    }
+}
+
+fn parse_manifest_key(key: &str) -> Option<(ShardId, u64)> {
+    let (shard, number) = key
+        .strip_prefix(CHECKPOINTS_PREFIX)?
+        .split_once("/manifests/")?;
+    Some((shard.parse().ok()?, number.parse().ok()?))
+}
+
+/// Extends the latest stream of the range's claim, or starts a new stream if anything differs.
+fn add_range(timeline: &mut TimelineEvidence, time: Micros, range: AppliedRange) {
+    let AppliedRange {
+        source,
+        term,
+        epoch,
+        start_lsn,
+        byte_count,
+        checksum,
+        ..
+    } = range;
+    let chunk = (byte_count > 0).then_some(Chunk {
+        time,
+        byte_count,
+        checksum,
+    });
+    let end_lsn = start_lsn + u64::from(byte_count);
+    match timeline
+        .streams
+        .iter_mut()
+        .rfind(|stream| stream.epoch.claim == epoch.claim)
+    {
+        Some(stream)
+            if (stream.source, stream.term, stream.epoch, stream.end_lsn)
+                == (source, term, epoch, start_lsn) =>
+        {
+            stream.end_lsn = end_lsn;
+            stream.chunks.extend(chunk);
+        }
+        _ => timeline.streams.push(Stream {
+            time,
+            source,
+            term,
+            epoch,
+            lsn: start_lsn,
+            end_lsn,
+            chunks: Vec::from_iter(chunk),
+        }),
+    }
+}

@@ -1,0 +1,182 @@
+//! Turns the tally of a run into its report.
+
+use super::evidence::Evidence;
+use super::resources::{build_resource_report, compute_ratio};
+use super::tally::{Count, Delay, Tally};
+use super::windows::Windows;
+use crate::history::{Micros, RunEvent, StoreUsage};
+use crate::report::{
+    ClientReport, DeliverySeries, RecoveryReport, Report, SegmentReport, SeriesPoint, StreamReport,
+};
+use crate::scenario::{FaultKind, Role};
+
+pub(super) fn build_report(
+    evidence: &Evidence,
+    windows: &Windows,
+    tally: &Tally,
+    store_usage: StoreUsage,
+) -> Report {
+    Report {
+        timelines: evidence.plan.timelines.len() as u64,
+        log_nodes: evidence.iter_nodes(Role::LogNode).count() as u64,
+        page_servers: evidence.iter_nodes(Role::PageServer).count() as u64,
+        violation_count: tally.violations.get_count(),
+        faults_injected: windows.faults.len() as u64,
+        clock_error_ms: to_millis(evidence.clock_error),
+        clients: build_client_report(evidence, tally),
+        streams: build_stream_report(evidence, windows, tally),
+        segments: build_segment_report(evidence, tally, store_usage),
+        recovery: build_recovery_report(evidence, windows),
+        resources: build_resource_report(evidence, windows, tally),
+    }
+}
+
+fn build_client_report(evidence: &Evidence, Tally { counts, delays, .. }: &Tally) -> ClientReport {
+    ClientReport {
+        records_offered: evidence.offered_count,
+        records_acked: counts[Count::AcknowledgedRecords],
+        records_refused: counts[Count::RefusedRecords],
+        records_failed: counts[Count::FailedRecords],
+        bytes_acked: counts[Count::AcknowledgedBytes],
+        commit_p50_ms: delays[Delay::Commit].get_quantile_ms(0.5),
+        commit_p99_ms: delays[Delay::Commit].get_quantile_ms(0.99),
+        commit_in_faults_p50_ms: delays[Delay::CommitInFaults].get_quantile_ms(0.5),
+        commit_in_faults_p99_ms: delays[Delay::CommitInFaults].get_quantile_ms(0.99),
+        commit_in_faults_max_ms: delays[Delay::CommitInFaults].get_quantile_ms(1.0),
+        idle_first_record_p99_ms: delays[Delay::IdleFirstRecord].get_quantile_ms(0.99),
+        log_reads: counts[Count::LogReads],
+        page_reads: counts[Count::PageReads],
+        reads_failed: counts[Count::FailedReads],
+        log_read_p99_ms: delays[Delay::LogRead].get_quantile_ms(0.99),
+        page_read_p99_ms: delays[Delay::PageRead].get_quantile_ms(0.99),
+    }
+}
+
+fn build_stream_report(evidence: &Evidence, windows: &Windows, tally: &Tally) -> StreamReport {
+    let Tally { counts, delays, .. } = tally;
+    let timeline_minutes =
+        evidence.plan.timelines.len() as f64 * windows.get_time_outside_faults() as f64 / 60e6;
+    let worst_stalls =
+        [Delay::Delivery, Delay::DeliveryInFaults].map(|delay| delays[delay].get_quantile_ms(1.0));
+    let load_ratios = windows
+        .faults
+        .iter()
+        .enumerate()
+        .filter_map(|(index, fault)| {
+            let survivors = evidence
+                .iter_nodes(Role::LogNode)
+                .filter(|node| !fault.nodes.contains(node));
+            let stream_counts: Vec<_> = survivors
+                .map(|node| {
+                    tally
+                        .stream_counts
+                        .get(&(index, node))
+                        .copied()
+                        .unwrap_or(0)
+                })
+                .collect();
+            let max_count = stream_counts.iter().max()?;
+            compute_ratio(
+                (max_count * stream_counts.len() as u64) as f64,
+                stream_counts.iter().sum::<u64>() as f64,
+            )
+        });
+    StreamReport {
+        delivery_p50_ms: delays[Delay::Delivery].get_quantile_ms(0.5),
+        delivery_p99_ms: delays[Delay::Delivery].get_quantile_ms(0.99),
+        delivery_in_faults_p99_ms: delays[Delay::DeliveryInFaults].get_quantile_ms(0.99),
+        worst_stall_ms: worst_stalls.into_iter().flatten().reduce(f64::max),
+        failover_stall_p99_ms: delays[Delay::FailoverStall].get_quantile_ms(0.99),
+        failover_stall_max_ms: delays[Delay::FailoverStall].get_quantile_ms(1.0),
+        failover_timelines: delays[Delay::FailoverStall].get_sample_count(),
+        source_load_ratio: load_ratios.reduce(f64::max),
+        source_changes: counts[Count::SourceChanges],
+        source_changes_outside_faults: counts[Count::SourceChangesOutsideFaults],
+        source_change_percent_per_minute: compute_ratio(
+            100.0 * counts[Count::SourceChangesOutsideFaults] as f64,
+            timeline_minutes,
+        ),
+    }
+}
+
+fn build_segment_report(
+    evidence: &Evidence,
+    Tally { counts, delays, .. }: &Tally,
+    store_usage: StoreUsage,
+) -> SegmentReport {
+    SegmentReport {
+        segments_uploaded: counts[Count::StoredSegments],
+        upload_lag_p99_ms: delays[Delay::UploadLag].get_quantile_ms(0.99),
+        upload_lag_max_ms: delays[Delay::UploadLag].get_quantile_ms(1.0),
+        put_amplification: compute_ratio(
+            counts[Count::PutBytes] as f64,
+            counts[Count::StoredObjectBytes] as f64,
+        ),
+        upload_lease_changes: counts[Count::LeaseChanges],
+        lease_changes_without_segment: counts[Count::LeaseChangesWithoutSegment],
+        lease_changes_after_return: counts[Count::LeaseChangesAfterReturn],
+        bytes_trimmed: counts[Count::TrimmedBytes],
+        trim_lag_p99_ms: delays[Delay::TrimLag].get_quantile_ms(0.99),
+        tail_bytes_offloaded: evidence
+            .store
+            .as_ref()
+            .map(|store| store.offloaded_tail_bytes),
+        tail_bytes_final: store_usage.tail_bytes,
+        checkpoint_bytes_final: store_usage.checkpoint_bytes,
+    }
+}
+
+fn build_recovery_report(evidence: &Evidence, windows: &Windows) -> RecoveryReport {
+    let (mut creation, mut view_rebuild) = (None, None);
+    for (_, event) in &evidence.run_events {
+        match *event {
+            RunEvent::TimelinesCreated { duration } => creation = Some(duration),
+            RunEvent::ViewRebuilt { duration } => view_rebuild = view_rebuild.max(Some(duration)),
+            _ => {}
+        }
+    }
+    let faults = windows
+        .faults
+        .iter()
+        .filter(|fault| fault.is_source_loss() && !evidence.is_external);
+    let restarts = faults
+        .clone()
+        .filter(|fault| matches!(fault.kind, FaultKind::Kill {} | FaultKind::Restart {}));
+    RecoveryReport {
+        timeline_creation_ms: creation.map(to_millis),
+        restart_to_serving_ms: restarts
+            .map(|fault| fault.serving - fault.healed)
+            .max()
+            .map(to_millis),
+        catch_up_ms: faults
+            .map(|fault| fault.recovered - fault.healed)
+            .max()
+            .map(to_millis),
+        view_rebuild_ms: view_rebuild.map(to_millis),
+    }
+}
+
+pub(super) fn build_series(windows: &Windows, tally: &Tally) -> DeliverySeries {
+    let to_seconds = |time: Micros| time.saturating_sub(windows.load.start) as f64 / 1e6;
+    let points = tally
+        .delivery_series
+        .iter()
+        .map(|(interval, delays)| SeriesPoint {
+            time_seconds: (interval * windows.get_series_interval()) as f64 / 1e6,
+            record_count: delays.get_sample_count(),
+            delays_ms: [0.5, 0.99, 1.0]
+                .map(|quantile| delays.get_quantile_ms(quantile).unwrap_or(0.0)),
+        });
+    let faults = windows
+        .faults
+        .iter()
+        .map(|fault| to_seconds(fault.start)..to_seconds(fault.healed));
+    DeliverySeries {
+        points: points.collect(),
+        fault_seconds: faults.collect(),
+    }
+}
+
+fn to_millis(duration: Micros) -> f64 {
+    duration as f64 / 1000.0
+}

@@ -1,0 +1,121 @@
+//! The measurements that checking accumulates over timelines.
+
+use std::collections::BTreeMap;
+
+use hdrhistogram::Histogram;
+use walbroker_core::NodeId;
+
+use super::Violations;
+use super::windows::MAX_DISK_SAMPLES;
+use crate::history::Micros;
+
+/// A counted quantity.
+#[derive(Clone, Copy, Debug, enum_map::Enum)]
+pub(super) enum Count {
+    AcknowledgedRecords,
+    AcknowledgedBytes,
+    RefusedRecords,
+    FailedRecords,
+    LogReads,
+    PageReads,
+    FailedReads,
+    StoredSegments,
+    StoredObjectBytes,
+    PutBytes,
+    TrimmedBytes,
+    SourceChanges,
+    SourceChangesOutsideFaults,
+    LeaseChanges,
+    LeaseChangesWithoutSegment,
+    LeaseChangesAfterReturn,
+    StreamedDuringFaults,
+    UploadedDuringFaults,
+    TrimmedDuringFaults,
+}
+
+/// A measured delay.
+#[derive(Clone, Copy, Debug, enum_map::Enum)]
+pub(super) enum Delay {
+    Commit,
+    CommitInFaults,
+    Delivery,
+    DeliveryInFaults,
+    IdleFirstRecord,
+    FailoverStall,
+    UploadLag,
+    TrimLag,
+    LogRead,
+    PageRead,
+}
+
+/// A distribution of delays with a precision of 1%.
+#[derive(Clone, Debug)]
+pub(super) struct Distribution(Histogram<u64>);
+
+impl Default for Distribution {
+    fn default() -> Self {
+        Self(Histogram::new(2).expect("2 significant digits are valid"))
+    }
+}
+
+impl Distribution {
+    pub(super) fn add_sample(&mut self, delay: Micros) {
+        self.0
+            .record(delay.min(1 << 60))
+            .expect("the histogram resizes itself");
+    }
+
+    fn merge_from(&mut self, other: &Self) {
+        self.0.add(&other.0).expect("the histogram resizes itself");
+    }
+
+    pub(super) fn get_sample_count(&self) -> u64 {
+        self.0.len()
+    }
+
+    /// Returns a quantile in milliseconds, rounded up, or `None` if there is no sample.
+    pub(super) fn get_quantile_ms(&self, quantile: f64) -> Option<f64> {
+        (!self.0.is_empty()).then(|| self.0.value_at_quantile(quantile) as f64 / 1000.0)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Tally {
+    pub(super) violations: Violations,
+    pub(super) counts: enum_map::EnumMap<Count, u64>,
+    pub(super) delays: enum_map::EnumMap<Delay, Distribution>,
+    /// Delivery delays by the interval of the load in which the record was acknowledged.
+    pub(super) delivery_series: BTreeMap<u64, Distribution>,
+    /// The streams of each surviving log node just before a fault is healed, by fault index.
+    pub(super) stream_counts: BTreeMap<(usize, NodeId), u64>,
+    /// The untrimmed bytes of each log node at each of the windows' `disk_sample_times`.
+    pub(super) live_bytes: BTreeMap<NodeId, [u64; MAX_DISK_SAMPLES]>,
+}
+
+impl Tally {
+    pub(super) fn merge_with(mut self, other: Self) -> Self {
+        self.violations.merge_from(other.violations);
+        for (key, count) in other.counts {
+            self.counts[key] += count;
+        }
+        for (key, distribution) in &other.delays {
+            self.delays[key].merge_from(distribution);
+        }
+        for (&interval, distribution) in &other.delivery_series {
+            self.delivery_series
+                .entry(interval)
+                .or_default()
+                .merge_from(distribution);
+        }
+        for (key, count) in other.stream_counts {
+            *self.stream_counts.entry(key).or_default() += count;
+        }
+        for (node, other_bytes) in other.live_bytes {
+            let sums = self.live_bytes.entry(node).or_default();
+            sums.iter_mut()
+                .zip(other_bytes)
+                .for_each(|(sum, byte_count)| *sum += byte_count);
+        }
+        self
+    }
+}

@@ -1,0 +1,265 @@
+//! Retention: every acknowledged record is in the log, and every read returns the log.
+
+use std::ops::Range;
+
+use walbroker_core::progress::Progress;
+use walbroker_core::{Lsn, SegmentSize};
+
+use super::TimelineCheck;
+use crate::checker::ViolationKind::*;
+use crate::checker::tally::{Count, Delay};
+use crate::history::{FailureCause, Micros, ReadResult};
+use crate::load::RecordGenerator;
+use crate::scenario::{ProcessId, Role};
+
+/// Returns whether a replica has committed, uploaded, checkpointed and trimmed all that it can.
+pub(crate) fn is_converged(progress: &Progress, end_lsn: Lsn, segment_size: SegmentSize) -> bool {
+    let boundary = Lsn(end_lsn.0 - end_lsn.0 % segment_size.to_bytes());
+    progress.is_verified
+        && [
+            progress.flush_lsn,
+            progress.commit_lsn,
+            progress.page_durable_lsn,
+        ] == [end_lsn; 3]
+        && [progress.uploaded_lsn, progress.start_lsn] == [boundary; 2]
+}
+
+impl TimelineCheck<'_> {
+    pub(super) fn check_openings(&mut self) {
+        let openings = &self.evidence.openings;
+        for (index, opening) in openings.iter().enumerate() {
+            let (term, next) = (opening.term, openings.get(index + 1));
+            if next.is_some_and(|next| next.term == term) {
+                self.add_violation(WriterConflict, format_args!("two writers won term {term}"));
+            }
+            let generator = RecordGenerator::new(&self.run.plan, self.plan, opening.content_seed);
+            let mut lsn = opening.lsn;
+            for record in &opening.acknowledgements {
+                if generator.get_record_end(lsn) != Some(record.end_lsn) {
+                    self.add_violation(
+                        WriterConflict,
+                        format_args!(
+                            "the record at LSN {lsn} was acknowledged with end_lsn {}",
+                            record.end_lsn
+                        ),
+                    );
+                }
+                self.measure_commit(record.due_time..record.time);
+                lsn = record.end_lsn;
+            }
+            self.tally.counts[Count::AcknowledgedRecords] += opening.acknowledgements.len() as u64;
+            self.tally.counts[Count::AcknowledgedBytes] += lsn - opening.lsn;
+            let kept_lsn =
+                next.map_or_else(|| super::find_final_lsn(self.evidence), |next| next.lsn);
+            if kept_lsn < lsn {
+                self.add_violation(RecordLost, format_args!("term {term} committed up to LSN {lsn}, but the log keeps it only up to {kept_lsn}"));
+            }
+        }
+    }
+
+    fn measure_commit(&mut self, period: Range<Micros>) {
+        let class = self.run.plan.get_class(self.plan);
+        // The wait of an idle timeline includes an election, and that of a refused one is intended.
+        if self.windows.measured.contains(&period.start) && !class.idle && !class.allow_refusal {
+            let delay = if self.windows.overlaps_fault(&period) {
+                Delay::CommitInFaults
+            } else {
+                Delay::Commit
+            };
+            self.tally.delays[delay].add_sample(period.end - period.start);
+        }
+    }
+
+    pub(super) fn check_append_failures(&mut self) {
+        let allow_refusal = self.run.plan.get_class(self.plan).allow_refusal;
+        for (time, failure) in &self.evidence.append_failures {
+            if self.is_deleted_at(*time) {
+                continue;
+            }
+            let (count, is_allowed) = match failure.cause {
+                FailureCause::Abandoned => continue,
+                FailureCause::Refused => (Count::RefusedRecords, allow_refusal),
+                FailureCause::Overflow if allow_refusal => (Count::RefusedRecords, true),
+                FailureCause::Overflow => (
+                    Count::FailedRecords,
+                    self.windows.overlaps_fault(&(*time..*time)),
+                ),
+                FailureCause::Fenced => (Count::FailedRecords, self.has_writer_fault(&(0..*time))),
+                FailureCause::Error(_) => (Count::FailedRecords, false),
+            };
+            self.tally.counts[count] += failure.record_count;
+            if !is_allowed {
+                let time = self.windows.format_time(*time);
+                self.add_violation(AppendFailed, format_args!("{failure:?} at {time}"));
+            }
+        }
+    }
+
+    fn is_deleted_at(&self, time: Micros) -> bool {
+        self.evidence
+            .deletion_time
+            .is_some_and(|deletion_time| deletion_time <= time)
+    }
+
+    fn has_writer_fault(&self, period: &Range<Micros>) -> bool {
+        let writer = ProcessId {
+            role: Role::Writer,
+            index: self.evidence.writer_index,
+        };
+        self.windows
+            .iter_overlapping(period)
+            .any(|fault| fault.processes.contains(&writer))
+    }
+
+    pub(super) fn check_reads(&mut self) {
+        let mut pages = Vec::new();
+        for (time, read) in &self.evidence.reads {
+            let period = time.saturating_sub(read.latency)..*time;
+            let (count, delay) = match read.result {
+                ReadResult::Log {
+                    lsn,
+                    byte_count,
+                    checksum,
+                } => {
+                    if self.model.compute_checksum(lsn..lsn + byte_count) != Some(checksum) {
+                        self.add_violation(
+                            WrongBytes,
+                            format_args!(
+                                "a read of {byte_count} bytes at LSN {lsn} differs from the log"
+                            ),
+                        );
+                    }
+                    (Count::LogReads, Delay::LogRead)
+                }
+                ReadResult::Page {
+                    page_number,
+                    min_lsn,
+                    lsn,
+                    checksum,
+                } => {
+                    if !(min_lsn..=self.model.end_lsn).contains(&lsn) {
+                        self.add_violation(WrongPage, format_args!("page {page_number} with min_lsn {min_lsn} was returned at LSN {lsn}"));
+                    }
+                    pages.push((page_number, lsn, checksum));
+                    (Count::PageReads, Delay::PageRead)
+                }
+                ReadResult::Failed(ref error) => {
+                    self.check_failed_read(period, read.is_final, error);
+                    continue;
+                }
+            };
+            self.tally.counts[count] += 1;
+            if !read.is_final
+                && self.windows.measured.contains(&period.start)
+                && !self.windows.overlaps_fault(&period)
+            {
+                self.tally.delays[delay].add_sample(read.latency);
+            }
+        }
+        self.check_pages(pages);
+    }
+
+    fn check_pages(&mut self, mut pages: Vec<(u32, Lsn, u32)>) {
+        pages.sort_unstable();
+        for reads in pages.chunk_by(|left, right| left.0 == right.0) {
+            let expected = self
+                .model
+                .compute_page_checksums(reads[0].0, reads.iter().map(|read| read.1));
+            for (&(page_number, lsn, checksum), expected) in reads.iter().zip(expected) {
+                if checksum != expected {
+                    self.add_violation(
+                        WrongPage,
+                        format_args!("page {page_number} at LSN {lsn} differs from the model"),
+                    );
+                }
+            }
+        }
+    }
+
+    fn check_failed_read(&mut self, period: Range<Micros>, is_final: bool, error: &str) {
+        if self.is_deleted_at(period.end) {
+            return;
+        }
+        self.tally.counts[Count::FailedReads] += 1;
+        let has_node_fault = self.windows.iter_overlapping(&period).any(|fault| {
+            fault.has_any_node(&self.evidence.replicas)
+                || fault.has_any_node(&self.evidence.page_servers)
+        });
+        if is_final || !(has_node_fault || self.has_writer_fault(&period)) {
+            let time = self.windows.format_time(period.end);
+            self.add_violation(Unreadable, format_args!("a read failed at {time}: {error}"));
+        }
+    }
+
+    pub(super) fn check_final_state(&mut self) {
+        for (node, alarm) in &self.evidence.alarms {
+            self.add_violation(Alarm, format_args!("node {node} raised {alarm}"));
+        }
+        if self.evidence.deletion_time.is_some() {
+            let replica_count = self
+                .evidence
+                .final_replicas
+                .iter()
+                .filter(|(_, progress)| progress.is_some())
+                .count();
+            let segment_count = self.evidence.final_segments.len();
+            if replica_count + segment_count > 0 {
+                self.add_violation(
+                    DeletionIncomplete,
+                    format_args!("{replica_count} replicas and {segment_count} segments remain"),
+                );
+            }
+            return;
+        }
+        self.check_read_back();
+        let end_lsn = self.model.end_lsn;
+        if self.evidence.final_replicas.len() < 3 {
+            self.add_violation(
+                NotConverged,
+                format_args!("a replica did not report its final state"),
+            );
+        }
+        for (node, progress) in &self.evidence.final_replicas {
+            if !progress
+                .is_some_and(|progress| is_converged(&progress, end_lsn, self.plan.segment_size))
+            {
+                self.add_violation(
+                    NotConverged,
+                    format_args!("the log ends at LSN {end_lsn}, but node {node} has {progress:?}"),
+                );
+            }
+        }
+    }
+
+    fn check_read_back(&mut self) {
+        let final_reads = self.evidence.reads.iter().filter(|(_, read)| read.is_final);
+        let mut ranges: Vec<_> = final_reads
+            .filter_map(|(_, read)| match read.result {
+                ReadResult::Log {
+                    lsn, byte_count, ..
+                } => Some((lsn, lsn + byte_count)),
+                _ => None,
+            })
+            .collect();
+        let segments = self
+            .evidence
+            .final_segments
+            .iter()
+            .map(|&(index, _)| self.plan.segment_size.get_range(index));
+        ranges.extend(segments.map(|range| (range.start, range.end)));
+        ranges.sort_unstable();
+        let read_lsn = ranges.iter().fold(Lsn(0), |read_lsn, &(start, end)| {
+            if start <= read_lsn {
+                read_lsn.max(end)
+            } else {
+                read_lsn
+            }
+        });
+        if read_lsn < self.model.end_lsn {
+            self.add_violation(
+                Unreadable,
+                format_args!("the read-back lacks the bytes from LSN {read_lsn}"),
+            );
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! The rules that concern one timeline.
+
+mod leases;
+mod log;
+mod streams;
+mod trims;
+mod uploads;
+
+use std::fmt;
+
+use walbroker_core::Lsn;
+
+pub(crate) use self::log::is_converged;
+use super::ViolationKind;
+use super::evidence::{Evidence, TimelineEvidence};
+use super::model::LogModel;
+use super::tally::Tally;
+use super::windows::Windows;
+use crate::load::TimelinePlan;
+
+/// The state of checking one timeline.
+struct TimelineCheck<'a> {
+    run: &'a Evidence,
+    windows: &'a Windows,
+    plan: &'a TimelinePlan,
+    evidence: &'a TimelineEvidence,
+    model: LogModel<'a>,
+    tally: &'a mut Tally,
+}
+
+/// Checks one timeline, and adds its violations and measurements to `tally`.
+pub(super) fn check_timeline(
+    run: &Evidence,
+    windows: &Windows,
+    plan: &TimelinePlan,
+    mut evidence: TimelineEvidence,
+    tally: &mut Tally,
+) {
+    evidence.openings.sort_by_key(|opening| opening.term);
+    evidence.streams.sort_by_key(|stream| stream.epoch.claim);
+    evidence
+        .checkpoints
+        .sort_by_key(|checkpoint| checkpoint.commit);
+    evidence.trims.sort_by_key(|trim| (trim.node, trim.time));
+    evidence
+        .leases
+        .sort_by_key(|lease| (lease.epoch, lease.time));
+    evidence.puts.sort_by_key(|put| put.index);
+    evidence.final_segments.sort();
+    let model = LogModel::new(
+        &run.plan,
+        plan,
+        &evidence.openings,
+        find_final_lsn(&evidence),
+    );
+    let mut check = TimelineCheck {
+        run,
+        windows,
+        plan,
+        evidence: &evidence,
+        model,
+        tally,
+    };
+    check.check_openings();
+    check.check_append_failures();
+    check.check_reads();
+    check.check_final_state();
+    check.check_streams();
+    let store_times = check.check_uploads();
+    check.check_leases(&store_times);
+    check.check_trims(&store_times);
+    check.count_live_bytes();
+}
+
+/// Returns the end of the committed log after the run.
+fn find_final_lsn(evidence: &TimelineEvidence) -> Lsn {
+    let replicas = evidence.final_replicas.iter();
+    replicas
+        .filter_map(|(_, progress)| Some(progress.as_ref()?.commit_lsn))
+        .max()
+        .unwrap_or_else(|| {
+            // The timeline is deleted or unreachable, so its clients' observations must suffice.
+            let records = evidence
+                .openings
+                .iter()
+                .flat_map(|opening| opening.acknowledgements.last());
+            let streams = evidence.streams.iter().map(|stream| stream.end_lsn);
+            let openings = evidence.openings.iter().map(|opening| opening.lsn);
+            records
+                .map(|record| record.end_lsn)
+                .chain(streams)
+                .chain(openings)
+                .max()
+                .unwrap_or_default()
+        })
+}
+
+impl TimelineCheck<'_> {
+    fn add_violation(&mut self, kind: ViolationKind, description: fmt::Arguments<'_>) {
+        self.tally.violations.add_violation(
+            kind,
+            format_args!("timeline {}: {description}", self.plan.id),
+        );
+    }
+}

@@ -1,0 +1,249 @@
+//! When the load ran, and when each fault affected which nodes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use walbroker_core::NodeId;
+
+use super::evidence::Evidence;
+use crate::history::{Micros, RunEvent, to_micros};
+use crate::scenario::{FaultKind, ProcessId, Role};
+
+/// The number of times at which disk use is compared with the untrimmed bytes.
+pub(super) const MAX_DISK_SAMPLES: usize = 32;
+
+/// One occurrence of a fault. `start <= healed <= serving <= recovered <= end`.
+#[derive(Clone, Debug)]
+pub(super) struct FaultWindow {
+    pub(super) kind: FaultKind,
+    pub(super) processes: Vec<ProcessId>,
+    pub(super) nodes: Vec<NodeId>,
+    pub(super) start: Micros,
+    pub(super) healed: Micros,
+    pub(super) serving: Micros,
+    pub(super) recovered: Micros,
+    /// From this time on, metrics count as outside the fault.
+    pub(super) end: Micros,
+}
+
+impl FaultWindow {
+    fn new(
+        evidence: &Evidence,
+        kind: FaultKind,
+        processes: Vec<ProcessId>,
+        period: Range<Micros>,
+    ) -> Self {
+        let nodes = processes
+            .iter()
+            .filter_map(|process| evidence.nodes.get(process))
+            .copied()
+            .collect();
+        let Range { start, end } = period;
+        Self {
+            kind,
+            processes,
+            nodes,
+            start,
+            healed: end,
+            serving: end,
+            recovered: end,
+            end,
+        }
+    }
+
+    pub(super) fn has_role(&self, role: Role) -> bool {
+        self.processes.iter().any(|process| process.role == role)
+    }
+
+    pub(super) fn has_any_node(&self, nodes: &[NodeId]) -> bool {
+        nodes.iter().any(|node| self.nodes.contains(node))
+    }
+
+    /// Returns whether the fault stops or slows the streams of log nodes.
+    pub(super) fn is_source_loss(&self) -> bool {
+        self.has_role(Role::LogNode) && self.kind.is_process_fault()
+    }
+
+    /// Returns the period in which the fault's nodes need not work.
+    pub(super) fn get_outage(&self) -> Range<Micros> {
+        match self.kind {
+            FaultKind::ClockJump { .. } => self.start..self.start,
+            // An unverified replica serves nothing until it has reconciled.
+            FaultKind::PowerLoss {} => self.start..self.recovered,
+            _ if self.kind.is_disk_loss() => self.start..self.recovered,
+            _ => self.start..self.serving,
+        }
+    }
+}
+
+/// The periods of a run.
+#[derive(Clone, Debug)]
+pub(super) struct Windows {
+    pub(super) load: Range<Micros>,
+    /// The load after its warmup.
+    pub(super) measured: Range<Micros>,
+    /// In order of `start`.
+    pub(super) faults: Vec<FaultWindow>,
+    /// The times of evenly spread resource samples during the load.
+    pub(super) disk_sample_times: Vec<Micros>,
+}
+
+impl Windows {
+    pub(super) fn new(evidence: &Evidence) -> Result<Self> {
+        let scenario = &evidence.plan.scenario;
+        let start = evidence
+            .run_events
+            .iter()
+            .find_map(|(_, event)| match event {
+                RunEvent::LoadStarted { time } => Some(*time),
+                _ => None,
+            });
+        let start = start.context("the run ended before its load started")?;
+        let end = start + to_micros(scenario.duration);
+        let mut faults = if evidence.is_external {
+            build_declared_windows(evidence, start..end)
+        } else {
+            build_recorded_windows(evidence)
+        };
+        for fault in &mut faults {
+            fault.serving = fault.serving.max(fault.healed);
+            fault.recovered = fault.recovered.max(fault.serving);
+            fault.end = fault.recovered + to_micros(scenario.recovery_time);
+        }
+        faults.sort_by_key(|fault| fault.start);
+        let mut sample_times: Vec<_> = evidence
+            .iter_resource_samples()
+            .map(|(time, _)| time)
+            .filter(|time| (start..end).contains(time))
+            .collect();
+        sample_times.dedup();
+        let step = sample_times.len() / MAX_DISK_SAMPLES + 1;
+        let disk_sample_times = sample_times.into_iter().step_by(step).collect();
+        Ok(Self {
+            load: start..end,
+            measured: start + to_micros(scenario.warmup)..end,
+            faults,
+            disk_sample_times,
+        })
+    }
+
+    /// Returns whether `period` overlaps a fault or the recovery from one.
+    pub(super) fn overlaps_fault(&self, period: &Range<Micros>) -> bool {
+        self.iter_overlapping(period).next().is_some()
+    }
+
+    /// Iterates over the faults that overlap `period`, their recovery included.
+    pub(super) fn iter_overlapping(
+        &self,
+        period: &Range<Micros>,
+    ) -> impl Iterator<Item = &FaultWindow> {
+        self.faults
+            .iter()
+            .take_while(|fault| fault.start <= period.end)
+            .filter(|fault| period.start < fault.end)
+    }
+
+    /// Returns whether `period` overlaps a fault before it is healed.
+    pub(super) fn overlaps_active_fault(&self, period: &Range<Micros>) -> bool {
+        self.iter_overlapping(period)
+            .any(|fault| period.start <= fault.serving)
+    }
+
+    /// Returns how much of the measured load lies outside faults.
+    pub(super) fn get_time_outside_faults(&self) -> Micros {
+        let faults = self
+            .faults
+            .iter()
+            .map(|fault| fault.start..fault.end)
+            .collect();
+        iter_uncovered(self.measured.clone(), faults).sum()
+    }
+
+    /// Returns the resolution of the time series: 100 ms, or less for a run of over 100 s.
+    pub(super) fn get_series_interval(&self) -> Micros {
+        (self.load.end - self.load.start).div_ceil(100_000_000) * 100_000
+    }
+
+    /// Formats `time` relative to the start of the load.
+    pub(super) fn format_time(&self, time: Micros) -> String {
+        format!("{:.3} s", (time as f64 - self.load.start as f64) / 1e6)
+    }
+}
+
+fn build_declared_windows(evidence: &Evidence, load: Range<Micros>) -> Vec<FaultWindow> {
+    let faults = evidence
+        .plan
+        .scenario
+        .build_schedule()
+        .into_iter()
+        .map(|fault| {
+            let start = load.start + to_micros(fault.at);
+            let end = load.end.min(start + to_micros(fault.duration));
+            FaultWindow::new(evidence, fault.kind, fault.groups.concat(), start..end)
+        });
+    faults.collect()
+}
+
+fn build_recorded_windows(evidence: &Evidence) -> Vec<FaultWindow> {
+    let mut faults = BTreeMap::new();
+    for &(time, ref event) in &evidence.run_events {
+        match event {
+            RunEvent::FaultStarted {
+                id,
+                kind,
+                processes,
+            } => {
+                faults.insert(
+                    id,
+                    FaultWindow::new(evidence, kind.clone(), processes.clone(), time..time),
+                );
+            }
+            RunEvent::FaultHealed { id } if let Some(fault) = faults.get_mut(id) => {
+                fault.healed = time
+            }
+            RunEvent::FaultServing { id } if let Some(fault) = faults.get_mut(id) => {
+                fault.serving = time
+            }
+            RunEvent::FaultRecovered { id } if let Some(fault) = faults.get_mut(id) => {
+                fault.recovered = time
+            }
+            _ => {}
+        }
+    }
+    faults.into_values().collect()
+}
+
+/// Iterates over the lengths of the parts of `period` that no element of `covers` contains.
+pub(super) fn iter_uncovered(
+    period: Range<Micros>,
+    mut covers: Vec<Range<Micros>>,
+) -> impl Iterator<Item = Micros> {
+    covers.retain(|cover| !cover.is_empty());
+    covers.push(period.end..period.end);
+    covers.sort_by_key(|cover| cover.start);
+    covers.into_iter().scan(period.start, move |time, cover| {
+        let length = cover.start.min(period.end).saturating_sub(*time);
+        *time = cover.end.max(*time);
+        Some(length)
+    })
+}
+
+/// Returns the periods in which `faults` affect at least two of `replicas`.
+pub(super) fn find_quorum_outages<'a>(
+    faults: impl Iterator<Item = &'a FaultWindow>,
+    replicas: &[NodeId],
+) -> Vec<Range<Micros>> {
+    let mut outages = Vec::new();
+    for fault in faults {
+        let nodes = replicas.iter().filter(|node| fault.nodes.contains(node));
+        outages.extend(nodes.map(|node| (node, fault.get_outage())));
+    }
+    let pairs = outages
+        .iter()
+        .flat_map(|left| outages.iter().map(move |right| (left, right)));
+    pairs
+        .filter(|(left, right)| left.0 < right.0)
+        .map(|((_, left), (_, right))| left.start.max(right.start)..left.end.min(right.end))
+        .collect()
+}

@@ -1,0 +1,94 @@
+//! What clients sent and received.
+
+use serde::{Deserialize, Serialize};
+use walbroker_core::progress::Progress;
+use walbroker_core::{Lsn, NodeId, SegmentIndex, Term};
+
+use super::Micros;
+use crate::load::TimelineIndex;
+
+/// One item of a history file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    /// The time of the entries that follow.
+    Time(Micros),
+    /// This many records became due.
+    Offered(u64),
+    Timeline(TimelineIndex, Observation),
+}
+
+/// What a client observed on one timeline.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Observation {
+    /// A writer committed the log up to `end_lsn`, and appends the records of `content_seed`.
+    Opened {
+        term: Term,
+        end_lsn: Lsn,
+        content_seed: u64,
+    },
+    /// A record of this file's latest opening was acknowledged `latency` after it was due.
+    Acknowledged {
+        end_lsn: Lsn,
+        latency: Micros,
+    },
+    AppendFailed(AppendFailure),
+    Read(Read),
+    /// A replica's state after the run. `progress` is `None` if the node has no such replica.
+    FinalReplica {
+        node: NodeId,
+        progress: Option<Box<Progress>>,
+    },
+    /// An object after the run. `checksum` is `None` if it cannot be read.
+    FinalSegment {
+        index: SegmentIndex,
+        checksum: Option<u32>,
+    },
+}
+
+/// Records that were offered and not acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppendFailure {
+    pub record_count: u64,
+    pub cause: FailureCause,
+}
+
+/// Why records were not acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FailureCause {
+    /// The log nodes refused the timeline at a retention limit.
+    Refused,
+    /// The writer had reached its limit of uncommitted records.
+    Overflow,
+    /// The scenario replaced the writer.
+    Abandoned,
+    /// Another writer opened the timeline.
+    Fenced,
+    Error(String),
+}
+
+/// A read and its result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read {
+    pub latency: Micros,
+    /// Whether the read belongs to the read-back after the run.
+    pub is_final: bool,
+    pub result: ReadResult,
+}
+
+/// What a read returned.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadResult {
+    Log {
+        lsn: Lsn,
+        byte_count: u64,
+        checksum: u32,
+    },
+    /// The page as of `lsn`, requested with `min_lsn`.
+    Page {
+        page_number: u32,
+        min_lsn: Lsn,
+        lsn: Lsn,
+        checksum: u32,
+    },
+    Failed(String),
+}

@@ -1,0 +1,157 @@
+//! The times at which records are due, independent of how the fleet responds.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::time::Duration;
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use super::{Plan, TimelineIndex, TimelinePlan};
+use crate::history::{Micros, to_micros};
+use crate::scenario::{Arrival, Scenario};
+
+/// A period with a constant rate factor. It starts at the end of the previous period.
+struct RatePeriod {
+    end: Micros,
+    factor: f64,
+}
+
+/// The next due time of each timeline of a writer process, relative to the start of the load.
+pub(super) struct Arrivals<'a> {
+    plan: &'a Plan,
+    periods_by_class: Vec<Vec<RatePeriod>>,
+    queue: BinaryHeap<Reverse<(Micros, TimelineIndex)>>,
+    random: Xoshiro256PlusPlus,
+}
+
+impl<'a> Arrivals<'a> {
+    /// Schedules `timelines` from the time `start` on.
+    pub(super) fn new(
+        plan: &'a Plan,
+        timelines: &[TimelineIndex],
+        start: Micros,
+        seed: u64,
+    ) -> Self {
+        let class_names = plan.scenario.classes.keys();
+        let mut arrivals = Self {
+            plan,
+            periods_by_class: class_names
+                .map(|name| build_periods(&plan.scenario, name))
+                .collect(),
+            queue: BinaryHeap::new(),
+            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+        };
+        for &index in timelines {
+            let timeline = &plan.timelines[index as usize];
+            let creation = timeline
+                .lifetime
+                .as_ref()
+                .map_or(0, |lifetime| to_micros(lifetime.start));
+            let phase = arrivals.random.random();
+            arrivals.schedule_record(timeline, start.max(creation), phase);
+        }
+        arrivals
+    }
+
+    /// Removes and returns the earliest record that is due at `now`.
+    pub(super) fn pop_due_record(&mut self, now: Micros) -> Option<(Micros, TimelineIndex)> {
+        let Reverse((due, index)) =
+            PeekMut::pop(self.queue.peek_mut().filter(|next| next.0.0 <= now)?);
+        self.schedule_record(&self.plan.timelines[index as usize], due, 1.0);
+        Some((due, index))
+    }
+
+    /// Schedules a record after `time`. A periodic timeline waits `period_count` periods.
+    fn schedule_record(&mut self, timeline: &TimelinePlan, mut time: Micros, period_count: f64) {
+        let interval_count = match self.plan.get_class(timeline).arrival {
+            Arrival::Periodic => period_count,
+            Arrival::Poisson => -(1.0 - self.random.random::<f64>()).ln(),
+        };
+        // The wait is measured at factor 1. A surge consumes it `factor` times as fast.
+        let mut wait = interval_count * 1e6 / timeline.rate;
+        for period in &self.periods_by_class[timeline.class_index] {
+            let capacity = period.end.saturating_sub(time) as f64 * period.factor;
+            if wait < capacity {
+                let due = time + ((wait / period.factor).round() as Micros).max(1);
+                if timeline
+                    .lifetime
+                    .as_ref()
+                    .is_none_or(|lifetime| due < to_micros(lifetime.end))
+                {
+                    self.queue.push(Reverse((due, timeline.index)));
+                }
+                return;
+            }
+            wait -= capacity;
+            time = time.max(period.end);
+        }
+    }
+}
+
+fn build_periods(scenario: &Scenario, class_name: &str) -> Vec<RatePeriod> {
+    let surges = scenario
+        .surges
+        .iter()
+        .filter(|surge| surge.class.as_ref().is_none_or(|name| name == class_name));
+    let mut ends: Vec<Duration> = surges
+        .clone()
+        .flat_map(|surge| [surge.at, surge.at + surge.duration])
+        .collect();
+    ends.retain(|&end| end < scenario.duration);
+    ends.push(scenario.duration);
+    ends.sort();
+    ends.into_iter()
+        .map(|end| {
+            let active = surges
+                .clone()
+                .filter(|surge| surge.at < end && end <= surge.at + surge.duration);
+            RatePeriod {
+                end: to_micros(end),
+                factor: active.map(|surge| surge.factor).product(),
+            }
+        })
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn collect_arrivals(text: &str) -> Vec<(Micros, TimelineIndex)> {
+        let plan = Plan::new(Scenario::parse_text(text).unwrap(), 0);
+        let timelines: Vec<_> = plan
+            .timelines
+            .iter()
+            .map(|timeline| timeline.index)
+            .collect();
+        let mut arrivals = Arrivals::new(&plan, &timelines, 0, 7);
+        std::iter::from_fn(|| arrivals.pop_due_record(Micros::MAX)).collect()
+    }
+
+    #[test]
+    fn surge_multiplies_the_rate_during_its_period_only() {
+        let arrivals = collect_arrivals(
+            r#"duration = "3s"
+            classes.a = { count = 10, rate = 100, arrival = "periodic" }
+            surges = [{ at = "1s", duration = "1s", factor = 3 }]"#,
+        );
+        let counts = [0, 1, 2].map(|second| {
+            arrivals
+                .iter()
+                .filter(|(due, _)| due / 1_000_000 == second)
+                .count()
+        });
+        assert_eq!(counts, [1000, 3000, 1000]);
+    }
+
+    #[test]
+    fn zipf_skew_keeps_the_total_rate() {
+        let arrivals = collect_arrivals("classes.a = { count = 100, rate = 100, zipf = 1 }");
+        let count_records =
+            |index| arrivals.iter().filter(|arrival| arrival.1 == index).count() as f64;
+        assert!(arrivals.len().abs_diff(100_000) < 2000);
+        assert!((count_records(0) / count_records(9) - 10.0).abs() < 1.0);
+    }
+}

@@ -1,0 +1,16 @@
+//! The open-loop load generator: what one writer process does.
+
+mod appender;
+mod arrivals;
+mod plan;
+mod process;
+mod reads;
+mod records;
+
+pub(crate) use plan::{CHURN_STEP, mix_seed};
+pub use plan::{Plan, TimelineIndex, TimelinePlan};
+pub(crate) use process::{ControlDirectory, sleep_until};
+pub use process::{WriterProcessSettings, run_writer};
+pub(crate) use reads::{Readers, describe_bytes};
+pub(crate) use records::{Frame, RecordGenerator};
+pub use records::{MAX_RECORD_BYTES, MIN_RECORD_BYTES};

@@ -1,0 +1,67 @@
+//! Reads log ranges and pages, and reduces each result to what the checker needs.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use walbroker_client::{Client, LogReader, PageReader};
+use walbroker_core::{Lsn, TimelineId};
+
+use crate::history::{ReadResult, compute_checksum};
+
+/// Above the 10 s in which a stream must resume, so that a slow read is not taken for a failed one.
+const READ_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A log reader and a page reader with connections of their own.
+#[derive(Clone)]
+pub(crate) struct Readers {
+    pub(crate) log: LogReader,
+    pages: PageReader,
+}
+
+impl Readers {
+    pub(crate) fn new(client: &Client) -> Self {
+        let (transport, catalog) = (client.get_transport(), client.get_catalog_client().clone());
+        Self {
+            log: LogReader::start(transport.clone(), catalog.clone(), READ_TIMEOUT),
+            pages: PageReader::new(transport.clone(), catalog.subscribe())
+                .with_catalog_refresh(move || catalog.request_refresh()),
+        }
+    }
+
+    pub(crate) async fn read_range(&self, timeline: TimelineId, range: Range<Lsn>) -> ReadResult {
+        match self.log.read_range(timeline, range.clone()).await {
+            Ok(data) => describe_bytes(range.start, &data),
+            Err(error) => ReadResult::Failed(error.to_string()),
+        }
+    }
+
+    pub(crate) async fn read_page(
+        &self,
+        timeline: TimelineId,
+        page_number: u32,
+        min_lsn: Lsn,
+    ) -> ReadResult {
+        match self
+            .pages
+            .get_page(timeline, page_number, min_lsn, READ_TIMEOUT)
+            .await
+        {
+            Ok(page) => ReadResult::Page {
+                page_number,
+                min_lsn,
+                lsn: page.lsn,
+                checksum: compute_checksum(&page.data),
+            },
+            Err(error) => ReadResult::Failed(error.to_string()),
+        }
+    }
+}
+
+/// Describes `data`, which a read returned for `lsn`.
+pub(crate) fn describe_bytes(lsn: Lsn, data: &[u8]) -> ReadResult {
+    ReadResult::Log {
+        lsn,
+        byte_count: data.len() as u64,
+        checksum: compute_checksum(data),
+    }
+}

@@ -1,0 +1,222 @@
+//! The TOML form of a scenario.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+use super::{Fault, RandomFaults};
+
+/// A fleet, its load and its faults. Every time is relative to the start of the load.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Scenario {
+    /// Determines the records, their arrival times and the random faults.
+    pub seed: u64,
+    /// How long load is offered. Every fault is healed at this time at the latest.
+    #[serde(with = "humantime_serde")]
+    pub duration: Duration,
+    /// Records due before this time are checked, but are left out of the latency metrics.
+    #[serde(with = "humantime_serde")]
+    pub warmup: Duration,
+    /// How long after a fault is healed its records still count as inside the fault.
+    #[serde(with = "humantime_serde")]
+    pub recovery_time: Duration,
+    /// How long the fleet may take to converge after the load has ended.
+    #[serde(with = "humantime_serde")]
+    pub convergence_timeout: Duration,
+    pub fleet: Fleet,
+    pub load: LoadSettings,
+    pub classes: BTreeMap<String, TimelineClass>,
+    pub surges: Vec<Surge>,
+    pub faults: Vec<Fault>,
+    pub random_faults: Option<RandomFaults>,
+    /// Bounds on report keys. A value outside its bounds is a violation.
+    pub expect: BTreeMap<String, Bounds>,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            seed: 1,
+            duration: Duration::from_secs(10),
+            warmup: Duration::from_secs(1),
+            recovery_time: Duration::from_secs(3),
+            convergence_timeout: Duration::from_secs(90),
+            fleet: Fleet::default(),
+            load: LoadSettings::default(),
+            classes: BTreeMap::new(),
+            surges: Vec::new(),
+            faults: Vec::new(),
+            random_faults: None,
+            expect: BTreeMap::new(),
+        }
+    }
+}
+
+/// The processes of a scenario. An absent setting keeps the node's default.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Fleet {
+    pub log_nodes: u32,
+    pub racks: u32,
+    pub page_servers: u32,
+    pub brokers: u32,
+    /// The segment size of every class that does not set its own.
+    pub segment_size: ByteSize,
+    pub disk_budget: Option<ByteSize>,
+    #[serde(with = "humantime_serde")]
+    pub checkpoint_interval: Option<Duration>,
+    /// Whether every connection uses mutual TLS, with certificates created for the run.
+    pub tls: bool,
+    /// A directory or `s3://bucket/prefix` that replaces the recording S3 service.
+    pub store: Option<String>,
+    pub store_endpoint: Option<String>,
+    /// Further keys of the log nodes' configuration file.
+    pub log_node_settings: toml::Table,
+    pub page_server_settings: toml::Table,
+    pub broker_settings: toml::Table,
+}
+
+impl Default for Fleet {
+    fn default() -> Self {
+        Self {
+            log_nodes: 6,
+            racks: 3,
+            page_servers: 2,
+            brokers: 1,
+            segment_size: ByteSize::mib(16),
+            disk_budget: None,
+            checkpoint_interval: None,
+            tls: false,
+            store: None,
+            store_endpoint: None,
+            log_node_settings: toml::Table::new(),
+            page_server_settings: toml::Table::new(),
+            broker_settings: toml::Table::new(),
+        }
+    }
+}
+
+/// The processes that offer the load.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct LoadSettings {
+    /// The number of writer processes.
+    pub writers: u32,
+    /// How often a writer appends the records that are due. Commit latency includes this wait.
+    #[serde(with = "humantime_serde")]
+    pub tick: Duration,
+    /// Reads of acknowledged log ranges per second, over all writer processes.
+    pub log_read_rate: f64,
+    /// Page reads per second, over all writer processes.
+    pub page_read_rate: f64,
+}
+
+impl Default for LoadSettings {
+    fn default() -> Self {
+        Self {
+            writers: 2,
+            tick: Duration::from_millis(1),
+            log_read_rate: 50.0,
+            page_read_rate: 50.0,
+        }
+    }
+}
+
+/// Timelines with the same kind of load.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct TimelineClass {
+    pub count: u32,
+    /// The mean number of appends per second and timeline.
+    pub rate: f64,
+    /// The Zipf exponent that divides the class's total rate between its timelines.
+    pub zipf: f64,
+    pub arrival: Arrival,
+    pub record_sizes: Vec<RecordSize>,
+    /// The number of pages that each timeline updates. With zero, no record changes a page.
+    pub pages: u32,
+    pub segment_size: Option<ByteSize>,
+    /// Whether each timeline fills a random part of its first segment before the load starts.
+    pub prefill: bool,
+    /// The exact log size at which each timeline stops.
+    pub log_size: Option<ByteSize>,
+    /// Whether the timelines have no writer between records, so that a new one opens for each.
+    pub idle: bool,
+    /// How often each timeline's writer is abandoned, with its appends in flight, for a new one.
+    #[serde(with = "humantime_serde")]
+    pub writer_restart_interval: Option<Duration>,
+    /// Churn: the timelines are created evenly over the run, and each is deleted after this time.
+    #[serde(with = "humantime_serde")]
+    pub lifetime: Option<Duration>,
+    /// The indexes of the log nodes that hold every timeline of the class.
+    pub replicas: Option<[u32; 3]>,
+    /// The Zipf exponent with which replicas are drawn from the log nodes. Zero spreads them evenly.
+    pub placement_skew: f64,
+    /// Whether log nodes may refuse appends of this class. Otherwise a refusal is a violation.
+    pub allow_refusal: bool,
+}
+
+impl Default for TimelineClass {
+    fn default() -> Self {
+        Self {
+            count: 1,
+            rate: 1.0,
+            zipf: 0.0,
+            arrival: Arrival::Poisson,
+            record_sizes: vec![RecordSize {
+                size: ByteSize(200),
+                weight: 1,
+            }],
+            pages: 4,
+            segment_size: None,
+            prefill: false,
+            log_size: None,
+            idle: false,
+            writer_restart_interval: None,
+            lifetime: None,
+            replicas: None,
+            placement_skew: 0.0,
+            allow_refusal: false,
+        }
+    }
+}
+
+/// The distribution of the time between two records of a timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Arrival {
+    Periodic,
+    Poisson,
+}
+
+/// One size in a mix of record sizes, framing included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RecordSize {
+    pub size: ByteSize,
+    pub weight: u32,
+}
+
+/// A period in which rates are multiplied by `factor`.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Surge {
+    #[serde(with = "humantime_serde")]
+    pub at: Duration,
+    #[serde(with = "humantime_serde")]
+    pub duration: Duration,
+    pub factor: f64,
+    /// The affected class, or all classes if absent.
+    pub class: Option<String>,
+}
+
+/// The inclusive range of acceptable values of a report key.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bounds {
+    pub min: Option<f64>,
+    pub max: Option<f64>,
+}

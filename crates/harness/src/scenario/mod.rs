@@ -1,0 +1,15 @@
+//! The description of a run: its fleet, load and faults.
+
+mod fault;
+mod format;
+mod parse;
+mod schedule;
+mod target;
+
+pub use fault::{Direction, Fault, FaultKind, RandomFaults};
+pub use format::{
+    Arrival, Bounds, Fleet, LoadSettings, RecordSize, Scenario, Surge, TimelineClass,
+};
+pub use parse::apply_overrides;
+pub use schedule::ScheduledFault;
+pub use target::{ProcessId, Role, Target};

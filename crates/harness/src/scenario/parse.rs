@@ -1,0 +1,250 @@
+//! Reads a scenario file, applies overrides and validates the result.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use rand::SeedableRng;
+use toml::Value;
+use walbroker_core::SegmentSize;
+
+use super::schedule::draw_every_kind;
+use super::{Fault, FaultKind, RandomFaults, Scenario, TimelineClass};
+use crate::load::{MAX_RECORD_BYTES, MIN_RECORD_BYTES};
+use crate::report::Report;
+
+const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
+const MAX_TIMELINE_COUNT: u64 = 20_000_000;
+const MAX_PROCESS_COUNT: u32 = 10_000;
+const MAX_RATE: f64 = 1e7;
+
+/// Returns the TOML `text` with each `KEY=VALUE` of `overrides` applied.
+///
+/// `KEY` is a dotted path in which numbers index arrays. A `VALUE` that is not TOML is a string.
+pub fn apply_overrides(text: &str, overrides: &[String]) -> Result<String> {
+    if overrides.is_empty() {
+        // Errors then refer to the lines of the original.
+        return Ok(text.to_owned());
+    }
+    let mut root = Value::Table(text.parse()?);
+    for assignment in overrides {
+        let (path, value) = assignment
+            .split_once('=')
+            .with_context(|| format!("invalid override {assignment:?}: expected KEY=VALUE"))?;
+        let mut entry = &mut root;
+        for key in path.split('.') {
+            let child = match entry {
+                Value::Table(table) => Some(table.entry(key).or_insert(toml::Table::new().into())),
+                Value::Array(array) => key
+                    .parse()
+                    .ok()
+                    .and_then(|index: usize| array.get_mut(index)),
+                _ => None,
+            };
+            entry = child.with_context(|| {
+                format!("invalid override {assignment:?}: {key:?} does not exist")
+            })?;
+        }
+        *entry = value.parse().unwrap_or_else(|_| Value::from(value));
+    }
+    Ok(toml::to_string(&root)?)
+}
+
+impl Scenario {
+    /// Parses and validates the TOML `text`.
+    pub fn parse_text(text: &str) -> Result<Self> {
+        let scenario: Self = toml::from_str(text)?;
+        scenario.validate_sizes()?;
+        for (name, class) in &scenario.classes {
+            scenario
+                .validate_class(class)
+                .with_context(|| format!("invalid classes.{name}"))?;
+        }
+        for (index, fault) in scenario.faults.iter().enumerate() {
+            scenario
+                .validate_fault(fault)
+                .with_context(|| format!("invalid faults.{index}"))?;
+        }
+        if let Some(settings) = &scenario.random_faults {
+            validate_random_faults(settings).context("invalid random_faults")?;
+        }
+        scenario.validate_references()?;
+        Ok(scenario)
+    }
+
+    fn validate_sizes(&self) -> Result<()> {
+        let (fleet, load) = (&self.fleet, &self.load);
+        for (name, value, minimum) in [
+            ("fleet.racks", fleet.racks, 3),
+            ("fleet.log_nodes", fleet.log_nodes, fleet.racks),
+            ("fleet.page_servers", fleet.page_servers, 1),
+            ("fleet.brokers", fleet.brokers, 1),
+            ("load.writers", load.writers, 1),
+        ] {
+            ensure!(
+                (minimum..=MAX_PROCESS_COUNT).contains(&value),
+                "{name} is {value}: expected {minimum} to {MAX_PROCESS_COUNT}"
+            );
+        }
+        for (name, rate) in [
+            ("log_read_rate", load.log_read_rate),
+            ("page_read_rate", load.page_read_rate),
+        ] {
+            ensure!(
+                (0.0..=MAX_RATE).contains(&rate),
+                "load.{name} is {rate}: expected 0 to {MAX_RATE}"
+            );
+        }
+        validate_duration("duration", self.duration)?;
+        validate_duration("load.tick", load.tick)?;
+        validate_duration("recovery_time", self.recovery_time)?;
+        validate_duration("convergence_timeout", self.convergence_timeout)?;
+        ensure!(
+            self.warmup < self.duration,
+            "warmup must be shorter than duration"
+        );
+        let timeline_count: u64 = self
+            .classes
+            .values()
+            .map(|class| u64::from(class.count))
+            .sum();
+        ensure!(
+            (1..=MAX_TIMELINE_COUNT).contains(&timeline_count),
+            "the classes have {timeline_count} timelines: expected 1 to {MAX_TIMELINE_COUNT}"
+        );
+        Ok(())
+    }
+
+    fn validate_class(&self, class: &TimelineClass) -> Result<()> {
+        SegmentSize::try_from(class.segment_size.unwrap_or(self.fleet.segment_size).0)?;
+        ensure!(
+            class.rate > 0.0 && class.rate <= MAX_RATE,
+            "rate is {}: expected above 0, up to {MAX_RATE}",
+            class.rate
+        );
+        ensure!(
+            (0.0..=8.0).contains(&class.zipf),
+            "zipf is {}: expected 0 to 8",
+            class.zipf
+        );
+        ensure!(
+            class.record_sizes.iter().any(|entry| entry.weight > 0),
+            "record_sizes has no positive weight"
+        );
+        for size in class.record_sizes.iter().map(|entry| entry.size.0) {
+            ensure!(
+                (MIN_RECORD_BYTES..=MAX_RECORD_BYTES).contains(&size),
+                "a record size is {size} bytes: expected {MIN_RECORD_BYTES} to {MAX_RECORD_BYTES}"
+            );
+        }
+        ensure!(
+            class.log_size.is_none_or(|size| size.0 >= MIN_RECORD_BYTES),
+            "log_size is below {MIN_RECORD_BYTES} bytes"
+        );
+        ensure!(
+            class
+                .replicas
+                .iter()
+                .flatten()
+                .all(|&index| index < self.fleet.log_nodes),
+            "replicas has an index that is not below fleet.log_nodes"
+        );
+        class
+            .lifetime
+            .map_or(Ok(()), |lifetime| validate_duration("lifetime", lifetime))?;
+        class.writer_restart_interval.map_or(Ok(()), |interval| {
+            validate_duration("writer_restart_interval", interval)
+        })
+    }
+
+    fn validate_fault(&self, fault: &Fault) -> Result<()> {
+        ensure!(!fault.targets.is_empty(), "targets is empty");
+        ensure!(fault.repeat <= 10_000, "repeat is above 10000");
+        ensure!(
+            fault.repeat == 0 || !fault.interval.is_zero(),
+            "repeat needs an interval"
+        );
+        ensure!(
+            !(fault.sequential && fault.stagger.is_some()),
+            "sequential excludes stagger"
+        );
+        let peers = match &fault.kind {
+            FaultKind::Cut { peers, .. } => peers.as_slice(),
+            _ => &[],
+        };
+        for &target in fault.targets.iter().chain(peers) {
+            ensure!(
+                !self.resolve_targets(&[target]).is_empty(),
+                "{} is not in the fleet",
+                String::from(target)
+            );
+        }
+        for process in self.resolve_targets(&fault.targets) {
+            ensure!(
+                fault.kind.get_roles().contains(&process.role),
+                "{} cannot affect {process}",
+                fault.kind.get_name()
+            );
+        }
+        Ok(())
+    }
+
+    fn validate_references(&self) -> Result<()> {
+        for fault in self.build_schedule() {
+            let name = fault.kind.get_name();
+            ensure!(
+                fault.at < self.duration,
+                "a {name} fault starts at {:?}, after the load has ended",
+                fault.at
+            );
+            ensure!(
+                self.fleet.store.is_none() || !fault.kind.is_store_fault(),
+                "a {name} fault needs the recording S3 service, but fleet.store is set"
+            );
+        }
+        for surge in &self.surges {
+            ensure!(
+                (0.0..=1000.0).contains(&surge.factor),
+                "a surge's factor is {}: expected 0 to 1000",
+                surge.factor
+            );
+            ensure!(
+                surge.at < self.duration,
+                "a surge starts at {:?}, after the load has ended",
+                surge.at
+            );
+            validate_duration("a surge's duration", surge.duration)?;
+            if let Some(name) = &surge.class {
+                ensure!(
+                    self.classes.contains_key(name),
+                    "a surge names the unknown class {name:?}"
+                );
+            }
+        }
+        let keys = Report::default().to_values();
+        match self.expect.keys().find(|key| !keys.contains_key(*key)) {
+            Some(key) => Err(anyhow!("expect.{key} is not a report key")),
+            None => Ok(()),
+        }
+    }
+}
+
+fn validate_random_faults(settings: &RandomFaults) -> Result<()> {
+    validate_duration("mean_interval", settings.mean_interval)?;
+    validate_duration("max_duration", settings.max_duration)?;
+    let kinds = draw_every_kind(&mut SeedableRng::seed_from_u64(0));
+    for name in &settings.kinds {
+        ensure!(
+            kinds.iter().any(|kind| kind.get_name() == name),
+            "unknown fault kind {name:?}"
+        );
+    }
+    Ok(())
+}
+
+fn validate_duration(name: &str, value: Duration) -> Result<()> {
+    ensure!(
+        (Duration::from_millis(1)..=MAX_DURATION).contains(&value),
+        "{name} is {value:?}: expected 1 ms to 7 days"
+    );
+    Ok(())
+}

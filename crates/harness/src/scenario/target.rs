@@ -1,0 +1,119 @@
+//! The processes that a fault affects.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::Scenario;
+
+/// The kind of a process in a scenario.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Broker,
+    LogNode,
+    PageServer,
+    Writer,
+}
+
+impl Role {
+    /// Every role.
+    pub const ALL: [Self; 4] = [Self::Broker, Self::LogNode, Self::PageServer, Self::Writer];
+
+    /// Returns the role's name in a target.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Broker => "broker",
+            Self::LogNode => "log-node",
+            Self::PageServer => "page-server",
+            Self::Writer => "writer",
+        }
+    }
+}
+
+/// One process of a scenario, across its restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ProcessId {
+    pub role: Role,
+    /// Counted from zero within the role.
+    pub index: u32,
+}
+
+impl fmt::Display for ProcessId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}", self.role.get_name(), self.index)
+    }
+}
+
+/// A set of processes, written `ROLE:INDEX`, `ROLE:*` or `rack:INDEX`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Target {
+    Process(ProcessId),
+    Role(Role),
+    /// The log nodes of a rack.
+    Rack(u32),
+}
+
+impl TryFrom<String> for Target {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let target = text.split_once(':').and_then(|(name, index)| {
+            let role = Role::ALL.into_iter().find(|role| role.get_name() == name);
+            match (name, index) {
+                ("rack", _) => index.parse().ok().map(Self::Rack),
+                (_, "*") => role.map(Self::Role),
+                _ => Some(Self::Process(ProcessId {
+                    role: role?,
+                    index: index.parse().ok()?,
+                })),
+            }
+        });
+        target.ok_or_else(|| {
+            format!(
+                "invalid target {text:?}: expected rack:INDEX, ROLE:INDEX or ROLE:*, \
+                 where ROLE is broker, log-node, page-server or writer"
+            )
+        })
+    }
+}
+
+impl From<Target> for String {
+    fn from(target: Target) -> Self {
+        match target {
+            Target::Process(process) => process.to_string(),
+            Target::Role(role) => format!("{}:*", role.get_name()),
+            Target::Rack(index) => format!("rack:{index}"),
+        }
+    }
+}
+
+impl Scenario {
+    /// Iterates over the processes with `role`.
+    pub fn iter_processes(&self, role: Role) -> impl Iterator<Item = ProcessId> + use<> {
+        let count = match role {
+            Role::Broker => self.fleet.brokers,
+            Role::LogNode => self.fleet.log_nodes,
+            Role::PageServer => self.fleet.page_servers,
+            Role::Writer => self.load.writers,
+        };
+        (0..count).map(move |index| ProcessId { role, index })
+    }
+
+    /// Returns the processes that `targets` select, sorted and without duplicates.
+    pub fn resolve_targets(&self, targets: &[Target]) -> Vec<ProcessId> {
+        let is_selected = |process: &ProcessId, target: &Target| match *target {
+            Target::Process(selected) => *process == selected,
+            Target::Role(role) => process.role == role,
+            Target::Rack(rack) => {
+                process.role == Role::LogNode && process.index % self.fleet.racks == rack
+            }
+        };
+        Role::ALL
+            .into_iter()
+            .flat_map(|role| self.iter_processes(role))
+            .filter(|process| targets.iter().any(|target| is_selected(process, target)))
+            .collect()
+    }
+}
