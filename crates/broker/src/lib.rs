@@ -2,6 +2,7 @@
 
 mod access;
 mod broker;
+mod dashboard;
 mod metrics;
 mod queries;
 mod service;
@@ -22,7 +23,13 @@ pub async fn run_broker(settings: BrokerSettings, context: ServiceContext) -> an
         .transport
         .bind_listener(settings.node.listen)
         .await?;
-    serve_broker(listener, router_settings, context).await
+    serve_endpoints(
+        listener,
+        router_settings,
+        context,
+        settings.public_live_page,
+    )
+    .await
 }
 
 /// Like [`run_broker`], on a listener that the caller has bound.
@@ -31,7 +38,17 @@ pub async fn serve_broker(
     settings: RouterSettings,
     context: ServiceContext,
 ) -> anyhow::Result<()> {
+    serve_endpoints(listener, settings, context, false).await
+}
+
+async fn serve_endpoints(
+    listener: TcpListener,
+    settings: RouterSettings,
+    context: ServiceContext,
+    public_live_page: bool,
+) -> anyhow::Result<()> {
     let broker = Broker::new(settings);
+    context.set_http_routes(dashboard::create_routes(broker.clone(), public_live_page));
     metrics::register_metrics(&mut context.metrics.lock(), broker.clone());
     let routes = service::create_routes(broker.clone(), context.transport.clone());
     tracing::info!(address = %listener.local_addr()?, "the broker is listening");

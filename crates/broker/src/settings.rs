@@ -20,6 +20,9 @@ pub struct BrokerSettings {
     /// Limit on the sum of all nodes' timelines; each takes about 130 bytes
     #[arg(long, value_name = "COUNT", default_value_t = RouterSettings::default().max_registrations)]
     pub max_registrations: usize,
+    /// Serve the live page on metrics_listen beyond localhost; it has no authentication
+    #[arg(long)]
+    pub public_live_page: bool,
 }
 
 impl BrokerSettings {

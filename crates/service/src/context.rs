@@ -84,7 +84,8 @@ impl ServiceContext {
         let node_routes = self.node_routes.clone();
         let router = endpoints::create_router(self.clone())
             .fallback(move |request: Request| node_routes.lock().clone().oneshot(request));
-        tokio::spawn(axum::serve(listener, router).into_future());
+        let service = router.into_make_service_with_connect_info::<SocketAddr>();
+        tokio::spawn(axum::serve(listener, service).into_future());
         Ok(local_address)
     }
 

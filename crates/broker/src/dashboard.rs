@@ -1,0 +1,163 @@
+//! The read-only live page: static files, and the queries of [`crate::queries`] as JSON.
+
+use std::net::{IpAddr, SocketAddr};
+
+use axum::extract::{ConnectInfo, Query, Request, State};
+use axum::http::uri::Authority;
+use axum::http::{StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, get};
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use tonic::{Code, Status};
+use walbroker_proto::v1::{GetFleetRequest, GetTimelineRequest, ListWorstTimelinesRequest};
+
+use crate::Broker;
+
+const RANKING_LIMIT: u32 = 10;
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Parameters {
+    cluster: String,
+    timeline: String,
+}
+
+/// Creates the page's routes. They have no authentication, so unless `is_public` they answer only
+/// requests from this machine.
+pub(crate) fn create_routes(broker: Broker, is_public: bool) -> Router {
+    let serve_script = |content| serve_file("text/javascript", content);
+    let routes = Router::new()
+        .route(
+            "/",
+            serve_file("text/html", include_str!("../dashboard/static/index.html")),
+        )
+        .route(
+            "/style.css",
+            serve_file("text/css", include_str!("../dashboard/static/style.css")),
+        )
+        .route(
+            "/main.js",
+            serve_script(include_str!("../dashboard/static/main.js")),
+        )
+        .route(
+            "/format.js",
+            serve_script(include_str!("../dashboard/static/format.js")),
+        )
+        .route(
+            "/plot.js",
+            serve_script(include_str!("../dashboard/static/plot.js")),
+        )
+        .route(
+            "/views.js",
+            serve_script(include_str!("../dashboard/static/views.js")),
+        )
+        .route("/api/fleet", get(get_fleet))
+        .route("/api/rankings", get(get_rankings))
+        .route("/api/timeline", get(get_timeline))
+        .with_state(broker);
+    if is_public {
+        routes
+    } else {
+        routes.layer(middleware::from_fn(require_loopback))
+    }
+}
+
+fn serve_file(content_type: &'static str, content: &'static str) -> MethodRouter<Broker> {
+    let headers = [
+        (header::CONTENT_TYPE, content_type),
+        (header::CACHE_CONTROL, "no-cache"),
+        (
+            header::CONTENT_SECURITY_POLICY,
+            "default-src 'self'; img-src data:",
+        ),
+    ];
+    get((headers, content))
+}
+
+async fn require_loopback(
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let host = request
+        .headers()
+        .get(header::HOST)
+        .map_or(&[][..], |host| host.as_bytes());
+    if is_local_request(peer.ip(), host) {
+        return next.run(request).await;
+    }
+    let message =
+        "The live page is served only to localhost. Use an SSH tunnel, or set public_live_page.\n";
+    (StatusCode::FORBIDDEN, message).into_response()
+}
+
+/// Checks `host` as well as `peer`, because a website can point its own name at a loopback address.
+fn is_local_request(peer: IpAddr, host: &[u8]) -> bool {
+    let is_loopback = |address: IpAddr| address.to_canonical().is_loopback();
+    is_loopback(peer)
+        && Authority::try_from(host).is_ok_and(|authority| {
+            let name = authority.host().trim_matches(['[', ']']);
+            name == "localhost" || name.parse().is_ok_and(is_loopback)
+        })
+}
+
+async fn get_fleet(State(broker): State<Broker>, Query(parameters): Query<Parameters>) -> Response {
+    let cluster = parameters.cluster;
+    convert_result(broker.get_fleet(&GetFleetRequest { cluster }))
+}
+
+async fn get_rankings(
+    State(broker): State<Broker>,
+    Query(parameters): Query<Parameters>,
+) -> Response {
+    let request = ListWorstTimelinesRequest {
+        cluster: parameters.cluster,
+        limit: RANKING_LIMIT,
+    };
+    convert_result(broker.list_worst_timelines(&request).await)
+}
+
+async fn get_timeline(
+    State(broker): State<Broker>,
+    Query(parameters): Query<Parameters>,
+) -> Response {
+    let Parameters { cluster, timeline } = parameters;
+    convert_result(broker.get_timeline(&GetTimelineRequest { cluster, timeline }, None))
+}
+
+fn convert_result(result: Result<impl Serialize, Status>) -> Response {
+    let convert_status = |status: Status| {
+        let code = match status.code() {
+            Code::NotFound => StatusCode::NOT_FOUND,
+            Code::ResourceExhausted => StatusCode::TOO_MANY_REQUESTS,
+            _ => StatusCode::BAD_REQUEST,
+        };
+        (code, status.message().to_owned())
+    };
+    result.map(Json).map_err(convert_status).into_response()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn local_request_needs_a_loopback_peer_and_host() {
+        for (peer, host, expected) in [
+            ("127.0.0.1", "localhost:9000", true),
+            ("::ffff:127.0.0.1", "127.0.0.1:9000", true),
+            ("::1", "[::1]:9000", true),
+            ("192.0.2.1", "localhost:9000", false),
+            ("127.0.0.1", "localhost.example.com:9000", false),
+            ("127.0.0.1", "", false),
+        ] {
+            assert_eq!(
+                is_local_request(peer.parse().unwrap(), host.as_bytes()),
+                expected,
+                "{peer} {host}"
+            );
+        }
+    }
+}
