@@ -5,6 +5,10 @@
 
 mod page_server;
 
+mod bad_input;
+mod client_commands;
+mod cluster_up;
+mod main_job;
 pub mod support;
 
 mod postgres;

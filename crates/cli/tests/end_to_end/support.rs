@@ -53,7 +53,7 @@ impl TestCluster {
 
     /// Like [`Self::start`], but leaves the nodes stopped: see [`LocalCluster::create`].
     pub async fn create(adjust: impl FnOnce(&mut ClusterSettings)) -> Self {
-        let permit = CLUSTER_PERMITS.acquire().await.unwrap();
+        let permit = acquire_cluster_permit().await;
         let mut directory = TempDir::with_prefix("walbroker-test-").unwrap();
         directory.disable_cleanup(std::env::var_os("WALBROKER_TEST_KEEP").is_some());
         let mut settings = ClusterSettings::new(BINARY, directory.path().join("cluster"));
@@ -130,6 +130,11 @@ impl Drop for TestCluster {
             panic!("{exit}");
         }
     }
+}
+
+/// Waits until cores are free, for a test that runs a cluster other than a [`TestCluster`].
+pub async fn acquire_cluster_permit() -> SemaphorePermit<'static> {
+    CLUSTER_PERMITS.acquire().await.unwrap()
 }
 
 fn create_external_store() -> Option<StoreSettings> {
