@@ -183,11 +183,18 @@ impl Replica {
 
     fn needs_catch_up(&self, context: &Context) -> bool {
         let acceptor = &self.acceptor;
+        // The replica's own vote counts as writer activity, which must not cancel its election.
+        let recovery_deadline = self
+            .catch_up
+            .as_ref()
+            .and_then(|catch_up| catch_up.recovery_deadline);
+        let is_abandoned =
+            || Some(context.now) < recovery_deadline || self.get_writer_absence(context).is_some();
         !self.is_verified()
             || acceptor.end_lsn < self.get_announced_lsn()
             || acceptor.commit_lsn < self.overdue.lsn
             || acceptor.history.get_term() < self.overdue.term
-            || (acceptor.has_uncommitted_tail() && self.get_writer_absence(context).is_some())
+            || (acceptor.has_uncommitted_tail() && is_abandoned())
     }
 
     /// Returns whether the replica follows the log of `donor`. An unverified replica also takes
