@@ -283,6 +283,8 @@ impl Replica {
         };
         if delay.is_zero() {
             self.request_catch_up(context);
+        } else {
+            self.report_gap(context);
         }
     }
 }

@@ -7,7 +7,9 @@ use crate::log_node::SessionId;
 use crate::log_node::chunks::ChunkQueue;
 use crate::log_node::context::Context;
 use crate::log_node::disk_queue::Output;
-use crate::protocol::{Append, Elected, Flushed, MAX_CHUNK_BYTES, Refusal, ReplyBody, Vote};
+use crate::protocol::{
+    Append, Elected, Flushed, MAX_CHUNK_BYTES, Refusal, ReplyBody, RequestTag, Vote,
+};
 use crate::{Lsn, MembershipVersion, Term};
 
 /// Keeps a faulty client from exhausting the terms of its timeline.
@@ -21,6 +23,7 @@ const MAX_LSN: Lsn = Lsn(1 << 63);
 pub(super) struct Gap {
     /// The end of the last append. Older chunks may have been dropped to bound memory.
     pub(super) end_lsn: Lsn,
+    term: Term,
     chunks: ChunkQueue,
 }
 
@@ -120,12 +123,12 @@ impl Replica {
             .max(self.gap.as_ref().map_or(Lsn(0), |gap| gap.end_lsn))
     }
 
-    /// Acknowledges the whole log to the writer, unless a higher term has been promised since.
+    /// Acknowledges the whole log to the writer, or tells it of a higher term promised since.
     pub(super) fn acknowledge_log(&self, context: &mut Context) {
         let term = self.acceptor.history.get_term();
-        if let Some(session) = self.writer_session
-            && self.acceptor.check_append(term).is_ok()
-        {
+        if let Err(refusal) = self.acceptor.check_append(term) {
+            self.refuse_writer(context, term, refusal);
+        } else if let Some(session) = self.writer_session {
             let flushed = Flushed {
                 membership_version: self.spec.membership.version,
                 term,
@@ -153,8 +156,24 @@ impl Replica {
 
     /// Forgets the writer, whose term or membership version no longer applies.
     pub(super) fn detach_writer(&mut self, context: &mut Context) {
+        self.report_gap(context);
         self.writer_session = None;
         context.gap_bytes -= self.gap.take().map_or(0, |gap| gap.chunks.get_byte_count());
+    }
+
+    /// Refuses the appends behind the gap. The writer resends only after a refusal, and may be the
+    /// only one that still has the missing bytes.
+    pub(super) fn report_gap(&self, context: &mut Context) {
+        if let Some(gap) = &self.gap {
+            let (lsn, end_lsn) = (gap.end_lsn, self.acceptor.end_lsn);
+            self.refuse_writer(context, gap.term, Refusal::LsnGap { lsn, end_lsn });
+        }
+    }
+
+    fn refuse_writer(&self, context: &mut Context, term: Term, refusal: Refusal) {
+        if let Some(session) = self.writer_session {
+            context.send_refusal(session, self.spec.id, RequestTag::Write(term), refusal);
+        }
     }
 
     /// Accepts a request of the replica's membership version or the next, whose quorums the sender
@@ -202,6 +221,7 @@ impl Replica {
     fn buffer_append(&mut self, context: &mut Context, lsn: Lsn, data: Bytes) {
         let is_new = self.gap.is_none();
         let gap = self.gap.get_or_insert_default();
+        gap.term = self.acceptor.history.get_term();
         gap.end_lsn = gap.end_lsn.max(lsn + data.len() as u64);
         let other_bytes = context.gap_bytes - gap.chunks.get_byte_count();
         if !data.is_empty() {
