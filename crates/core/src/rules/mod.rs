@@ -9,4 +9,4 @@ mod retention;
 pub use acceptor::{Acceptor, StaleTerm};
 pub use lease::{HolderStatus, LeaseGrantor};
 pub use reconciliation::{Reconciliation, UnverifiedCause};
-pub use retention::{compute_retention_allowance, compute_trim_lsn};
+pub use retention::{compute_reconciliation_room, compute_retention_allowance, compute_trim_lsn};

@@ -19,11 +19,18 @@ pub fn compute_trim_lsn(
 ///
 /// The allowance is proportional to the free space. Growing timelines therefore stop themselves,
 /// largest first, while space remains for quiet ones: one stops at 65% of the budget. The last
-/// 3/16 of the budget is reserved for compaction and metadata.
+/// 3/16 of the budget is reserved for reconciliation, compaction and metadata.
 pub fn compute_retention_allowance(used_bytes: u64, budget_bytes: u64) -> u64 {
     (budget_bytes / 16 * 13)
         .saturating_sub(used_bytes)
         .saturating_mul(4)
+}
+
+/// Returns how many more bytes an unverified replica may fetch, whatever it retains already.
+///
+/// Its target is fixed, so it may use space that no writer can, except for the last 1/16.
+pub fn compute_reconciliation_room(used_bytes: u64, budget_bytes: u64) -> u64 {
+    (budget_bytes / 16 * 15).saturating_sub(used_bytes)
 }
 
 #[cfg(test)]

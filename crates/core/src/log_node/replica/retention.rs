@@ -8,7 +8,7 @@ use crate::log_node::Event;
 use crate::log_node::context::Context;
 use crate::log_node::metadata::TailExtent;
 use crate::protocol::{Refusal, TrimBlocker};
-use crate::rules::{compute_retention_allowance, compute_trim_lsn};
+use crate::rules::{compute_reconciliation_room, compute_retention_allowance, compute_trim_lsn};
 use crate::storage::WriteOperation;
 
 impl Replica {
@@ -130,6 +130,12 @@ impl Replica {
     fn get_retention_limit(&self, context: &Context, added_bytes: u64) -> u64 {
         let used_bytes =
             context.disk_usage.used_bytes + context.disk.get_unsynced_bytes() + added_bytes;
+        // Until it is verified, the replica may be what prevents the upload that would free space.
+        if !self.is_verified() {
+            let room_bytes =
+                compute_reconciliation_room(used_bytes, context.disk_usage.budget_bytes);
+            return (self.acceptor.end_lsn - self.start_lsn) + room_bytes;
+        }
         let timeline_limit = context
             .settings
             .timeline_retention_bytes
