@@ -12,8 +12,12 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A failed PUT can still land and a DELETE can fail, so unreferenced objects are listed.
 const LISTING_INTERVAL: Duration = Duration::from_secs(30);
 
+/// How long after its start a node looks for a PUT of its previous process.
+const STARTUP_LISTING_DURATION: Duration = Duration::from_secs(300);
+
 #[derive(Debug)]
 pub(super) struct Offloader {
+    start_time: Instant,
     active: Option<(TailId, Vec<(TimelineId, TailExtent)>)>,
     object_count: u64,
     next_offload_time: Instant,
@@ -24,6 +28,7 @@ pub(super) struct Offloader {
 impl Offloader {
     pub(super) fn new(now: Instant) -> Self {
         Self {
+            start_time: now,
             active: None,
             object_count: 0,
             next_offload_time: now,
@@ -123,7 +128,10 @@ impl LogNode {
     }
 
     pub(super) fn handle_tail_listing(&mut self, tails: Option<Vec<TailId>>) {
-        if tails.as_ref().is_none_or(|tails| !tails.is_empty()) || self.offloader.object_count > 0 {
+        if tails.as_ref().is_none_or(|tails| !tails.is_empty())
+            || self.offloader.object_count > 0
+            || self.context.now - self.offloader.start_time < STARTUP_LISTING_DURATION
+        {
             self.offloader.next_listing_time = Some(self.context.now + LISTING_INTERVAL);
         }
         for tail in tails.into_iter().flatten() {
