@@ -20,6 +20,8 @@ pub(crate) struct Disk {
     /// Discarded bytes that compaction has not freed yet.
     pub(crate) garbage_bytes: u64,
     pub(crate) unsynced_batch: Vec<WriteOperation>,
+    /// The end of the appends of the last batch, which a truncation in that batch can have undone.
+    pub(crate) appended_lsns: BTreeMap<TimelineId, Lsn>,
     pub(crate) cached_catalog: Rc<Catalog>,
     /// `None` if the next start is unverified.
     pub(crate) marker: Option<Generation>,
@@ -77,6 +79,8 @@ impl Disk {
                     "storage: an append is not at the log's end"
                 );
                 log.data.extend_from_slice(&data);
+                let end_lsn = self.appended_lsns.entry(timeline).or_default();
+                *end_lsn = (lsn + data.len() as u64).max(*end_lsn);
             }
             WriteOperation::Truncate { timeline, lsn } => {
                 let (log, offset) = self.locate_lsn(timeline, lsn);
@@ -116,6 +120,7 @@ impl World {
 
     /// Makes the node's unsynced batch durable.
     pub(crate) fn sync_disk(&mut self, node: NodeId) {
+        self.get_disk_mut(node).appended_lsns.clear();
         for operation in std::mem::take(&mut self.get_disk_mut(node).unsynced_batch) {
             self.trace_line(format_args!("{node} writes {operation:?}"));
             self.check_write(node, &operation);
