@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use walbroker_harness::load::{WriterProcessSettings, run_writer};
 use walbroker_harness::runner::{self, EVIDENCE_DIRECTORY, RecordingStore, RunSettings};
-use walbroker_harness::scenario::{Scenario, apply_overrides};
+use walbroker_harness::scenario::{Scenario, apply_overrides, read_scenario_file};
 use walbroker_harness::store_service::StoreServiceSettings;
 use walbroker_proto::{Transport, TransportSettings};
 use walbroker_service::listen_for_shutdown;
@@ -90,9 +90,8 @@ pub(crate) struct ForwardArguments {
 impl ScenarioArguments {
     pub(crate) fn build_settings(&self, directory: PathBuf) -> anyhow::Result<RunSettings> {
         let path = self.file.display();
-        let text =
-            std::fs::read_to_string(&self.file).with_context(|| format!("cannot read {path}"))?;
-        let text = apply_overrides(&text, &self.overrides)
+        let text = read_scenario_file(&self.file)
+            .and_then(|text| apply_overrides(&text, &self.overrides))
             .and_then(|text| Scenario::parse_text(&text).map(|_| text));
         Ok(RunSettings {
             binary: std::env::current_exe()?,

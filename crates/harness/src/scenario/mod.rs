@@ -10,6 +10,6 @@ pub use fault::{Direction, Fault, FaultKind, RandomFaults};
 pub use format::{
     Arrival, Bounds, Fleet, LoadSettings, RecordSize, Scenario, Surge, TimelineClass,
 };
-pub use parse::apply_overrides;
+pub use parse::{apply_overrides, read_scenario_file};
 pub use schedule::ScheduledFault;
 pub use target::{ProcessId, Role, Target};

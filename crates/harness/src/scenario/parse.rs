@@ -1,5 +1,6 @@
 //! Reads a scenario file, applies overrides and validates the result.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -16,6 +17,29 @@ const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
 const MAX_TIMELINE_COUNT: u64 = 20_000_000;
 const MAX_PROCESS_COUNT: u32 = 10_000;
 const MAX_RATE: f64 = 1e7;
+
+/// Returns the text of the scenario file at `path`.
+///
+/// If it has `extends = "FILE"`, each top-level key that it lacks comes from that file.
+pub fn read_scenario_file(path: &Path) -> Result<String> {
+    let read_text = |path: &Path| {
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    };
+    let text = read_text(path)?;
+    let mut table: toml::Table = text.parse()?;
+    let Some(base_name) = table.remove("extends") else {
+        return Ok(text);
+    };
+    let base_path = path.with_file_name(base_name.as_str().context("extends must be a string")?);
+    let mut merged: toml::Table = read_text(&base_path)?.parse()?;
+    ensure!(
+        !merged.contains_key("extends"),
+        "{} cannot extend a further file",
+        base_path.display()
+    );
+    merged.extend(table);
+    Ok(merged.to_string())
+}
 
 /// Returns the TOML `text` with each `KEY=VALUE` of `overrides` applied.
 ///
