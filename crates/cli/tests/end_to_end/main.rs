@@ -8,6 +8,7 @@ mod page_server;
 mod bad_input;
 mod client_commands;
 mod cluster_up;
+mod fleet_changes;
 mod main_job;
 pub mod support;
 
