@@ -138,3 +138,45 @@ impl StoreSettings {
         Ok(Box::new(backend.with_fsync(true)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RemoteStore;
+
+    #[test]
+    fn invalid_settings_are_refused_by_name() {
+        for (store, endpoint, timeout_seconds, expected) in [
+            (None, None, 5, "store is not set"),
+            (
+                Some("gs://bucket"),
+                None,
+                5,
+                "expected a directory or s3://",
+            ),
+            (Some("s3:///prefix"), None, 5, "invalid bucket name"),
+            (
+                Some("s3://bucket"),
+                Some("127.0.0.1:1"),
+                5,
+                "store_endpoint must start",
+            ),
+            (
+                Some("directory"),
+                Some("http://127.0.0.1:1"),
+                5,
+                "store_endpoint applies only",
+            ),
+            (Some("directory"), None, 11, "store_timeout"),
+        ] {
+            let error = RemoteStore::open(&StoreSettings {
+                store: store.map(str::to_owned),
+                store_endpoint: endpoint.map(str::to_owned),
+                store_timeout: Some(Duration::from_secs(timeout_seconds)),
+                credentials: None,
+            })
+            .unwrap_err();
+            assert!(error.to_string().contains(expected), "{error}");
+        }
+    }
+}

@@ -192,3 +192,79 @@ impl RemoteStore {
 async fn apply_batches(mut catalog: Catalog, batches: Vec<Batch>) -> Result<Catalog, BatchError> {
     run_blocking(move || catalog.apply_batches(&batches).map(|()| catalog)).await
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+    use proptest::test_runner::RngSeed;
+    use walbroker_core::NodeId;
+    use walbroker_core::catalog::{Change, NodeRegistration, TimelineRequest};
+    use walbroker_core::progress::NodeRole;
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    fn build_snapshot(ids: &[u128]) -> Batch {
+        let mut catalog = Catalog::new(1.into());
+        let registrations = (0..4).map(|id| NodeRegistration {
+            id: NodeId(id),
+            role: if id < 3 {
+                NodeRole::LogNode
+            } else {
+                NodeRole::PageServer
+            },
+            rack: id.to_string(),
+            address: format!("node-{id}:1"),
+        });
+        catalog
+            .apply_changes(registrations.map(Change::RegisterNode))
+            .unwrap();
+        let requests: Vec<_> = ids
+            .iter()
+            .map(|&id| TimelineRequest::new(id.into()))
+            .collect();
+        let creations = catalog
+            .place_timelines(&requests)
+            .unwrap()
+            .into_iter()
+            .map(Change::CreateTimeline);
+        catalog
+            .apply_changes(creations.chain([Change::DeleteTimeline(ids[0].into())]))
+            .unwrap();
+        catalog.to_snapshot()
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn batch_decodes_and_damage_is_detected_without_a_panic(
+            ids in prop::collection::btree_set(any::<u128>(), 1..6),
+            index in any::<Index>(),
+            mask in 1..=u8::MAX,
+        ) {
+            let batch = build_snapshot(&Vec::from_iter(ids));
+            let mut encoded = encode_batch(&batch, [7; 16]).to_vec();
+            prop_assert_eq!(&decode_batch("key", &encoded)?, &batch);
+            let offset = index.index(encoded.len());
+            prop_assert!(decode_batch("key", &encoded[..offset]).is_err());
+            encoded[offset] ^= mask;
+            prop_assert!(decode_batch("key", &encoded).is_err());
+
+            // With a matching checksum, the damage reaches the header checks and the body decoder.
+            let (content, checksum) = encoded.split_last_chunk_mut().unwrap();
+            *checksum = xxh3_64(content).to_le_bytes();
+            match decode_batch("key", &encoded) {
+                Ok(damaged) => {
+                    prop_assert!(offset >= 8);
+                    Catalog::new(batch.cluster).apply_batches(&[damaged]).ok();
+                }
+                Err(error) => {
+                    let is_version_error = matches!(error, StoreError::UnsupportedVersion { .. });
+                    prop_assert_eq!(is_version_error, (4..8).contains(&offset));
+                }
+            }
+        }
+    }
+}
