@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use walbroker_core::progress::Incarnation;
@@ -24,6 +25,7 @@ use crate::{FileSystem, Identity, LogReader, Recovery, StoreError, Usage, Verifi
 
 /// From this backlog, a batch waits for a checkpoint.
 const MAX_BACKLOG_PERCENT: u64 = 200;
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The parameters of [`LogStore::open`].
 #[derive(Clone, Debug)]
@@ -193,8 +195,10 @@ impl LogStore {
             .ok_or(StoreError::GenerationRequired)?;
         let Shared { limits, state, .. } = &*self.shared;
         while state.lock().get_backlog_percent(limits) >= MAX_BACKLOG_PERCENT {
-            let mut compactor = self.compactor.lock();
-            if state.lock().get_backlog_percent(limits) >= MAX_BACKLOG_PERCENT {
+            // The background thread keeps the lock for a merge step after its checkpoint.
+            if let Some(mut compactor) = self.compactor.try_lock_for(BACKLOG_POLL_INTERVAL)
+                && state.lock().get_backlog_percent(limits) >= MAX_BACKLOG_PERCENT
+            {
                 compactor.run_step(Activity::Busy)?;
             }
         }
