@@ -98,13 +98,13 @@ impl Compactor {
         Ok(is_due || has_merged)
     }
 
-    /// Copies the buffers and the live bytes of `inputs` to a run, replaces the manifest, and
+    /// Copies the append buffer and the live bytes of `inputs` to a run, replaces the manifest, and
     /// removes the files that the new manifest does not need.
     pub(crate) fn write_checkpoint(
         &mut self,
         inputs: &FxHashSet<FileId>,
     ) -> Result<(), StoreError> {
-        let mut snapshot = self.freeze_index();
+        let mut snapshot = self.take_snapshot();
         let is_selected = |location| match location {
             Location::File(id) => inputs.contains(&id),
             _ => true,
@@ -115,10 +115,7 @@ impl Compactor {
         {
             let index = &mut self.shared.state.lock().index;
             index.apply_relocation(&relocation);
-            index.buffered_bytes -= snapshot.buffered_bytes;
-            for timeline in index.timelines.values_mut() {
-                timeline.frozen_buffer = Bytes::new();
-            }
+            index.buffer.remove_prefix(&snapshot.buffer);
         }
         // No later batch can reference a sealed file, so these are obsolete in the live index too.
         let cursor = snapshot.cursor;
@@ -144,12 +141,9 @@ impl Compactor {
         self.release_files(obsolete_files)
     }
 
-    fn freeze_index(&self) -> Index {
+    fn take_snapshot(&self) -> Index {
         let index = &mut self.shared.state.lock().index;
-        index
-            .timelines
-            .values_mut()
-            .for_each(|timeline| timeline.freeze_buffer());
+        index.buffer.seal_chunk();
         index.begin_relocation();
         index.clone()
     }

@@ -8,6 +8,7 @@ use walbroker_core::storage::{StoredState, StoredTimeline, WriteOperation};
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::StoreError;
+use crate::append_buffer::AppendBuffer;
 use crate::block::{BLOCK_SIZE, FileId, FileKey, PAYLOAD_SIZE};
 use crate::frame::{FrameHeader, get_appended_data};
 use crate::timeline::{Extent, FileState, FileTable, Location, Timeline};
@@ -79,7 +80,6 @@ impl LogCursor {
 pub(crate) struct Selection {
     pub(crate) timeline: TimelineId,
     pub(crate) extents: Vec<Extent>,
-    pub(crate) frozen_buffer: Bytes,
 }
 
 /// Durable run files, and the copies that they contain.
@@ -97,8 +97,7 @@ pub(crate) struct Index {
     pub(crate) files: FileTable,
     /// The total length of all timelines.
     pub(crate) live_bytes: u64,
-    /// The bytes in buffers, frozen or not, including those that were trimmed since.
-    pub(crate) buffered_bytes: u64,
+    pub(crate) buffer: AppendBuffer,
 }
 
 /// Returns `None` for an operation on the node.
@@ -221,9 +220,12 @@ impl Index {
             }
             WriteOperation::Append { .. } => {
                 for operation in group {
-                    timeline.append_to_buffer(get_appended_data(operation), files);
+                    timeline.append_to_buffer(
+                        get_appended_data(operation),
+                        &mut self.buffer,
+                        files,
+                    );
                 }
-                self.buffered_bytes += length;
             }
             WriteOperation::Reset { lsn, .. } => timeline.reset_range(lsn, files),
             WriteOperation::Truncate { lsn, .. } => timeline.truncate_suffix(lsn, files),
@@ -278,7 +280,6 @@ impl Index {
                 selections.push(Selection {
                     timeline: id,
                     extents,
-                    frozen_buffer: timeline.frozen_buffer.clone(),
                 });
             }
         }

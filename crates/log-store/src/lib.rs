@@ -33,6 +33,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod append_buffer;
 mod block;
 mod compactor;
 mod directory;

@@ -36,7 +36,7 @@ pub struct Usage {
 }
 
 enum Part {
-    Memory(Bytes),
+    Memory(Vec<u8>),
     File(ReadRequest),
 }
 
@@ -98,11 +98,12 @@ impl LogReader {
         let parts = timeline
             .iter_extents(range)
             .map(|extent| match extent.location {
-                Location::Buffer => Part::Memory(Bytes::copy_from_slice(
-                    &timeline.buffer[extent.get_offsets()],
-                )),
-                Location::FrozenBuffer => {
-                    Part::Memory(timeline.frozen_buffer.slice(extent.get_offsets()))
+                Location::Buffer(position) => {
+                    let mut data = Vec::new();
+                    index
+                        .buffer
+                        .read_range(position, extent.lsn..extent.get_end_lsn(), &mut data);
+                    Part::Memory(data)
                 }
                 Location::File(id) => {
                     // The page cache is not coherent with concurrent direct writes.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use walbroker_core::{Lsn, TimelineId};
 
+use crate::append_buffer::AppendBuffer;
 use crate::block::{BLOCK_SIZE, BlockSink, BlockWriter, FileId, FileKey, PAYLOAD_SIZE};
 use crate::directory::{OutputFile, ReadRequest, ReadWindow};
 use crate::index::{Relocation, Selection};
@@ -144,17 +145,22 @@ impl Output<'_> {
 struct Input<'a> {
     shared: &'a Shared,
     files: FileTable,
+    buffer: AppendBuffer,
     windows: FxHashMap<FileId, ReadWindow>,
     data: Vec<u8>,
 }
 
 impl Input<'_> {
-    fn copy_extent(
-        &mut self,
-        id: FileId,
-        extent: &Extent,
-        output: &mut Output,
-    ) -> Result<(), StoreError> {
+    fn copy_extent(&mut self, extent: &Extent, output: &mut Output) -> Result<(), StoreError> {
+        let id = match extent.location {
+            Location::File(id) => id,
+            Location::Buffer(position) => {
+                self.data.clear();
+                self.buffer
+                    .read_range(position, extent.lsn..extent.get_end_lsn(), &mut self.data);
+                return output.writer.write_payload(&self.data);
+            }
+        };
         if self.windows.len() == MAX_WINDOW_COUNT && !self.windows.contains_key(&id) {
             self.windows.clear();
         }
@@ -192,13 +198,14 @@ pub(crate) fn write_run(
     target: RunTarget,
     next_file_number: &Cell<u64>,
 ) -> Result<Relocation, StoreError> {
-    let (salt, files) = {
+    let (salt, files, buffer) = {
         let index = &shared.state.lock().index;
-        (index.cursor.salt, index.files.clone())
+        (index.cursor.salt, index.files.clone(), index.buffer.clone())
     };
     let mut input = Input {
         shared,
         files,
+        buffer,
         windows: FxHashMap::default(),
         data: Vec::new(),
     };
@@ -227,13 +234,7 @@ pub(crate) fn write_run(
             let output = &mut outputs[usize::from(range.end - range.start >= LARGE_EXTENT_LENGTH)];
             output.ranges.push((selection.timeline, range));
             for extent in extents {
-                match extent.location {
-                    Location::File(id) => input.copy_extent(id, extent, output)?,
-                    Location::FrozenBuffer => output
-                        .writer
-                        .write_payload(&selection.frozen_buffer[extent.get_offsets()])?,
-                    Location::Buffer => unreachable!("only a frozen buffer is selected"),
-                }
+                input.copy_extent(extent, output)?;
             }
         }
     }

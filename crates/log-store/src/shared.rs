@@ -103,7 +103,7 @@ impl State {
     /// Returns the work that awaits a checkpoint, as a percentage of the amount that triggers one.
     pub(crate) fn get_backlog_percent(&self, limits: &Limits) -> u64 {
         let replay_bytes = self.index.cursor.position - self.checkpoint_position;
-        (100 * self.index.buffered_bytes / limits.buffer_bytes)
+        (100 * self.index.buffer.get_size() / limits.buffer_bytes)
             .max(100 * replay_bytes / limits.replay_bytes)
     }
 }

@@ -1,12 +1,12 @@
-//! The map from one timeline's LSNs to files and memory buffers.
+//! The map from one timeline's LSNs to files and the append buffer.
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use walbroker_core::Lsn;
 
+use crate::append_buffer::AppendBuffer;
 use crate::block::FileId;
 
 /// What the index records about a file.
@@ -31,10 +31,8 @@ pub(crate) type FileTable = FxHashMap<FileId, FileState>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Location {
-    /// [`Timeline::buffer`].
-    Buffer,
-    /// [`Timeline::frozen_buffer`].
-    FrozenBuffer,
+    /// The position of the last record in the append buffer, which is addressed by LSN.
+    Buffer(u64),
     File(FileId),
 }
 
@@ -104,10 +102,6 @@ pub(crate) struct Timeline {
     pub(crate) metadata: Vec<u8>,
     /// Covers `start_lsn..end_lsn` in order.
     pub(crate) extents: Vec<Extent>,
-    /// The small appends since the last checkpoint began.
-    pub(crate) buffer: Vec<u8>,
-    /// The small appends that the current checkpoint is writing.
-    pub(crate) frozen_buffer: Bytes,
 }
 
 impl Timeline {
@@ -137,17 +131,24 @@ impl Timeline {
         self.end_lsn = extent.get_end_lsn();
     }
 
-    pub(crate) fn append_to_buffer(&mut self, data: &[u8], files: &mut FileTable) {
-        let (offset, length) = (self.buffer.len(), data.len() as u32);
-        reserve_capacity(&mut self.buffer, data.len());
-        self.buffer.extend_from_slice(data);
-        match self.extents.last_mut() {
-            Some(last) if last.location == Location::Buffer && last.get_offsets().end == offset => {
-                last.length += length;
-                self.end_lsn = last.get_end_lsn();
-            }
-            _ if length > 0 => self.append_extent(Location::Buffer, offset as u32, length, files),
-            _ => {}
+    pub(crate) fn append_to_buffer(
+        &mut self,
+        data: &[u8],
+        buffer: &mut AppendBuffer,
+        files: &mut FileTable,
+    ) {
+        if let Some(Extent {
+            location: Location::Buffer(position),
+            length,
+            ..
+        }) = self.extents.last_mut()
+        {
+            *position = buffer.push_record(Some(*position), self.end_lsn, data);
+            *length += data.len() as u32;
+            self.end_lsn = self.end_lsn + data.len() as u64;
+        } else if !data.is_empty() {
+            let position = buffer.push_record(None, self.end_lsn, data);
+            self.append_extent(Location::Buffer(position), 0, data.len() as u32, files);
         }
     }
 
@@ -171,25 +172,6 @@ impl Timeline {
     pub(crate) fn relocate_extent(&mut self, copy: Extent, files: &mut FileTable) {
         if let Some(copy) = copy.intersect_range(self.start_lsn..self.stable_lsn) {
             self.replace_range(copy.lsn..copy.get_end_lsn(), Some(copy), files);
-        }
-    }
-
-    /// Moves `buffer` to the end of `frozen_buffer`, which is empty unless a checkpoint failed.
-    pub(crate) fn freeze_buffer(&mut self) {
-        if self.buffer.is_empty() {
-            return;
-        }
-        let buffer = std::mem::take(&mut self.buffer);
-        let base_offset = self.frozen_buffer.len() as u32;
-        self.frozen_buffer = match base_offset {
-            0 => buffer.into(),
-            _ => [&self.frozen_buffer[..], &buffer].concat().into(),
-        };
-        for extent in &mut self.extents {
-            if extent.location == Location::Buffer {
-                extent.location = Location::FrozenBuffer;
-                extent.offset += base_offset;
-            }
         }
     }
 

@@ -126,7 +126,8 @@ fn writer_waits_for_a_checkpoint_when_buffers_are_full() {
     for _ in 0..100 {
         fixture.append_bytes(0..100, 1000);
         assert!(
-            shared.state.lock().index.buffered_bytes <= 2 * fixture.limits.buffer_bytes + 100_000
+            shared.state.lock().index.buffer.get_size()
+                <= 2 * fixture.limits.buffer_bytes + 110_000
         );
     }
 }

@@ -1,0 +1,95 @@
+//! The small appends of all timelines since the last checkpoint, in arrival order.
+//!
+//! Each record points to the previous one of its timeline, so an append is one sequential copy and
+//! needs no allocation or index entry of its own.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+use walbroker_core::Lsn;
+
+/// Below the allocator's `mmap` threshold, so that a chunk is reused without page faults.
+const CHUNK_SIZE: usize = 64 << 10;
+/// The LSN, the length, and the distance back to the previous record.
+const HEADER_SIZE: usize = 16;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct AppendBuffer {
+    /// The position of the first chunk. Positions are never reused.
+    start_position: u64,
+    sealed_chunks: VecDeque<Bytes>,
+    open_chunk: Vec<u8>,
+}
+
+impl AppendBuffer {
+    pub(crate) fn get_size(&self) -> u64 {
+        (self.sealed_chunks.len() * CHUNK_SIZE + self.open_chunk.len()) as u64
+    }
+
+    /// Returns the position of the new record.
+    pub(crate) fn push_record(
+        &mut self,
+        previous_position: Option<u64>,
+        lsn: Lsn,
+        data: &[u8],
+    ) -> u64 {
+        if self.open_chunk.len() + HEADER_SIZE + data.len() > CHUNK_SIZE {
+            self.seal_chunk();
+        }
+        let position = self.start_position + self.get_size();
+        let distance = position - previous_position.unwrap_or(position);
+        let chunk = &mut self.open_chunk;
+        chunk.reserve_exact(CHUNK_SIZE - chunk.len());
+        chunk.put_u64_le(lsn.0);
+        chunk.put_u32_le(data.len() as u32);
+        chunk.put_u32_le(distance as u32);
+        chunk.put_slice(data);
+        assert!(chunk.len() <= CHUNK_SIZE, "a record exceeds CHUNK_SIZE");
+        position
+    }
+
+    /// Ends the open chunk, after which a clone shares all records.
+    pub(crate) fn seal_chunk(&mut self) {
+        if !self.open_chunk.is_empty() {
+            self.sealed_chunks
+                .push_back(std::mem::take(&mut self.open_chunk).into());
+        }
+    }
+
+    /// Removes the sealed chunks of `snapshot`, a clone that was made after the last removal.
+    pub(crate) fn remove_prefix(&mut self, snapshot: &Self) {
+        self.sealed_chunks.drain(..snapshot.sealed_chunks.len());
+        self.start_position += (snapshot.sealed_chunks.len() * CHUNK_SIZE) as u64;
+    }
+
+    /// Appends `range` to `output`, following the records back from `position`. Where records
+    /// overlap after a truncation, the later one applies.
+    pub(crate) fn read_range(
+        &self,
+        mut position: u64,
+        mut range: Range<Lsn>,
+        output: &mut Vec<u8>,
+    ) {
+        let output_start = output.len();
+        output.resize(output_start + (range.end - range.start) as usize, 0);
+        while !range.is_empty() {
+            let offset = (position - self.start_position) as usize;
+            let chunk = self
+                .sealed_chunks
+                .get(offset / CHUNK_SIZE)
+                .map_or(&self.open_chunk[..], |chunk| chunk);
+            let mut record = &chunk[offset % CHUNK_SIZE..];
+            let (lsn, length) = (Lsn(record.get_u64_le()), record.get_u32_le() as usize);
+            position -= u64::from(record.get_u32_le());
+            let start_lsn = lsn.max(range.start);
+            if start_lsn < range.end {
+                let data =
+                    &record[..length][(start_lsn - lsn) as usize..(range.end - lsn) as usize];
+                output[output_start + (start_lsn - range.start) as usize..][..data.len()]
+                    .copy_from_slice(data);
+                range.end = start_lsn;
+            }
+        }
+    }
+}
