@@ -26,6 +26,7 @@ const PROT_READ_WRITE: c_int = 3;
 const MAP_SHARED: c_int = 1;
 const F_GETFL: c_int = 3;
 const O_APPEND: c_int = 0o2000;
+const O_DSYNC: c_int = 0o10000;
 const CLOCK_REALTIME: c_int = 0;
 const CLOCK_REALTIME_COARSE: c_int = 5;
 
@@ -135,16 +136,53 @@ fn find_data_file(descriptor: c_int) -> Option<ManuallyDrop<File>> {
     path.starts_with(data_directory).then_some(file)
 }
 
-fn run_sync(descriptor: c_int, sync: extern "C" fn(c_int) -> c_int) -> c_int {
-    let (Some(file), Some(control)) = (find_data_file(descriptor), STATE.control) else {
-        return sync(descriptor);
-    };
-    while control.is_sync_stalled.load(SeqCst) != 0 {
+fn has_flag(descriptor: c_int, flag: c_int) -> bool {
+    // SAFETY: F_GETFL takes no further argument.
+    unsafe { fcntl(descriptor, F_GETFL) & flag != 0 }
+}
+
+/// Waits out a stall. Only then does a power loss no longer undo the writes to `file`.
+fn complete_sync(file: &File) {
+    while STATE
+        .control
+        .is_some_and(|control| control.is_sync_stalled.load(SeqCst) != 0)
+    {
         std::thread::sleep(Duration::from_millis(2));
     }
+    undo::remove_records(&STATE.control_directory, file).expect("cannot remove an undo file");
+}
+
+fn run_sync(descriptor: c_int, sync: extern "C" fn(c_int) -> c_int) -> c_int {
     let result = sync(descriptor);
-    if result == 0 {
-        undo::remove_records(&STATE.control_directory, &file).expect("cannot remove an undo file");
+    if result == 0
+        && let Some(file) = find_data_file(descriptor)
+    {
+        complete_sync(&file);
+    }
+    result
+}
+
+/// `offset` is `None` for a write at the file's position.
+fn run_write(
+    descriptor: c_int,
+    offset: Option<u64>,
+    length: usize,
+    write: impl FnOnce() -> isize,
+) -> isize {
+    let Some(mut file) = find_data_file(descriptor) else {
+        return write();
+    };
+    let offset = match offset {
+        _ if has_flag(descriptor, O_APPEND) => file.metadata().map(|metadata| metadata.len()),
+        Some(offset) => Ok(offset),
+        None => file.stream_position(),
+    };
+    offset
+        .and_then(|offset| undo::append_record(&STATE.control_directory, &file, offset, length))
+        .expect("cannot write an undo record");
+    let result = write();
+    if result >= 0 && has_flag(descriptor, O_DSYNC) {
+        complete_sync(&file);
     }
     result
 }
@@ -161,18 +199,10 @@ extern "C" fn fdatasync(descriptor: c_int) -> c_int {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn write(descriptor: c_int, data: *const c_void, length: usize) -> isize {
-    if let Some(mut file) = find_data_file(descriptor) {
-        // SAFETY: F_GETFL takes no further argument.
-        let offset = match unsafe { fcntl(descriptor, F_GETFL) } & O_APPEND {
-            0 => file.stream_position(),
-            _ => file.metadata().map(|metadata| metadata.len()),
-        };
-        offset
-            .and_then(|offset| undo::append_record(&STATE.control_directory, &file, offset, length))
-            .expect("cannot write an undo record");
-    }
     // SAFETY: the arguments are the caller's.
-    unsafe { (STATE.write)(descriptor, data, length) }
+    run_write(descriptor, None, length, || unsafe {
+        (STATE.write)(descriptor, data, length)
+    })
 }
 
 #[unsafe(no_mangle)]
@@ -182,12 +212,10 @@ unsafe extern "C" fn pwrite64(
     length: usize,
     offset: i64,
 ) -> isize {
-    if let Some(file) = find_data_file(descriptor) {
-        undo::append_record(&STATE.control_directory, &file, offset as u64, length)
-            .expect("cannot write an undo record");
-    }
     // SAFETY: the arguments are the caller's.
-    unsafe { (STATE.pwrite64)(descriptor, data, length, offset) }
+    run_write(descriptor, Some(offset as u64), length, || unsafe {
+        (STATE.pwrite64)(descriptor, data, length, offset)
+    })
 }
 
 #[unsafe(no_mangle)]

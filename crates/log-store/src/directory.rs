@@ -161,12 +161,13 @@ impl OutputFile {
     pub(crate) fn open(
         directory: &Arc<Directory>,
         key: FileKey,
+        mode: OpenMode,
         capacity: u64,
     ) -> Result<Self, StoreError> {
         let path = directory.get_path(key.id);
         let file = directory
             .file_system
-            .open_file(&path, OpenMode::WriteDirect)
+            .open_file(&path, mode)
             .map_err(|error| StoreError::from_io("create", &path, error))?;
         directory.record_growth(key.id, 0);
         Ok(Self {

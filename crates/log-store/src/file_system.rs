@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::fs;
 use std::io;
 use std::num::NonZeroU64;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use rustix::fs::{Advice, FallocateFlags, OFlags};
@@ -19,6 +19,8 @@ pub enum OpenMode {
     WriteBuffered,
     /// Creates the file, or keeps its content.
     WriteDirect,
+    /// Like `WriteDirect`, and each write includes [`File::sync_data`].
+    WriteSynchronous,
 }
 
 /// An open file.
@@ -98,14 +100,20 @@ impl FileSystem for OsFileSystem {
     }
 
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn File>> {
-        let is_writable = matches!(mode, OpenMode::WriteBuffered | OpenMode::WriteDirect);
+        let is_writable = !matches!(mode, OpenMode::ReadBuffered | OpenMode::ReadDirect);
+        // rustix defines its DSYNC as O_SYNC, which also syncs the modification time.
+        let flags = match mode {
+            OpenMode::WriteSynchronous => libc::O_DSYNC,
+            _ => 0,
+        };
         let file = fs::File::options()
             .read(true)
             .write(is_writable)
             .create(is_writable)
             .truncate(mode == OpenMode::WriteBuffered)
+            .custom_flags(flags)
             .open(path)?;
-        if matches!(mode, OpenMode::ReadDirect | OpenMode::WriteDirect) {
+        if !matches!(mode, OpenMode::ReadBuffered | OpenMode::WriteBuffered) {
             ignore_unsupported(rustix::fs::fcntl_setfl(&file, OFlags::DIRECT))?;
         }
         Ok(Box::new(OsFile(file)))

@@ -1,7 +1,7 @@
 //! The on-disk log that all timelines of a log node share. It implements
 //! [`walbroker_core::storage`] with a blocking API.
 //!
-//! A batch costs one write and one sync of the shared *log*. Large appends are then read from the
+//! A batch costs one synchronous write to the shared *log*. Large appends are then read from the
 //! log in place. Small ones are also buffered in memory until a *checkpoint* writes them to a
 //! *run*, sorted by timeline and LSN, and records the index in the *manifest*. A background thread
 //! takes checkpoints, merges runs in tiers and reclaims space. `docs/storage-formats.md` describes

@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use crate::StoreError;
 use crate::block::{BLOCK_SIZE, BlockSink, BlockWriter, FileId, FileKey, PAYLOAD_SIZE};
 use crate::directory::OutputFile;
 use crate::index::LogCursor;
 use crate::shared::Shared;
+use crate::{OpenMode, StoreError};
 
 /// The size of the largest write: 4 MiB.
 const BUFFER_BLOCK_COUNT: usize = 1024;
@@ -61,14 +61,8 @@ impl LogWriter {
                 io::ErrorKind::StorageFull.into(),
             ));
         }
-        result?;
-        let files = &mut self.writer.sink.0;
-        files
-            .iter()
-            .filter(|file| file.written_size > 0)
-            .try_for_each(OutputFile::sync_data)?;
-        files.retain(|file| file.get_free_size() > 0);
-        Ok(())
+        self.writer.sink.0.retain(|file| file.get_free_size() > 0);
+        result
     }
 
     fn reserve_space(&mut self, size: usize) -> Result<(), StoreError> {
@@ -91,6 +85,7 @@ impl LogWriter {
                     id,
                     salt: self.salt,
                 },
+                OpenMode::WriteSynchronous,
                 limits.file_size,
             )?;
             file.allocate_capacity()?;

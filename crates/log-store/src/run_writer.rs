@@ -89,6 +89,7 @@ impl BlockSink for RunSink<'_> {
                 empty.insert(OutputFile::open(
                     &self.shared.directory,
                     key,
+                    OpenMode::WriteDirect,
                     self.shared.limits.file_size,
                 )?)
             }

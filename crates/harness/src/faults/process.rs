@@ -60,8 +60,8 @@ impl ProcessFaults {
         environment
     }
 
-    /// While stalled, each `fsync` and `fdatasync` in the data directory blocks before it takes
-    /// effect. A short stall before a power loss makes sure that there are writes to lose.
+    /// While stalled, each `fsync`, `fdatasync` and `O_DSYNC` write in the data directory blocks
+    /// and counts as unsynced. A short stall before a power loss leaves writes for it to lose.
     pub fn set_sync_stalled(&self, is_stalled: bool) {
         self.get_control()
             .is_sync_stalled

@@ -106,7 +106,10 @@ fn failed_sync_is_fatal() {
             assert!(
                 matches!(
                     error,
-                    StoreError::Io { action: "sync", .. } | StoreError::GenerationRequired
+                    StoreError::Io {
+                        action: "sync" | "write",
+                        ..
+                    } | StoreError::GenerationRequired
                 ),
                 "{error}"
             );

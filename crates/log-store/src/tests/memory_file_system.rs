@@ -223,7 +223,7 @@ impl FileSystem for MemoryFileSystem {
 
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn File>> {
         let mut disk = self.begin_call()?;
-        if matches!(mode, OpenMode::WriteBuffered | OpenMode::WriteDirect)
+        if !matches!(mode, OpenMode::ReadBuffered | OpenMode::ReadDirect)
             && disk.find_inode(path).is_err()
         {
             disk.change_entries(vec![(get_name(path), Some(Inode::default()))]);
@@ -235,6 +235,7 @@ impl FileSystem for MemoryFileSystem {
         Ok(Box::new(MemoryFile {
             file_system: self.clone(),
             inode,
+            mode,
         }))
     }
 
@@ -270,6 +271,7 @@ impl FileSystem for MemoryFileSystem {
 struct MemoryFile {
     file_system: MemoryFileSystem,
     inode: Inode,
+    mode: OpenMode,
 }
 
 impl File for MemoryFile {
@@ -289,6 +291,9 @@ impl File for MemoryFile {
             .begin_call()?
             .extend_file(&self.inode, end)?;
         self.inode.lock().current[offset as usize..end].copy_from_slice(data);
+        if self.mode == OpenMode::WriteSynchronous {
+            self.sync_data()?;
+        }
         Ok(())
     }
 
