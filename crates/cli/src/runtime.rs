@@ -1,5 +1,4 @@
 //! The tokio runtime and process set-up for each kind of command.
-#![allow(dead_code)]
 
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::runtime::Builder;

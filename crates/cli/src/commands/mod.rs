@@ -4,6 +4,7 @@ mod bench;
 mod certs;
 mod check;
 mod cluster;
+mod demo;
 mod fleet;
 mod load;
 mod page;
@@ -21,6 +22,8 @@ use crate::runtime::{run_client, run_node};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
+    /// Run a small cluster under load, kill a log node and the broker, and check the promises
+    Demo(crate::output::OutputArguments),
     /// Initialize a cluster, or run one on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -63,6 +66,7 @@ pub(crate) enum Command {
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Demo(output) => run_client(demo::run_command(output)),
         Command::Cluster(command) => run_client(cluster::run_command(command)),
         Command::Status(arguments) => run_client(status::run_command(arguments)),
         Command::Timeline(command) => run_client(timeline::run_command(command)),

@@ -6,6 +6,7 @@ use serde::Serialize;
 use serde_json::json;
 use walbroker_core::catalog::{Catalog, CatalogScope, ConsumerSpec, TimelineRequest, TimelineSpec};
 use walbroker_core::{Lsn, NodeId, SegmentSize, TenantId, TimelineId};
+use walbroker_proto::{Transport, TransportSettings};
 use walbroker_remote_store::{CatalogClient, MAX_CHANGES_PER_COMMIT, RemoteStore, StoreSettings};
 
 use crate::output::{OutputArguments, format_optional, format_table};
@@ -33,6 +34,8 @@ pub(crate) struct CreateArguments {
     #[command(flatten)]
     store: StoreSettings,
     #[command(flatten)]
+    transport: TransportSettings,
+    #[command(flatten)]
     output: OutputArguments,
 }
 
@@ -57,6 +60,8 @@ pub(crate) struct DeleteArguments {
     timelines: Vec<TimelineId>,
     #[command(flatten)]
     store: StoreSettings,
+    #[command(flatten)]
+    transport: TransportSettings,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -106,6 +111,7 @@ async fn open_catalog(store: &StoreSettings) -> anyhow::Result<CatalogClient> {
 }
 
 pub(super) async fn create_timelines(arguments: CreateArguments) -> anyhow::Result<()> {
+    Transport::new(&arguments.transport)?.require_administrator()?;
     let create_request = |_| TimelineRequest {
         tenant: arguments.tenant,
         segment_size: arguments.segment_size,
@@ -154,6 +160,7 @@ pub(super) async fn list_timelines(arguments: ListArguments) -> anyhow::Result<(
 }
 
 pub(super) async fn delete_timelines(mut arguments: DeleteArguments) -> anyhow::Result<()> {
+    Transport::new(&arguments.transport)?.require_administrator()?;
     arguments.timelines.sort_unstable();
     arguments.timelines.dedup();
     open_catalog(&arguments.store)
