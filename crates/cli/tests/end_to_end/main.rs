@@ -8,6 +8,8 @@ mod page_server;
 mod bad_input;
 mod client_commands;
 mod cluster_up;
+mod demo;
+mod deployment;
 mod fleet_changes;
 mod main_job;
 pub mod support;

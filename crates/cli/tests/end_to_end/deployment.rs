@@ -1,0 +1,87 @@
+//! Node settings, and the example files in `deploy/`.
+
+use std::path::{Path, PathBuf};
+
+use walbroker_core::NodeId;
+use walbroker_harness::cluster::{NodeName, fetch_text};
+
+use crate::support::{TestCluster, expect_failure};
+
+const LOG_NODE: NodeName = NodeName::LogNode(NodeId(1));
+const PAGE_SERVER: NodeName = NodeName::PageServer(NodeId(1001));
+
+fn get_example_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../../deploy")
+        .join(name)
+}
+
+#[tokio::test]
+async fn example_configs_start_nodes_that_export_every_alerted_metric() {
+    let mut cluster = TestCluster::create(|settings| settings.use_tls = true).await;
+    // The cluster's flags override every address and path of the examples.
+    for node in cluster.iter_nodes_mut() {
+        let path = get_example_path(&format!("config/{}.toml", node.name.get_subcommand()));
+        node.arguments.extend(["--config".into(), path.into()]);
+    }
+    cluster
+        .get_node_mut(LOG_NODE)
+        .environment
+        .push(("WALBROKER_LOG_FORMAT".into(), "text".into()));
+    cluster.start_nodes().await.unwrap();
+
+    let mut metrics = String::new();
+    for node in cluster.iter_nodes() {
+        assert_eq!(
+            fetch_text(node.metrics_address, "/healthz").await.unwrap(),
+            "ok\n"
+        );
+        metrics += &fetch_text(node.metrics_address, "/metrics").await.unwrap();
+        let log = std::fs::read_to_string(&node.log_path).unwrap();
+        let is_json =
+            serde_json::from_str::<serde_json::Value>(log.lines().next().unwrap()).is_ok();
+        assert_eq!(is_json, node.name != LOG_NODE, "{log}");
+    }
+    let rules = std::fs::read_to_string(get_example_path("prometheus/alerts.yml")).unwrap();
+    let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
+    let names: Vec<_> = words
+        .filter(|word| word.starts_with("walbroker_"))
+        .collect();
+    assert!(names.len() > 10);
+    for name in names {
+        assert!(
+            metrics.contains(&format!("\n{name} ")),
+            "no node exports {name}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn invalid_settings_are_refused_by_name() {
+    let cluster = TestCluster::create(|_| {}).await;
+    let path = cluster.get_directory().join("node.toml");
+    for (name, text, expected_message) in [
+        (
+            LOG_NODE,
+            "disk_budgett = '1GiB'",
+            "unknown key \"disk_budgett\"",
+        ),
+        (LOG_NODE, "disk_budget = 'large'", "--disk-budget"),
+        (
+            LOG_NODE,
+            "upload_stall_timeout = '25s'",
+            "upload_stall_timeout (25s)",
+        ),
+        (
+            PAGE_SERVER,
+            "source_failure_timeout = '11s'",
+            "failure_timeout",
+        ),
+        (NodeName::Broker(1), "\nflush_interval = 10ms", "line 2"),
+    ] {
+        std::fs::write(&path, text).unwrap();
+        let mut command = cluster.get_node(name).build_command();
+        command.env("WALBROKER_CONFIG", &path);
+        expect_failure(command, expected_message).await;
+    }
+}
