@@ -2,10 +2,8 @@
 //!
 //! `cargo bench -p walbroker-log-store --bench workload -- --help` lists the parameters.
 
-mod raft_store;
-mod store;
-
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -17,10 +15,10 @@ use procfs::process::Process;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use walbroker_core::storage::WriteOperation;
-use walbroker_core::{Lsn, NodeId, TimelineId};
-use walbroker_log_store::{FileSystem, OsFileSystem};
-
-use store::Store;
+use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
+use walbroker_log_store::{
+    FileSystem, LogReader, LogStore, LogStoreSettings, OsFileSystem, Verification,
+};
 
 /// A prime, so that the content of an append depends on its timeline and LSN.
 const PATTERN_PERIOD: u64 = 1_000_003;
@@ -58,9 +56,7 @@ struct Arguments {
     reads: u64,
     #[arg(long, default_value = "64GiB")]
     disk_budget: ByteSize,
-    /// Measures raft-engine instead.
-    #[arg(long)]
-    raft_engine: bool,
+
     /// Passed by cargo.
     #[arg(long, hide = true)]
     bench: bool,
@@ -144,7 +140,7 @@ impl<'a> Workload<'a> {
         }
     }
 
-    fn write_appends(&mut self, store: &mut dyn Store) -> Result<()> {
+    fn write_appends(&mut self, store: &mut LogStore) -> Result<()> {
         let resets = self.timelines.iter().map(|timeline| WriteOperation::Reset {
             timeline: timeline.id,
             lsn: Lsn(0),
@@ -173,11 +169,11 @@ impl<'a> Workload<'a> {
         Ok(())
     }
 
-    fn verify_reads(&self, store: &dyn Store) -> Result<u64> {
+    fn verify_reads(&self, reader: &LogReader) -> Result<u64> {
         let mut byte_count = 0;
         for timeline in &self.timelines {
             let mut lsn = timeline.read_lsn.max(timeline.start_lsn);
-            let data = store.read_range(timeline.id, lsn..timeline.end_lsn)?;
+            let data = reader.read_range(timeline.id, lsn..timeline.end_lsn)?;
             for append in data.chunks(self.arguments.append_size.0 as usize) {
                 ensure!(
                     append == self.get_data(timeline.id, lsn),
@@ -192,18 +188,19 @@ impl<'a> Workload<'a> {
     }
 }
 
-fn open_store(arguments: &Arguments, directory: &Path, node: NodeId) -> Result<Box<dyn Store>> {
-    Ok(match arguments.raft_engine {
-        true => Box::new(raft_store::RaftStore::open(
-            &directory.join(node.to_string()),
-            arguments.append_size.0,
-        )?),
-        false => Box::new(store::open_log_store(
-            directory,
-            node,
-            arguments.disk_budget.0,
-        )?),
-    })
+fn open_store(arguments: &Arguments, directory: &Path, node: NodeId) -> Result<LogStore> {
+    let (mut store, recovery) = LogStore::open(LogStoreSettings {
+        data_directory: directory.join(node.to_string()),
+        runtime_directory: directory.join("runtime"),
+        cluster: 1.into(),
+        node,
+        disk_budget_bytes: arguments.disk_budget.0,
+        file_system: Arc::new(OsFileSystem),
+    })?;
+    if recovery.verification != Verification::Verified {
+        store.begin_generation(Generation(1), Vec::new())?;
+    }
+    Ok(store)
 }
 
 fn print_write_results(workloads: &[Workload], seconds: f64) -> Result<()> {
@@ -241,7 +238,7 @@ fn main() -> Result<()> {
     let directory = directory.path();
     let run_workload = move |node| -> Result<Workload> {
         let mut workload = Workload::new(arguments, node)?;
-        workload.write_appends(&mut *open_store(arguments, directory, node)?)?;
+        workload.write_appends(&mut open_store(arguments, directory, node)?)?;
         Ok(workload)
     };
     let start_time = Instant::now();
@@ -271,7 +268,10 @@ fn main() -> Result<()> {
     let store = open_store(arguments, directory, NodeId(0))?;
     println!("restart_ms {}", start_time.elapsed().as_millis());
     let start_time = Instant::now();
-    println!("read_mib {}", workloads[0].verify_reads(&*store)? >> 20);
+    println!(
+        "read_mib {}",
+        workloads[0].verify_reads(&store.create_reader())? >> 20
+    );
     println!("read_ms {}", start_time.elapsed().as_millis());
     Ok(())
 }
