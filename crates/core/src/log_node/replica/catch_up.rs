@@ -8,15 +8,16 @@ use crate::log_node::context::Context;
 use crate::protocol::{
     Alarm, Fetch, Fetched, MAX_CHUNK_BYTES, Refused, ReplicaState, RequestBody, RequestTag,
 };
-use crate::{Instant, Lsn, NodeId};
+use crate::rules::Reconciliation;
+use crate::{Instant, Lsn, Membership, NodeId};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Requested beyond the known lag, because the donor has advanced since.
 const FETCH_SLACK_BYTES: u64 = 16 << 10;
-/// Every peer has been asked several times by then, and none has the missing bytes.
-const ALARM_MISS_COUNT: u32 = 9;
+/// A peer's first answers can predate the commit of the missing bytes.
+const ALARM_ANSWER_COUNT: u8 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
@@ -33,6 +34,8 @@ pub(super) struct CatchUp {
     donor_end_lsn: Lsn,
     /// Consecutive attempts that brought nothing.
     pub(super) miss_count: u32,
+    /// For each peer, the consecutive answers without a better log since the target last changed.
+    short_answer_counts: [u8; Membership::MAX_NODE_COUNT],
     pub(super) recovery_deadline: Option<Instant>,
 }
 
@@ -63,6 +66,7 @@ impl Replica {
                 donor_cursor,
                 donor_end_lsn: Lsn(0),
                 miss_count: 0,
+                short_answer_counts: Default::default(),
                 recovery_deadline: None,
             })
         });
@@ -156,6 +160,7 @@ impl Replica {
             self.acknowledge_log(context);
         }
         self.complete_reconciliation(context);
+        self.detect_log_loss(context, donor, &state);
         self.serve_committed(context);
         if let Some(catch_up) = self.get_fetch_from(donor) {
             catch_up.donor_end_lsn = state.progress.flush_lsn;
@@ -203,6 +208,7 @@ impl Replica {
         let Some(reconciliation) = &mut self.reconciliation else {
             return self.acceptor.accepts_donor(state);
         };
+        let previous = Reconciliation::clone(reconciliation);
         reconciliation.record_answer(
             donor,
             &ReplicaState {
@@ -210,6 +216,11 @@ impl Replica {
                 ..state.clone()
             },
         );
+        if **reconciliation != previous
+            && let Some(catch_up) = &mut self.catch_up
+        {
+            catch_up.short_answer_counts = Default::default();
+        }
         let is_accepted = reconciliation.accepts_donor(&self.acceptor, state);
         self.update_acceptor(context, |acceptor| {
             acceptor.raise_promises(state.promise.term, state.writer_promise)
@@ -250,12 +261,26 @@ impl Replica {
                 },
             );
             self.publish_progress(context);
-        } else if reconciliation.has_reached_target(&self.acceptor)
-            && self
-                .catch_up
-                .as_ref()
-                .is_some_and(|catch_up| catch_up.miss_count >= ALARM_MISS_COUNT)
-        {
+        }
+    }
+
+    /// Raises the alarm once every peer has shown that it lacks the witnessed bytes too. A peer
+    /// that does not answer may still have them.
+    fn detect_log_loss(&mut self, context: &mut Context, donor: NodeId, state: &ReplicaState) {
+        let membership = self.spec.membership;
+        let (Some(reconciliation), Some(catch_up), Some(index)) = (
+            &self.reconciliation,
+            &mut self.catch_up,
+            membership.find_index(donor),
+        ) else {
+            return;
+        };
+        let is_short = reconciliation.has_reached_target(&self.acceptor)
+            && state.get_position() <= self.acceptor.get_position();
+        let count = &mut catch_up.short_answer_counts[index];
+        *count = if is_short { count.saturating_add(1) } else { 0 };
+        let mut counts = membership.iter_nodes().zip(catch_up.short_answer_counts);
+        if counts.all(|(peer, count)| peer == context.node || count >= ALARM_ANSWER_COUNT) {
             self.raise_alarm(context, Alarm::LogLost);
         }
     }
