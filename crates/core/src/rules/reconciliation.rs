@@ -6,7 +6,7 @@ use super::Acceptor;
 use crate::protocol::ReplicaState;
 use crate::{LogPosition, Lsn, Membership, NodeId};
 
-/// Why a replica may not vote, acknowledge, grant or serve.
+/// Why a replica may not vote, acknowledge or serve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum UnverifiedCause {
     /// The disk may have lost promises or acknowledged bytes.
@@ -105,7 +105,9 @@ impl Reconciliation {
             .unwrap_or_default()
     }
 
-    fn has_enough_answers(&self) -> bool {
+    /// Returns whether the answers cover every promise that the replica may have made. From then
+    /// on it may grant upload leases, even while its log is incomplete.
+    pub fn has_enough_answers(&self) -> bool {
         // A lost quorum may have had any one peer as its other member.
         if self
             .membership

@@ -222,6 +222,9 @@ impl Replica {
             catch_up.short_answer_counts = Default::default();
         }
         let is_accepted = reconciliation.accepts_donor(&self.acceptor, state);
+        if reconciliation.has_enough_answers() && !previous.has_enough_answers() {
+            self.restart_grantor(context);
+        }
         self.update_acceptor(context, |acceptor| {
             acceptor.raise_promises(state.promise.term, state.writer_promise)
         });
@@ -251,7 +254,7 @@ impl Replica {
         if reconciliation.is_complete(&self.acceptor) {
             self.reconciliation = None;
             self.clear_alarm(Alarm::LogLost);
-            self.restart_grantor(context);
+
             self.save_metadata(context);
             self.record_when_durable(
                 context,

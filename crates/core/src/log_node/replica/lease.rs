@@ -13,7 +13,7 @@ use crate::log_node::disk_queue::Output;
 use crate::log_node::{Action, Event, SessionId};
 use crate::progress::LeasePromise;
 use crate::protocol::{LeaseReply, LeaseRequest, ReplyBody, RequestBody};
-use crate::rules::{HolderStatus, LeaseGrantor};
+use crate::rules::{HolderStatus, LeaseGrantor, Reconciliation};
 use crate::{Instant, LeaseEpoch, Membership, NodeId};
 
 /// One request to all replicas.
@@ -256,10 +256,15 @@ impl Replica {
         candidate: NodeId,
         request: LeaseRequest,
     ) -> bool {
+        // A grant rests on the promise alone. The log may need the space that the upload frees.
+        let has_current_promise = self
+            .reconciliation
+            .as_deref()
+            .is_none_or(Reconciliation::has_enough_answers);
         if self
             .check_membership(context, request.membership_version)
             .is_err()
-            || !self.is_verified()
+            || !has_current_promise
         {
             return false;
         }

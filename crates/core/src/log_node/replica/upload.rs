@@ -106,9 +106,10 @@ impl Replica {
     }
 
     pub(super) fn maintain_upload(&mut self, context: &mut Context) {
-        if self.spec.segment_size.round_down(self.get_readable_lsn()) <= self.uploaded_lsn
-            || !self.is_verified()
-        {
+        let has_segment = |lsn| self.spec.segment_size.round_down(lsn) > self.uploaded_lsn;
+        let can_upload = self.is_verified() && has_segment(self.get_readable_lsn());
+        // A replica that cannot upload the segment must still notice a stalled holder.
+        if !can_upload && !has_segment(self.witnessed.lsn) {
             self.backlog = None;
             return;
         }
@@ -118,7 +119,11 @@ impl Replica {
                 ..Backlog::default()
             })
         });
-        if context.is_draining || backlog.is_queued || context.now < backlog.retry_time {
+        if !can_upload
+            || context.is_draining
+            || backlog.is_queued
+            || context.now < backlog.retry_time
+        {
             return;
         }
         match self.get_valid_epoch(context.now) {
