@@ -20,8 +20,8 @@ pub(crate) struct Disk {
     /// Discarded bytes that compaction has not freed yet.
     pub(crate) garbage_bytes: u64,
     pub(crate) unsynced_batch: Vec<WriteOperation>,
-    /// The end of the appends of the last batch, which a truncation in that batch can have undone.
-    pub(crate) appended_lsns: BTreeMap<TimelineId, Lsn>,
+    /// Where each log ended before the last batch truncated or deleted it.
+    pub(crate) truncated_end_lsns: BTreeMap<TimelineId, Lsn>,
     pub(crate) cached_catalog: Rc<Catalog>,
     /// `None` if the next start is unverified.
     pub(crate) marker: Option<Generation>,
@@ -57,6 +57,13 @@ impl Disk {
     }
 
     fn apply_operation(&mut self, operation: WriteOperation) {
+        if let WriteOperation::Truncate { timeline, .. } | WriteOperation::Delete { timeline } =
+            operation
+            && let Some(log) = self.logs.get(&timeline)
+        {
+            let highest_lsn = self.truncated_end_lsns.entry(timeline).or_default();
+            *highest_lsn = log.get_end_lsn().max(*highest_lsn);
+        }
         match operation {
             WriteOperation::Reset { timeline, lsn } => {
                 self.logs.insert(
@@ -79,8 +86,6 @@ impl Disk {
                     "storage: an append is not at the log's end"
                 );
                 log.data.extend_from_slice(&data);
-                let end_lsn = self.appended_lsns.entry(timeline).or_default();
-                *end_lsn = (lsn + data.len() as u64).max(*end_lsn);
             }
             WriteOperation::Truncate { timeline, lsn } => {
                 let (log, offset) = self.locate_lsn(timeline, lsn);
@@ -120,7 +125,7 @@ impl World {
 
     /// Makes the node's unsynced batch durable.
     pub(crate) fn sync_disk(&mut self, node: NodeId) {
-        self.get_disk_mut(node).appended_lsns.clear();
+        self.get_disk_mut(node).truncated_end_lsns.clear();
         for operation in std::mem::take(&mut self.get_disk_mut(node).unsynced_batch) {
             self.trace_line(format_args!("{node} writes {operation:?}"));
             self.check_write(node, &operation);

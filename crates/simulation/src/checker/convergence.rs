@@ -7,7 +7,7 @@ use walbroker_core::catalog::TimelineSpec;
 
 use crate::process::{BrokerProcess, LogNodeProcess};
 use crate::timeline::round_to_segment;
-use crate::{BROKERS, Simulation, WRITERS};
+use crate::{BROKERS, LOG_NODES, Simulation, WRITERS};
 
 /// P2's limit, which also covers reconciliation, streaming and trimming here.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -33,8 +33,35 @@ impl Simulation {
     fn wait_for_absence(&mut self, timeout: Duration, find_problem: fn(&Self) -> Option<String>) {
         self.run_until(timeout, |simulation| find_problem(simulation).is_none());
         if let Some(problem) = find_problem(self) {
-            panic!("convergence: {problem}");
+            let cause = if self.has_exhausted_reserve() {
+                "uncommitted bytes exceed a full disk's reserve, and "
+            } else {
+                ""
+            };
+            panic!("convergence: {cause}{problem}");
         }
+    }
+
+    /// Recognizes a known limit, for the failure message: uncommitted bytes can be neither uploaded
+    /// nor offloaded, so a replica whose disk has no room for them waits for a larger budget.
+    fn has_exhausted_reserve(&self) -> bool {
+        let get_uncommitted_bytes = |spec: &TimelineSpec| {
+            let end_lsns = spec
+                .membership
+                .iter_nodes()
+                .map(|node| self.get_disk_range(node, spec.id).end);
+            end_lsns.max().unwrap_or_default() - self.get_committed_lsn(spec.id)
+        };
+        LOG_NODES.into_iter().any(|node| {
+            let usage = self.world.get_disk_usage(node);
+            let specs = self
+                .world
+                .catalog
+                .iter_timelines()
+                .filter(|spec| spec.membership.contains(node));
+            usage.live_bytes > usage.budget_bytes * 3 / 4
+                && specs.map(get_uncommitted_bytes).sum::<u64>() > usage.budget_bytes / 8
+        })
     }
 
     fn find_unfinished_work(&self) -> Option<String> {

@@ -49,7 +49,7 @@ impl World {
         if let Some(log) = self.disks[&node].logs.get(&timeline).cloned() {
             assert!(
                 flush_lsn <= log.get_end_lsn()
-                    || Some(&flush_lsn) <= self.disks[&node].appended_lsns.get(&timeline),
+                    || Some(&flush_lsn) <= self.disks[&node].truncated_end_lsns.get(&timeline),
                 "P4: node {node} reports flush_lsn {flush_lsn} of {timeline} beyond its disk"
             );
             let data = log
