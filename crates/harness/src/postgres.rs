@@ -51,8 +51,7 @@ impl LocalPostgres {
                 .then_some(UNPRIVILEGED_ID),
             process: None,
         };
-        fs::create_dir(directory)?;
-        chown(directory, primary.owner, primary.owner)?;
+        primary.create_directory(directory)?;
         primary.write_file("password", PASSWORD.as_bytes())?;
         let mut initdb = primary.build_command("initdb");
         initdb.args([
@@ -92,6 +91,12 @@ impl LocalPostgres {
             owner: self.owner,
             process: None,
         })
+    }
+
+    /// Creates a directory that the server's user owns.
+    pub fn create_directory(&self, path: &Path) -> anyhow::Result<()> {
+        fs::create_dir(path)?;
+        Ok(chown(path, self.owner, self.owner)?)
     }
 
     /// Writes a file in `directory` that only the server's user can read, and returns its path.

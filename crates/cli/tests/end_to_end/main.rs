@@ -14,4 +14,5 @@ mod fleet_changes;
 mod main_job;
 pub mod support;
 
+mod log_client;
 mod postgres;

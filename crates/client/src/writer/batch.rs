@@ -142,17 +142,21 @@ impl BatchWriter {
         self.writer.close_timeline(timeline);
     }
 
-    /// Returns whether the buffer has space for an append to `timeline`. It holds 8 MiB of
-    /// uncommitted bytes per timeline and 96 MiB in all, a third of which is kept for timelines
-    /// with under 16 KiB.
-    pub fn has_capacity(&self, timeline: TimelineId) -> bool {
-        let limit_bytes = match self.writer.get_buffered_bytes() {
-            0..MAX_TIMELINE_BUFFER_BYTES => return true,
-            MAX_TIMELINE_BUFFER_BYTES..SHARED_BUFFER_BYTES => MAX_TIMELINE_BUFFER_BYTES,
-            SHARED_BUFFER_BYTES..MAX_BUFFER_BYTES => QUIET_TIMELINE_BYTES,
-            MAX_BUFFER_BYTES.. => 0,
-        };
-        self.writer.get_timeline_buffered_bytes(timeline) < limit_bytes
+    /// Returns whether the buffer accepts `byte_count` more bytes for `timeline`. It holds 8 MiB of
+    /// uncommitted bytes per timeline and 64 MiB in all, which one append may exceed. Another
+    /// 32 MiB is kept for timelines that stay under 16 KiB.
+    pub fn has_capacity(&self, timeline: TimelineId, byte_count: usize) -> bool {
+        let get_timeline_bytes = || self.writer.get_timeline_buffered_bytes(timeline);
+        match self.writer.get_buffered_bytes() {
+            0..MAX_TIMELINE_BUFFER_BYTES => true,
+            MAX_TIMELINE_BUFFER_BYTES..SHARED_BUFFER_BYTES => {
+                get_timeline_bytes() < MAX_TIMELINE_BUFFER_BYTES
+            }
+            SHARED_BUFFER_BYTES..MAX_BUFFER_BYTES => {
+                get_timeline_bytes() + byte_count as u64 <= QUIET_TIMELINE_BYTES
+            }
+            MAX_BUFFER_BYTES.. => false,
+        }
     }
 
     /// Queues `data` and returns the LSN at which it ends. It is durable once a `Committed` event
@@ -161,7 +165,7 @@ impl BatchWriter {
         if data.len() > MAX_APPEND_BYTES {
             return Err(ClientError::AppendTooLarge(data.len()));
         }
-        if !self.has_capacity(timeline) {
+        if !self.has_capacity(timeline, data.len()) {
             return Err(ClientError::BufferFull(timeline));
         }
         self.writer

@@ -158,7 +158,8 @@ impl WriterTask {
         let error = append.opening.status.borrow().find_error(timeline);
         if let Some(error) = error {
             _ = append.reply.send(Err(error));
-        } else if self.writer.has_capacity(timeline) && !self.waiting_timelines.contains(&timeline)
+        } else if self.writer.has_capacity(timeline, append.data.len())
+            && !self.waiting_timelines.contains(&timeline)
         {
             _ = append
                 .reply

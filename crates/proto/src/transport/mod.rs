@@ -77,6 +77,11 @@ pub enum TransportError {
     },
     #[error("permission denied: only admin changes the catalog, but the certificate names {0}")]
     NotAdministrator(Identity),
+    #[error("this node is {expected}, but the certificate in tls_directory names {actual}")]
+    WrongIdentity {
+        expected: Identity,
+        actual: Identity,
+    },
     #[error("the gRPC server failed")]
     Serve(#[source] tonic::transport::Error),
 }
@@ -107,6 +112,15 @@ impl Transport {
         self.credentials
             .as_ref()
             .map_or(Identity::Unrestricted, |credentials| credentials.identity)
+    }
+
+    /// Refuses to start a node with another identity's certificate. No client would accept it, yet
+    /// its registration would displace the node that has its id.
+    pub fn require_identity(&self, expected: Identity) -> Result<(), TransportError> {
+        match self.get_own_identity() {
+            actual if actual == expected || actual == Identity::Unrestricted => Ok(()),
+            actual => Err(TransportError::WrongIdentity { expected, actual }),
+        }
     }
 
     /// Refuses an administrative command that runs with another role's certificate. This prevents

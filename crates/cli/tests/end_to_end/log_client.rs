@@ -1,0 +1,300 @@
+//! The writers and the reader of `walbroker-client`.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use walbroker_client::{Client, ClientError, MAX_APPEND_BYTES, ReplicaError, WriterOptions};
+use walbroker_core::catalog::CatalogError;
+use walbroker_core::protocol::Refusal;
+use walbroker_core::writer::WriterEvent;
+use walbroker_core::{Lsn, NodeId, TimelineId};
+use walbroker_harness::cluster::{LocalNode, NodeName};
+
+use crate::support::{TIMEOUT, TestCluster, create_timelines, wait_until};
+
+const SEGMENT_BYTES: u64 = 1 << 20;
+
+async fn start_cluster() -> (TestCluster, Client, TimelineId) {
+    let cluster = TestCluster::start(|_| {}).await;
+    let client = cluster.connect_client().await;
+    let timeline = create_timelines(&client, 1, SEGMENT_BYTES).await[0].id;
+    (cluster, client, timeline)
+}
+
+/// Returns a client with sessions of its own, for operations that are expected to time out.
+fn create_short_timeout_client(client: &Client) -> Client {
+    Client::new(
+        client.get_transport().clone(),
+        client.get_catalog_client().clone(),
+        Duration::from_secs(1),
+    )
+}
+
+fn get_log_node(cluster: &mut TestCluster, id: u32) -> &mut LocalNode {
+    cluster.get_node_mut(NodeName::LogNode(NodeId(id)))
+}
+
+fn generate_data(byte_count: usize) -> Bytes {
+    let mut data = vec![0u8; byte_count];
+    rand::fill(&mut data[..]);
+    data.into()
+}
+
+#[tokio::test]
+async fn pipelined_appends_are_readable_with_any_one_replica_frozen() {
+    let (mut cluster, client, timeline) = start_cluster().await;
+    let (writer, reader) = (
+        client.open_writer(timeline).await.unwrap(),
+        client.get_reader(),
+    );
+    let data = generate_data(30_000_001);
+    for part in data.chunks(1_500_000) {
+        writer.submit_data(data.slice_ref(part)).await.unwrap();
+    }
+    let end_lsn = writer
+        .wait_for_commit(Lsn(data.len() as u64))
+        .await
+        .unwrap();
+    for id in 1..=3 {
+        get_log_node(&mut cluster, id).pause_process().unwrap();
+        assert_eq!(reader.get_commit_lsn(timeline).await.unwrap(), end_lsn);
+        assert!(reader.read_range(timeline, Lsn(7)..end_lsn).await.unwrap() == data[7..]);
+        get_log_node(&mut cluster, id).resume_process().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn commit_lsn_and_follower_see_each_acknowledged_append() {
+    let (_cluster, client, timeline) = start_cluster().await;
+    let (writer, reader) = (
+        client.open_writer(timeline).await.unwrap(),
+        client.get_reader(),
+    );
+    let mut chunks = reader.follow_timeline(timeline, Lsn(0));
+    for index in 0..100 {
+        let end_lsn = writer.append(index.to_string()).await.unwrap();
+        assert_eq!(reader.get_commit_lsn(timeline).await.unwrap(), end_lsn);
+        assert_eq!(chunks.try_next().await.unwrap().unwrap(), index.to_string());
+    }
+}
+
+#[tokio::test]
+async fn commit_lsn_includes_a_commit_that_the_writer_never_announced() {
+    let (_cluster, client, timeline) = start_cluster().await;
+    let mut writer = client.create_batch_writer(WriterOptions::default());
+    writer.open_timeline(timeline).unwrap();
+    assert!(matches!(
+        writer.next_events().await[..],
+        [(_, WriterEvent::Opened { .. })]
+    ));
+    let end_lsn = writer.append_data(timeline, "record".into()).unwrap();
+    assert!(matches!(
+        writer.next_events().await[..],
+        [(_, WriterEvent::Committed { .. })]
+    ));
+    drop(writer);
+    assert_eq!(
+        client.get_reader().get_commit_lsn(timeline).await.unwrap(),
+        end_lsn
+    );
+}
+
+#[tokio::test]
+async fn outage_names_each_cause_and_the_append_commits_once_afterwards() {
+    let (mut cluster, client, timeline) = start_cluster().await;
+    let short_client = create_short_timeout_client(&client);
+    let mut writer = None;
+    wait_until("the timeline is open", async || {
+        writer = short_client.open_writer(timeline).await.ok();
+        writer.is_some()
+    })
+    .await;
+    let writer = writer.unwrap();
+    for id in [1, 2] {
+        // The nodes return at other addresses, which the sessions must take from the catalog.
+        let address = cluster.allocate_address().unwrap();
+        get_log_node(&mut cluster, id).kill_process().unwrap();
+        get_log_node(&mut cluster, id).address = address;
+    }
+
+    let Err(ClientError::CommitPending { end_lsn, cause }) = writer.append("record").await else {
+        panic!("expected CommitPending")
+    };
+    let read_error = short_client
+        .get_reader()
+        .get_commit_lsn(timeline)
+        .await
+        .unwrap_err();
+    for error in [*cause, read_error] {
+        let ClientError::NoQuorum { causes, .. } = &error else {
+            panic!("{error}")
+        };
+        assert!(
+            [1, 2]
+                .iter()
+                .all(|&id| matches!(causes.0[&NodeId(id)], ReplicaError::Link(_))),
+            "{error}"
+        );
+    }
+    let uncommitted = short_client
+        .get_reader()
+        .read_range(timeline, Lsn(0)..end_lsn)
+        .await;
+    assert!(
+        matches!(uncommitted, Err(ClientError::Unreadable { .. })),
+        "{uncommitted:?}"
+    );
+
+    cluster.start_nodes().await.unwrap();
+    wait_until("the append commits", async || {
+        writer.wait_for_commit(end_lsn).await.is_ok()
+    })
+    .await;
+    assert_eq!(
+        client.get_reader().get_commit_lsn(timeline).await.unwrap(),
+        Lsn(6)
+    );
+}
+
+#[tokio::test]
+async fn later_writer_fences_the_earlier_one() {
+    let (cluster, client, timeline) = start_cluster().await;
+    for rival in [client.clone(), cluster.connect_client().await] {
+        let first = client.open_writer(timeline).await.unwrap();
+        let end_lsn = first.append("first").await.unwrap();
+        let second = rival.open_writer(timeline).await.unwrap();
+        let result = first.append("stale").await;
+        assert!(
+            matches!(result, Err(ClientError::Fenced { .. })),
+            "{result:?}"
+        );
+        drop(first);
+        assert_eq!(second.append("second").await.unwrap(), end_lsn + 6);
+    }
+}
+
+#[tokio::test]
+async fn invalid_operations_have_typed_errors() {
+    let (_cluster, client, timeline) = start_cluster().await;
+    let result = client.open_writer(TimelineId::from(1)).await;
+    assert!(
+        matches!(
+            result,
+            Err(ClientError::Catalog(CatalogError::UnknownTimeline(_)))
+        ),
+        "{result:?}"
+    );
+
+    let writer = client.open_writer(timeline).await.unwrap();
+    let result = writer.append(vec![0; MAX_APPEND_BYTES + 1]).await;
+    assert!(
+        matches!(result, Err(ClientError::AppendTooLarge(_))),
+        "{result:?}"
+    );
+
+    client
+        .get_catalog_client()
+        .delete_timelines(&[timeline])
+        .await
+        .unwrap();
+    for result in [
+        writer.append("record").await,
+        client.get_reader().get_commit_lsn(timeline).await,
+    ] {
+        assert!(
+            matches!(
+                result,
+                Err(ClientError::Catalog(CatalogError::DeletedTimeline(_)))
+            ),
+            "{result:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn retention_limit_refuses_appends_with_its_cause() {
+    let mut cluster = TestCluster::start(|settings| {
+        settings
+            .log_node_arguments
+            .push("--timeline-retention=128MiB".into())
+    })
+    .await;
+    let client = cluster.connect_client().await;
+    let timeline = create_timelines(&client, 1, 16 * SEGMENT_BYTES).await[0].id;
+    cluster
+        .iter_nodes_mut()
+        .last()
+        .unwrap()
+        .kill_process()
+        .unwrap();
+    let (writer, data) = (
+        client.open_writer(timeline).await.unwrap(),
+        generate_data(1 << 20),
+    );
+    let result: Result<Vec<_>, _> = futures::stream::iter(0..200)
+        .then(|_| writer.submit_data(data.clone()))
+        .try_collect()
+        .await;
+    assert!(
+        matches!(
+            result,
+            Err(ClientError::Refused {
+                refusal: Refusal::RetentionExceeded { .. },
+                ..
+            })
+        ),
+        "{result:?}"
+    );
+}
+
+#[tokio::test]
+async fn batch_writer_keeps_buffer_space_for_quiet_timelines() {
+    let (_cluster, client, _) = start_cluster().await;
+    let specs = create_timelines(&client, 3000, 16 * SEGMENT_BYTES).await;
+    let mut writer = client.create_batch_writer(WriterOptions::default());
+    specs
+        .iter()
+        .try_for_each(|spec| writer.open_timeline(spec.id))
+        .unwrap();
+    let mut open_count = 0;
+    while open_count < specs.len() {
+        open_count += tokio::time::timeout(TIMEOUT, writer.next_events())
+            .await
+            .unwrap()
+            .len();
+    }
+
+    let ((busy, quiet), data) = (specs.split_at(20), generate_data(1 << 20));
+    for spec in busy {
+        let error = (0..9).find_map(|_| writer.append_data(spec.id, data.clone()).err());
+        assert!(
+            matches!(error, Some(ClientError::BufferFull(_))),
+            "{error:?}"
+        );
+    }
+    assert_eq!(writer.get_buffered_bytes(), 64 << 20);
+    for spec in quiet {
+        writer.append_data(spec.id, "record".into()).unwrap();
+    }
+    while writer.get_buffered_bytes() > 0 {
+        tokio::time::timeout(TIMEOUT, writer.next_events())
+            .await
+            .unwrap();
+    }
+    writer.close().await;
+
+    let answers: Vec<_> = client
+        .get_reader()
+        .get_replica_states(quiet.to_vec())
+        .collect()
+        .await;
+    assert!(answers.iter().map(|answer| &answer.0).eq(quiet));
+    for (_, states) in answers {
+        let flushed = states
+            .into_iter()
+            .filter_map(|(_, state)| state.ok())
+            .filter(|state| state.progress.flush_lsn == Lsn(6));
+        assert!(flushed.count() >= 2);
+    }
+}
