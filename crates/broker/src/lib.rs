@@ -19,20 +19,22 @@ pub use walbroker_core::broker::RouterSettings;
 /// Runs a broker until `context.shutdown` is cancelled.
 pub async fn run_broker(settings: BrokerSettings, context: ServiceContext) -> anyhow::Result<()> {
     let router_settings = settings.get_router_settings()?;
-    let listener = context
-        .transport
-        .bind_listener(settings.node.listen)
-        .await?;
-    serve_endpoints(
-        listener,
-        router_settings,
-        context,
-        settings.public_live_page,
-    )
-    .await
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(settings.threads.get().into())
+        .on_thread_park(move || std::thread::sleep(*settings.poll_delay))
+        .enable_all()
+        .build()?;
+    let serving = async move {
+        let listener = context
+            .transport
+            .bind_listener(settings.node.listen)
+            .await?;
+        serve_broker(listener, router_settings, context).await
+    };
+    tokio::task::spawn_blocking(move || runtime.block_on(serving)).await?
 }
 
-/// Like [`run_broker`], on a listener that the caller has bound.
+/// Like [`run_broker`], on the current runtime and on a listener that the caller has bound.
 pub async fn serve_broker(
     listener: TcpListener,
     settings: RouterSettings,

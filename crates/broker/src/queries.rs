@@ -19,8 +19,10 @@ use crate::metrics::ProcessUsage;
 /// After a power loss of the broker's machine, a client needs 3.5 s to notice and to reconnect.
 const REBUILD_PERIOD: Duration = Duration::from_secs(5);
 pub(crate) const MAX_CONCURRENT_SCANS: usize = 8;
-/// One step of a scan delays routing by about 0.2 ms.
-const SCAN_STEP_SIZE: usize = 1024;
+/// One step of a scan delays routing by about 1 ms.
+const SCAN_STEP_SIZE: usize = 4096;
+/// Leaves the router's lock to routing for most of a scan's duration.
+const SCAN_PAUSE: Duration = Duration::from_millis(1);
 const DEFAULT_RANKING_LIMIT: u32 = 10;
 const MAX_RANKING_LIMIT: u32 = 1000;
 
@@ -95,7 +97,7 @@ impl Broker {
         let mut scan = LagScan::new(cluster, limit as usize);
         while !self.access_router(|router, now| router.advance_scan(now, &mut scan, SCAN_STEP_SIZE))
         {
-            tokio::task::yield_now().await;
+            tokio::time::sleep(SCAN_PAUSE).await;
         }
         let build_ranking =
             |metric| Some(self.build_ranking(cluster, metric, scan.get_ranking(metric)));

@@ -55,14 +55,17 @@ impl<const WINDOW: u64> Flow<WINDOW> {
 
     /// Returns when the next message is due. An idle sender's deadline has already passed.
     pub(super) fn get_deadline(&self, backlog: Backlog, flush_interval: Duration) -> Instant {
-        let delay = match backlog {
-            _ if self.received_cost - self.reported_cost >= ACKNOWLEDGEMENT_COST => Duration::ZERO,
-            Backlog::FullBatch if self.has_credit() => Duration::ZERO,
-            Backlog::PartialBatch if self.has_credit() => flush_interval.min(HEARTBEAT_INTERVAL),
-            _ => HEARTBEAT_INTERVAL,
+        let Some(sent_at) = self.last_sent_at else {
+            return Instant::ZERO;
         };
-        self.last_sent_at
-            .map_or(Instant::ZERO, |sent_at| sent_at + delay)
+        match backlog {
+            _ if self.received_cost - self.reported_cost >= ACKNOWLEDGEMENT_COST => sent_at,
+            Backlog::FullBatch if self.has_credit() => sent_at,
+            Backlog::PartialBatch if self.has_credit() => {
+                get_next_multiple(sent_at, flush_interval.min(HEARTBEAT_INTERVAL))
+            }
+            _ => sent_at + HEARTBEAT_INTERVAL,
+        }
     }
 
     pub(super) fn is_peer_silent(&self, now: Instant, timeout: Duration) -> bool {
@@ -95,4 +98,12 @@ impl<const WINDOW: u64> Flow<WINDOW> {
         self.received_cost += cost as u64;
         Ok(())
     }
+}
+
+/// Returns the first multiple of `interval` after `instant`. All sessions of a broker thus flush in
+/// one wake-up, with the send path in the cache.
+fn get_next_multiple(instant: Instant, interval: Duration) -> Instant {
+    let micros = (instant - Instant::ZERO).as_micros() as u64;
+    let excess_micros = micros.checked_rem(interval.as_micros() as u64).unwrap_or(0);
+    instant + (interval - Duration::from_micros(excess_micros))
 }

@@ -18,7 +18,8 @@ pub const MAX_PUBLISHER_COUNT: usize = 1 << SLOT_BITS;
 /// The byte count of a position delta, by its 2-bit width code.
 const DELTA_WIDTHS: [usize; 4] = [0, 1, 2, 4];
 const DELTA_MASKS: [u32; 4] = [0, 0xff, 0xffff, u32::MAX];
-const MAX_DELTA_BYTES: usize = 17;
+/// A control byte, and four increments or two integers.
+const MAX_GROUP_BYTES: usize = 17;
 
 /// A batch of reports in two columns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -119,8 +120,8 @@ pub(super) struct Source {
 pub(super) struct Delta {
     pub(super) step: u8,
     pub(super) increments: [u32; 4],
-    /// Only the first `byte_count` bytes are significant. Copying a fixed size needs no branch.
-    bytes: [u8; MAX_DELTA_BYTES],
+    /// Only the first `byte_count` bytes are significant.
+    bytes: [u8; MAX_GROUP_BYTES],
     byte_count: usize,
 }
 
@@ -131,7 +132,7 @@ impl Delta {
         let mut delta = Self {
             step: (1..1 << STEP_BITS).contains(&step).then_some(step as u8)?,
             increments: [0; 4],
-            bytes: [0; MAX_DELTA_BYTES],
+            bytes: [0; MAX_GROUP_BYTES],
             byte_count: 1,
         };
         let (from, to) = (base.get_positions(), target.get_positions());
@@ -165,9 +166,7 @@ impl RowWriter {
     #[inline]
     pub(super) fn write_delta(&mut self, handle: u32, slot: u8, delta: &Delta) {
         self.write_key(Key::new(handle, slot, delta.step));
-        let end = self.values.len() + delta.byte_count;
-        self.values.extend_from_slice(&delta.bytes);
-        self.values.truncate(end);
+        append_group(&mut self.values, &delta.bytes, delta.byte_count);
     }
 
     /// Writes a full row from a client.
@@ -215,13 +214,13 @@ pub(super) fn encode_delivery(
         source.incarnation.generation.0,
         source.incarnation.boot_count,
     ];
-    encode_varints(buffer, &fields);
+    encode_integers(buffer, &fields);
     encode_version(buffer, version);
 }
 
 fn encode_version(buffer: &mut Vec<u8>, version: &Version) {
     let progress = &version.progress;
-    encode_varints(buffer, &version.get_positions());
+    encode_integers(buffer, &version.get_positions());
     let fields = [
         progress.start_lsn.0,
         progress.term.0,
@@ -230,17 +229,27 @@ fn encode_version(buffer: &mut Vec<u8>, version: &Version) {
         progress.is_verified.into(),
         version.sequence,
     ];
-    encode_varints(buffer, &fields);
+    encode_integers(buffer, &fields);
 }
 
-fn encode_varints(buffer: &mut Vec<u8>, values: &[u64]) {
-    for mut value in values.iter().copied() {
-        while value >= 0x80 {
-            buffer.push(value as u8 | 0x80);
-            value >>= 7;
-        }
-        buffer.push(value as u8);
+/// Writes each pair of `values` as one byte with their two lengths, and their significant bytes.
+/// Unlike varints, this has no branch that depends on a value.
+fn encode_integers(buffer: &mut Vec<u8>, values: &[u64]) {
+    for pair in values.as_chunks::<2>().0 {
+        let [first, second] = pair.map(|value| 8 - value.leading_zeros() as usize / 8);
+        let mut bytes = [(second << 4 | first) as u8; MAX_GROUP_BYTES];
+        bytes[1..9].copy_from_slice(&pair[0].to_le_bytes());
+        bytes[1 + first..][..8].copy_from_slice(&pair[1].to_le_bytes());
+        append_group(buffer, &bytes, 1 + first + second);
     }
+}
+
+/// Appends the first `byte_count` of `bytes`. Copying a fixed size needs no branch or call.
+#[inline]
+fn append_group(buffer: &mut Vec<u8>, bytes: &[u8; MAX_GROUP_BYTES], byte_count: usize) {
+    let end = buffer.len() + byte_count;
+    buffer.extend_from_slice(bytes);
+    buffer.truncate(end);
 }
 
 /// The unread part of a values column.
@@ -249,11 +258,7 @@ pub(super) struct ValueReader<'a>(&'a [u8]);
 impl ValueReader<'_> {
     #[inline]
     pub(super) fn read_delta(&mut self, step: u8) -> Result<Delta, ProtocolError> {
-        let mut padded = [0; MAX_DELTA_BYTES];
-        let bytes = self.0.first_chunk().unwrap_or_else(|| {
-            padded[..self.0.len()].copy_from_slice(self.0);
-            &padded
-        });
+        let bytes = self.peek_group();
         let mut byte_count = 1;
         let mut increments = [0; 4];
         for (index, increment) in increments.iter_mut().enumerate() {
@@ -266,41 +271,47 @@ impl ValueReader<'_> {
         Ok(Delta {
             step,
             increments,
-            bytes: *bytes,
+            bytes,
             byte_count,
         })
     }
 
     pub(super) fn read_version(&mut self) -> Result<Version, ProtocolError> {
+        let [flush_lsn, commit_lsn] = self.read_pair()?.map(Lsn);
+        let [uploaded_lsn, page_durable_lsn] = self.read_pair()?.map(Lsn);
+        let [start_lsn, term] = self.read_pair()?;
+        let [epoch, holder] = self.read_pair()?;
+        let [is_verified, sequence] = self.read_pair()?;
         let progress = Progress {
-            flush_lsn: Lsn(self.read_varint()?),
-            commit_lsn: Lsn(self.read_varint()?),
-            uploaded_lsn: Lsn(self.read_varint()?),
-            page_durable_lsn: Lsn(self.read_varint()?),
-            start_lsn: Lsn(self.read_varint()?),
-            term: Term(self.read_varint()?),
+            flush_lsn,
+            commit_lsn,
+            uploaded_lsn,
+            page_durable_lsn,
+            start_lsn: Lsn(start_lsn),
+            term: Term(term),
             lease: LeasePromise {
-                epoch: LeaseEpoch(self.read_varint()?),
-                holder: (self.read_varint()?.checked_sub(1).map(convert_node_id)).transpose()?,
+                epoch: LeaseEpoch(epoch),
+                holder: holder.checked_sub(1).map(convert_node_id).transpose()?,
             },
-            is_verified: self.read_flag()?,
+            is_verified: convert_flag(is_verified)?,
         };
-        let sequence = self.read_varint()?;
         Ok(Version { sequence, progress })
     }
 
     pub(super) fn read_delivery(&mut self) -> Result<(TimelineId, Source, Version), ProtocolError> {
         let (timeline, rest) = self.0.split_first_chunk().ok_or(MalformedRows)?;
         self.0 = rest;
+        let [node, is_page_server] = self.read_pair()?;
+        let [generation, boot_count] = self.read_pair()?;
         let source = Source {
-            node: convert_node_id(self.read_varint()?)?,
-            role: match self.read_flag()? {
+            node: convert_node_id(node)?,
+            role: match convert_flag(is_page_server)? {
                 false => NodeRole::LogNode,
                 true => NodeRole::PageServer,
             },
             incarnation: Incarnation {
-                generation: Generation(self.read_varint()?),
-                boot_count: self.read_varint()?,
+                generation: Generation(generation),
+                boot_count,
             },
         };
         let timeline = u128::from_be_bytes(*timeline).into();
@@ -311,24 +322,33 @@ impl ValueReader<'_> {
         self.0.is_empty().then_some(()).ok_or(MalformedRows)
     }
 
-    fn read_flag(&mut self) -> Result<bool, ProtocolError> {
-        let value = self.read_varint()?;
-        (value <= 1).then_some(value == 1).ok_or(MalformedRows)
+    #[inline]
+    fn read_pair(&mut self) -> Result<[u64; 2], ProtocolError> {
+        let bytes = self.peek_group();
+        let (mut values, mut byte_count) = ([0; 2], 1);
+        for (value, length) in values.iter_mut().zip([bytes[0] % 16, bytes[0] / 16]) {
+            let word = (bytes[byte_count..].first_chunk()).filter(|_| length <= 8);
+            let mask = ((1_u128 << (8 * length)) - 1) as u64;
+            *value = u64::from_le_bytes(*word.ok_or(MalformedRows)?) & mask;
+            byte_count += usize::from(length);
+        }
+        self.0 = self.0.get(byte_count..).ok_or(MalformedRows)?;
+        Ok(values)
     }
 
+    /// Returns the next bytes, padded with zeros at the end of the column.
     #[inline]
-    fn read_varint(&mut self) -> Result<u64, ProtocolError> {
-        let mut value = 0;
-        for (index, byte) in self.0.iter().take(10).enumerate() {
-            value |= u64::from(byte & 0x7f) << (7 * index);
-            // The tenth byte holds only bit 63.
-            if *byte < if index < 9 { 0x80 } else { 2 } {
-                self.0 = &self.0[index + 1..];
-                return Ok(value);
-            }
-        }
-        Err(MalformedRows)
+    fn peek_group(&self) -> [u8; MAX_GROUP_BYTES] {
+        self.0.first_chunk().copied().unwrap_or_else(|| {
+            let mut padded = [0; MAX_GROUP_BYTES];
+            padded[..self.0.len()].copy_from_slice(self.0);
+            padded
+        })
     }
+}
+
+fn convert_flag(value: u64) -> Result<bool, ProtocolError> {
+    (value <= 1).then_some(value == 1).ok_or(MalformedRows)
 }
 
 fn convert_node_id(value: u64) -> Result<NodeId, ProtocolError> {

@@ -29,7 +29,7 @@ const TENANT_QUOTA_DIVISOR: usize = 10;
 /// The pacing and the quotas of a [`Router`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RouterSettings {
-    /// The least time between two partial batches to one subscriber.
+    /// A subscriber gets at most one partial batch in each interval of this length.
     pub flush_interval: Duration,
     pub max_sessions: u16,
     /// Values above [`MAX_HANDLE_COUNT`] have the effect of that limit.

@@ -106,14 +106,14 @@ impl Outboxes {
         Some(session)
     }
 
-    /// Appends a row by calling `write_row`, or conflates it.
+    /// Appends a row by calling `write_row` with `handle` and `slot`, or conflates it.
     #[inline(always)]
     pub(super) fn deliver_row(
         &mut self,
         session: u16,
         handle: u32,
         slot: u8,
-        write_row: impl FnOnce(&mut RowWriter),
+        write_row: &impl Fn(&mut RowWriter, u32, u8),
     ) {
         let outbox = &mut self.outboxes[usize::from(session)];
         // The first condition spares a current subscriber the cache miss on its masks.
@@ -121,7 +121,7 @@ impl Outboxes {
         {
             self.conflated_count += 1;
         } else if outbox.writer.get_byte_count() < MAX_BUFFERED_BYTES {
-            write_row(&mut outbox.writer);
+            write_row(&mut outbox.writer, handle, slot);
         } else {
             outbox.mark_dirty(handle, 1 << slot);
         }

@@ -7,9 +7,12 @@ use crate::progress::{LeasePromise, Progress};
 use crate::{Instant, LeaseEpoch, Lsn, NodeId, TenantId, Term};
 
 /// Two peer replicas and one page server.
-pub(super) const INLINE_ROUTE_COUNT: usize = 3;
+const INLINE_ROUTE_COUNT: usize = 3;
 /// The resolution of report ages. A 32-bit count of these lasts 13 years.
 const TICK: Duration = Duration::from_millis(100);
+
+/// The session and the handle of each subscriber.
+pub(super) type Routes = [(u16, u32); INLINE_ROUTE_COUNT];
 
 pub(super) fn convert_to_tick(now: Instant) -> u32 {
     ((now - Instant::ZERO).as_millis() / TICK.as_millis()) as u32
@@ -26,7 +29,7 @@ pub(super) enum EntryState {
     Unpublished,
     /// A publisher whose subscribers are all in the entry's routes.
     InlineRoutes,
-    /// A publisher whose routes are outdated, or whose subscribers do not fit in them.
+    /// A publisher whose subscribers do not fit in the entry's routes.
     TopicRoutes,
 }
 
@@ -85,6 +88,13 @@ impl Entry {
         )
     }
 
+    pub(super) fn set_routes(&mut self, routes: Option<Routes>) {
+        self.state = routes.map_or(EntryState::TopicRoutes, |_| EntryState::InlineRoutes);
+        let routes = routes.unwrap_or_default();
+        self.route_sessions = routes.map(|(session, _)| session);
+        self.route_handles = routes.map(|(_, handle)| handle);
+    }
+
     pub(super) fn get_age(&self, now: Instant) -> Duration {
         TICK * convert_to_tick(now).saturating_sub(self.updated_tick)
     }
@@ -103,9 +113,6 @@ impl Entry {
         self.positions = version.get_positions();
         self.sequence = version.sequence;
         self.updated_tick = tick;
-        if self.state == EntryState::Unpublished {
-            self.state = EntryState::TopicRoutes;
-        }
         let progress = &version.progress;
         details.start_lsn = progress.start_lsn;
         details.term = progress.term;

@@ -2,7 +2,7 @@
 //!
 //! A report is stored with its publisher's session, at the index of its handle, together with a
 //! copy of its routes. Routing therefore needs no hash lookup, and reads a timeline's topic only
-//! after the topic's members have changed.
+//! if it has more subscribers than the copy holds.
 
 mod blocks;
 mod entry;
@@ -15,7 +15,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use self::blocks::BlockArray;
-use self::entry::{Entry, EntryDetails, EntryState};
+use self::entry::{Entry, EntryDetails, EntryState, Routes};
 use super::SessionError;
 use super::outbox::Outboxes;
 use crate::broker::prefetch::prefetch_values;
@@ -180,14 +180,22 @@ impl RoutingTable {
         cluster: ClusterId,
         registrations: &[Registration],
     ) {
-        let topics: Vec<_> = (registrations.iter())
-            .filter_map(|registration| self.find_topic(cluster, registration.timeline))
+        let Some(topic_indexes) = self.topic_indexes.get(&cluster) else {
+            return;
+        };
+        let indexes: Vec<_> = (registrations.iter())
+            .filter_map(|registration| topic_indexes.get(&registration.timeline))
             .collect();
-        self.prefetch_reports(topics.into_iter());
+        self.prefetch_reports(indexes.iter().map(|index| &self.topics[**index as usize]));
     }
 
     /// Loads the stored reports of `topics`.
-    pub(super) fn prefetch_reports<'a>(&self, topics: impl Iterator<Item = &'a Topic>) {
+    pub(super) fn prefetch_reports<'a>(&self, topics: impl Iterator<Item = &'a Topic> + Clone) {
+        prefetch_values(
+            topics
+                .clone()
+                .map(|topic| topic.timeline.low ^ topic.members.len() as u64),
+        );
         prefetch_values(topics.flat_map(Topic::iter_publishers).map(|(member, _)| {
             let table = &self.tables[usize::from(member.session)];
             table.entries[member.handle].sequence ^ u64::from(table.details[member.handle].topic)
@@ -214,7 +222,6 @@ impl RoutingTable {
         if slot == Some(MAX_PUBLISHER_COUNT as u8) {
             return Err(SessionError::TooManyPublishers(registration.timeline));
         }
-        invalidate_routes(&mut self.tables, topic);
         let (member_index, state) = match slot {
             Some(_) => (slot_mask.count_ones() as usize, EntryState::Unpublished),
             None => (topic.members.len(), EntryState::Subscriber),
@@ -230,6 +237,7 @@ impl RoutingTable {
         (entry.state, entry.slot) = (state, slot.unwrap_or_default());
         table.details[handle] = EntryDetails::new(topic_index, registration.tenant);
         table.counts.registration_count += 1;
+        refresh_routes(&mut self.tables, topic);
         self.outboxes.get_mut(session).mark_dirty(handle, slot_mask);
         Ok(())
     }
@@ -249,7 +257,7 @@ impl RoutingTable {
         if topic.members.len() == topic.members.inline_size() {
             topic.members.shrink_to_fit();
         }
-        invalidate_routes(&mut self.tables, topic);
+        refresh_routes(&mut self.tables, topic);
         if topic.members.is_empty()
             && let Some(indexes) = self.topic_indexes.get_mut(&cluster)
         {
@@ -304,7 +312,7 @@ impl RoutingTable {
         let topics: Vec<_> = handles
             .filter_map(|handle| self.find_handle_topic(session, handle))
             .collect();
-        self.prefetch_reports(topics.into_iter());
+        self.prefetch_reports(topics.iter().copied());
     }
 
     fn find_or_insert_topic(&mut self, session: u16, timeline: TimelineId) -> u32 {
@@ -317,12 +325,41 @@ impl RoutingTable {
     }
 }
 
-/// Makes each publisher of `topic` read the topic's members when it routes its next row.
-fn invalidate_routes(tables: &mut [HandleTable], topic: &Topic) {
-    for (member, _) in topic.iter_publishers() {
-        let entry = &mut tables[usize::from(member.session)].entries[member.handle];
-        if entry.state == EntryState::InlineRoutes {
-            entry.state = EntryState::TopicRoutes;
+/// Copies the members of `topic` to the routes of each of its stored reports.
+fn refresh_routes(tables: &mut [HandleTable], topic: &Topic) {
+    for (publisher, _) in topic.iter_publishers() {
+        let routes = compute_routes(tables, topic, publisher.session, publisher.handle);
+        let entry = &mut tables[usize::from(publisher.session)].entries[publisher.handle];
+        if entry.has_value() {
+            entry.set_routes(routes);
         }
     }
+}
+
+/// Returns the routes of a publisher's handle, or `None` if its subscribers do not fit.
+fn compute_routes(
+    tables: &[HandleTable],
+    topic: &Topic,
+    publisher: u16,
+    handle: u32,
+) -> Option<Routes> {
+    let mut routes = [(publisher, 0); _];
+    for (index, member) in iter_subscribers(tables, topic, publisher, handle).enumerate() {
+        *routes.get_mut(index)? = (member.session, member.handle);
+    }
+    Some(routes)
+}
+
+/// Iterates over the members of `topic` that receive the reports of a publisher's handle.
+fn iter_subscribers<'a>(
+    tables: &'a [HandleTable],
+    topic: &'a Topic,
+    publisher: u16,
+    handle: u32,
+) -> impl Iterator<Item = &'a Member> {
+    let details = &tables[usize::from(publisher)].details[handle];
+    topic.members.iter().filter(move |member| {
+        member.session != publisher
+            && details.is_visible(tables[usize::from(member.session)].tenant)
+    })
 }

@@ -3,8 +3,8 @@
 use std::mem;
 
 use super::blocks::BlockArray;
-use super::entry::{Entry, EntryState, INLINE_ROUTE_COUNT, convert_to_tick};
-use super::{PREFETCH_COUNT, RoutingTable, StoredReport};
+use super::entry::{Entry, EntryState, convert_to_tick};
+use super::{PREFETCH_COUNT, RoutingTable, StoredReport, compute_routes, iter_subscribers};
 use crate::Instant;
 use crate::broker::flow::BATCH_BYTES;
 use crate::broker::prefetch::prefetch_values;
@@ -103,8 +103,9 @@ impl RoutingTable {
                 let details = &mut table.details[handle];
                 table.counts.report_count += u32::from(!entry.has_value());
                 entry.set_version(details, tick, &version);
-                let timeline = self.topics[details.topic as usize].timeline;
-                encode_delivery(&mut buffer, timeline, &source, &version);
+                let topic = &self.topics[details.topic as usize];
+                entry.set_routes(compute_routes(&self.tables, topic, session, handle));
+                encode_delivery(&mut buffer, topic.timeline, &source, &version);
                 self.forward_row(session, handle, entry, |writer, handle, slot| {
                     writer.write_delivery(handle, slot, &buffer);
                 });
@@ -118,52 +119,32 @@ impl RoutingTable {
         &mut self,
         publisher: u16,
         handle: u32,
-        entry: &mut Entry,
+        entry: &Entry,
         write_row: impl Fn(&mut RowWriter, u32, u8),
     ) {
         if entry.state != EntryState::InlineRoutes {
-            return self.forward_by_topic(publisher, handle, entry, write_row);
+            return self.forward_by_topic(publisher, handle, entry.slot, write_row);
         }
         let slot = entry.slot;
         for (session, handle) in entry.route_sessions.into_iter().zip(entry.route_handles) {
             if session != publisher {
-                (self.outboxes).deliver_row(session, handle, slot, |writer| {
-                    write_row(writer, handle, slot)
-                });
+                (self.outboxes).deliver_row(session, handle, slot, &write_row);
             }
         }
     }
 
-    /// Forwards a row to the topic's members, and copies them to the entry's routes if they fit.
     #[inline(never)]
     fn forward_by_topic(
         &mut self,
         publisher: u16,
         handle: u32,
-        entry: &mut Entry,
+        slot: u8,
         write_row: impl Fn(&mut RowWriter, u32, u8),
     ) {
         let details = &self.tables[usize::from(publisher)].details[handle];
-        let slot = entry.slot;
-        let mut route_count = 0;
-        entry.route_sessions.fill(publisher);
-        for member in &self.topics[details.topic as usize].members {
-            let (session, handle) = (member.session, member.handle);
-            if session == publisher || !details.is_visible(self.tables[usize::from(session)].tenant)
-            {
-                continue;
-            }
-            (self.outboxes).deliver_row(session, handle, slot, |writer| {
-                write_row(writer, handle, slot)
-            });
-            if route_count < INLINE_ROUTE_COUNT {
-                entry.route_sessions[route_count] = session;
-                entry.route_handles[route_count] = handle;
-            }
-            route_count += 1;
-        }
-        if route_count <= INLINE_ROUTE_COUNT {
-            entry.state = EntryState::InlineRoutes;
+        let topic = &self.topics[details.topic as usize];
+        for member in iter_subscribers(&self.tables, topic, publisher, handle) {
+            (self.outboxes).deliver_row(member.session, member.handle, slot, &write_row);
         }
     }
 }
