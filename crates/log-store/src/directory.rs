@@ -86,9 +86,11 @@ impl Directory {
 
     pub(crate) fn remove_file(&self, id: FileId) -> Result<(), StoreError> {
         let path = self.get_path(id);
-        self.file_system
-            .remove_file(&path)
-            .map_err(|error| StoreError::from_io("remove", &path, error))?;
+        if let Err(error) = self.file_system.remove_file(&path)
+            && error.kind() != std::io::ErrorKind::NotFound
+        {
+            return Err(StoreError::from_io("remove", &path, error));
+        }
         self.unregister_file(id);
         Ok(())
     }

@@ -146,3 +146,19 @@ fn missing_run_file_makes_the_open_unverified() {
         Verification::Unverified(UnverifiedReason::Corrupt(_))
     ));
 }
+
+#[test]
+fn missing_file_without_live_bytes_is_harmless() {
+    let mut fixture = Fixture::with_steps(0, 0);
+    fixture.append_bytes(0..2, 100);
+    fixture
+        .get_store()
+        .compactor
+        .lock()
+        .write_checkpoint(&Default::default())
+        .unwrap();
+    edit_files(&fixture, |files| {
+        files.retain(|name, _| !name.ends_with(".log"))
+    });
+    fixture.assert_verified_restart();
+}
