@@ -37,15 +37,34 @@ fn batches_between_the_calls_of_a_compaction_step_are_kept() {
         for _ in 0..40 {
             fixture.lock().write_random_batch().unwrap();
             let hook_fixture = fixture.clone();
-            file_system.set_sync_hook(Some(Box::new(move || {
+            file_system.set_hook(Some(Box::new(move || {
                 hook_fixture.lock().write_random_batch().unwrap()
             })));
             compactor.lock().run_step(Activity::Idle).unwrap();
-            file_system.set_sync_hook(None);
+            file_system.set_hook(None);
             fixture.lock().assert_content();
         }
         fixture.lock().assert_power_loss_recovery();
     }
+}
+
+#[test]
+fn file_is_not_removed_during_a_read() {
+    let mut fixture = Fixture::with_steps(0, 0);
+    fixture.append_bytes([1], 40_000);
+    let expected = fixture.model.timelines[&1.into()].data.clone();
+    let reader = fixture.get_store().create_reader();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    fixture.file_system.set_hook(Some(Box::new(move || {
+        if sender.send(()).is_ok() {
+            std::thread::sleep(Duration::from_millis(300));
+        }
+    })));
+    let read = std::thread::spawn(move || reader.read_range(1.into(), Lsn(0)..Lsn(40_000)));
+    receiver.into_iter().next().unwrap();
+    fixture.write_batch(vec![WriteOperation::Delete { timeline: 1.into() }]);
+    fixture.finish_compaction(Activity::Idle);
+    assert!(read.join().unwrap().unwrap() == expected);
 }
 
 #[test]

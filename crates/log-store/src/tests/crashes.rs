@@ -80,6 +80,17 @@ fn process_crash_at_every_call_restarts_verified_and_durable() {
 }
 
 #[test]
+fn power_loss_during_the_restart_after_a_crash_keeps_confirmed_batches() {
+    inject_at_every_index(Fault::Crash, |fixture| {
+        let sync_count = fixture.file_system.lock_disk().sync_count;
+        let successful_count = [0, 0, 0, 1, 2, 3][fixture.random.random_range(0..6)];
+        fixture.file_system.lock_disk().fault = Fault::SyncError(sync_count + successful_count);
+        fixture.restart_store().unwrap_err();
+        fixture.assert_power_loss_recovery();
+    });
+}
+
+#[test]
 fn unsynced_batch_that_an_unverified_open_returns_becomes_durable() {
     inject_at_every_index(Fault::Crash, |fixture| {
         fixture.settings.runtime_directory.push("empty");

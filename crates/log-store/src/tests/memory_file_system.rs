@@ -148,12 +148,12 @@ impl Disk {
     }
 }
 
-type SyncHook = Box<dyn FnMut() + Send>;
+type Hook = Box<dyn FnMut() + Send>;
 
 #[derive(Clone, Default)]
 pub(super) struct MemoryFileSystem {
     disk: Arc<Mutex<Disk>>,
-    sync_hook: Arc<Mutex<Option<SyncHook>>>,
+    hook: Arc<Mutex<Option<Hook>>>,
 }
 
 impl std::fmt::Debug for MemoryFileSystem {
@@ -163,9 +163,9 @@ impl std::fmt::Debug for MemoryFileSystem {
 }
 
 impl MemoryFileSystem {
-    /// Runs `hook` before each sync, except before the syncs that it causes itself.
-    pub(super) fn set_sync_hook(&self, hook: Option<SyncHook>) {
-        *self.sync_hook.lock() = hook;
+    /// Runs `hook` before each sync and prefetch, unless it is already running.
+    pub(super) fn set_hook(&self, hook: Option<Hook>) {
+        *self.hook.lock() = hook;
     }
 
     pub(super) fn lock_disk(&self) -> MutexGuard<'_, Disk> {
@@ -182,10 +182,14 @@ impl MemoryFileSystem {
         }
     }
 
-    fn begin_sync(&self) -> io::Result<MutexGuard<'_, Disk>> {
-        if let Some(Some(hook)) = self.sync_hook.try_lock().as_deref_mut() {
+    fn run_hook(&self) {
+        if let Some(Some(hook)) = self.hook.try_lock().as_deref_mut() {
             hook();
         }
+    }
+
+    fn begin_sync(&self) -> io::Result<MutexGuard<'_, Disk>> {
+        self.run_hook();
         let mut disk = self.begin_call()?;
         disk.sync_count += 1;
         match disk.fault {
@@ -311,6 +315,7 @@ impl File for MemoryFile {
     }
 
     fn prefetch_range(&self, _: u64, _: u64) -> io::Result<()> {
+        self.file_system.run_hook();
         Ok(())
     }
 }
