@@ -1,0 +1,10 @@
+//! Handwritten scenarios and a fixed set of random seeds. The checkers observe all of them.
+
+mod deletion;
+mod disk_pressure;
+mod recovery;
+mod scenario;
+mod seeds;
+mod streaming;
+mod trimming;
+mod uploads;

@@ -1,0 +1,129 @@
+use std::time::Duration;
+
+use walbroker_core::{Lsn, NodeId};
+use walbroker_simulation::*;
+
+use crate::scenario::*;
+
+fn cut_link(simulation: &mut Simulation, from: NodeId, to: NodeId) {
+    simulation.add_fault(Fault::Cut { from, to });
+}
+
+#[test]
+fn joining_replica_copies_the_best_log_and_not_the_highest_promise() {
+    for seed in 0..8 {
+        let (mut simulation, [first, second, shortest]) = (start_scenario(seed), MEMBERS);
+        for from in [WRITER, first, second] {
+            cut_link(&mut simulation, from, shortest);
+        }
+        let end_lsn = simulation.commit_bytes(500);
+        simulation.stop_node(WRITER, Shutdown::PowerLoss);
+        cut_link(&mut simulation, RIVAL_WRITER, first);
+        cut_link(&mut simulation, RIVAL_WRITER, second);
+        simulation.open_timeline(RIVAL_WRITER, TIMELINE);
+        simulation.run_seconds(1);
+        simulation.stop_node(RIVAL_WRITER, Shutdown::PowerLoss);
+        simulation.stop_node(first, Shutdown::PowerLoss);
+        simulation.begin_move(first);
+        simulation.wait_until(10, |simulation| {
+            simulation
+                .get_progress(SPARE_NODE, TIMELINE)
+                .is_some_and(|progress| progress.is_verified)
+        });
+        assert_eq!(simulation.get_disk_range(SPARE_NODE, TIMELINE).end, end_lsn);
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn vote_with_a_pending_sync_covers_the_unsynced_bytes() {
+    let mut simulation = start_scenario(0);
+    cut_link(&mut simulation, WRITER, MEMBERS[2]);
+    cut_link(&mut simulation, RIVAL_WRITER, MEMBERS[0]);
+    simulation.add_fault(Fault::DiskStall(MEMBERS[1]));
+    simulation.append_bytes(WRITER, TIMELINE, 100);
+    simulation.open_timeline(RIVAL_WRITER, TIMELINE);
+    simulation.run_for(Duration::from_millis(500));
+    simulation.remove_fault(Fault::DiskStall(MEMBERS[1]));
+    simulation.wait_until(5, |simulation| simulation.get_count("writer.Opened") == 2);
+    assert_eq!(simulation.get_count("writer.Committed"), 1);
+    simulation.append_bytes(RIVAL_WRITER, TIMELINE, 50);
+    simulation.wait_until(5, |simulation| {
+        simulation.get_committed_lsn(TIMELINE) == Lsn(150)
+    });
+    simulation.check_recovery();
+}
+
+#[test]
+fn repeated_election_announcement_truncates_nothing() {
+    let mut simulation = start_scenario(0);
+    for node in MEMBERS {
+        simulation.commit_bytes(100);
+        simulation.restart_node(node, Shutdown::Crash);
+        simulation.run_seconds(2);
+    }
+    simulation.check_convergence();
+    assert_eq!(simulation.get_count("disk.truncate"), 0);
+}
+
+#[test]
+fn acknowledged_bytes_survive_an_election_that_misses_any_replica() {
+    for seed in 0..24 {
+        let mut simulation = start_scenario(seed);
+        cut_link(&mut simulation, RIVAL_WRITER, MEMBERS[seed as usize % 3]);
+        simulation.open_timeline(RIVAL_WRITER, TIMELINE);
+        for _ in 0..200 {
+            simulation.append_bytes(WRITER, TIMELINE, 10);
+            simulation.append_bytes(RIVAL_WRITER, TIMELINE, 10);
+            simulation.run_for(Duration::from_millis(1));
+        }
+        assert_eq!(simulation.get_count("writer.Fenced"), 1);
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn lost_disk_does_not_readmit_a_fenced_writer() {
+    for loss in [DiskLoss::Wipe, DiskLoss::Restore] {
+        let (mut simulation, [fenced, lost, unfenced]) = (start_scenario(0), MEMBERS);
+        simulation.commit_bytes(100);
+        simulation.snapshot_disk(lost);
+        simulation.stop_node(BROKER, Shutdown::Crash);
+        simulation.stop_node(PAGE_SERVER, Shutdown::Crash);
+        cut_link(&mut simulation, RIVAL_WRITER, unfenced);
+        simulation.open_timeline(RIVAL_WRITER, TIMELINE);
+        simulation.wait_until(5, |simulation| simulation.get_count("writer.Opened") == 2);
+        simulation.add_fault(Fault::Pause(RIVAL_WRITER));
+        simulation.add_fault(Fault::Isolation(fenced));
+        assert!(simulation.lose_disk(lost, loss));
+        simulation.start_node(lost);
+        simulation.append_bytes(WRITER, TIMELINE, 100);
+        simulation.run_seconds(60);
+        assert_eq!(simulation.get_disk_range(unfenced, TIMELINE).end, Lsn(200));
+        assert_eq!(simulation.get_committed_lsn(TIMELINE), Lsn(100));
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn unannounced_commit_is_delivered_and_its_writer_continues() {
+    for seed in 0..16 {
+        let mut simulation = start_scenario(seed);
+        for node in MEMBERS {
+            simulation.add_fault(Fault::Delay(node, Duration::from_millis(150)));
+        }
+        simulation.append_bytes(WRITER, TIMELINE, 100);
+        simulation.run_for(Duration::from_millis(50));
+        MEMBERS
+            .into_iter()
+            .for_each(|node| cut_link(&mut simulation, WRITER, node));
+        simulation.wait_until(1, |simulation| {
+            simulation.get_count("writer.Committed") == 1
+        });
+        simulation.wait_for_delivery();
+        assert!(simulation.get_count("event.TailRecovered") > 0);
+        simulation.heal_fleet();
+        simulation.commit_bytes(100);
+        simulation.check_convergence();
+    }
+}

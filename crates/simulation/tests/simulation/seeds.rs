@@ -1,0 +1,74 @@
+use walbroker_simulation::{run_seed, run_seeds};
+
+const THREAD_COUNT: usize = 2;
+
+/// The rare paths that the fixed seeds must reach.
+const REQUIRED_PATHS: &[&str] = &[
+    "catalog.AbortMove",
+    "catalog.DeleteTimeline",
+    "catalog.FinishMove",
+    "consumer.Fenced",
+    "deadline.delivery",
+    "deadline.upload",
+    "disk.reset",
+    "disk.truncate",
+    "event.Offloaded",
+    "event.TailRecovered",
+    "event.Verified",
+    "fault.Corruption",
+    "fault.Restore",
+    "fault.Wipe",
+    "fault.dead_node_replaced",
+    "fault.drained",
+    "fault.fleet_power_loss",
+    "lease.takeover",
+    "read.Segment",
+    "read.Tail",
+    "refusal.Behind",
+    "refusal.LsnGap",
+    "refusal.StaleEpoch",
+    "refusal.StaleMembership",
+    "session.StaleGeneration",
+    "source.Draining",
+    "source.Lagging",
+    "source.Membership",
+    "source.Silent",
+    "store.duplicate_upload",
+    "store.fenced_checkpoint",
+    "store.write_after_failure",
+    "writer.Blocked",
+    "writer.Fenced",
+];
+
+/// Seeds beyond the fixed set that have failed. `journal/simulation.md` gives the causes.
+const REGRESSION_SEEDS: &[u64] = &[
+    1549, 1594, 2042, 3101, 4436, 4640, 5054, 5487, 5542, 6748, 7532, 9018, 11289, 16096, 19205,
+    19514, 20098, 20482, 21736, 23713, 26428,
+];
+
+#[test]
+fn fixed_seeds_pass_and_reach_the_rare_paths() {
+    let results = run_seeds(&Vec::from_iter(0..1000), THREAD_COUNT);
+    assert!(results.failures.is_empty(), "{:#?}", results.failures);
+    for path in REQUIRED_PATHS {
+        assert!(
+            results.coverage.get_count(path) > 0,
+            "no seed reached {path}"
+        );
+    }
+}
+
+#[test]
+fn regression_seeds_pass() {
+    let failures = run_seeds(REGRESSION_SEEDS, THREAD_COUNT).failures;
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn seed_reproduces_its_run() {
+    for seed in 0..16 {
+        let coverage = run_seed(seed, false);
+        assert_eq!(coverage, run_seed(seed, false));
+        assert_ne!(coverage, run_seed(seed + 16, false));
+    }
+}

@@ -1,0 +1,101 @@
+use std::time::Duration;
+
+use walbroker_simulation::*;
+
+use crate::scenario::*;
+
+#[test]
+fn delayed_reports_change_no_source() {
+    let mut simulation = start_scenario(0);
+    for millis in [0, 300, 1500] {
+        let fault = Fault::Delay(BROKER, Duration::from_millis(millis));
+        simulation.add_fault(fault);
+        for _ in 0..1000 {
+            simulation.append_bytes(WRITER, TIMELINE, 300);
+            simulation.run_for(Duration::from_millis(5));
+        }
+        simulation.remove_fault(fault);
+    }
+    simulation.check_convergence();
+    assert_eq!(simulation.get_count("consumer.SourceChanged"), 1);
+}
+
+#[test]
+fn any_source_serves_again_after_minutes_of_outage() {
+    for restored in MEMBERS {
+        let mut simulation = start_scenario(0);
+        for from in MEMBERS {
+            simulation.add_fault(Fault::Cut {
+                from,
+                to: PAGE_SERVER,
+            });
+        }
+        simulation.commit_bytes(100);
+        simulation.run_seconds(300);
+        simulation.remove_fault(Fault::Cut {
+            from: restored,
+            to: PAGE_SERVER,
+        });
+        simulation.wait_for_delivery();
+        simulation.run_seconds(60);
+        assert_eq!(simulation.get_source(TIMELINE), Some(restored));
+        assert_eq!(simulation.get_count("consumer.SourceChanged"), 2);
+    }
+}
+
+#[test]
+fn failed_source_is_replaced_while_the_subscription_is_silent() {
+    let build_faults: [fn(_) -> _; 3] = [Fault::Pause, Fault::DiskStall, |to| Fault::Cut {
+        from: WRITER,
+        to,
+    }];
+    for build_fault in build_faults {
+        let mut simulation = start_scenario(0);
+        let source = simulation.get_source(TIMELINE).unwrap();
+        for to in [PAGE_SERVER, source] {
+            simulation.add_fault(Fault::Cut { from: BROKER, to });
+        }
+        simulation.add_fault(build_fault(source));
+        simulation.commit_bytes(100);
+        simulation.wait_for_delivery();
+        assert_ne!(simulation.get_source(TIMELINE), Some(source));
+        simulation.commit_bytes(SEGMENT_BYTES);
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn silent_source_stalls_delivery_for_under_400_ms() {
+    for seed in 0..16 {
+        let mut simulation = start_scenario(seed);
+        simulation.stop_node(BROKER, Shutdown::PowerLoss);
+        let end_lsn = simulation.commit_bytes(100) + 100;
+        simulation.add_fault(Fault::Isolation(simulation.get_source(TIMELINE).unwrap()));
+        simulation.append_bytes(WRITER, TIMELINE, 100);
+        simulation.run_for(Duration::from_millis(400));
+        assert_eq!(simulation.get_applied_lsn(TIMELINE), Some(end_lsn));
+    }
+}
+
+#[test]
+fn broker_restart_moves_no_stream_and_no_lease() {
+    let mut simulation = start_scenario(0);
+    for shutdown in [Shutdown::Crash, Shutdown::PowerLoss] {
+        simulation.stop_node(BROKER, shutdown);
+        for _ in 0..300 {
+            simulation.commit_bytes(100);
+        }
+        simulation.check_recovery();
+    }
+    assert_eq!(simulation.get_count("consumer.SourceChanged"), 1);
+    assert_eq!(simulation.get_count("lease.takeover"), 0);
+}
+
+#[test]
+fn draining_source_hands_over_before_it_exits() {
+    let mut simulation = start_scenario(0);
+    let source = simulation.get_source(TIMELINE).unwrap();
+    simulation.drain_node(source);
+    simulation.wait_until(1, |simulation| simulation.is_drained(source));
+    assert_eq!(simulation.get_count("source.Draining"), 1);
+}

@@ -1,0 +1,119 @@
+use std::time::Duration;
+
+use walbroker_core::{Lsn, SegmentIndex};
+use walbroker_simulation::*;
+
+use crate::scenario::*;
+
+#[test]
+fn lease_leaves_a_live_holder_that_cannot_upload() {
+    for fault in [
+        Fault::Store(MEMBERS[0], StoreFault::Refusal),
+        Fault::DiskStall(MEMBERS[0]),
+    ] {
+        let mut simulation = start_scenario(0);
+        simulation.add_fault(fault);
+        let end_lsn = simulation.commit_bytes(SEGMENT_BYTES);
+        simulation.wait_for_upload(end_lsn);
+        simulation.check_recovery();
+        assert_eq!(simulation.get_count("lease.takeover"), 1);
+    }
+}
+
+#[test]
+fn lease_stays_through_an_idle_outage_and_a_store_outage() {
+    let mut simulation = start_scenario(0);
+    simulation.stop_node(MEMBERS[0], Shutdown::Crash);
+    simulation.commit_bytes(10);
+    simulation.run_seconds(60);
+    simulation.check_recovery();
+    simulation.impair_member_uploads(StoreFault::Refusal);
+    simulation.commit_bytes(SEGMENT_BYTES);
+    simulation.run_seconds(60);
+    simulation.check_recovery();
+    assert_eq!(simulation.get_count("lease.takeover"), 0);
+}
+
+#[test]
+fn overlapping_uploads_store_one_content_in_either_order() {
+    for latencies in [[20, 1, 1], [10, 9, 9]] {
+        let mut simulation = start_scenario(0);
+        for (node, seconds) in MEMBERS.into_iter().zip(latencies) {
+            simulation.add_fault(Fault::Store(
+                node,
+                StoreFault::Latency(Duration::from_secs(seconds)),
+            ));
+        }
+        simulation.commit_bytes(SEGMENT_BYTES);
+        simulation.wait_until(1, |simulation| {
+            simulation.get_count("event.UploadStarted") == 1
+        });
+        simulation.add_fault(Fault::Pause(MEMBERS[0]));
+        simulation.wait_until(30, |simulation| {
+            simulation.get_count("store.duplicate_upload") == 1
+        });
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn only_complete_segments_are_uploaded_at_a_boundary() {
+    for (byte_count, segment_count) in [
+        (SEGMENT_BYTES - 1, 0),
+        (SEGMENT_BYTES, 1),
+        (SEGMENT_BYTES + 1, 1),
+    ] {
+        let mut simulation = start_scenario(0);
+        simulation.commit_bytes(byte_count);
+        simulation.run_seconds(30);
+        assert_eq!(simulation.get_count("event.UploadStarted"), segment_count);
+        assert_eq!(
+            simulation.get_stored_lsn(TIMELINE),
+            Lsn(segment_count * SEGMENT_BYTES)
+        );
+    }
+}
+
+#[test]
+fn holder_without_the_log_skips_no_segment() {
+    let mut simulation = start_scenario(0);
+    simulation.impair_member_uploads(StoreFault::Refusal);
+    simulation.commit_bytes(3 * SEGMENT_BYTES);
+    assert!(simulation.lose_disk(MEMBERS[0], DiskLoss::Wipe));
+    simulation.add_fault(Fault::Pause(MEMBERS[1]));
+    simulation.add_fault(Fault::Pause(MEMBERS[2]));
+    simulation.remove_fault(Fault::Store(MEMBERS[0], StoreFault::Refusal));
+    simulation.start_node(MEMBERS[0]);
+    let upload_count = simulation.get_count("event.UploadStarted");
+    simulation.run_seconds(60);
+    assert_eq!(simulation.get_count("event.UploadStarted"), upload_count);
+    simulation.check_recovery();
+}
+
+#[test]
+fn unconfirmed_upload_causes_no_trim() {
+    for (fault, stored_lsn) in [
+        (StoreFault::Refusal, 0),
+        (StoreFault::LostReply, SEGMENT_BYTES),
+    ] {
+        let mut simulation = start_scenario(0);
+        simulation.impair_member_uploads(fault);
+        simulation.commit_bytes(SEGMENT_BYTES);
+        simulation.run_seconds(30);
+        assert_eq!(simulation.get_stored_lsn(TIMELINE), Lsn(stored_lsn));
+        assert_eq!(simulation.get_trimmed_lsn(), Lsn(0));
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn wrong_stored_segment_stops_trimming_until_it_is_removed() {
+    let mut simulation = start_scenario(0);
+    simulation.corrupt_segment(TIMELINE, SegmentIndex(0));
+    simulation.commit_bytes(2 * SEGMENT_BYTES);
+    simulation.run_seconds(60);
+    assert!(simulation.get_count("event.AlarmRaised") > 0);
+    assert_eq!(simulation.get_trimmed_lsn(), Lsn(0));
+    simulation.delete_segment(TIMELINE, SegmentIndex(0));
+    simulation.check_recovery();
+}
