@@ -10,6 +10,8 @@ mod model;
 mod resources;
 mod summary;
 mod tally;
+#[cfg(test)]
+mod tests;
 mod timeline;
 mod violation;
 mod windows;

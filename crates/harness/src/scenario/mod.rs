@@ -5,6 +5,8 @@ mod format;
 mod parse;
 mod schedule;
 mod target;
+#[cfg(test)]
+mod tests;
 
 pub use fault::{Direction, Fault, FaultKind, RandomFaults};
 pub use format::{

@@ -72,14 +72,21 @@ impl TimelineCheck<'_> {
 
     pub(super) fn check_append_failures(&mut self) {
         let allow_refusal = self.run.plan.get_class(self.plan).allow_refusal;
-        for (time, failure) in &self.evidence.append_failures {
+        let failures = &self.evidence.append_failures;
+        let was_refused = failures
+            .iter()
+            .any(|(_, failure)| failure.cause == FailureCause::Refused);
+        for (time, failure) in failures {
             if self.is_deleted_at(*time) {
                 continue;
             }
             let (count, is_allowed) = match failure.cause {
                 FailureCause::Abandoned => continue,
                 FailureCause::Refused => (Count::RefusedRecords, allow_refusal),
-                FailureCause::Overflow if allow_refusal => (Count::RefusedRecords, true),
+                // A retention limit first slows a timeline, which fills its writer's buffer.
+                FailureCause::Overflow if allow_refusal && was_refused => {
+                    (Count::RefusedRecords, true)
+                }
                 FailureCause::Overflow => (
                     Count::FailedRecords,
                     self.windows.overlaps_fault(&(*time..*time)),

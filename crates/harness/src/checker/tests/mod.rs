@@ -1,0 +1,58 @@
+//! Shows that the checker accepts a flawless run and detects each way of breaking it.
+
+mod fixture;
+mod metrics;
+mod violations;
+
+use std::ops::Range;
+
+use self::fixture::{SECOND, START_TIME, write_evidence};
+use super::evidence::Evidence;
+use super::loader::load_evidence;
+use crate::history::{Micros, RunEvent};
+use crate::scenario::{FaultKind, Target};
+
+fn create_evidence() -> Evidence {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario_text = r#"
+        duration = "60s"
+        fleet = { log_nodes = 3, page_servers = 1, segment_size = "4KiB", disk_budget = "32MiB" }
+        classes.all.count = 3"#;
+    write_evidence(directory.path(), scenario_text);
+    load_evidence(directory.path(), &[]).unwrap()
+}
+
+/// Returns the time `seconds` after the start of the load.
+fn get_time_at(seconds: u64) -> Micros {
+    START_TIME + seconds * SECOND
+}
+
+fn add_fault(evidence: &mut Evidence, kind: FaultKind, target: &str, seconds: Range<u64>) {
+    let id = evidence.run_events.len() as u64;
+    let processes = evidence
+        .plan
+        .scenario
+        .resolve_targets(&[Target::try_from(target.to_owned()).unwrap()]);
+    evidence.run_events.extend([
+        (
+            get_time_at(seconds.start),
+            RunEvent::FaultStarted {
+                id,
+                kind,
+                processes,
+            },
+        ),
+        (get_time_at(seconds.end), RunEvent::FaultHealed { id }),
+    ]);
+}
+
+/// Makes the first timeline's page server apply nothing during `seconds`.
+fn stall_delivery(evidence: &mut Evidence, seconds: Range<u64>) {
+    let chunks = evidence.timelines[0]
+        .streams
+        .iter_mut()
+        .flat_map(|stream| &mut stream.chunks);
+    for chunk in chunks.filter(|chunk| get_time_at(seconds.start) <= chunk.time) {
+        chunk.time = chunk.time.max(get_time_at(seconds.end));
+    }
+}
