@@ -12,6 +12,7 @@ mod demo;
 mod deployment;
 mod fleet_changes;
 mod main_job;
+mod scenarios;
 pub mod support;
 
 mod log_client;

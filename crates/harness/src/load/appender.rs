@@ -179,6 +179,12 @@ impl<'a> Appender<'a> {
                 self.outstanding_count += 1;
                 return;
             }
+            // The timeline failed right after it opened. The event that follows says why.
+            Err(ClientError::NotOpen(_)) => {
+                state.records.push_back((due_time, record_end));
+                self.outstanding_count += 1;
+                return;
+            }
             Err(ClientError::BufferFull(_)) => FailureCause::Overflow,
             Err(ClientError::Refused {
                 refusal: Refusal::RetentionExceeded { .. },

@@ -101,6 +101,9 @@ impl Injector<'_> {
         if kind.is_link_fault() {
             self.get_links().remove_fault(id)?;
         }
+        if let Some(fault) = effect.store_fault {
+            self.get_store().remove_fault(fault);
+        }
         match kind {
             FaultKind::Kill {}
             | FaultKind::Restart {}
@@ -123,10 +126,11 @@ impl Injector<'_> {
             FaultKind::StallFsync {} => self.set_sync_stalled(processes, false),
             FaultKind::ClockJump { .. } => self.set_clock_offset(processes, 0),
             FaultKind::RivalWriter {} => sleep(RIVALRY_PERIOD).await,
-            _ => effect
-                .store_fault
-                .into_iter()
-                .for_each(|fault| self.get_store().remove_fault(fault)),
+            // The fault lasts until its last request has taken effect.
+            FaultKind::StoreLatency { delay } | FaultKind::StoreLatePut { delay } => {
+                sleep(*delay).await
+            }
+            _ => {}
         }
         Ok(())
     }

@@ -64,12 +64,7 @@ impl Coordinator {
     pub(super) async fn read_back_timelines(&self) -> Result<()> {
         self.report_progress("waiting for the fleet to converge");
         let store = self.client.get_catalog_client().get_store();
-        self.wait_with_deadline(
-            "deleting the segments of deleted timelines",
-            self.wait_for_segment_deletion(store),
-        )
-        .await
-        .transpose()?;
+
         let task_count = std::thread::available_parallelism()?
             .get()
             .min(MAX_TASK_COUNT);
@@ -98,7 +93,7 @@ impl Coordinator {
         }
         let tasks = try_join_all(waits).await?;
         self.report_progress("reading everything back");
-        let segments = self.list_segments(store).await?;
+        let segments = self.list_final_segments(store).await?;
         let reads = tasks
             .into_iter()
             .enumerate()
@@ -124,15 +119,22 @@ impl Coordinator {
             .collect())
     }
 
-    async fn wait_for_segment_deletion(&self, store: &RemoteStore) -> Result<()> {
-        let catalog = self.client.get_catalog_client().refresh_catalog().await?;
+    /// Lists the segments once those of deleted timelines are gone, or at the deadline.
+    async fn list_final_segments(
+        &self,
+        store: &RemoteStore,
+    ) -> Result<Vec<(TimelineIndex, SegmentIndex)>> {
+        let catalog = self.client.get_catalog_client().get_catalog();
         let is_deleted = |&(index, _): &(TimelineIndex, _)| {
             catalog.is_deleted(self.plan.timelines[index as usize].id)
         };
-        while self.list_segments(store).await?.iter().any(is_deleted) {
+        loop {
+            let segments = self.list_segments(store).await?;
+            if !segments.iter().any(is_deleted) || self.get_deadline() < get_time() {
+                return Ok(segments);
+            }
             sleep(RETRY_INTERVAL).await;
         }
-        Ok(())
     }
 
     pub(super) async fn measure_store(&self) -> Result<StoreUsage> {
