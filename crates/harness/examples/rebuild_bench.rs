@@ -45,7 +45,10 @@ async fn main() -> anyhow::Result<()> {
     let rebuild_start = Instant::now();
     cluster.start_node(REBUILT_NODE).await?;
     let node = cluster.get_node(REBUILT_NODE);
-    while node.fetch_metric("walbroker_log_node_replicas").await? < REPLICA_COUNT.into()
+    while node
+        .fetch_metric("walbroker_log_node_retained_bytes")
+        .await?
+        == 0.0
         || node
             .fetch_metric("walbroker_log_node_unverified_replicas")
             .await?

@@ -23,6 +23,11 @@ pub enum StoreError {
     },
     #[error("the object store request for {key} exceeded its timeout of {timeout:.1?}")]
     Timeout { key: String, timeout: Duration },
+    #[error("permission denied by the object store for {key}: {cause}")]
+    PermissionDenied {
+        key: String,
+        cause: Box<object_store::Error>,
+    },
     #[error("object {key} does not exist")]
     NotFound { key: String },
     #[error("the object store reported a conflict for {key} and stored nothing")]
@@ -80,6 +85,11 @@ impl StoreError {
         match cause {
             object_store::Error::NotFound { .. } => Self::NotFound { key },
             object_store::Error::AlreadyExists { .. } => Self::Conflict { key },
+            object_store::Error::PermissionDenied { .. }
+            | object_store::Error::Unauthenticated { .. } => Self::PermissionDenied {
+                key,
+                cause: Box::new(cause),
+            },
             cause => Self::Request {
                 key,
                 cause: Box::new(cause),

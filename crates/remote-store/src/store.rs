@@ -183,23 +183,35 @@ impl RemoteStore {
         if self.shared.directory.is_none() {
             options.attributes = attributes;
         }
-        let put_error = match self.send_put(key, data.clone(), options).await {
-            Ok(()) => return Ok(CreateOutcome::Created),
-            Err(error @ StoreError::Timeout { .. }) => return Err(error),
-            Err(error) => error,
-        };
-        // A conflict may be a 409 that stored nothing, and a failed request may have stored the
-        // object, so only the stored content decides.
-        match self.read_object(key).await {
-            Ok(Some(stored)) if stored == data => {
-                self.sync_directory_entry(key).await?;
-                Ok(CreateOutcome::AlreadyStored)
+        let mut retry_count = 0;
+        loop {
+            let put_error = match self.send_put(key, data.clone(), options.clone()).await {
+                Ok(()) => return Ok(CreateOutcome::Created),
+                Err(error @ StoreError::Timeout { .. }) => return Err(error),
+                Err(error) => error,
+            };
+            // A conflict may be a 409 that stored nothing, and a failed request may have stored the
+            // object, so only the stored content decides.
+            match self.read_object(key).await {
+                Ok(Some(stored)) if stored == data => {
+                    self.sync_directory_entry(key).await?;
+                    return Ok(CreateOutcome::AlreadyStored);
+                }
+                Ok(Some(_)) => {
+                    return Err(StoreError::Mismatch {
+                        key: key.to_owned(),
+                    });
+                }
+                // MinIO closes its connection after a 412, which interrupts the pool's next request,
+                // and `object_store` does not repeat an interrupted conditional PUT.
+                Ok(None) if is_interrupted(&put_error) && retry_count < MAX_INTERRUPTED_RETRIES => {
+                    retry_count += 1
+                }
+                Err(read_error) if matches!(put_error, StoreError::Conflict { .. }) => {
+                    return Err(read_error);
+                }
+                Ok(None) | Err(_) => return Err(put_error),
             }
-            Ok(Some(_)) => Err(StoreError::Mismatch {
-                key: key.to_owned(),
-            }),
-            Err(read_error) if matches!(put_error, StoreError::Conflict { .. }) => Err(read_error),
-            Ok(None) | Err(_) => Err(put_error),
         }
     }
 
@@ -221,22 +233,7 @@ impl RemoteStore {
         options: PutOptions,
     ) -> Result<(), StoreError> {
         let (path, byte_count) = (Path::from(key), data.len() as u64);
-        // MinIO closes its connection after a 412, which interrupts the next request from the pool.
-        // `object_store` does not repeat an interrupted conditional PUT, but here content decides.
-        let request = async {
-            let send_request = || {
-                self.shared
-                    .backend
-                    .put_opts(&path, data.clone().into(), options.clone())
-            };
-            for _ in 0..MAX_INTERRUPTED_RETRIES {
-                match send_request().await {
-                    Err(error) if is_interrupted(&error) => {}
-                    result => return result,
-                }
-            }
-            send_request().await
-        };
+        let request = self.shared.backend.put_opts(&path, data.into(), options);
         match self.await_request(key, byte_count, request).await {
             Err(StoreError::NotFound { .. }) => Err(StoreError::InvalidSettings(format!(
                 "the bucket of store {} does not exist",
@@ -363,8 +360,11 @@ impl RemoteStore {
     }
 }
 
-fn is_interrupted(error: &(dyn Error + 'static)) -> bool {
-    std::iter::successors(Some(error), |&error| error.source())
+fn is_interrupted(error: &StoreError) -> bool {
+    let StoreError::Request { cause, .. } = error else {
+        return false;
+    };
+    std::iter::successors(cause.source(), |&error| error.source())
         .filter_map(|error| error.downcast_ref::<HttpError>())
         .any(|error| error.kind() == HttpErrorKind::Interrupted)
 }

@@ -30,6 +30,8 @@ pub(crate) enum NodeCommand {
         selection: NodeSelection,
         #[command(flatten)]
         catalog: CatalogArguments,
+        #[command(flatten)]
+        transport: TransportSettings,
     },
 }
 
@@ -94,7 +96,12 @@ pub(crate) async fn run_node_command(command: NodeCommand) -> anyhow::Result<()>
             &arguments.open_client().await?.get_catalog(),
             arguments.output,
         ),
-        NodeCommand::Activate { selection, catalog } => {
+        NodeCommand::Activate {
+            selection,
+            catalog,
+            transport,
+        } => {
+            Transport::new(&transport)?.require_administrator()?;
             let client = catalog.open_client().await?;
             let nodes = selection.resolve_nodes(&client.get_catalog())?;
             client.set_node_states(&nodes, NodeState::Active).await?;
@@ -142,11 +149,9 @@ impl MoveArguments {
                 .context("--max-rate must be above 0")?,
             stall_timeout: *self.stall_timeout,
         };
-        Ok(FleetClient::new(
-            Transport::new(&self.transport)?,
-            catalog,
-            limits,
-        ))
+        let transport = Transport::new(&self.transport)?;
+        transport.require_administrator()?;
+        Ok(FleetClient::new(transport, catalog, limits))
     }
 }
 

@@ -15,7 +15,7 @@ use crate::history::{Manifest, RunEvent};
 use crate::scenario::{ProcessId, Role, apply_overrides};
 
 /// Offers the scenario's load on new timelines of the cluster that `client` reaches, and reads them
-/// back. `settings.directory` is the evidence directory. No fault is injected.
+/// back. `settings.directory` is the evidence directory. Faults and changes are not run.
 pub async fn run_load(settings: RunSettings, client: ClientSettings) -> Result<()> {
     let directory = &settings.directory;
     std::fs::create_dir_all(directory)

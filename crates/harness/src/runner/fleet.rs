@@ -124,6 +124,9 @@ impl LocalFleet {
             log_tail,
         } in exits
         {
+            if coordinator.is_removed(to_process_id(name)) {
+                continue;
+            }
             coordinator.record_unplanned_exit(
                 to_process_id(name),
                 format!("{status}; the end of its log:\n{log_tail}"),

@@ -7,7 +7,7 @@ use anyhow::Result;
 use futures::future::{join_all, try_join_all};
 use tokio::sync::Mutex;
 
-use super::coordinator::Coordinator;
+use super::coordinator::{Coordinator, wait_until};
 use super::fleet::LocalFleet;
 use super::links::Links;
 use crate::faults::ProcessFaults;
@@ -176,11 +176,18 @@ impl<'a> Injector<'a> {
         guards
     }
 
-    async fn wait_until_serving(&self, processes: &[ProcessId]) {
+    pub(super) async fn wait_until_serving(&self, processes: &[ProcessId]) {
         let nodes = processes
             .iter()
             .filter(|process| process.role != Role::Writer);
-        join_all(nodes.map(|&process| self.fleet.get_node_mut(process).wait_until_ready())).await;
+        join_all(nodes.map(async |&process| {
+            let readiness = self.fleet.get_node_mut(process).wait_until_ready();
+            tokio::select! {
+                () = readiness => {}
+                () = wait_until(|| self.coordinator.is_removed(process)) => {}
+            }
+        }))
+        .await;
     }
 
     async fn observe_recovery(&self, id: u64, kind: &FaultKind, processes: &[ProcessId]) {

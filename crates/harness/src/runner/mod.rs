@@ -1,5 +1,6 @@
 //! Runs a scenario on real processes and records its evidence.
 
+mod changes;
 mod coordinator;
 mod effects;
 mod external;
@@ -90,8 +91,10 @@ pub async fn run_scenario(settings: RunSettings) -> Result<()> {
     let injector = Injector::install(&fleet, &coordinator)?;
     let run = async {
         (settings.report_progress)("starting the nodes");
-        start_nodes(&fleet, scenario.convergence_timeout).await?;
-        coordinator.run_load(injector.run_schedule()).await?;
+        start_nodes(&fleet, &scenario).await?;
+        let schedule =
+            async { tokio::try_join!(injector.run_schedule(), injector.run_changes()).map(drop) };
+        coordinator.run_load(schedule).await?;
         wait_for_reclamation(&fleet, &coordinator).await
     };
     let store_usage = tokio::select! {
@@ -109,13 +112,16 @@ pub async fn run_scenario(settings: RunSettings) -> Result<()> {
     Ok(())
 }
 
-async fn start_nodes(fleet: &LocalFleet, start_timeout: Duration) -> Result<()> {
+async fn start_nodes(fleet: &LocalFleet, scenario: &Scenario) -> Result<()> {
     let mut starts = Vec::new();
     for node in fleet.cluster.borrow_mut().iter_nodes_mut() {
+        if scenario.is_added_later(fleet::to_process_id(node.name)) {
+            continue;
+        }
         node.start_process()?;
         starts.push(node.wait_until_ready());
     }
-    timeout(start_timeout, join_all(starts))
+    timeout(scenario.convergence_timeout, join_all(starts))
         .await
         .map(drop)
         .context("the nodes did not start within convergence_timeout")

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
-use super::{Fault, RandomFaults};
+use super::{Fault, FleetChange, RandomFaults};
 
 /// A fleet, its load and its faults. Every time is relative to the start of the load.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -30,6 +30,7 @@ pub struct Scenario {
     pub load: LoadSettings,
     pub classes: BTreeMap<String, TimelineClass>,
     pub surges: Vec<Surge>,
+    pub changes: Vec<FleetChange>,
     pub faults: Vec<Fault>,
     pub random_faults: Option<RandomFaults>,
     /// Bounds on report keys. A value outside its bounds is a violation.
@@ -48,6 +49,7 @@ impl Default for Scenario {
             load: LoadSettings::default(),
             classes: BTreeMap::new(),
             surges: Vec::new(),
+            changes: Vec::new(),
             faults: Vec::new(),
             random_faults: None,
             expect: BTreeMap::new(),

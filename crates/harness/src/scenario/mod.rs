@@ -1,5 +1,6 @@
 //! The description of a run: its fleet, load and faults.
 
+mod change;
 mod fault;
 mod format;
 mod parse;
@@ -8,6 +9,7 @@ mod target;
 #[cfg(test)]
 mod tests;
 
+pub use change::{ChangeKind, FleetChange};
 pub use fault::{Direction, Fault, FaultKind, RandomFaults};
 pub use format::{
     Arrival, Bounds, Fleet, LoadSettings, RecordSize, Scenario, Surge, TimelineClass,

@@ -88,6 +88,11 @@ impl Scenario {
                 .validate_fault(fault)
                 .with_context(|| format!("invalid faults.{index}"))?;
         }
+        for (index, change) in scenario.changes.iter().enumerate() {
+            scenario
+                .validate_change(change)
+                .with_context(|| format!("invalid changes.{index}"))?;
+        }
         if let Some(settings) = &scenario.random_faults {
             validate_random_faults(settings).context("invalid random_faults")?;
         }

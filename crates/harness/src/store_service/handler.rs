@@ -24,8 +24,11 @@ use super::objects::ObjectTable;
 use super::record::RequestLog;
 use super::{BUCKET, RequestMethod, RequestOutcome, RequestRecord, StoreFault};
 
-/// A response with this status is not sent. The connection closes instead.
-pub(super) const LOST_REPLY_STATUS: StatusCode = StatusCode::BAD_GATEWAY;
+// `s3s` logs each 5xx response as an error, so injected faults pass through it with these statuses.
+/// Closes the connection instead of being sent.
+pub(super) const LOST_REPLY_STATUS: StatusCode = StatusCode::GONE;
+/// Is sent as 503.
+pub(super) const REFUSAL_STATUS: StatusCode = StatusCode::TOO_MANY_REQUESTS;
 const MAX_BODY_BYTES: usize = 1 << 30;
 /// S3's limit on the entries of one page of a listing.
 const MAX_PAGE_ENTRIES: i32 = 1000;
@@ -80,7 +83,7 @@ impl Exchange {
         }
         self.record.fault = deciding_fault.or(self.record.fault);
         match deciding_fault {
-            Some(StoreFault::Refusal) => Err(s3_error!(ServiceUnavailable)),
+            Some(StoreFault::Refusal) => Err(build_fault_error(REFUSAL_STATUS)),
             Some(StoreFault::Conflict) => Err(s3_error!(ConditionalRequestConflict)),
             _ => Ok(()),
         }
@@ -101,9 +104,7 @@ impl Exchange {
                 })),
                 _ => return operation(&mut self),
             }
-            let mut error = s3_error!(InternalError);
-            error.set_status_code(LOST_REPLY_STATUS);
-            Err(error)
+            Err(build_fault_error(LOST_REPLY_STATUS))
         });
         task.await.map_err(S3Error::internal_error)?
     }
@@ -239,6 +240,12 @@ fn run_file_io<T>(byte_count: u64, operation: impl FnOnce() -> io::Result<T>) ->
         tokio::task::block_in_place(operation)
     };
     result.map_err(S3Error::internal_error)
+}
+
+fn build_fault_error(status: StatusCode) -> S3Error {
+    let mut error = s3_error!(ServiceUnavailable);
+    error.set_status_code(status);
+    error
 }
 
 fn format_etag(content_hash: u64) -> ETag {

@@ -23,7 +23,7 @@ use tokio::runtime::Runtime;
 use walbroker_remote_store::{StoreCredentials, StoreSettings};
 
 pub use faults::{FaultId, FaultRule, StoreFault};
-use handler::{Handler, LOST_REPLY_STATUS, State};
+use handler::{Handler, LOST_REPLY_STATUS, REFUSAL_STATUS, State};
 pub use objects::ObjectSummary;
 pub use record::{RequestMethod, RequestOutcome, RequestRecord};
 
@@ -193,6 +193,10 @@ async fn serve_connection(stream: TcpStream, service: S3Service) -> io::Result<(
     stream.set_nodelay(true)?;
     let handle_request = async |request: hyper::Request<hyper::body::Incoming>| {
         match service.call(request.map(s3s::Body::from)).await {
+            Ok(mut response) if response.status() == REFUSAL_STATUS => {
+                *response.status_mut() = hyper::StatusCode::SERVICE_UNAVAILABLE;
+                Ok(response)
+            }
             Ok(response) if response.status() != LOST_REPLY_STATUS => Ok(response),
             // An error makes hyper close the connection without a reply.
             _ => Err(io::Error::from(io::ErrorKind::ConnectionAborted)),

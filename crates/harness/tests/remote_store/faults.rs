@@ -199,5 +199,6 @@ async fn wrong_secret_is_refused_and_stays_out_of_messages() {
     settings.credentials.as_mut().unwrap().secret_access_key = "wrong-secret".to_owned();
     let store = RemoteStore::open(&settings).unwrap();
     let error = upload_segment(&store).await.unwrap_err();
+    assert!(matches!(error, StoreError::PermissionDenied { .. }));
     assert!(!format!("{settings:?} {store:?} {error:?} {error}").contains("wrong-secret"));
 }

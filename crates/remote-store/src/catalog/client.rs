@@ -84,7 +84,10 @@ impl CatalogClient {
                     .expect_catalog(catalog.get_cluster_id(), catalog.get_version());
                 if let Ok(Err(error)) =
                     timeout(STARTUP_CHECK_TIMEOUT, shared.store.validate_store()).await
-                    && !error.is_transient()
+                    && matches!(
+                        error,
+                        StoreError::WrongStore { .. } | StoreError::NoConditionalWrites { .. }
+                    )
                 {
                     return Err(error);
                 }
