@@ -30,7 +30,7 @@ impl PageDelta {
             let mut merger = DeltaMerger::default();
             merger.add_delta(&self.encoded);
             self.encoded.clear();
-            merger.write_delta(&mut self.encoded);
+            merger.finish_delta(false, &mut self.encoded);
             // As much free space as content keeps the cost of merging constant per byte.
             self.encoded.reserve(self.encoded.len());
         }
@@ -78,27 +78,22 @@ impl DeltaMerger {
         }
     }
 
-    /// Returns the combined delta and resets the merger. `is_base` states that the page has no
-    /// older delta, which allows a page image if that is smaller.
-    pub fn take_delta(&mut self, is_base: bool) -> Vec<u8> {
-        let mut delta = Vec::new();
-        self.write_delta(&mut delta);
-        self.coverage.fill(0);
-        if is_base && delta.len() > PATCH_HEADER_BYTES + PAGE_SIZE {
-            self.page.fill(0);
-            apply_delta(&delta, &mut self.page);
-            delta.clear();
-            write_patch(&mut delta, 0, &self.page);
-        }
-        delta
-    }
-
-    fn write_delta(&self, output: &mut Vec<u8>) {
+    /// Appends the combined delta to `output` and resets the merger. `is_base` states that the page
+    /// has no older delta, which allows a page image if that is smaller.
+    pub fn finish_delta(&mut self, is_base: bool, output: &mut Vec<u8>) {
+        let delta_start = output.len();
         let mut start = self.find_byte(0, true);
         while start < PAGE_SIZE {
             let end = self.find_byte(start, false);
             write_patch(output, start, &self.page[start..end]);
             start = self.find_byte(end, true);
+        }
+        self.coverage.fill(0);
+        if is_base && output.len() - delta_start > PATCH_HEADER_BYTES + PAGE_SIZE {
+            self.page.fill(0);
+            apply_delta(&output[delta_start..], &mut self.page);
+            output.truncate(delta_start);
+            write_patch(output, 0, &self.page);
         }
     }
 
@@ -174,12 +169,15 @@ mod tests {
             }
             let mut merger = DeltaMerger::default();
             merger.add_delta(delta.as_bytes());
-            for encoded in [delta.as_bytes(), &merger.take_delta(is_base)] {
+            let (mut merged, mut remainder) = (Vec::new(), Vec::new());
+            merger.finish_delta(is_base, &mut merged);
+            merger.finish_delta(is_base, &mut remainder);
+            for encoded in [delta.as_bytes(), &merged] {
                 let mut page = older_page;
                 apply_delta(encoded, &mut page);
                 prop_assert!(is_valid_delta(encoded) && page == expected);
             }
-            prop_assert!(merger.take_delta(is_base).is_empty());
+            prop_assert!(remainder.is_empty());
         }
     }
 
@@ -191,10 +189,9 @@ mod tests {
         }
         let mut merger = DeltaMerger::default();
         merger.add_delta(delta.as_bytes());
-        assert_eq!(
-            merger.take_delta(true)[PATCH_HEADER_BYTES..],
-            [9, 0].repeat(PAGE_SIZE / 2)
-        );
+        let mut image = Vec::new();
+        merger.finish_delta(true, &mut image);
+        assert_eq!(image[PATCH_HEADER_BYTES..], [9, 0].repeat(PAGE_SIZE / 2));
     }
 
     #[test]

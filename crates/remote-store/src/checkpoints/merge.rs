@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use walbroker_core::ShardId;
-use walbroker_core::page::DeltaMerger;
 
 use super::block::{Block, PageKey};
 use super::run::{BlockEntry, Run, RunId};
@@ -60,18 +59,11 @@ pub(super) struct RunMerger<'a> {
     shard: ShardId,
     /// Oldest first.
     cursors: Vec<RunCursor<'a>>,
-    /// Whether the shard has no older run.
-    is_base: bool,
-    delta_merger: Box<DeltaMerger>,
+    page_deltas: Vec<Bytes>,
 }
 
 impl<'a> RunMerger<'a> {
-    pub(super) fn new(
-        store: &'a RemoteStore,
-        shard: ShardId,
-        runs: &'a [Arc<Run>],
-        is_base: bool,
-    ) -> Self {
+    pub(super) fn new(store: &'a RemoteStore, shard: ShardId, runs: &'a [Arc<Run>]) -> Self {
         let cursors = runs.iter().map(|run| RunCursor {
             id: run.reference.id,
             unread_blocks: &run.index.blocks,
@@ -81,13 +73,12 @@ impl<'a> RunMerger<'a> {
             store,
             shard,
             cursors: cursors.collect(),
-            is_base,
-            delta_merger: Box::default(),
+            page_deltas: Vec::new(),
         }
     }
 
-    /// Returns the next page with the combination of its deltas.
-    pub(super) async fn read_page(&mut self) -> Result<Option<(PageKey, Bytes)>, StoreError> {
+    /// Returns the next page with its deltas, oldest first.
+    pub(super) async fn read_page(&mut self) -> Result<Option<(PageKey, &[Bytes])>, StoreError> {
         let max_bytes = READ_BUFFER_BYTES / self.cursors.len() as u64;
         for cursor in &mut self.cursors {
             while cursor.entries.is_empty() && !cursor.unread_blocks.is_empty() {
@@ -104,14 +95,12 @@ impl<'a> RunMerger<'a> {
         else {
             return Ok(None);
         };
+        self.page_deltas.clear();
         for cursor in &mut self.cursors {
             if let Some((_, delta)) = cursor.entries.pop_front_if(|(key, _)| *key == page) {
-                self.delta_merger.add_delta(&delta);
+                self.page_deltas.push(delta);
             }
         }
-        Ok(Some((
-            page,
-            self.delta_merger.take_delta(self.is_base).into(),
-        )))
+        Ok(Some((page, &self.page_deltas)))
     }
 }

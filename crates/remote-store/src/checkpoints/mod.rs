@@ -5,6 +5,7 @@
 //! may create N + 1 with other runs, so a successor that creates N + 1 first fences it.
 
 mod block;
+mod filter;
 mod manifest;
 mod merge;
 mod run;

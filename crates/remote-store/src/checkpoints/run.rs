@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use walbroker_core::page::ReplayPosition;
+use walbroker_core::page::{DeltaMerger, ReplayPosition};
 use walbroker_core::{ShardId, TimelineId};
 
 use super::block::{BLOCK_ENVELOPE, PageKey};
+use super::filter::PageFilter;
 use crate::envelope::Envelope;
 use crate::keys::CHECKPOINTS_PREFIX;
 use crate::{RemoteStore, StoreError};
@@ -17,7 +18,7 @@ pub(super) const INDEX_ENVELOPE: Envelope = Envelope {
     version: 1,
 };
 
-/// An uncached read transfers this much per run, and the index in memory is 0.2% of the data.
+/// An uncached read transfers this much per run, and the index in memory is under 1% of it.
 const BLOCK_BYTES: usize = 32 << 10;
 
 /// Bounds the memory of writing a run of any size.
@@ -67,6 +68,7 @@ pub(super) struct RunReference {
 pub(super) struct BlockEntry {
     first_page: PageKey,
     last_page: PageKey,
+    filter: PageFilter,
     pub(super) part: u32,
     pub(super) range: Range<u64>,
 }
@@ -96,7 +98,7 @@ impl RunIndex {
         let index = self.blocks.partition_point(|block| block.last_page < page);
         self.blocks
             .get(index)
-            .filter(|block| block.first_page <= page)
+            .filter(|block| block.first_page <= page && block.filter.may_contain(page))
     }
 }
 
@@ -132,8 +134,12 @@ pub(super) struct RunBuilder {
     shard: ShardId,
     id: RunId,
     index: RunIndex,
-    block_entries: Vec<(PageKey, Bytes)>,
-    block_bytes: usize,
+    /// Whether the shard has no older run.
+    is_base: bool,
+    merger: Box<DeltaMerger>,
+    /// The pages of the unfinished block, each with its range in `block_deltas`.
+    block_pages: Vec<(PageKey, Range<usize>)>,
+    block_deltas: Vec<u8>,
     part_number: u32,
     part_data: Vec<u8>,
 }
@@ -142,6 +148,7 @@ impl RunBuilder {
     pub(super) fn new<'a>(
         shard: ShardId,
         id: RunId,
+        is_base: bool,
         positions: impl Iterator<Item = &'a ReplayPosition>,
     ) -> Self {
         let timelines = positions.cloned().map(|position| TimelineEntry {
@@ -155,21 +162,30 @@ impl RunBuilder {
                 timelines: timelines.collect(),
                 blocks: Vec::new(),
             },
-            block_entries: Vec::new(),
-            block_bytes: 0,
+            is_base,
+            merger: Box::default(),
+            block_pages: Vec::new(),
+            block_deltas: Vec::new(),
             part_number: 0,
             part_data: Vec::new(),
         }
     }
 
-    /// Adds a page, unless its timeline has no position, and returns the part that it completes.
-    pub(super) fn add_page(&mut self, page: PageKey, delta: Bytes) -> Option<Part> {
+    /// Adds a page from its `deltas`, oldest first, unless its timeline has no position. Returns
+    /// the part that it completes.
+    pub(super) fn add_page(&mut self, page: PageKey, deltas: &[impl AsRef<[u8]>]) -> Option<Part> {
         let timeline_index = self.index.find_timeline_index(page.timeline)?;
-        let entry_bytes = size_of::<PageKey>() + delta.len();
+        for delta in deltas {
+            self.merger.add_delta(delta.as_ref());
+        }
+        let start = self.block_deltas.len();
+        self.merger
+            .finish_delta(self.is_base, &mut self.block_deltas);
+        let range = start..self.block_deltas.len();
+        let entry_bytes = size_of::<PageKey>() + range.len();
         self.index.timelines[timeline_index].byte_count += entry_bytes as u64;
-        self.block_bytes += entry_bytes;
-        self.block_entries.push((page, delta));
-        if self.block_bytes >= BLOCK_BYTES {
+        self.block_pages.push((page, range));
+        if self.block_deltas.len() + self.block_pages.len() * size_of::<PageKey>() >= BLOCK_BYTES {
             self.finish_block();
         }
         (self.part_data.len() >= PART_BYTES).then(|| self.take_part())
@@ -195,17 +211,27 @@ impl RunBuilder {
     }
 
     fn finish_block(&mut self) {
-        let entries = std::mem::take(&mut self.block_entries);
-        self.block_bytes = 0;
-        if let (Some(&(first_page, _)), Some(&(last_page, _))) = (entries.first(), entries.last()) {
-            let range = self.append_bytes(&BLOCK_ENVELOPE.encode_value(&entries));
-            self.index.blocks.push(BlockEntry {
-                first_page,
-                last_page,
-                part: self.part_number,
-                range,
-            });
-        }
+        let (Some(&(first_page, _)), Some(&(last_page, _))) =
+            (self.block_pages.first(), self.block_pages.last())
+        else {
+            return;
+        };
+        let deltas = Bytes::copy_from_slice(&self.block_deltas);
+        self.block_deltas.clear();
+        let entries: Vec<_> = self
+            .block_pages
+            .drain(..)
+            .map(|(page, range)| (page, deltas.slice(range)))
+            .collect();
+        let range = self.append_bytes(&BLOCK_ENVELOPE.encode_value(&entries));
+        let filter = PageFilter::new(entries.iter().map(|(page, _)| *page));
+        self.index.blocks.push(BlockEntry {
+            first_page,
+            last_page,
+            filter,
+            part: self.part_number,
+            range,
+        });
     }
 
     fn append_bytes(&mut self, data: &[u8]) -> Range<u64> {

@@ -252,10 +252,10 @@ proptest! {
     ) {
         let mut delta = PageDelta::default();
         delta.push_patch(5, &data);
-        let mut builder = RunBuilder::new(SHARD, RunId::default(), [ReplayPosition::default()].iter());
+        let mut builder = RunBuilder::new(SHARD, RunId::default(), false, [ReplayPosition::default()].iter());
         let page = PageKey { timeline: 0.into(), page_number: 1 };
         let delta = Bytes::copy_from_slice(delta.as_bytes());
-        builder.add_page(page, delta.clone());
+        builder.add_page(page, &[&delta]);
         let (run, _) = builder.finish_run();
         let manifest = Manifest { nonce: [0; 8], claimant: CLAIMANT, runs: vec![run.reference] };
         let is_decodable = |encoded: &[u8]| {

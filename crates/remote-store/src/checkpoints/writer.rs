@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use tokio::sync::Mutex;
 use tokio::task::coop::consume_budget;
-use walbroker_core::page::{Checkpoint, DeltaMerger, plan_compaction};
+use walbroker_core::page::{Checkpoint, plan_compaction};
 use walbroker_core::{CatalogVersion, ShardId};
 
 use super::block::PageKey;
@@ -123,16 +123,16 @@ impl ShardWriter {
             .timelines
             .iter()
             .map(|timeline| &timeline.position);
-        let mut builder = RunBuilder::new(self.shard, chain_end.allocate_run(), positions);
-        let mut merger = Box::<DeltaMerger>::default();
+        let mut builder = RunBuilder::new(self.shard, chain_end.allocate_run(), false, positions);
+
         for timeline in &checkpoint.timelines {
             for (&page_number, delta) in &timeline.pages {
                 let page = PageKey {
                     timeline: timeline.position.timeline,
                     page_number,
                 };
-                merger.add_delta(delta.as_bytes());
-                self.write_page(&mut builder, page, merger.take_delta(false).into())
+
+                self.write_page(&mut builder, page, &[delta.as_bytes()])
                     .await?;
             }
         }
@@ -157,10 +157,10 @@ impl ShardWriter {
         let Some(start) = plan_compaction(&view.compute_run_sizes(), is_purge_due) else {
             return Ok(None);
         };
-        let mut builder = RunBuilder::new(self.shard, id, view.iter_positions());
-        let mut merger = RunMerger::new(&self.store, self.shard, &view.runs[start..], start == 0);
-        while let Some((page, delta)) = merger.read_page().await? {
-            self.write_page(&mut builder, page, delta).await?;
+        let mut builder = RunBuilder::new(self.shard, id, start == 0, view.iter_positions());
+        let mut merger = RunMerger::new(&self.store, self.shard, &view.runs[start..]);
+        while let Some((page, deltas)) = merger.read_page().await? {
+            self.write_page(&mut builder, page, deltas).await?;
         }
         let merged = self.finish_run(builder).await?;
 
@@ -209,11 +209,11 @@ impl ShardWriter {
         &self,
         builder: &mut RunBuilder,
         page: PageKey,
-        delta: Bytes,
+        deltas: &[impl AsRef<[u8]>],
     ) -> Result<(), CheckpointError> {
         // Page reads and probes share the runtime.
         consume_budget().await;
-        match builder.add_page(page, delta) {
+        match builder.add_page(page, deltas) {
             Some(part) => self.create_with_retries(&part.key, part.data).await,
             None => Ok(()),
         }
