@@ -48,15 +48,21 @@ impl Reconciliation {
     }
 
     /// Records the answer of `peer`. The caller also takes over the peer's term and lease promises.
+    ///
+    /// A lower position replaces the peer's earlier answer, whose log may no longer exist anywhere.
+    /// That is as safe as a restart, after which this answer would be the first.
     pub fn record_answer(&mut self, peer: NodeId, state: &ReplicaState) {
         let is_verified = state.progress.is_verified;
         if let Some(index) = self.membership.find_index(peer)
             && state.membership_version >= self.membership.version
-            && self.answers[index].is_none_or(|answer| is_verified && !answer.is_verified)
+            && self.answers[index].is_none_or(|answer| {
+                (is_verified && !answer.is_verified) || state.get_position() < answer.position
+            })
         {
+            let witnessed_lsn = self.answers[index].map_or(Lsn(0), |answer| answer.witnessed_lsn);
             self.answers[index] = Some(Answer {
                 position: state.get_position(),
-                witnessed_lsn: state.witnessed_lsn,
+                witnessed_lsn: state.witnessed_lsn.max(witnessed_lsn),
                 is_verified,
             });
         }
@@ -138,5 +144,40 @@ impl Reconciliation {
             .filter(is_counted)
             .count()
             >= 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn target_falls_when_its_only_holder_loses_an_uncommitted_tail() {
+        let [node, holder, other] = [1, 2, 3].map(NodeId);
+        for (witnessed_lsn, is_complete) in [(100, true), (150, false)] {
+            let mut reconciliation = Reconciliation::new(
+                UnverifiedCause::DiskUnverified,
+                node,
+                Membership::new([node, holder, other]),
+            );
+            for (peer, flush_lsn, witnessed_lsn) in [
+                (holder, 200, witnessed_lsn),
+                (other, 100, 100),
+                (holder, 100, 100),
+            ] {
+                assert!(!reconciliation.is_complete(&Acceptor::new(Lsn(100))));
+                let mut state = ReplicaState {
+                    membership_version: reconciliation.membership.version,
+                    witnessed_lsn: Lsn(witnessed_lsn),
+                    ..ReplicaState::default()
+                };
+                state.progress.flush_lsn = Lsn(flush_lsn);
+                reconciliation.record_answer(peer, &state);
+            }
+            assert_eq!(
+                reconciliation.is_complete(&Acceptor::new(Lsn(100))),
+                is_complete
+            );
+        }
     }
 }

@@ -43,7 +43,7 @@ const REQUIRED_PATHS: &[&str] = &[
 /// Seeds beyond the fixed set that have failed. `journal/simulation.md` gives the causes.
 const REGRESSION_SEEDS: &[u64] = &[
     1549, 1594, 2042, 3101, 4436, 4640, 5054, 5487, 5542, 6748, 7532, 9018, 11289, 16096, 19205,
-    19514, 20098, 20482, 21736, 23713, 26428,
+    19514, 20098, 20482, 21736, 23713, 26428, 76590,
 ];
 
 #[test]
