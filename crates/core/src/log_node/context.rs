@@ -30,6 +30,9 @@ pub(super) struct Context {
     pub(super) settings: LogNodeSettings,
     pub(super) node: NodeId,
     pub(super) now: Instant,
+    /// When the node last recovered from a pause or a disk stall, during which no writer could
+    /// commit through it.
+    pub(super) resume_time: Instant,
     pub(super) sessions: Sessions,
     /// Runs tail recovery. Its links and generations serve all other peer traffic too.
     pub(super) writer: Writer,
@@ -67,6 +70,7 @@ impl Context {
             settings,
             node,
             now,
+            resume_time: now,
             sessions: Sessions::default(),
             writer: Writer::new(WriterSettings::default()),
             actions: VecDeque::new(),

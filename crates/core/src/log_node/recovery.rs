@@ -103,6 +103,7 @@ impl LogNode {
                 replica.distrust_disk(&mut node.context, &stored_tails);
             }
         }
+        node.initialize_statistics();
         Ok(node)
     }
 }

@@ -39,6 +39,9 @@ impl LogNode {
         if gap > MAX_TICK_GAP {
             self.context.peers.discount_pause(now, gap);
         }
+        if gap > MAX_TICK_GAP || self.context.is_disk_stalled() {
+            self.context.resume_time = now;
+        }
         self.context.writer.handle_tick(now);
         self.evict_cache();
         // Outputs would accumulate behind the stalled write.
@@ -65,6 +68,13 @@ impl LogNode {
         NodeStatistics {
             load,
             ..self.sweep.statistics
+        }
+    }
+
+    /// Fills the gauges before the first sweep, so that a wiped node never appears verified.
+    pub(super) fn initialize_statistics(&mut self) {
+        for replica in self.replicas.values() {
+            replica.add_statistics(self.context.now, &mut self.sweep.statistics);
         }
     }
 

@@ -268,9 +268,9 @@ impl Writer {
             .unwrap_or_default()
     }
 
-    /// Iterates over the timelines that are open or opening.
-    pub fn iter_timelines(&self) -> impl Iterator<Item = TimelineId> {
-        self.timelines.keys().copied()
+    /// Returns the number of timelines that are open or opening.
+    pub fn get_timeline_count(&self) -> usize {
+        self.timelines.len()
     }
 
     pub(crate) fn generations(&self) -> &GenerationTable {

@@ -105,6 +105,7 @@ impl Replica {
 
     /// Runs the timeouts and retries of the replica.
     pub(super) fn run_maintenance(&mut self, context: &mut Context) {
+        self.expire_tail_recovery(context);
         self.maintain_catch_up(context);
         self.overdue = self.witnessed;
         self.serve_committed(context);

@@ -13,6 +13,8 @@ use crate::{Term, WriterId};
 /// would add load when there is least capacity for it.
 const BUSY_WRITER_TIMEOUT_FACTOR: u32 = 4;
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// Makes an overloaded node, whose elections are slow, start few of them.
+const MAX_ELECTION_COUNT: usize = 256;
 
 impl Replica {
     pub(in crate::log_node) fn handle_recover(&mut self, context: &mut Context, term: Term) {
@@ -24,7 +26,8 @@ impl Replica {
     /// Returns for how long the writer's timeout has been over, or `None` if it is active.
     pub(super) fn get_writer_absence(&self, context: &Context) -> Option<Duration> {
         let timeout = context.settings.tail_recovery_timeout;
-        let absence = (context.now - self.last_writer_time).checked_sub(timeout)?;
+        let absence =
+            (context.now - self.last_writer_time.max(context.resume_time)).checked_sub(timeout)?;
         let session = self
             .writer_session
             .and_then(|session| context.sessions.get_session(session));
@@ -50,11 +53,10 @@ impl Replica {
         if is_abandoned
             && self.is_verified()
             && peer.progress.is_verified
+            && context.writer.get_timeline_count() < MAX_ELECTION_COUNT
             && let Some(catch_up) = &mut self.catch_up
             && catch_up.miss_count >= 2
-            && catch_up
-                .recovery_deadline
-                .is_none_or(|deadline| context.now >= deadline)
+            && catch_up.recovery_deadline.is_none()
         {
             catch_up.recovery_deadline = Some(context.now + ELECTION_TIMEOUT);
             let known_term = self
@@ -71,6 +73,18 @@ impl Replica {
                 Candidacy::TailRecovery,
                 known_term,
             );
+        }
+    }
+
+    /// Abandons an election that has not completed in time, so that another can start.
+    pub(super) fn expire_tail_recovery(&mut self, context: &mut Context) {
+        if let Some(catch_up) = &mut self.catch_up
+            && catch_up
+                .recovery_deadline
+                .take_if(|deadline| context.now >= *deadline)
+                .is_some()
+        {
+            context.writer.close_timeline(self.spec.id);
         }
     }
 
