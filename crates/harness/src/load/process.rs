@@ -5,12 +5,11 @@ use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::Result;
-use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 use walbroker_client::{Client, ClientSettings, WriterOptions};
 use walbroker_core::writer::WriterEvent;
@@ -19,9 +18,7 @@ use walbroker_core::{Lsn, TimelineId};
 use super::appender::Appender;
 use super::arrivals::Arrivals;
 use super::{Plan, Readers, TimelineIndex, mix_seed};
-use crate::history::{
-    HistoryWriter, Manifest, Micros, Observation, Read, ReadResult, get_time, to_micros,
-};
+use crate::history::{HistoryWriter, Manifest, Micros, Observation, Read, get_time, to_micros};
 
 /// The limit on a process's reads in progress. Further reads are not started.
 const MAX_READ_COUNT: usize = 1024;
@@ -75,13 +72,13 @@ pub(crate) async fn sleep_until(time: Micros) {
 struct WriterProcess<'a> {
     plan: &'a Plan,
     client: &'a Client,
-    readers: &'a Readers,
+    readers: Readers,
     timelines: Vec<TimelineIndex>,
     appender: Appender<'a>,
     random: Xoshiro256PlusPlus,
     last_active_timeline: Option<TimelineIndex>,
-    /// Each yields its timeline, start time and result.
-    reads: FuturesUnordered<BoxFuture<'a, (TimelineIndex, Micros, ReadResult)>>,
+    /// Each yields its end time and its timeline.
+    reads: JoinSet<(Micros, TimelineIndex, Read)>,
 }
 
 /// Offers one writer's share of the load, and returns when all of it is acknowledged.
@@ -107,16 +104,16 @@ pub async fn run_writer(settings: WriterProcessSettings) -> Result<()> {
     let owned = (0..)
         .zip(&manifest.writer_indexes)
         .filter(|(_, owner)| **owner == writer_index);
-    let readers = Readers::new(&client);
+
     let mut process = WriterProcess {
         plan: &plan,
         client: &client,
-        readers: &readers,
+        readers: Readers::new(&client),
         timelines: owned.map(|(index, _)| index).collect(),
         appender: Appender::new(&plan, seed, client.create_batch_writer(options), history),
         random: Xoshiro256PlusPlus::seed_from_u64(seed),
         last_active_timeline: None,
-        reads: FuturesUnordered::new(),
+        reads: JoinSet::new(),
     };
     process.open_timelines();
     let control = ControlDirectory(&evidence_directory);
@@ -218,6 +215,7 @@ impl WriterProcess<'_> {
                     while let Some((due, index)) = arrivals.pop_due_record(now.saturating_sub(start_time)) {
                         self.appender.offer_record(now, &self.plan.timelines[index as usize], start_time + due);
                     }
+                    self.record_reads()?;
                     self.start_reads(now, count_reads(now).saturating_sub(count_reads(tick_time)));
                     tick_time = tick_time.max(now);
                     self.appender.flush_history()?;
@@ -229,12 +227,16 @@ impl WriterProcess<'_> {
                         self.appender.flush_history()?;
                     }
                 }
-                Some((index, read_time, result)) = self.reads.next() => {
-                    let now = get_time();
-                    let read = Read { latency: now - read_time, is_final: false, result };
-                    self.appender.history.record_observation(now, index, Observation::Read(read));
-                }
             }
+        }
+        Ok(())
+    }
+
+    fn record_reads(&mut self) -> Result<()> {
+        while let Some((time, index, read)) = self.reads.try_join_next().transpose()? {
+            self.appender
+                .history
+                .record_observation(time, index, Observation::Read(read));
         }
         Ok(())
     }
@@ -257,6 +259,7 @@ impl WriterProcess<'_> {
                 &self.plan.timelines[index as usize],
                 self.appender.get_commit_lsn(index),
             );
+            let (readers, id) = (self.readers.clone(), timeline.id);
             let read = if self
                 .random
                 .random_bool(load.page_read_rate / (load.page_read_rate + load.log_read_rate))
@@ -264,9 +267,7 @@ impl WriterProcess<'_> {
                 let page_number = self
                     .random
                     .random_range(0..self.plan.get_class(timeline).pages.max(1));
-                self.readers
-                    .read_page(timeline.id, page_number, commit_lsn)
-                    .left_future()
+                async move { readers.read_page(id, page_number, commit_lsn).await }.left_future()
             } else {
                 let end = if is_fresh {
                     commit_lsn.0
@@ -276,12 +277,20 @@ impl WriterProcess<'_> {
                 let start = self
                     .random
                     .random_range(end.saturating_sub(MAX_READ_BYTES)..end);
-                self.readers
-                    .read_range(timeline.id, Lsn(start)..Lsn(end))
-                    .right_future()
+                async move { readers.read_range(id, Lsn(start)..Lsn(end)).await }.right_future()
             };
-            self.reads
-                .push(read.map(move |result| (index, now, result)).boxed());
+            self.reads.spawn(read.map(move |result| {
+                let end_time = get_time();
+                (
+                    end_time,
+                    index,
+                    Read {
+                        latency: end_time - now,
+                        is_final: false,
+                        result,
+                    },
+                )
+            }));
         }
     }
 }

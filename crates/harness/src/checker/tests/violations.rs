@@ -346,6 +346,12 @@ fn remains_of_a_deleted_timeline_are_detected() {
 
 #[test]
 fn lack_of_convergence_is_detected() {
+    // A commit that no replica has learned yet is not a lost record.
+    expect_timeline_violations(&[NotConverged], |timeline| {
+        for (_, progress) in &mut timeline.final_replicas {
+            progress.as_mut().unwrap().commit_lsn = Lsn(200);
+        }
+    });
     expect_timeline_violations(&[NotConverged], |timeline| {
         timeline.final_replicas.truncate(2)
     });

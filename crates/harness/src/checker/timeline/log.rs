@@ -49,12 +49,24 @@ impl TimelineCheck<'_> {
             }
             self.tally.counts[Count::AcknowledgedRecords] += opening.acknowledgements.len() as u64;
             self.tally.counts[Count::AcknowledgedBytes] += lsn - opening.lsn;
-            let kept_lsn =
-                next.map_or_else(|| super::find_final_lsn(self.evidence), |next| next.lsn);
-            if kept_lsn < lsn {
+            let kept_lsn = next
+                .map(|next| next.lsn)
+                .or_else(|| self.find_longest_final_log());
+            if let Some(kept_lsn) = kept_lsn.filter(|&kept_lsn| kept_lsn < lsn) {
                 self.add_violation(RecordLost, format_args!("term {term} committed up to LSN {lsn}, but the log keeps it only up to {kept_lsn}"));
             }
         }
+    }
+
+    /// Returns the highest flush LSN after the run, if every replica has reported it.
+    fn find_longest_final_log(&self) -> Option<Lsn> {
+        let replicas = &self.evidence.final_replicas;
+        let flush_lsns = replicas
+            .iter()
+            .map(|(_, progress)| progress.unwrap_or_default().flush_lsn);
+        flush_lsns
+            .max()
+            .filter(|_| replicas.len() >= 3 && self.evidence.deletion_time.is_none())
     }
 
     fn measure_commit(&mut self, period: Range<Micros>) {

@@ -73,26 +73,37 @@ pub(super) fn check_timeline(
 }
 
 /// Returns the end of the committed log after the run.
+///
+/// If the replicas do not agree on it, the timeline is deleted or fails as not converged. The highest
+/// LSN that anyone observed then keeps correct bytes from being reported as wrong.
 fn find_final_lsn(evidence: &TimelineEvidence) -> Lsn {
-    let replicas = evidence.final_replicas.iter();
-    replicas
-        .filter_map(|(_, progress)| Some(progress.as_ref()?.commit_lsn))
+    let replicas = evidence
+        .final_replicas
+        .iter()
+        .filter_map(|(_, progress)| *progress);
+    let flush_lsn = replicas
+        .clone()
+        .map(|progress| progress.flush_lsn)
         .max()
-        .unwrap_or_else(|| {
-            // The timeline is deleted or unreachable, so its clients' observations must suffice.
-            let records = evidence
-                .openings
-                .iter()
-                .flat_map(|opening| opening.acknowledgements.last());
-            let streams = evidence.streams.iter().map(|stream| stream.end_lsn);
-            let openings = evidence.openings.iter().map(|opening| opening.lsn);
-            records
-                .map(|record| record.end_lsn)
-                .chain(streams)
-                .chain(openings)
-                .max()
-                .unwrap_or_default()
-        })
+        .unwrap_or_default();
+    if replicas
+        .filter(|progress| progress.is_verified && progress.commit_lsn == flush_lsn)
+        .count()
+        >= 3
+    {
+        return flush_lsn;
+    }
+    let records = evidence
+        .openings
+        .iter()
+        .flat_map(|opening| opening.acknowledgements.last());
+    let streams = evidence.streams.iter().map(|stream| stream.end_lsn);
+    let openings = evidence.openings.iter().map(|opening| opening.lsn);
+    records
+        .map(|record| record.end_lsn)
+        .chain(streams)
+        .chain(openings)
+        .fold(flush_lsn, Lsn::max)
 }
 
 impl TimelineCheck<'_> {
