@@ -2,15 +2,19 @@
 
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::runtime::Builder;
+use walbroker_proto::Identity;
 use walbroker_service::{LogFormat, NodeSettings, ServiceContext, initialize_logging};
 
 /// Runs a node on one thread, so that passing a message between its tasks wakes no other core.
 pub(crate) fn run_node(
     settings: NodeSettings,
+    identity: Identity,
     node: impl AsyncFnOnce(ServiceContext) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     block_on(Builder::new_current_thread(), async {
         let context = ServiceContext::start(&settings).await?;
+        // With a wrong id, the node would take a new generation and displace the real one.
+        context.transport.require_identity(identity)?;
         let event_log = context.event_log.clone();
         let result = node(context).await;
         event_log.flush_events();

@@ -16,6 +16,7 @@ mod timeline;
 use walbroker_broker::{BrokerSettings, run_broker};
 use walbroker_log_node::{LogNodeSettings, run_log_node};
 use walbroker_page_server::{PageServerSettings, run_page_server};
+use walbroker_proto::Identity;
 
 pub(crate) use self::postgres::find_restore_exit_code;
 use crate::runtime::{run_client, run_node};
@@ -79,14 +80,18 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Scenario(command) => scenario::run_command(command),
         Command::Load(arguments) => load::run_command(arguments),
         Command::Check(arguments) => check::run_command(arguments),
-        Command::Broker(settings) => run_node(settings.node.clone(), |context| {
+        Command::Broker(settings) => run_node(settings.node.clone(), Identity::Broker, |context| {
             run_broker(*settings, context)
         }),
-        Command::LogNode(settings) => run_node(settings.node.clone(), |context| {
-            run_log_node(*settings, context)
-        }),
-        Command::PageServer(settings) => run_node(settings.node.clone(), |context| {
-            run_page_server(*settings, context)
-        }),
+        Command::LogNode(settings) => run_node(
+            settings.node.clone(),
+            Identity::LogNode(settings.fleet.id),
+            |context| run_log_node(*settings, context),
+        ),
+        Command::PageServer(settings) => run_node(
+            settings.node.clone(),
+            Identity::PageServer(settings.fleet.id),
+            |context| run_page_server(*settings, context),
+        ),
     }
 }
