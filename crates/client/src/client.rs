@@ -69,9 +69,24 @@ pub struct Client {
 impl Client {
     /// Loads the catalog. Sessions with log nodes open on first use.
     pub async fn connect(settings: &ClientSettings) -> Result<Self, ClientError> {
+        Self::connect_with_scope(settings, CatalogScope::All).await
+    }
+
+    /// Like [`Self::connect`], but reaches only `timeline`, so it indexes no other timeline.
+    pub async fn connect_to_timeline(
+        settings: &ClientSettings,
+        timeline: TimelineId,
+    ) -> Result<Self, ClientError> {
+        Self::connect_with_scope(settings, CatalogScope::Timeline(timeline)).await
+    }
+
+    async fn connect_with_scope(
+        settings: &ClientSettings,
+        scope: CatalogScope,
+    ) -> Result<Self, ClientError> {
         let transport = Transport::new(&settings.transport)?;
         let store = RemoteStore::open(&settings.store)?;
-        let catalog = CatalogClient::open(store, CatalogScope::All, None).await?;
+        let catalog = CatalogClient::open(store, scope, None).await?;
         Ok(Self::new(transport, catalog, settings.timeout))
     }
 

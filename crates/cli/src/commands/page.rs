@@ -62,7 +62,7 @@ async fn print_page(arguments: GetArguments) -> anyhow::Result<()> {
         client: settings,
         output,
     } = arguments.target;
-    let client = Client::connect(&settings).await?;
+    let client = Client::connect_to_timeline(&settings, timeline).await?;
     let min_lsn = match arguments.min_lsn {
         Some(lsn) => lsn,
         None => client.get_reader().get_commit_lsn(timeline).await?,

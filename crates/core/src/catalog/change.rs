@@ -296,13 +296,17 @@ impl Catalog {
     pub(super) fn require_full_scope(&self) -> Result<(), CatalogError> {
         match self.scope {
             CatalogScope::All => Ok(()),
-            CatalogScope::Node(_) | CatalogScope::Fleet => Err(CatalogError::PartialScope),
+            CatalogScope::Node(_) | CatalogScope::Fleet | CatalogScope::Timeline(_) => {
+                Err(CatalogError::PartialScope)
+            }
         }
     }
 
     /// Returns a timeline, or an error that tells a deleted timeline from an unknown one.
     pub fn require_timeline(&self, timeline: TimelineId) -> Result<&TimelineSpec, CatalogError> {
-        self.require_full_scope()?;
+        if self.scope != CatalogScope::Timeline(timeline) {
+            self.require_full_scope()?;
+        }
         match self.get_timeline(timeline) {
             Some(spec) => Ok(spec),
             None if self.is_deleted(timeline) => Err(CatalogError::DeletedTimeline(timeline)),

@@ -19,6 +19,8 @@ pub enum CatalogScope {
     Node(NodeId),
     /// No timeline.
     Fleet,
+    /// One timeline, or its tombstone.
+    Timeline(TimelineId),
 }
 
 /// The catalog's content at one version. A clone shares the timelines with its original.
@@ -150,7 +152,7 @@ impl Catalog {
             })
     }
 
-    /// Returns whether `timeline` has a tombstone. Only [`CatalogScope::All`] holds tombstones.
+    /// Returns whether `timeline` has a tombstone. Node and fleet scopes hold no tombstones.
     pub fn is_deleted(&self, timeline: TimelineId) -> bool {
         self.tombstones.contains(&timeline)
     }
@@ -216,6 +218,7 @@ impl Catalog {
                     || self.get_consumer_node(spec.consumer) == Some(node)
             }
             CatalogScope::Fleet => false,
+            CatalogScope::Timeline(timeline) => spec.id == timeline,
         }
     }
 
@@ -240,7 +243,7 @@ impl Catalog {
 
     pub(super) fn put_tombstone(&mut self, timeline: TimelineId) {
         self.remove_timeline(timeline);
-        if self.scope == CatalogScope::All {
+        if [CatalogScope::All, CatalogScope::Timeline(timeline)].contains(&self.scope) {
             self.tombstones.insert(timeline);
         }
     }

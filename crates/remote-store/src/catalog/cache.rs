@@ -37,6 +37,7 @@ impl CatalogCache {
             CatalogScope::All => "all.catalog".to_owned(),
             CatalogScope::Node(node) => format!("node-{node}.catalog"),
             CatalogScope::Fleet => "fleet.catalog".to_owned(),
+            CatalogScope::Timeline(timeline) => format!("timeline-{timeline}.catalog"),
         };
         Self {
             path: directory.join(name),

@@ -57,7 +57,7 @@ pub(in crate::commands) async fn append_input(
     target: TimelineArguments,
     input: impl AsyncRead + Unpin,
 ) -> anyhow::Result<()> {
-    let client = Client::connect(&target.client).await?;
+    let client = Client::connect_to_timeline(&target.client, target.timeline).await?;
     let writer = client.open_writer(target.timeline).await?;
     let start_lsn = writer.get_commit_lsn();
     let result = copy_input(input, &writer).await;
@@ -102,7 +102,7 @@ pub(super) async fn read_data(arguments: ReadArguments) -> anyhow::Result<()> {
         client,
         output,
     } = arguments.target;
-    let client = Client::connect(&client).await?;
+    let client = Client::connect_to_timeline(&client, timeline).await?;
     let reader = client.get_reader();
     let mut lsn = arguments
         .start_lsn

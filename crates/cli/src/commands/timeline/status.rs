@@ -52,7 +52,7 @@ pub(super) async fn print_status(arguments: Arguments) -> anyhow::Result<()> {
         target,
         node_timeout,
     } = arguments;
-    let client = Client::connect(&target.client).await?;
+    let client = Client::connect_to_timeline(&target.client, target.timeline).await?;
     let spec = client.find_timeline(target.timeline).await?;
     let queries = spec
         .membership
