@@ -1,59 +1,49 @@
-//! The router, shared by the tasks of all sessions.
+//! The router, and the handles through which the tasks of connections use it.
 
-use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Semaphore, mpsc};
 use tonic::{Code, Status};
 use walbroker_client::Clock;
 use walbroker_core::broker::{
-    BrokerMessage, ClientMessage, Participant, Router, RouterSettings, SessionError, SessionId,
+    ClientMessage, Participant, Publication, Router, RouterSettings, SessionError, SessionId,
 };
 use walbroker_core::{Instant, TenantId};
 
-const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
-/// Closing a log node's session takes milliseconds. This pause lets routing continue when a whole
-/// rack expires.
-const EXPIRY_PAUSE: Duration = Duration::from_millis(10);
+use crate::routing::{Input, Output, RoutingTask};
 
-struct State {
-    router: Router,
-    wakeups: FxHashMap<SessionId, Arc<Notify>>,
-}
+/// The limit on one session's messages in the input queue, by flow control cost. Only a client that
+/// ignores its window reaches it, and then its stream is not read.
+const MAX_QUEUED_INPUT_COST: usize = 256 << 10;
+/// The limit on one session's unsent messages. The router conflates while it is reached.
+const MAX_QUEUED_OUTPUTS: usize = 8;
 
 /// A handle to a running broker.
 #[derive(Clone)]
 pub struct Broker {
-    state: Arc<Mutex<State>>,
+    /// Reports reach the router through `inputs`. Only rare requests contend for this lock.
+    pub(crate) router: Arc<Mutex<Router>>,
+    inputs: mpsc::UnboundedSender<Input>,
     pub(crate) clock: Clock,
     pub(crate) scan_permits: Arc<Semaphore>,
 }
 
 impl Broker {
-    pub(crate) fn new(settings: RouterSettings) -> Self {
-        Self {
-            state: Arc::new(Mutex::new(State {
-                router: Router::new(settings),
-                wakeups: FxHashMap::default(),
-            })),
+    pub(crate) fn new(settings: RouterSettings) -> (Self, RoutingTask) {
+        let (inputs, receiver) = mpsc::unbounded_channel();
+        let broker = Self {
+            router: Arc::new(Mutex::new(Router::new(settings))),
+            inputs,
             clock: Clock::start(),
             scan_permits: Arc::new(Semaphore::new(crate::queries::MAX_CONCURRENT_SCANS)),
-        }
+        };
+        (broker.clone(), RoutingTask::new(broker, receiver))
     }
 
-    /// Calls `operation` with the router and the time, and wakes the sessions that it gave work.
+    /// Calls `operation` with the router and the time.
     pub(crate) fn access_router<T>(&self, operation: impl FnOnce(&mut Router, Instant) -> T) -> T {
-        let mut state = self.state.lock();
-        let result = operation(&mut state.router, self.clock.now());
-        while let Some(id) = state.router.poll_woken_session() {
-            if let Some(wakeup) = state.wakeups.get(&id) {
-                wakeup.notify_one();
-            }
-        }
-        result
+        operation(&mut self.router.lock(), self.clock.now())
     }
 
     pub(crate) fn open_session(
@@ -65,58 +55,57 @@ impl Broker {
         let id = self
             .access_router(|router, now| router.open_session(now, participant, tenant))
             .map_err(convert_error)?;
-        let wakeup = self.state.lock().wakeups.entry(id).or_default().clone();
-        let broker = self.clone();
-        Ok(Session { broker, id, wakeup })
+        let (sender, outputs) = mpsc::channel(MAX_QUEUED_OUTPUTS);
+        self.submit_input(Input::Opened(id, sender));
+        Ok(Session {
+            broker: self.clone(),
+            id,
+            input_permits: Arc::new(Semaphore::new(MAX_QUEUED_INPUT_COST)),
+            outputs,
+        })
     }
 
-    pub(crate) async fn expire_sessions(&self) -> Infallible {
-        loop {
-            let expired_id = self.access_router(Router::expire_session);
-            tokio::time::sleep(expired_id.map_or(EXPIRY_INTERVAL, |_| EXPIRY_PAUSE)).await;
-        }
+    /// Returns whether the broker had no session of the reporter.
+    pub(crate) fn apply_publication(&self, publication: &Publication) -> Result<bool, Status> {
+        let result = self.access_router(|router, now| router.handle_publication(now, publication));
+        self.submit_input(Input::Published);
+        result.map_err(convert_error)
+    }
+
+    fn submit_input(&self, input: Input) {
+        // The receiver is dropped only at shutdown, which also ends every session's outputs.
+        let _ = self.inputs.send(input);
     }
 }
 
-/// A session of the router, which is closed when this value is dropped.
+/// A session of the router, which is closed after its queued messages when this value is dropped.
 pub(crate) struct Session {
     pub(crate) broker: Broker,
     id: SessionId,
-    wakeup: Arc<Notify>,
+    input_permits: Arc<Semaphore>,
+    outputs: mpsc::Receiver<Output>,
 }
 
 impl Session {
-    pub(crate) fn handle_message(&self, message: &ClientMessage) -> Result<(), Status> {
-        (self.broker)
-            .access_router(|router, now| router.handle_message(now, self.id, message))
-            .map_err(convert_error)
+    /// Queues `message` for the router. An error arrives through [`Self::next_message`].
+    pub(crate) async fn submit_message(&self, message: ClientMessage) {
+        let cost = (size_of::<Input>() + message.get_cost()).min(MAX_QUEUED_INPUT_COST) as u32;
+        let permit = self.input_permits.clone().acquire_many_owned(cost).await;
+        let permit = permit.expect("the semaphore is never closed");
+        self.broker
+            .submit_input(Input::Message(self.id, message, permit));
     }
 
-    /// Waits until a message is due. It is cancel-safe.
-    pub(crate) async fn next_message(&self) -> Result<BrokerMessage, Status> {
-        loop {
-            let (message, deadline) = (self.broker)
-                .access_router(|router, now| {
-                    Ok((
-                        router.poll_message(now, self.id)?,
-                        router.get_deadline(self.id)?,
-                    ))
-                })
-                .map_err(convert_error)?;
-            if let Some(message) = message {
-                return Ok(message);
-            }
-            let deadline = self.broker.clock.to_deadline(deadline);
-            let _ = tokio::time::timeout_at(deadline, self.wakeup.notified()).await;
-        }
+    /// Waits for the router's next message. It is cancel-safe.
+    pub(crate) async fn next_message(&mut self) -> Output {
+        let output = self.outputs.recv().await;
+        output.unwrap_or_else(|| Err(Status::unavailable("the broker closed the session")))
     }
 }
 
 impl Drop for Session {
     fn drop(&mut self) {
-        let mut state = self.broker.state.lock();
-        state.router.close_session(self.id);
-        state.wakeups.remove(&self.id);
+        self.broker.submit_input(Input::Closed(self.id));
     }
 }
 

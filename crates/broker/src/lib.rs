@@ -5,6 +5,7 @@ mod broker;
 mod dashboard;
 mod metrics;
 mod queries;
+mod routing;
 mod service;
 mod settings;
 mod streams;
@@ -49,7 +50,7 @@ async fn serve_endpoints(
     context: ServiceContext,
     public_live_page: bool,
 ) -> anyhow::Result<()> {
-    let broker = Broker::new(settings);
+    let (broker, routing_task) = Broker::new(settings);
     context.set_http_routes(dashboard::create_routes(broker.clone(), public_live_page));
     metrics::register_metrics(&mut context.metrics.lock(), broker.clone());
     let routes = service::create_routes(broker.clone(), context.transport.clone());
@@ -58,6 +59,6 @@ async fn serve_endpoints(
     let serving = (context.transport).serve_routes(listener, routes, context.shutdown.cancelled());
     tokio::select! {
         result = serving => Ok(result?),
-        never = broker.expire_sessions() => match never {},
+        never = routing_task.route_messages() => match never {},
     }
 }

@@ -17,7 +17,6 @@ use walbroker_proto::v1::{
 
 use crate::Broker;
 use crate::access::{authorize_fleet_view, authorize_reporter, get_tenant_restriction};
-use crate::broker::convert_error;
 use crate::queries::parse_id;
 use crate::streams::{ResponseStream, create_session_stream, create_watch_stream};
 
@@ -64,9 +63,7 @@ impl broker_server::Broker for Service {
         let identity = self.transport.get_identity(&request)?;
         let publication = parse_publication(request.into_inner())?;
         authorize_reporter(identity, &publication.reporter)?;
-        let is_new_session = (self.broker)
-            .access_router(|router, now| router.handle_publication(now, &publication))
-            .map_err(convert_error)?;
+        let is_new_session = self.broker.apply_publication(&publication)?;
         Ok(Response::new(PublishResponse { is_new_session }))
     }
 

@@ -1,7 +1,6 @@
 //! The response streams of `Session` and `Watch`.
 //!
-//! A stream builds a message only when HTTP/2 has room for it, so there is no queue between the
-//! router and the connection. An error ends the stream, which closes its session.
+//! An error ends the stream, which closes its session.
 
 use futures::StreamExt;
 use futures::stream::{BoxStream, try_unfold};
@@ -19,14 +18,14 @@ pub(crate) fn create_session_stream(
     session: Session,
     requests: Streaming<BrokerSessionRequest>,
 ) -> ResponseStream<BrokerSessionResponse> {
-    try_unfold((session, requests), async |(session, mut requests)| {
+    try_unfold((session, requests), async |(mut session, mut requests)| {
         loop {
             tokio::select! {
                 // A client that sends continuously must still get its deliveries.
                 biased;
                 message = session.next_message() => break Ok(Some((message?.into(), (session, requests)))),
                 request = requests.message() => match request? {
-                    Some(request) => session.handle_message(&request.try_into()?)?,
+                    Some(request) => session.submit_message(request.try_into()?).await,
                     None => break Ok(None),
                 },
             }
@@ -45,10 +44,10 @@ pub(crate) fn create_watch_stream(
         client.subscribe_timeline(timeline);
     }
     client.open_session(0);
-    try_unfold((session, client), async |(session, mut client)| {
+    try_unfold((session, client), async |(mut session, mut client)| {
         let clock = session.broker.clock;
         while let Some(message) = client.poll_message(clock.now(), 0) {
-            session.handle_message(&message)?;
+            session.submit_message(message).await;
         }
         let message = session.next_message().await?;
         if let Some(refusal) = message.refusal {

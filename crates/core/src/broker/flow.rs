@@ -10,8 +10,11 @@ use crate::Instant;
 
 /// Each end sends a message at least this often.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
-/// A client ends a session whose broker acknowledges nothing for this long.
+/// A client ends a session whose broker sends nothing for this long.
 pub const BROKER_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A client ends a session whose broker sends heartbeats but acknowledges nothing for this long. It
+/// exceeds the queueing delay of an overloaded broker, which reconnections would overload further.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(20);
 /// A broker ends a session whose client sends nothing for this long. It is long, so that an
 /// operator can still see the last positions of a node that stopped.
 pub const CLIENT_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -44,6 +47,8 @@ pub(super) struct Flow<const WINDOW: u64> {
     /// The part of `received_cost` that this end has acknowledged.
     reported_cost: u64,
     last_sent_at: Option<Instant>,
+    /// When the peer last sent a message, or else when this end sent its first.
+    silent_since: Option<Instant>,
     /// Since when the peer has owed an acknowledgement without sending one.
     waiting_since: Option<Instant>,
 }
@@ -68,9 +73,11 @@ impl<const WINDOW: u64> Flow<WINDOW> {
         }
     }
 
-    pub(super) fn is_peer_silent(&self, now: Instant, timeout: Duration) -> bool {
-        self.waiting_since
-            .is_some_and(|since| now - since >= timeout)
+    pub(super) fn is_broker_silent(&self, now: Instant) -> bool {
+        let has_expired =
+            |start: Option<Instant>, timeout| start.is_some_and(|start| now - start >= timeout);
+        has_expired(self.silent_since, BROKER_SILENCE_TIMEOUT)
+            || has_expired(self.waiting_since, ACKNOWLEDGEMENT_TIMEOUT)
     }
 
     /// Records an outgoing message and returns the `acknowledged_cost` that it must carry.
@@ -78,6 +85,7 @@ impl<const WINDOW: u64> Flow<WINDOW> {
         self.sent_cost += cost as u64;
         self.last_sent_at = Some(now);
         self.waiting_since.get_or_insert(now);
+        self.silent_since.get_or_insert(now);
         self.reported_cost = self.received_cost;
         self.reported_cost
     }
@@ -96,6 +104,7 @@ impl<const WINDOW: u64> Flow<WINDOW> {
             self.waiting_since = (acknowledged_cost < self.sent_cost).then_some(now);
         }
         self.received_cost += cost as u64;
+        self.silent_since = Some(now);
         Ok(())
     }
 }

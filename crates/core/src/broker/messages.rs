@@ -54,7 +54,8 @@ pub struct ClientMessage {
 }
 
 impl ClientMessage {
-    pub(super) fn get_cost(&self) -> usize {
+    /// Returns the size by which flow control counts the message.
+    pub fn get_cost(&self) -> usize {
         let item_count = self.removed_handles.len() + self.registrations.len();
         MESSAGE_COST + self.rows.get_byte_count() + item_count * ITEM_COST
     }

@@ -6,3 +6,17 @@
 pub(super) fn prefetch_values(values: impl Iterator<Item = u64>) {
     std::hint::black_box(values.fold(0, |checksum, value| checksum ^ value));
 }
+
+/// Starts loading the cache line that `buffer` will grow into after the current one. A broker
+/// appends to far more buffers at once than the hardware prefetcher follows.
+#[inline]
+pub(super) fn prefetch_spare_capacity(buffer: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: every x86-64 processor has SSE, and a prefetch of any address is harmless.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(buffer.as_ptr_range().end.wrapping_add(64).cast()) };
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = buffer;
+}

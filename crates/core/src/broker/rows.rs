@@ -6,6 +6,7 @@
 use bytes::Bytes;
 
 use super::ProtocolError::{self, MalformedRows};
+use super::prefetch::prefetch_spare_capacity;
 use crate::progress::{Incarnation, LeasePromise, NodeRole, Progress};
 use crate::{Generation, LeaseEpoch, Lsn, NodeId, Term, TimelineId};
 
@@ -167,6 +168,8 @@ impl RowWriter {
     pub(super) fn write_delta(&mut self, handle: u32, slot: u8, delta: &Delta) {
         self.write_key(Key::new(handle, slot, delta.step));
         append_group(&mut self.values, &delta.bytes, delta.byte_count);
+        prefetch_spare_capacity(&self.keys);
+        prefetch_spare_capacity(&self.values);
     }
 
     /// Writes a full row from a client.

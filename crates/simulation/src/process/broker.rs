@@ -54,7 +54,6 @@ impl Process for BrokerProcess {
             Input::Packet(socket, packet) => self.handle_packet(environment, socket, packet),
             _ => while self.router.expire_session(environment.now).is_some() {},
         }
-        while self.router.poll_woken_session().is_some() {}
         self.sessions.retain(|&socket, &mut session| {
             loop {
                 match self.router.poll_message(environment.now, session) {

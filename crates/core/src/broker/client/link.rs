@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::Timeline;
 use super::inbox::Inbox;
 use crate::Instant;
-use crate::broker::flow::{BATCH_BYTES, BROKER_SILENCE_TIMEOUT, Backlog, CLIENT_WINDOW, Flow};
+use crate::broker::flow::{BATCH_BYTES, Backlog, CLIENT_WINDOW, Flow};
 use crate::broker::prefetch::prefetch_values;
 use crate::broker::rows::{Delta, MAX_HANDLE_COUNT, RowWriter, Source, Version};
 use crate::broker::{BrokerMessage, ClientMessage, ProtocolError, Registration, Rows};
@@ -93,7 +93,7 @@ impl Link {
     }
 
     pub(super) fn is_silent(&self, now: Instant) -> bool {
-        self.flow.is_peer_silent(now, BROKER_SILENCE_TIMEOUT)
+        self.flow.is_broker_silent(now)
     }
 
     pub(super) fn get_deadline(&self, load: Option<NodeLoad>) -> Instant {

@@ -188,9 +188,8 @@ impl ClientState {
         Some(self.links[broker].as_ref()?.get_deadline(self.load))
     }
 
-    /// Returns whether `broker` has acknowledged nothing for
-    /// [`BROKER_SILENCE_TIMEOUT`](super::BROKER_SILENCE_TIMEOUT). Acknowledgements pass through the
-    /// router and share the stream with reports, so this detects a failure in either direction.
+    /// Returns whether `broker` has stopped sending or acknowledging. Heartbeats come from the router
+    /// and share the stream with reports, so a subscription cannot fail unnoticed.
     pub fn is_broker_silent(&self, now: Instant, broker: usize) -> bool {
         (self.links[broker].as_ref()).is_some_and(|link| link.is_silent(now))
     }

@@ -79,9 +79,8 @@ struct Usage {
 
 /// Keeps the latest report per timeline and node, and routes it to the timeline's subscribers.
 ///
-/// All state belongs to a session and ends with it. The driver calls [`Self::poll_message`] for a
-/// session until it returns `None`: after each of the session's messages, at
-/// [`Self::get_deadline`], and when [`Self::poll_woken_session`] names the session. It also calls
+/// All state belongs to a session and ends with it. After a batch of inputs, and at the earliest
+/// [`Self::get_deadline`], the driver calls [`Self::poll_message`] for every session. It also calls
 /// [`Self::expire_session`] about once a second. After any error the session is closed.
 #[derive(Clone, Debug, Default)]
 pub struct Router {
@@ -181,7 +180,6 @@ impl Router {
         id: SessionId,
     ) -> Result<Option<BrokerMessage>, SessionError> {
         if now < self.get_deadline(id)? {
-            self.table.outboxes.get_mut(id.index).arm_wakeup();
             return Ok(None);
         }
         let session = &mut self.sessions[id.index.into()];
@@ -203,12 +201,6 @@ impl Router {
         let session = self.get_session(id)?;
         let backlog = self.table.outboxes.get(id.index).get_backlog();
         Ok(session.get_deadline(backlog, self.settings.flush_interval))
-    }
-
-    /// Returns a session whose deadline another session's reports have moved earlier.
-    pub fn poll_woken_session(&mut self) -> Option<SessionId> {
-        let index = self.table.outboxes.pop_woken_session()?;
-        Some(self.sessions[index.into()].id)
     }
 
     /// Returns the size of the state and the counters.

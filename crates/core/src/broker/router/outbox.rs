@@ -19,14 +19,10 @@ const DIRTY_HANDLE_BYTES: usize = 128;
 #[repr(align(64))]
 pub(super) struct Outbox {
     pub(super) writer: RowWriter,
-    /// The buffer size at which the session's deadline moves earlier.
-    wakeup_bytes: usize,
     /// The handles with a nonzero mask, each once. FIFO order starves no timeline.
     dirty_handles: VecDeque<u32>,
     /// For each handle, one dirty bit per publisher slot.
     dirty_masks: Vec<u16>,
-    /// Whether the session is in [`Outboxes::woken_sessions`].
-    is_woken: bool,
 }
 
 impl Outbox {
@@ -54,24 +50,11 @@ impl Outbox {
     }
 
     pub(super) fn get_backlog(&self) -> Backlog {
-        match self.get_backlog_bytes() {
+        match self.writer.get_byte_count() + self.dirty_handles.len() * DIRTY_HANDLE_BYTES {
             0 => Backlog::Empty,
             1..BATCH_BYTES => Backlog::PartialBatch,
             _ => Backlog::FullBatch,
         }
-    }
-
-    /// Requests a wake-up at the next change of [`Self::get_backlog`].
-    pub(super) fn arm_wakeup(&mut self) {
-        self.wakeup_bytes = match self.get_backlog() {
-            Backlog::Empty => 1,
-            Backlog::PartialBatch => BATCH_BYTES,
-            Backlog::FullBatch => usize::MAX,
-        };
-    }
-
-    fn get_backlog_bytes(&self) -> usize {
-        self.writer.get_byte_count() + self.dirty_handles.len() * DIRTY_HANDLE_BYTES
     }
 }
 
@@ -80,7 +63,6 @@ impl Outbox {
 pub(super) struct Outboxes {
     /// Indexed by session.
     outboxes: Vec<Outbox>,
-    woken_sessions: Vec<u16>,
     pub(super) conflated_count: u64,
 }
 
@@ -97,13 +79,6 @@ impl Outboxes {
         let session_count = self.outboxes.len().max(usize::from(session) + 1);
         self.outboxes.resize_with(session_count, Outbox::default);
         *self.get_mut(session) = Outbox::default();
-        self.woken_sessions.retain(|woken| *woken != session);
-    }
-
-    pub(super) fn pop_woken_session(&mut self) -> Option<u16> {
-        let session = self.woken_sessions.pop()?;
-        self.get_mut(session).is_woken = false;
-        Some(session)
     }
 
     /// Appends a row by calling `write_row` with `handle` and `slot`, or conflates it.
@@ -124,12 +99,6 @@ impl Outboxes {
             write_row(&mut outbox.writer, handle, slot);
         } else {
             outbox.mark_dirty(handle, 1 << slot);
-        }
-        if outbox.get_backlog_bytes() >= outbox.wakeup_bytes {
-            outbox.wakeup_bytes = usize::MAX;
-            if !std::mem::replace(&mut outbox.is_woken, true) {
-                self.woken_sessions.push(session);
-            }
         }
     }
 }
