@@ -11,6 +11,8 @@ mod messages;
 mod prefetch;
 mod router;
 mod rows;
+#[cfg(test)]
+mod tests;
 
 pub use client::{ClientState, Updates};
 pub use flow::{BROKER_SILENCE_TIMEOUT, CLIENT_SILENCE_TIMEOUT, HEARTBEAT_INTERVAL};

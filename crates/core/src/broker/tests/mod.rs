@@ -1,0 +1,7 @@
+//! Real routers and clients, joined by in-memory queues.
+
+mod fixture;
+mod properties;
+mod quotas;
+mod routing;
+mod views;

@@ -1,0 +1,133 @@
+use super::fixture::*;
+use crate::broker::*;
+use crate::{Instant, TenantId, TimelineId};
+
+#[test]
+fn session_quota_refuses_by_name_and_reserves_sessions_for_nodes() {
+    let mut router = Router::new(RouterSettings {
+        max_sessions: 3,
+        ..RouterSettings::default()
+    });
+    let observer = Participant {
+        cluster: CLUSTER,
+        reporter: None,
+    };
+    let mut open_session =
+        |participant, tenant| router.open_session(Instant::ZERO, participant, tenant);
+    open_session(observer.clone(), Some(TenantId(1))).unwrap();
+    let error = open_session(observer, Some(TenantId(2))).unwrap_err();
+    assert!(matches!(
+        error,
+        SessionError::TenantQuotaExceeded { limit: 1, .. }
+    ));
+    // The last one replaces a session, so it needs no further quota.
+    for node in [1, 2, 2] {
+        open_session(create_participant(node, 0), None).unwrap();
+    }
+    let error = open_session(create_participant(3, 0), None).unwrap_err();
+    assert!(error.to_string().contains("max_sessions = 3"), "{error}");
+}
+
+#[test]
+fn refused_registration_spares_the_session_and_is_retried() {
+    let mut network = Network::new(
+        1,
+        RouterSettings {
+            max_registrations: 4,
+            ..RouterSettings::default()
+        },
+    );
+    let [subscriber, other, publisher] =
+        [100, 101, 1].map(|node| network.add_client(create_participant(node, 0), None));
+    let timelines = [0, 1].map(TimelineId::from);
+    network.clients[other].state.subscribe_timeline(TIMELINE);
+    for lsn in [10, 20] {
+        for timeline in timelines {
+            network.clients[subscriber]
+                .state
+                .subscribe_timeline(timeline);
+            network.publish_lsn(publisher, timeline, lsn);
+        }
+        network.run_millis(100);
+    }
+    let refusal = network.clients[publisher].refusal.take().unwrap();
+    assert!(refusal.contains("max_registrations = 4"), "{refusal}");
+    assert_eq!(
+        timelines.map(|timeline| network.get_lsn(subscriber, timeline, 1)),
+        [Some(20), None]
+    );
+
+    let session = network.clients[other].streams.remove(&0).unwrap().session;
+    network.routers[0].close_session(session);
+    network.run_millis(11_000);
+    assert_eq!(
+        timelines.map(|timeline| network.get_lsn(subscriber, timeline, 1)),
+        [Some(20); 2]
+    );
+}
+
+#[test]
+fn timeline_refuses_a_publisher_beyond_the_slot_count() {
+    let mut network = Network::with_nodes(1, &Vec::from_iter(0..=MAX_PUBLISHER_COUNT as u32));
+    for client in 0..=MAX_PUBLISHER_COUNT {
+        network.publish_lsn(client, TIMELINE, client as u64);
+    }
+    network.run_millis(100);
+    assert_eq!(network.clients[0].view.len(), MAX_PUBLISHER_COUNT - 1);
+    let refusal = network.clients[MAX_PUBLISHER_COUNT].refusal.take().unwrap();
+    assert!(refusal.contains("16 publishers"), "{refusal}");
+}
+
+#[test]
+fn churn_and_departed_nodes_leave_no_state() {
+    let mut network = Network::new(
+        1,
+        RouterSettings {
+            max_session_timelines: 1,
+            ..RouterSettings::default()
+        },
+    );
+    let clients = [1, 2].map(|node| network.add_client(create_participant(node, 0), None));
+    for timeline in 1..100 {
+        for client in clients {
+            network.clients[client]
+                .state
+                .unregister_timeline((timeline - 1).into());
+            network.publish_lsn(client, timeline.into(), 10);
+        }
+        network.run_millis(60);
+        assert_eq!(network.get_lsn(0, timeline.into(), 2), Some(10));
+        assert_eq!(network.routers[0].get_statistics().timeline_count, 1);
+    }
+    network.publish_lsn(0, TIMELINE, 10);
+    network.clients[1].state.unregister_timeline(99.into());
+    network.run_millis(60);
+    assert!(
+        network.clients[0]
+            .refusal
+            .take()
+            .unwrap()
+            .contains("max_session_timelines = 1")
+    );
+    assert_eq!(network.routers[0].get_statistics().registration_count, 1);
+
+    let router = &mut network.routers[0];
+    assert_eq!(
+        router.expire_session(network.now + CLIENT_SILENCE_TIMEOUT / 2),
+        None
+    );
+    while router
+        .expire_session(network.now + CLIENT_SILENCE_TIMEOUT)
+        .is_some()
+    {}
+    let statistics = router.get_statistics();
+    assert_eq!(statistics.expired_session_count, 2);
+    assert_eq!(
+        [
+            statistics.cluster_count,
+            statistics.session_count,
+            statistics.timeline_count
+        ],
+        [0; 3]
+    );
+}
