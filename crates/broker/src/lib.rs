@@ -10,29 +10,52 @@ mod service;
 mod settings;
 mod streams;
 
+use std::time::Duration;
+
 use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio_util::task::AbortOnDropHandle;
 use walbroker_service::ServiceContext;
 
 pub use broker::Broker;
 pub use settings::BrokerSettings;
 pub use walbroker_core::broker::RouterSettings;
 
-/// Runs a broker until `context.shutdown` is cancelled.
+/// A thread that runs out of work pauses for this long before it waits for events, so that one
+/// wake-up serves many messages. An idle broker still reacts at once.
+const POLL_DELAY: Duration = Duration::from_millis(1);
+
+/// Runs a broker on its own threads until `context.shutdown` is cancelled.
 pub async fn run_broker(settings: BrokerSettings, context: ServiceContext) -> anyhow::Result<()> {
     let router_settings = settings.get_router_settings()?;
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(settings.threads.get().into())
-        .on_thread_park(move || std::thread::sleep(*settings.poll_delay))
-        .enable_all()
-        .build()?;
-    let serving = async move {
-        let listener = context
-            .transport
-            .bind_listener(settings.node.listen)
-            .await?;
-        serve_broker(listener, router_settings, context).await
-    };
-    tokio::task::spawn_blocking(move || runtime.block_on(serving)).await?
+    let listener = context
+        .transport
+        .bind_listener(settings.node.listen)
+        .await?
+        .into_std()?;
+    let routing_thread = tokio::task::spawn_blocking(move || {
+        let routing_runtime = build_runtime(&mut Builder::new_current_thread())?;
+        let io_runtime = (settings.io_threads > 0)
+            .then(|| {
+                build_runtime(
+                    Builder::new_multi_thread().worker_threads(settings.io_threads.into()),
+                )
+            })
+            .transpose()?;
+        let io_handle = io_runtime.as_ref().unwrap_or(&routing_runtime).handle();
+        routing_runtime.block_on(async {
+            let listener = TcpListener::from_std(listener)?;
+            serve_endpoints(
+                listener,
+                router_settings,
+                context,
+                settings.public_live_page,
+                io_handle,
+            )
+            .await
+        })
+    });
+    routing_thread.await?
 }
 
 /// Like [`run_broker`], on the current runtime and on a listener that the caller has bound.
@@ -41,24 +64,40 @@ pub async fn serve_broker(
     settings: RouterSettings,
     context: ServiceContext,
 ) -> anyhow::Result<()> {
-    serve_endpoints(listener, settings, context, false).await
+    serve_endpoints(listener, settings, context, false, &Handle::current()).await
 }
 
+fn build_runtime(builder: &mut Builder) -> std::io::Result<Runtime> {
+    builder.on_thread_park(|| std::thread::sleep(POLL_DELAY));
+    builder.enable_all().build()
+}
+
+/// Routes on the current task, and serves the connections on `io_handle`.
 async fn serve_endpoints(
     listener: TcpListener,
     settings: RouterSettings,
     context: ServiceContext,
     public_live_page: bool,
+    io_handle: &Handle,
 ) -> anyhow::Result<()> {
     let (broker, routing_task) = Broker::new(settings);
     context.set_http_routes(dashboard::create_routes(broker.clone(), public_live_page));
     metrics::register_metrics(&mut context.metrics.lock(), broker.clone());
-    let routes = service::create_routes(broker.clone(), context.transport.clone());
+    let routes = service::create_routes(broker, context.transport.clone());
     tracing::info!(address = %listener.local_addr()?, "the broker is listening");
     context.readiness.set_ready(true);
-    let serving = (context.transport).serve_routes(listener, routes, context.shutdown.cancelled());
+    let ServiceContext {
+        transport,
+        shutdown,
+        ..
+    } = context;
+    let serving = async move {
+        transport
+            .serve_routes(listener, routes, shutdown.cancelled())
+            .await
+    };
     tokio::select! {
-        result = serving => Ok(result?),
+        result = AbortOnDropHandle::new(io_handle.spawn(serving)) => Ok(result??),
         never = routing_task.route_messages() => match never {},
     }
 }

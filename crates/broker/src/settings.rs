@@ -1,7 +1,5 @@
 //! The settings of `walbroker broker`.
 
-use std::num::NonZeroU8;
-
 use walbroker_core::broker::{HEARTBEAT_INTERVAL, MAX_HANDLE_COUNT, RouterSettings};
 use walbroker_service::NodeSettings;
 
@@ -10,12 +8,9 @@ use walbroker_service::NodeSettings;
 pub struct BrokerSettings {
     #[command(flatten)]
     pub node: NodeSettings,
-    /// Number of threads for connections and routing
-    #[arg(long, value_name = "COUNT", default_value = "1")]
-    pub threads: NonZeroU8,
-    /// Pause of a thread that has no work before it polls the sockets, so that reads are batched
-    #[arg(long, value_name = "DURATION", default_value = "1ms")]
-    pub poll_delay: humantime::Duration,
+    /// Number of threads that serve connections beside the routing thread
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    pub io_threads: u8,
     /// Time between two partial batches to one subscriber; a longer one saves CPU time
     #[arg(long, value_name = "DURATION", default_value_t = RouterSettings::default().flush_interval.into())]
     pub flush_interval: humantime::Duration,

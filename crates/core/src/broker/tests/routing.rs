@@ -60,7 +60,10 @@ fn stalled_subscriber_has_a_bounded_backlog_and_gets_the_latest_values() {
     network.run_millis(200);
     let statistics = network.routers[0].get_statistics();
     assert!(statistics.conflated_count > 300_000);
-    assert_eq!(statistics.delivery_count + statistics.conflated_count, 800_000);
+    assert_eq!(
+        statistics.delivery_count + statistics.conflated_count,
+        800_000
+    );
     for lsn in [200, 201] {
         timelines
             .clone()

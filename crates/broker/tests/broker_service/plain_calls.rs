@@ -1,0 +1,172 @@
+use futures::{StreamExt, TryStreamExt, stream};
+use tonic::Code;
+use walbroker_client::progress::Participant;
+use walbroker_core::TimelineId;
+use walbroker_proto::Transport;
+use walbroker_proto::v1::*;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn plain_calls_and_sessions_share_reports() {
+    let broker = TestBroker::start_plaintext();
+    let (mut stub, node) = (
+        broker.create_stub(&Transport::default()),
+        broker.start_node(1),
+    );
+    let load = Some(NodeLoad {
+        stream_count: 5,
+        ..NodeLoad::default()
+    });
+    for (timeline, lsn, is_new_session) in [(TIMELINE, 10, true), (7.into(), 500, false)] {
+        let request = PublishRequest {
+            load,
+            ..create_publish_request(2, timeline, lsn)
+        };
+        assert_eq!(
+            stub.publish(request).await.unwrap().into_inner(),
+            PublishResponse { is_new_session }
+        );
+    }
+    expect_report(&node, 2, 10).await;
+
+    // The watched timeline is the last of the largest request, which needs several windows.
+    let timelines = (100..10_099).map(TimelineId::from).chain([TIMELINE]);
+    let request = WatchRequest {
+        cluster: String::new(),
+        timelines: timelines.map(|id| id.to_string()).collect(),
+    };
+    let responses = stub.watch(request).await.unwrap().into_inner();
+    let mut reports = responses
+        .flat_map(|response| stream::iter(response.unwrap().reports))
+        .map(|report| (report.node, report.progress.unwrap().flush_lsn));
+    assert_eq!(run_with_timeout(reports.next()).await, Some((2, 10)));
+    node.publish_progress(TIMELINE, create_progress(20));
+    assert_eq!(run_with_timeout(reports.next()).await, Some((1, 20)));
+
+    let fleet = stub
+        .get_fleet(GetFleetRequest::default())
+        .await
+        .unwrap()
+        .into_inner();
+    assert_eq!(
+        Vec::from_iter(fleet.nodes.iter().map(|node| node.load)),
+        [None, load]
+    );
+    let request = ListWorstTimelinesRequest {
+        cluster: fleet.cluster,
+        limit: 2,
+    };
+    let worst = stub
+        .list_worst_timelines(request)
+        .await
+        .unwrap()
+        .into_inner();
+    let sizes = worst
+        .retained
+        .unwrap()
+        .timelines
+        .into_iter()
+        .map(|view| view.retained_bytes);
+    assert_eq!(Vec::from_iter(sizes), [500, 20]);
+
+    drop(reports);
+    broker.wait_for_metric("timelines", 2).await;
+}
+
+#[tokio::test]
+async fn invalid_requests_are_refused_by_name() {
+    let broker = TestBroker::start_plaintext();
+    let mut stub = broker.create_stub(&Transport::default());
+    let valid = create_publish_request(1, TIMELINE, 10);
+    let long_rack = Reporter {
+        rack: "r".repeat(256),
+        ..valid.reporter.clone().unwrap()
+    };
+    for (request, expected) in [
+        (
+            PublishRequest {
+                cluster: "x".repeat(100_000),
+                ..valid.clone()
+            },
+            "invalid cluster",
+        ),
+        (
+            PublishRequest {
+                reporter: None,
+                ..valid.clone()
+            },
+            "missing field reporter",
+        ),
+        (
+            PublishRequest {
+                reporter: Some(Reporter::default()),
+                ..valid.clone()
+            },
+            "missing field role",
+        ),
+        (
+            PublishRequest {
+                reporter: Some(long_rack),
+                ..valid.clone()
+            },
+            "rack has 256 bytes",
+        ),
+        (
+            PublishRequest {
+                withdrawn_timelines: vec![String::new(); 10_001],
+                ..valid.clone()
+            },
+            "10001 entries",
+        ),
+    ] {
+        assert_refused(stub.publish(request).await, Code::InvalidArgument, expected);
+    }
+    let oversized = PublishRequest {
+        cluster: "x".repeat(3 << 20),
+        ..valid.clone()
+    };
+    assert_refused(stub.publish(oversized).await, Code::OutOfRange, "2097152");
+    assert_refused(
+        stub.watch(WatchRequest::default()).await,
+        Code::InvalidArgument,
+        "timelines",
+    );
+    broker.wait_for_metric("sessions", 0).await;
+
+    for cluster in ["a", "b"].map(|digit| digit.repeat(32)) {
+        stub.publish(PublishRequest {
+            cluster,
+            ..valid.clone()
+        })
+        .await
+        .unwrap();
+    }
+    assert_refused(
+        stub.get_fleet(GetFleetRequest::default()).await,
+        Code::FailedPrecondition,
+        "2 clusters",
+    );
+}
+
+#[tokio::test]
+async fn malformed_batch_ends_the_session_with_its_cause() {
+    let broker = TestBroker::start_plaintext();
+    let hello = Participant {
+        cluster: CLUSTER,
+        reporter: None,
+    }
+    .into();
+    let batch = BrokerSessionRequest {
+        row_keys: vec![0; 3].into(),
+        ..BrokerSessionRequest::default()
+    };
+    let requests = stream::iter([hello, batch]).chain(stream::pending());
+    let responses = broker
+        .create_stub(&Transport::default())
+        .session(requests)
+        .await
+        .unwrap();
+    let result = run_with_timeout(responses.into_inner().try_collect::<Vec<_>>()).await;
+    assert_refused(result, Code::InvalidArgument, "malformed rows");
+}
