@@ -17,3 +17,4 @@ pub mod support;
 
 mod log_client;
 mod postgres;
+mod security;

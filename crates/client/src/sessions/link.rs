@@ -35,6 +35,9 @@ pub enum LinkError {
     AddressChanged,
     #[error("{0}")]
     Connection(String),
+    /// The port accepted the connection, which then failed before the session opened.
+    #[error("handshake failed, possibly because --tls-directory is missing or wrong: {0}")]
+    Handshake(String),
     #[error("no response within {0:?}")]
     Timeout(Duration),
     /// The log node ended the session with one of the codes that `log.proto` lists.
@@ -170,7 +173,13 @@ impl Link<'_> {
             .connect_channel(self.address, Identity::LogNode(self.node))
             .await
             .map_err(|error| LinkError::Connection(format_error_chain(&error)))?;
-        let (sender, mut receiver) = open_session(channel, hello).await?;
+        let (sender, mut receiver) =
+            open_session(channel, hello)
+                .await
+                .map_err(|status| match status.into() {
+                    LinkError::Connection(cause) => LinkError::Handshake(cause),
+                    error => error,
+                })?;
         let responses = receiver.next_batch().await?;
         Ok((sender, receiver, responses))
     }
