@@ -60,6 +60,8 @@ define_scenario_tests! {
     #[ignore] survivors_claim_the_shards_of_a_lost_page_server: "page-server-loss",
     #[ignore] empty_disks_are_rebuilt: "node-replacement",
     #[ignore] rolling_restart_fails_no_append: "rolling-restart",
+    #[ignore] added_nodes_receive_replicas_and_shards: "fleet-growth",
+    #[ignore] dead_and_live_nodes_are_removed: "fleet-shrink",
 }
 
 #[tokio::test]
