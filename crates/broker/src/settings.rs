@@ -8,10 +8,12 @@ use walbroker_service::NodeSettings;
 pub struct BrokerSettings {
     #[command(flatten)]
     pub node: NodeSettings,
-    /// Number of threads that serve connections beside the routing thread
-    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    /// Number of threads that serve connections beside the routing thread; 0 runs both on one
+    /// thread, which uses the least CPU time per report
+    #[arg(long, value_name = "COUNT", default_value_t = 2)]
     pub io_threads: u8,
-    /// Time between two partial batches to one subscriber; a longer one saves CPU time
+    /// Time between two partial batches to one subscriber, doubled above 1,000 sessions;
+    /// a longer one saves CPU time
     #[arg(long, value_name = "DURATION", default_value_t = RouterSettings::default().flush_interval.into())]
     pub flush_interval: humantime::Duration,
     /// Limit on connected nodes and watchers

@@ -184,14 +184,12 @@ impl RowWriter {
         self.values.extend_from_slice(value);
     }
 
-    /// Returns the rows in one allocation, and keeps a batch's worth of capacity for the next.
+    /// Returns the rows without copying them, and reserves room for a similar batch.
     pub(super) fn take_rows(&mut self) -> Rows {
-        let mut values = Bytes::from([&self.keys[..], &self.values].concat());
-        let keys = values.split_to(self.keys.len());
-        for column in [&mut self.keys, &mut self.values] {
-            column.clear();
-            column.shrink_to(2 * super::flow::BATCH_BYTES);
-        }
+        let [keys, values] = [&mut self.keys, &mut self.values].map(|column| {
+            let capacity = column.len().min(super::flow::BATCH_BYTES) * 3 / 2;
+            Bytes::from(std::mem::replace(column, Vec::with_capacity(capacity)))
+        });
         Rows { keys, values }
     }
 

@@ -22,6 +22,8 @@ use super::{BrokerMessage, ClientMessage, Participant, ProtocolError, Registrati
 use crate::{ClusterId, Instant, TenantId};
 
 const MAX_RACK_BYTES: usize = 255;
+/// At the default flush interval, the messages to this many sessions alone take a whole core.
+const LARGE_FLEET_SESSION_COUNT: usize = 1000;
 /// Sessions that are restricted to a tenant together get this fraction of each quota, so that
 /// tenants cannot lock the fleet's nodes out.
 const TENANT_QUOTA_DIVISOR: usize = 10;
@@ -29,7 +31,8 @@ const TENANT_QUOTA_DIVISOR: usize = 10;
 /// The pacing and the quotas of a [`Router`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RouterSettings {
-    /// A subscriber gets at most one partial batch in each interval of this length.
+    /// A subscriber gets at most one partial batch in each interval of this length. The interval
+    /// doubles above 1,000 sessions.
     pub flush_interval: Duration,
     pub max_sessions: u16,
     /// Values above [`MAX_HANDLE_COUNT`] have the effect of that limit.
@@ -41,7 +44,7 @@ pub struct RouterSettings {
 impl Default for RouterSettings {
     fn default() -> Self {
         Self {
-            flush_interval: Duration::from_millis(20),
+            flush_interval: Duration::from_millis(25),
             max_sessions: 4096,
             max_session_timelines: 1_000_000,
             max_registrations: 12_000_000,
@@ -200,7 +203,12 @@ impl Router {
     pub fn get_deadline(&self, id: SessionId) -> Result<Instant, SessionError> {
         let session = self.get_session(id)?;
         let backlog = self.table.outboxes.get(id.index).get_backlog();
-        Ok(session.get_deadline(backlog, self.settings.flush_interval))
+        let factor = if self.sessions.len() > LARGE_FLEET_SESSION_COUNT {
+            2
+        } else {
+            1
+        };
+        Ok(session.get_deadline(backlog, self.settings.flush_interval * factor))
     }
 
     /// Returns the size of the state and the counters.
