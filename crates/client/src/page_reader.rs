@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tonic::transport::Channel;
 use tonic::{Code, Status};
 use walbroker_core::catalog::{Catalog, ConsumerSpec};
-use walbroker_core::{Lsn, NodeId, TimelineId};
+use walbroker_core::{Lsn, NodeId, ShardId, TimelineId};
 use walbroker_proto::v1::GetPageRequest;
 use walbroker_proto::v1::pages_client::PagesClient;
 use walbroker_proto::{Identity, Transport, TransportError};
@@ -21,6 +21,10 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// How long the reader waits beyond its timeout for the server's error, which names the cause.
 const RESPONSE_MARGIN: Duration = Duration::from_millis(100);
+
+/// How long after a shard move the previous owner is asked too. It serves until its successor
+/// streams, and any page that it returns is exact and satisfies `min_lsn`.
+const HANDOVER_DURATION: Duration = Duration::from_secs(2);
 
 /// The content of a page at one LSN.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,6 +62,13 @@ struct Route {
     address: String,
 }
 
+struct RouteHistory {
+    current: Route,
+    /// The previous owner, and the time until which it is asked.
+    previous: Option<(Route, Instant)>,
+    last_read_time: Instant,
+}
+
 /// Reads pages, following shard moves and page server restarts. Clones share their connections.
 ///
 /// ```no_run
@@ -78,6 +89,7 @@ pub struct PageReader {
     catalog: watch::Receiver<Arc<Catalog>>,
     request_refresh: Arc<dyn Fn() + Send + Sync>,
     channels: Arc<Mutex<HashMap<Route, Channel>>>,
+    route_histories: Arc<Mutex<HashMap<ShardId, RouteHistory>>>,
 }
 
 impl PageReader {
@@ -88,6 +100,7 @@ impl PageReader {
             catalog,
             request_refresh: Arc::new(|| ()),
             channels: Arc::default(),
+            route_histories: Arc::default(),
         }
     }
 
@@ -117,7 +130,7 @@ impl PageReader {
         let mut catalog = self.catalog.clone();
         let mut retry_delay = MIN_RETRY_DELAY;
         loop {
-            let route = find_route(&catalog.borrow(), timeline)?;
+            let (shard, route) = find_route(&catalog.borrow(), timeline)?;
             let node = route.node;
             let request = GetPageRequest {
                 timeline: timeline.to_string(),
@@ -125,21 +138,16 @@ impl PageReader {
                 min_lsn: min_lsn.0,
                 timeout_ms: (deadline - Instant::now()).as_millis().max(1) as u32,
             };
-            let mut client = PagesClient::new(self.get_channel(&route)?);
+            let channel = self.get_channel(&route)?;
             let result = tokio::select! {
-                result = client.get_page(request) => result,
+                result = send_request(channel, &request) => result,
+                Some(page) = self.read_previous_owner(shard, &route, &request) => Ok(page),
                 // A paused server never answers, so the catalog has to end the request.
                 () = wait_for_other_route(&mut catalog, timeline, &route) => continue,
                 () = sleep_until(deadline + RESPONSE_MARGIN) => Err(Status::unavailable("no response")),
             };
-            let status = match result.map(tonic::Response::into_inner) {
-                Ok(response) => {
-                    return Ok(Page {
-                        data: response.data,
-                        lsn: Lsn(response.lsn),
-                        page_durable_lsn: Lsn(response.page_durable_lsn),
-                    });
-                }
+            let status = match result {
+                Ok(page) => return Ok(page),
                 Err(status) if is_permanent(&status) => {
                     return Err(PageReadError::Refused { node, status });
                 }
@@ -165,6 +173,41 @@ impl PageReader {
         }
     }
 
+    /// Returns `None` unless the shard has just moved to `route` and its previous owner answers.
+    async fn read_previous_owner(
+        &self,
+        shard: ShardId,
+        route: &Route,
+        request: &GetPageRequest,
+    ) -> Option<Page> {
+        let previous = self.record_route(shard, route)?;
+        send_request(self.get_channel(&previous).ok()?, request)
+            .await
+            .ok()
+    }
+
+    /// Returns the previous route of `shard` during a handover.
+    fn record_route(&self, shard: ShardId, route: &Route) -> Option<Route> {
+        let now = Instant::now();
+        let mut histories = self.route_histories.lock();
+        let history = histories.entry(shard).or_insert_with(|| RouteHistory {
+            current: route.clone(),
+            previous: None,
+            last_read_time: now,
+        });
+        if history.current != *route {
+            let previous = std::mem::replace(&mut history.current, route.clone());
+            let end_time = history.last_read_time + HANDOVER_DURATION;
+            history.previous = (previous.node != route.node).then_some((previous, end_time));
+        }
+        history.last_read_time = now;
+        history.previous.take_if(|(_, end_time)| *end_time <= now);
+        history
+            .previous
+            .as_ref()
+            .map(|(previous, _)| previous.clone())
+    }
+
     fn get_channel(&self, route: &Route) -> Result<Channel, TransportError> {
         let mut channels = self.channels.lock();
         if let Some(channel) = channels.get(route) {
@@ -179,21 +222,34 @@ impl PageReader {
     }
 }
 
-fn find_route(catalog: &Catalog, timeline: TimelineId) -> Result<Route, PageReadError> {
+async fn send_request(channel: Channel, request: &GetPageRequest) -> Result<Page, Status> {
+    let response = PagesClient::new(channel)
+        .get_page(request.clone())
+        .await?
+        .into_inner();
+    Ok(Page {
+        data: response.data,
+        lsn: Lsn(response.lsn),
+        page_durable_lsn: Lsn(response.page_durable_lsn),
+    })
+}
+
+fn find_route(catalog: &Catalog, timeline: TimelineId) -> Result<(ShardId, Route), PageReadError> {
     let spec = catalog
         .get_timeline(timeline)
         .ok_or(PageReadError::UnknownTimeline(timeline))?;
-    let owner = match spec.consumer {
-        ConsumerSpec::Shard(_) => catalog
-            .get_consumer_node(spec.consumer)
-            .and_then(|node| catalog.get_node(node)),
-        ConsumerSpec::External(_) => None,
+    let ConsumerSpec::Shard(shard) = spec.consumer else {
+        return Err(PageReadError::ExternalConsumer(timeline));
     };
-    let owner = owner.ok_or(PageReadError::ExternalConsumer(timeline))?;
-    Ok(Route {
+    let owner = catalog
+        .get_shard(shard)
+        .and_then(|shard| catalog.get_node(shard.owner))
+        .expect("every shard has a registered owner");
+    let route = Route {
         node: owner.id,
         address: owner.address.clone(),
-    })
+    };
+    Ok((shard, route))
 }
 
 async fn wait_for_other_route(
@@ -201,8 +257,9 @@ async fn wait_for_other_route(
     timeline: TimelineId,
     route: &Route,
 ) {
-    let has_moved =
-        |catalog: &Arc<Catalog>| find_route(catalog, timeline).ok().as_ref() != Some(route);
+    let has_moved = |catalog: &Arc<Catalog>| {
+        !find_route(catalog, timeline).is_ok_and(|(_, current)| current == *route)
+    };
     let is_catalog_final = catalog.wait_for(has_moved).await.is_err();
     if is_catalog_final {
         std::future::pending().await

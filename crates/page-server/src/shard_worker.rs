@@ -30,6 +30,10 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(4);
 const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// How long a fenced owner serves on, unless a log node reports the successor's subscription first.
+/// The log nodes must read the new assignment before they accept that subscription.
+const OVERLAP_DURATION: Duration = Duration::from_millis(500);
+
 /// How often an idle shard looks for objects that a predecessor wrote late.
 const CLEANUP_INTERVAL: Duration = Duration::from_mins(10);
 
@@ -225,7 +229,7 @@ impl ShardWorker {
         }
     }
 
-    /// Streams continue until the successor has claimed the shard, so a move leaves almost no gap.
+    /// Streams continue until the successor has subscribed, so a move leaves almost no gap.
     async fn wait_for_successor(&self, writer: &ShardWriter) {
         let mut catalog = self.shared.catalog.subscribe();
         loop {
@@ -234,6 +238,7 @@ impl ShardWorker {
                 while !matches!(writer.check_fenced().await, Ok(true)) {
                     sleep(FENCE_POLL_INTERVAL).await;
                 }
+                sleep(OVERLAP_DURATION).await;
             };
             let is_fenced = timeout(RELEASE_TIMEOUT, fencing).await.is_ok();
             if is_fenced || !self.is_assigned(&catalog.borrow()) {
