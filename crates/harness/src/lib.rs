@@ -11,6 +11,8 @@ pub mod history;
 
 pub mod load;
 
+pub mod log_bench;
+
 pub mod report;
 
 pub mod runner;

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use walbroker_harness::broker_bench::{BrokerBenchSettings, run_broker_bench};
+use walbroker_harness::log_bench::{LogBenchSettings, run_log_bench};
 
 use crate::output::write_output;
 
@@ -19,15 +20,29 @@ pub(crate) enum Command {
         #[arg(long, value_name = "FILE")]
         report: Option<PathBuf>,
     },
+    /// Compare a log node's throughput with its disk's, and verify every byte
+    Log(LogBenchSettings),
 }
 
 pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
-    let Command::Broker { settings, report } = command;
+    match command {
+        Command::Broker { settings, report } => measure_broker(&settings, report).await,
+        Command::Log(settings) => {
+            let json = serde_json::to_string_pretty(&run_log_bench(&settings).await?)? + "\n";
+            write_output(json.as_bytes())
+        }
+    }
+}
+
+async fn measure_broker(
+    settings: &BrokerBenchSettings,
+    report: Option<PathBuf>,
+) -> anyhow::Result<()> {
     let create_file = |path: PathBuf| {
         File::create(&path).with_context(|| format!("cannot create report {}", path.display()))
     };
     let report_file = report.map(create_file).transpose()?;
-    let report = run_broker_bench(&settings).await?;
+    let report = run_broker_bench(settings).await?;
     let json = serde_json::to_string_pretty(&report)? + "\n";
     if let Some(mut file) = report_file {
         file.write_all(json.as_bytes())?;

@@ -11,6 +11,7 @@ mod cluster_up;
 mod demo;
 mod deployment;
 mod fleet_changes;
+mod log_bench;
 mod main_job;
 mod scenarios;
 pub mod support;
