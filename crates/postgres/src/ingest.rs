@@ -25,8 +25,8 @@ const OVERLAP_BYTES: u64 = 64 << 10;
 /// It waits through outages of the primary and of the log nodes, and returns only on an error that
 /// needs an operator, such as being fenced.
 pub async fn ingest_wal(
-    client: &Client,
-    primary: &PrimarySettings,
+    client: Client,
+    primary: PrimarySettings,
     timeline: TimelineId,
 ) -> Result<Infallible, PostgresError> {
     let spec = client.find_timeline(timeline).await?;
@@ -51,15 +51,15 @@ async fn wait_before_retry(error: PostgresError) -> Result<(), PostgresError> {
     Ok(())
 }
 
-struct Ingester<'a> {
-    client: &'a Client,
-    primary: &'a PrimarySettings,
+struct Ingester {
+    client: Client,
+    primary: PrimarySettings,
     spec: TimelineSpec,
     /// Opened once: opening it again would undo a fence.
     writer: Option<TimelineWriter>,
 }
 
-impl Ingester<'_> {
+impl Ingester {
     async fn run_connection(&mut self) -> Result<Infallible, PostgresError> {
         let timeline = self.spec.id;
         if self.writer.is_none() {
@@ -88,7 +88,7 @@ impl Ingester<'_> {
         slot_use: SlotUse,
     ) -> Result<(Connection, Bytes), PostgresError> {
         let timeline = self.spec.id;
-        let mut connection = Connection::open(self.primary).await?;
+        let mut connection = Connection::open(&self.primary).await?;
         let (source, flush_lsn) = connection.identify_system().await?;
         source.check_timeline(timeline)?;
         if flush_lsn < end_lsn {

@@ -136,11 +136,17 @@ async fn create_timeline(arguments: InitArguments) -> anyhow::Result<()> {
 }
 
 async fn ingest_wal(arguments: IngestArguments) -> anyhow::Result<()> {
-    let client = connect_with_retries(&arguments.client).await?;
-    let ingestion = walbroker_postgres::ingest_wal(&client, &arguments.primary, arguments.timeline);
+    let client = connect_with_retries(&arguments.client, arguments.timeline).await?;
+    // The main future runs only after all ready tasks. As a task, ingestion confirms a commit to the
+    // primary before the writer's task announces it to three log nodes.
+    let ingestion = tokio::spawn(walbroker_postgres::ingest_wal(
+        client.clone(),
+        arguments.primary,
+        arguments.timeline,
+    ));
     let result = listen_for_shutdown()?.run_until_cancelled(ingestion).await;
     client.close().await;
-    result.transpose()?;
+    result.transpose()?.transpose()?;
     Ok(())
 }
 
@@ -153,7 +159,7 @@ async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
     } = arguments;
     // PostgreSQL runs the command in its data directory.
     walbroker_postgres::check_data_directory(Path::new("."), timeline)?;
-    let client = connect_with_retries(&client).await?;
+    let client = connect_with_retries(&client, timeline).await?;
     let content = walbroker_postgres::read_wal_file(&client, timeline, &file_name).await?;
     std::fs::write(&output_path, content.ok_or(MissingFile(file_name))?)
         .with_context(|| format!("cannot write {}", output_path.display()))
@@ -166,7 +172,7 @@ async fn report_durable(arguments: ReportArguments) -> anyhow::Result<()> {
         brokers: BrokerAddresses { brokers },
         client: settings,
     } = arguments;
-    let client = Client::connect(&settings).await?;
+    let client = connect_with_retries(&settings, timeline).await?;
     walbroker_postgres::report_restart_point(
         &client,
         &brokers,
@@ -179,7 +185,7 @@ async fn report_durable(arguments: ReportArguments) -> anyhow::Result<()> {
 }
 
 async fn fence_timeline(arguments: FenceArguments) -> anyhow::Result<()> {
-    let client = Client::connect(&arguments.client).await?;
+    let client = connect_with_retries(&arguments.client, arguments.timeline).await?;
     let end_lsn = client
         .open_writer(arguments.timeline)
         .await?
@@ -192,10 +198,13 @@ async fn fence_timeline(arguments: FenceArguments) -> anyhow::Result<()> {
 }
 
 /// Extends `--timeout` to an outage of the object store, which would otherwise stop a standby.
-async fn connect_with_retries(settings: &ClientSettings) -> Result<Client, ClientError> {
+async fn connect_with_retries(
+    settings: &ClientSettings,
+    timeline: TimelineId,
+) -> Result<Client, ClientError> {
     let start_time = Instant::now();
     loop {
-        match Client::connect(settings).await {
+        match Client::connect_to_timeline(settings, timeline).await {
             Err(error) if error.is_transient() && start_time.elapsed() < settings.timeout => {
                 tokio::time::sleep(Duration::from_secs(1)).await;
             }

@@ -6,7 +6,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::{Stream, TryStreamExt};
+use futures::TryStreamExt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
@@ -46,17 +46,6 @@ impl Transport {
         routes: Routes,
         shutdown: impl Future<Output = ()>,
     ) -> Result<(), TransportError> {
-        let connections = TcpIncoming::from(listener).with_nodelay(Some(true));
-        self.serve_connections(connections, routes, shutdown).await
-    }
-
-    /// Like [`Self::serve_routes`], for connections that the caller accepts and sets to `TCP_NODELAY`.
-    pub async fn serve_connections(
-        &self,
-        connections: impl Stream<Item = io::Result<TcpStream>>,
-        routes: Routes,
-        shutdown: impl Future<Output = ()>,
-    ) -> Result<(), TransportError> {
         let mut server = Server::builder()
             .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
             .http2_keepalive_timeout(Some(KEEPALIVE_TIMEOUT))
@@ -70,10 +59,13 @@ impl Transport {
         }
         let (draining, closed) = (CancellationToken::new(), CancellationToken::new());
         let _close_on_drop = closed.clone().drop_guard();
-        let connections = connections.map_ok(move |stream| Connection {
-            stream,
-            closed: Box::pin(closed.child_token().cancelled_owned()),
-        });
+        let connections =
+            TcpIncoming::from(listener)
+                .with_nodelay(Some(true))
+                .map_ok(move |stream| Connection {
+                    stream,
+                    closed: Box::pin(closed.child_token().cancelled_owned()),
+                });
         let serving = server
             .add_routes(add_standard_services(routes))
             .serve_with_incoming_shutdown(connections, draining.cancelled());

@@ -1,23 +1,17 @@
 //! `walbroker postgres` with a real server. These tests need `pg_config` on `PATH`:
 //! `cargo test --test end_to_end postgres:: -- --ignored`.
 
-use std::collections::BTreeMap;
-use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
-use std::process::Command;
+mod fixture;
 
-use walbroker_client::Client;
-use walbroker_core::catalog::{TimelineRequest, TimelineSpec};
-use walbroker_core::progress::Progress;
-use walbroker_core::{Lsn, NodeId, SegmentIndex, TimelineId};
+use std::fs;
+
+use walbroker_core::catalog::TimelineRequest;
+use walbroker_core::{Lsn, NodeId, TimelineId};
 use walbroker_harness::cluster::{ChildProcess, NodeName, Signal};
-use walbroker_harness::postgres::{LocalPostgres, PASSWORD, read_output};
-use walbroker_postgres::format_lsn;
-use walbroker_remote_store::keys::format_segment_key;
+use walbroker_harness::postgres::{PASSWORD, read_output};
 
-use crate::support::{BINARY, TIMEOUT, TestCluster, expect_failure, wait_until};
-
-const SEGMENT_BYTES: u64 = 1 << 20;
+use self::fixture::*;
+use crate::support::{TestCluster, expect_failure, wait_until};
 
 /// A transfer that also records the client's transaction number.
 const PGBENCH_SCRIPT: &str = r"
@@ -29,249 +23,6 @@ UPDATE pgbench_accounts SET abalance = abalance + :delta WHERE aid = :account;
 INSERT INTO transfers VALUES (:client_id, :number, :delta);
 END;
 ";
-
-/// A primary whose synchronous standby is `postgres ingest`.
-struct Fixture {
-    ingest: ChildProcess,
-    primary: LocalPostgres,
-    spec: TimelineSpec,
-    client: Client,
-    cluster: TestCluster,
-}
-
-fn build_primary_command(
-    cluster: &TestCluster,
-    primary: &LocalPostgres,
-    arguments: &[&str],
-) -> Command {
-    let mut command = cluster.build_command(&["postgres"]);
-    command
-        .args(arguments)
-        .arg(format!("--pg-port={}", primary.port))
-        .env("PGPASSWORD", PASSWORD);
-    command
-}
-
-fn spawn_ingest(cluster: &TestCluster, primary: &LocalPostgres, timeline: &str) -> ChildProcess {
-    let command = build_primary_command(cluster, primary, &["ingest", timeline]);
-    ChildProcess::spawn(command, &cluster.get_directory().join("ingest.log")).unwrap()
-}
-
-async fn start_primary(cluster: &mut TestCluster, name: &str) -> LocalPostgres {
-    let port = cluster.allocate_address().unwrap().port();
-    let mut primary = LocalPostgres::create(&cluster.get_directory().join(name), port, 1)
-        .await
-        .unwrap();
-    primary
-        .append_settings("synchronous_standby_names = 'walbroker'")
-        .unwrap();
-    primary.start_server().await.unwrap();
-    primary
-}
-
-/// Asserts that `process` fails with `expected_message` in its log.
-async fn expect_exit(process: &mut ChildProcess, expected_message: &str) {
-    let status = tokio::time::timeout(TIMEOUT, process.wait_for_exit()).await;
-    let log = process.read_log_tail().unwrap();
-    assert!(
-        matches!(status, Ok(Ok(status)) if !status.success()) && log.contains(expected_message),
-        "{status:?}\n{log}"
-    );
-}
-
-fn get_log_node(id: u32) -> NodeName {
-    NodeName::LogNode(NodeId(id))
-}
-
-fn format_file_name(segment_index: u64) -> String {
-    format!(
-        "00000001{:08X}{:08X}",
-        segment_index / 4096,
-        segment_index % 4096
-    )
-}
-
-impl Fixture {
-    async fn start() -> Self {
-        let mut cluster =
-            TestCluster::start(|settings| (settings.page_server_count, settings.store) = (0, None))
-                .await;
-        // The server's user runs the binary and reads the store.
-        fs::set_permissions(cluster.get_directory(), Permissions::from_mode(0o755)).unwrap();
-        read_output(Command::new("cp").arg(BINARY).arg(cluster.get_directory()))
-            .await
-            .unwrap();
-        let primary = start_primary(&mut cluster, "postgres").await;
-        let timeline = read_output(&mut build_primary_command(
-            &cluster,
-            &primary,
-            &["init", "--consumer=5000"],
-        ))
-        .await
-        .unwrap();
-        let client = cluster.connect_client().await;
-        let spec = client
-            .find_timeline(timeline.parse().unwrap())
-            .await
-            .unwrap();
-        let ingest = spawn_ingest(&cluster, &primary, &timeline);
-        primary
-            .run_query("CREATE TABLE transfers (client int, number int, delta int)")
-            .await
-            .unwrap();
-        Self {
-            ingest,
-            primary,
-            spec,
-            client,
-            cluster,
-        }
-    }
-
-    fn build_ingest_command(&self, primary: &LocalPostgres) -> Command {
-        build_primary_command(
-            &self.cluster,
-            primary,
-            &["ingest", &self.spec.id.to_string()],
-        )
-    }
-
-    fn format_shell_command(&self, subcommand: &str, arguments: &str) -> String {
-        let (directory, profile) = (
-            self.cluster.get_directory().display(),
-            self.cluster.get_profile_path(),
-        );
-        format!(
-            "'{directory}/walbroker postgres {subcommand} {} {arguments} --profile {}'",
-            self.spec.id,
-            profile.display()
-        )
-    }
-
-    /// Returns a stopped base backup that has no WAL of its own.
-    async fn create_backup(&mut self, signal_file: &str) -> LocalPostgres {
-        let port = self.cluster.allocate_address().unwrap().port();
-        let backup = self
-            .primary
-            .create_backup("backup", port, "none")
-            .await
-            .unwrap();
-        let restore_command = self.format_shell_command("restore-wal", "%f %p --timeout 90s");
-        backup
-            .append_settings(&format!(
-                "synchronous_standby_names = ''\nrestore_command = {restore_command}"
-            ))
-            .unwrap();
-        backup
-            .write_file(&format!("backup/{signal_file}"), b"")
-            .unwrap();
-        backup
-    }
-
-    async fn insert_rows(&self, row_count: u32) {
-        let sql = format!("INSERT INTO transfers SELECT 0, generate_series(1, {row_count}), 0");
-        self.primary.run_query(&sql).await.unwrap();
-    }
-
-    async fn wait_for_transactions(&mut self) {
-        let row_count = self
-            .primary
-            .run_query("SELECT count(*) FROM transfers")
-            .await
-            .unwrap();
-        self.primary
-            .wait_for_condition(&format!("count(*) > {row_count} + 2000 FROM transfers"))
-            .await
-            .unwrap();
-    }
-
-    fn kill_nodes(&mut self, names: &[NodeName]) {
-        for &name in names {
-            self.cluster.get_node_mut(name).kill_process().unwrap();
-        }
-    }
-
-    async fn destroy_primary(&mut self) {
-        self.ingest.kill_process().unwrap();
-        self.primary.stop_server(Signal::QUIT).await.unwrap();
-        fs::remove_dir_all(&self.primary.data_directory).unwrap();
-    }
-
-    async fn get_progress(&self, node: NodeId) -> Progress {
-        let state = self
-            .client
-            .get_reader()
-            .get_replica_state(node, self.spec.id)
-            .await;
-        state.map(|state| state.progress).unwrap_or_default()
-    }
-
-    /// Returns the number of transactions that pgbench logged as complete, for each client.
-    fn count_acknowledged_transactions(&self) -> BTreeMap<String, usize> {
-        let mut paths = fs::read_dir(&self.primary.directory)
-            .unwrap()
-            .map(|entry| entry.unwrap().path());
-        let log_path = paths
-            .find(|path| path.file_stem().unwrap() == "pgbench_log")
-            .unwrap();
-        let mut counts = BTreeMap::new();
-        for line in fs::read_to_string(log_path).unwrap().lines() {
-            *counts
-                .entry(line.split(' ').next().unwrap().to_owned())
-                .or_default() += 1;
-        }
-        counts
-    }
-
-    /// Runs `pg_waldump` from the first uploaded segment through the last.
-    async fn check_uploaded_segments(&self) {
-        let end_lsn = self
-            .client
-            .get_reader()
-            .get_commit_lsn(self.spec.id)
-            .await
-            .unwrap();
-        let indexes = self.spec.start_lsn.0 / SEGMENT_BYTES..end_lsn.0 / SEGMENT_BYTES;
-        assert!(indexes.end - indexes.start > 10);
-        let store_directory = self.cluster.get_settings().directory.join("store");
-        for index in indexes.clone() {
-            let path = store_directory.join(format_segment_key(self.spec.id, SegmentIndex(index)));
-            wait_until("the segment is uploaded", async || path.exists()).await;
-            self.primary
-                .write_file(&format_file_name(index), &fs::read(path).unwrap())
-                .unwrap();
-        }
-        // The last record of the last uploaded segment continues in the incomplete one.
-        let name = format_file_name(indexes.end);
-        let mut command = self.cluster.build_command(&[
-            "postgres",
-            "restore-wal",
-            &self.spec.id.to_string(),
-            &name,
-        ]);
-        if end_lsn.0 % SEGMENT_BYTES > 0 {
-            read_output(command.arg(self.primary.directory.join(&name)))
-                .await
-                .unwrap();
-        }
-        // It verifies each record's checksum and back link, and stops at the first invalid one.
-        let mut command = self.primary.build_command("pg_waldump");
-        let output = command
-            .args(["--path=.", "--start", &format_lsn(self.spec.start_lsn)])
-            .output()
-            .unwrap();
-        let records = String::from_utf8(output.stdout).unwrap();
-        let last_lsn = records
-            .rsplit_once("lsn: 0/")
-            .map(|(_, rest)| Lsn(u64::from_str_radix(&rest[..8], 16).unwrap()));
-        let max_record_bytes = 32 << 10;
-        assert!(
-            end_lsn - last_lsn.unwrap_or_default() < max_record_bytes,
-            "{}",
-            String::from_utf8_lossy(&output.stderr)
-        );
-    }
-}
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
@@ -321,11 +72,7 @@ async fn recovery_after_faults_finds_every_acknowledged_transaction() {
     fixture.cluster.start_node(get_log_node(1)).await.unwrap();
     expect_exit(&mut pgbench, "aborted").await;
 
-    backup.spawn_server().unwrap();
-    backup
-        .wait_for_condition("NOT pg_is_in_recovery()")
-        .await
-        .unwrap();
+    complete_recovery(&mut backup).await;
     let counts = fixture.count_acknowledged_transactions();
     assert!(counts.values().sum::<usize>() > 15_000, "{counts:?}");
     for (client, count) in counts {
@@ -380,11 +127,7 @@ async fn outage_blocks_commits_and_aborts_recovery() {
         .write_file("backup/postgresql.auto.conf", b"")
         .unwrap();
     fixture.cluster.start_nodes().await.unwrap();
-    backup.spawn_server().unwrap();
-    backup
-        .wait_for_condition("NOT pg_is_in_recovery()")
-        .await
-        .unwrap();
+    complete_recovery(&mut backup).await;
     assert_eq!(
         backup
             .run_query("SELECT count(*) FROM transfers WHERE client = 0")
@@ -453,11 +196,7 @@ async fn standby_releases_the_log_and_takes_over() {
         standby.data_directory.join("recovery.signal"),
     )
     .unwrap();
-    standby.spawn_server().unwrap();
-    standby
-        .wait_for_condition("NOT pg_is_in_recovery()")
-        .await
-        .unwrap();
+    complete_recovery(&mut standby).await;
     assert_eq!(
         standby
             .run_query("SELECT count(*) FROM transfers")
@@ -499,11 +238,7 @@ async fn standby_releases_the_log_and_takes_over() {
     let mut backup = fixture.create_backup("recovery.signal").await;
     fixture.insert_rows(1).await;
     fixture.destroy_primary().await;
-    backup.spawn_server().unwrap();
-    backup
-        .wait_for_condition("NOT pg_is_in_recovery()")
-        .await
-        .unwrap();
+    complete_recovery(&mut backup).await;
     assert_eq!(
         backup
             .run_query("SELECT count(*) FROM transfers")
