@@ -3,12 +3,13 @@
 use walbroker_core::catalog::NodeState;
 use walbroker_core::storage::TailId;
 use walbroker_core::{Generation, NodeId, SegmentIndex};
+use walbroker_harness::store_service::{FaultRule, StoreFault};
 use walbroker_remote_store::keys::{SEGMENTS_PREFIX, parse_segment_key};
-use walbroker_remote_store::{CatalogScope, RemoteStore};
+use walbroker_remote_store::{CatalogClient, CatalogScope, RemoteStore};
 
 use crate::fixture::{
     Fixture, PAGE_SERVERS, build_registration, build_requests, create_cluster, generate_bytes,
-    open_client, wait_until,
+    wait_until,
 };
 
 async fn upload_segments(store: &RemoteStore, timelines: std::ops::Range<u128>) {
@@ -72,7 +73,7 @@ async fn full_sweep_deletes_late_uploads_and_nothing_else() {
 }
 
 #[tokio::test]
-async fn collector_sweeps_a_deleted_timeline_but_not_one_that_left_its_scope() {
+async fn restarted_collector_sweeps_a_deleted_timeline_but_not_one_that_left_its_scope() {
     let fixture = Fixture::new();
     let store = fixture.open_store("test");
     let client = create_cluster(&store).await;
@@ -81,8 +82,14 @@ async fn collector_sweeps_a_deleted_timeline_but_not_one_that_left_its_scope() {
         .await
         .unwrap();
     upload_segments(&store, 0..4).await;
-    let node = open_client(&store, CatalogScope::Node(PAGE_SERVERS[0])).await;
-    tokio::spawn(node.run_garbage_collector());
+    let open_node = || {
+        CatalogClient::open(
+            store.clone(),
+            CatalogScope::Node(PAGE_SERVERS[0]),
+            Some(fixture.directory.path().join("cache")),
+        )
+    };
+    let node = open_node().await.unwrap();
     let catalog = node.get_catalog();
     assert_eq!(catalog.get_timeline_count(), 2);
     let deleted = catalog.iter_timelines().last().unwrap().id;
@@ -92,6 +99,25 @@ async fn collector_sweeps_a_deleted_timeline_but_not_one_that_left_its_scope() {
         .map(|shard| (shard.id, PAGE_SERVERS[1]))
         .collect();
     node.assign_shards(&assignments).await.unwrap();
+    drop(node);
+    let rule = FaultRule {
+        key_prefix: SEGMENTS_PREFIX.to_owned(),
+        ..FaultRule::new(StoreFault::Refusal)
+    };
+    fixture.service.add_fault(rule);
+    tokio::spawn(open_node().await.unwrap().run_garbage_collector());
+    let mut refusal_count = 0;
+    wait_until("a sweep has failed with all its retries", async || {
+        refusal_count += fixture
+            .service
+            .take_records()
+            .iter()
+            .filter(|record| record.fault.is_some())
+            .count();
+        refusal_count >= 3
+    })
+    .await;
+    fixture.service.clear_faults();
     wait_until("the segment is deleted", async || {
         !list_timelines(&store).await.contains(&deleted.into())
     })

@@ -7,7 +7,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use walbroker_core::catalog::{Batch, Catalog, CatalogScope};
 
@@ -111,12 +111,7 @@ impl CatalogCache {
             }
         }
         let record = encode_record(&catalog.to_snapshot());
-        let temporary_path = self.path.with_extension("tmp");
-        fs::create_dir_all(&self.directory)?;
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(&record)?;
-        file.sync_data()?;
-        fs::rename(temporary_path, &self.path)?;
+        let file = replace_file(&self.path, &record)?;
         self.appender = Some(Appender {
             file,
             remaining_bytes: record.len() + REWRITE_SLACK_BYTES,
@@ -127,6 +122,17 @@ impl CatalogCache {
     fn sync_directory(&self) -> io::Result<()> {
         File::open(&self.directory)?.sync_all()
     }
+}
+
+/// Atomically gives `path` the durable `content`. The caller syncs the directory if necessary.
+pub(super) fn replace_file(path: &Path, content: &[u8]) -> io::Result<File> {
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    let temporary_path = path.with_extension("tmp");
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(content)?;
+    file.sync_data()?;
+    fs::rename(temporary_path, path)?;
+    Ok(file)
 }
 
 fn encode_record(batch: &Batch) -> Vec<u8> {

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, broadcast, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
-use walbroker_core::TimelineId;
 use walbroker_core::catalog::{Batch, Catalog, CatalogError, CatalogScope, Change};
 
 use super::cache::CatalogCache;
 use super::chain::{SNAPSHOT_INTERVAL, encode_batch};
+use super::sweep_queue::SweepQueue;
 use crate::store::run_blocking;
 use crate::{RemoteStore, StoreError};
 
@@ -26,7 +26,6 @@ const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(25);
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a start from the cache waits for the store to reveal a wrong setting.
 const STARTUP_CHECK_TIMEOUT: Duration = Duration::from_millis(300);
-const MAX_QUEUED_DELETION_BATCHES: usize = 1024;
 
 /// A process's view of the catalog. Its version never decreases, also across restarts with the
 /// same cache directory. The background task ends when all clones and subscribers are dropped.
@@ -42,7 +41,8 @@ struct Shared {
     /// Its lock also orders publications. Only blocking threads take it.
     cache: Mutex<Option<CatalogCache>>,
     refresh_request: Notify,
-    deletions: broadcast::Sender<Vec<TimelineId>>,
+    /// Present with a cache directory. Only blocking threads lock it.
+    sweeps: Option<Arc<Mutex<SweepQueue>>>,
     /// Keeps the commits of one process from competing with each other.
     commit_lock: tokio::sync::Mutex<()>,
 }
@@ -64,17 +64,23 @@ impl CatalogClient {
         scope: CatalogScope,
         cache_directory: Option<PathBuf>,
     ) -> Result<Self, StoreError> {
-        let cache = cache_directory.map(|directory| CatalogCache::new(directory, scope));
-        let (cached, cache) =
-            run_blocking(move || (cache.as_ref().and_then(CatalogCache::load_catalog), cache))
-                .await;
+        let (cached, cache, sweeps) = run_blocking(move || {
+            let sweeps = cache_directory.as_deref().map(SweepQueue::open);
+            let cache = cache_directory.map(|directory| CatalogCache::new(directory, scope));
+            (
+                cache.as_ref().and_then(CatalogCache::load_catalog),
+                cache,
+                sweeps,
+            )
+        })
+        .await;
         let (sender, receiver) = watch::channel(Arc::new(cached.clone().unwrap_or_default()));
         let shared = Arc::new(Shared {
             store,
             sender,
             cache: Mutex::new(cache),
             refresh_request: Notify::new(),
-            deletions: broadcast::Sender::new(MAX_QUEUED_DELETION_BATCHES),
+            sweeps: sweeps.map(|queue| Arc::new(Mutex::new(queue))),
             commit_lock: tokio::sync::Mutex::new(()),
         });
         match cached {
@@ -117,9 +123,12 @@ impl CatalogClient {
         self.shared.sender.subscribe()
     }
 
-    /// Yields the timelines that were deleted while in scope, unlike those that only left it.
-    pub(crate) fn subscribe_deletions(&self) -> broadcast::Receiver<Vec<TimelineId>> {
-        self.shared.deletions.subscribe()
+    /// Accesses the timelines that were deleted while in scope, unlike those that only left it.
+    pub(crate) async fn access_sweeps<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut SweepQueue) -> T + Send + 'static,
+    ) -> Option<T> {
+        self.shared.access_sweeps(operation).await
     }
 
     /// Asks the background task to read the chain now instead of at its next poll, about once a
@@ -168,6 +177,14 @@ impl CatalogClient {
 }
 
 impl Shared {
+    async fn access_sweeps<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut SweepQueue) -> T + Send + 'static,
+    ) -> Option<T> {
+        let queue = self.sweeps.clone()?;
+        Some(run_blocking(move || operation(&mut queue.lock())).await)
+    }
+
     /// Returns `None` if another process has committed the version after `catalog`.
     async fn try_commit(
         &self,
@@ -224,8 +241,8 @@ impl Shared {
             .collect();
         let advanced = self.store.advance_catalog(catalog, batches).await?;
         if !deletions.is_empty() {
-            // Most processes run no garbage collector.
-            self.deletions.send(deletions).ok();
+            self.access_sweeps(|queue| queue.add_timelines(deletions))
+                .await;
         }
         Ok(Arc::new(advanced))
     }

@@ -4,6 +4,7 @@ mod cache;
 mod chain;
 mod client;
 mod operations;
+mod sweep_queue;
 
 pub use chain::initialize_cluster;
 pub use client::{CatalogClient, MAX_CHANGES_PER_COMMIT};
