@@ -76,7 +76,7 @@ pub(super) struct TimelineEvidence {
     pub(super) checkpoints: Vec<Checkpoint>,
     pub(super) trims: Vec<Trim>,
     pub(super) leases: Vec<LeaseUse>,
-    pub(super) upload_starts: Vec<LeaseUse>,
+    pub(super) upload_starts: Vec<(SegmentIndex, LeaseUse)>,
     /// When a log node learned that a segment is stored.
     pub(super) upload_completions: Vec<(SegmentIndex, Micros)>,
     pub(super) puts: Vec<SegmentPut>,

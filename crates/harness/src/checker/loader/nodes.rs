@@ -49,9 +49,13 @@ impl Loader<'_> {
                 timeline.leases.push(LeaseUse { time, node, epoch })
             }),
             Event::UploadStarted {
-                timeline, epoch, ..
+                timeline,
+                epoch,
+                segment,
             } => self.update_timeline(timeline, |timeline| {
-                timeline.upload_starts.push(LeaseUse { time, node, epoch })
+                timeline
+                    .upload_starts
+                    .push((segment, LeaseUse { time, node, epoch }))
             }),
             Event::UploadFinished {
                 timeline,

@@ -283,12 +283,30 @@ fn lease_violations_are_detected() {
         timeline.leases.push(create_lease(1, 30))
     });
     expect_timeline_violations(&[LeaseConflict], |timeline| {
-        timeline.upload_starts.push(create_lease(1, 30))
+        timeline
+            .upload_starts
+            .push((SegmentIndex(0), create_lease(1, 30)))
     });
     expect_timeline_violations(&[StaleEpoch], |timeline| {
         timeline.leases.push(create_lease(2, 30))
     });
     expect_timeline_violations(&[], |timeline| timeline.leases.push(create_lease(2, 60)));
+}
+
+#[test]
+fn pause_excuses_only_an_upload_that_could_have_been_decided_before_it() {
+    for (expected, segment) in [(&[][..], 23), (&[StaleEpoch], 25)] {
+        expect_violations(expected, |evidence| {
+            add_fault(evidence, FaultKind::Pause {}, "log-node:0", 50..56);
+            let create_use = |seconds, id| LeaseUse {
+                time: get_time_at(seconds),
+                node: NodeId(id),
+                epoch: LeaseEpoch(id.into()),
+            };
+            evidence.timelines[0].leases.push(create_use(54, 2));
+            evidence.timelines[0].upload_starts = vec![(SegmentIndex(segment), create_use(56, 1))];
+        });
+    }
 }
 
 #[test]

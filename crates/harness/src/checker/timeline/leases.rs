@@ -1,15 +1,19 @@
 //! Upload leases: one holder per epoch, and no upload under a superseded epoch.
 
-use walbroker_core::LeaseEpoch;
+use walbroker_core::{LeaseEpoch, NodeId, SegmentIndex};
 
 use super::TimelineCheck;
 use crate::checker::ViolationKind::*;
 use crate::checker::tally::Count;
 use crate::history::Micros;
+use crate::scenario::FaultKind;
 
 /// A holder can fail between storing a segment and reporting it. Its peers then consider the
 /// segment waiting until they have taken the lease, for which they get this long.
 const REPORT_GRACE: Micros = 15_000_000;
+
+/// A fault is recorded up to this long before its signal stops the process.
+const SIGNAL_DELAY: Micros = 100_000;
 
 impl TimelineCheck<'_> {
     pub(super) fn check_leases(&mut self, store_times: &[Option<Micros>]) {
@@ -32,7 +36,7 @@ impl TimelineCheck<'_> {
             }
             acquisitions.push(first);
         }
-        for upload in &self.evidence.upload_starts {
+        for &(segment, upload) in &self.evidence.upload_starts {
             let (node, epoch) = (upload.node, upload.epoch);
             if !acquisitions
                 .iter()
@@ -45,12 +49,27 @@ impl TimelineCheck<'_> {
             }
             if let Some(successor) = acquisitions.iter().find(|lease| {
                 lease.epoch > epoch && lease.time + self.run.clock_error < upload.time
-            }) {
+            }) && !self.was_paused_since_commit(node, segment, successor.time)
+            {
                 let [start, superseded] =
                     [upload.time, successor.time].map(|time| self.windows.format_time(time));
                 self.add_violation(StaleEpoch, format_args!("node {node} started an upload at {start} with epoch {epoch}, superseded at {superseded}"));
             }
         }
+    }
+
+    /// A node can be paused between checking its lease and acting on it, which no lease prevents.
+    /// That explains only the uploads of segments that were complete before the pause.
+    fn was_paused_since_commit(&self, node: NodeId, segment: SegmentIndex, time: Micros) -> bool {
+        let commit_time = self
+            .model
+            .get_commit_time(self.plan.segment_size.get_range(segment).end);
+        self.windows.faults.iter().any(|fault| {
+            fault.kind == FaultKind::Pause {}
+                && fault.nodes.contains(&node)
+                && (fault.start..fault.serving).contains(&time)
+                && commit_time < Some(fault.start + SIGNAL_DELAY)
+        })
     }
 
     fn count_lease_change(&mut self, time: Micros, store_times: &[Option<Micros>]) {
