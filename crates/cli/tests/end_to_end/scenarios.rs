@@ -1,4 +1,4 @@
-//! Runs the small scenarios. The ignored ones take four more minutes, and `.ci/run` runs them.
+//! Runs the small scenarios. The ignored ones take several minutes, and `.ci/run` runs them.
 
 use std::path::Path;
 use std::process::Command;
@@ -52,6 +52,8 @@ define_scenario_tests! {
     streams_leave_a_silent_rack: "source-loss",
     promises_hold_under_random_faults: "mixed",
     #[ignore] power_loss_loses_no_record: "power-loss",
+    #[ignore] old_disk_does_not_vote: "old-disk",
+    #[ignore] rival_writer_fences_its_predecessor: "rival-writer",
     #[ignore] stuck_node_loses_its_streams_and_leases: "stuck-node",
     #[ignore] incomplete_segments_may_exceed_the_disk_budget: "incomplete-segments",
     #[ignore] store_outage_refuses_only_the_busy_timeline: "store-outage",
