@@ -23,7 +23,7 @@ pub use walbroker_core::broker::RouterSettings;
 
 /// A thread that runs out of work pauses for this long before it waits for events, so that one
 /// wake-up serves many messages. An idle broker still reacts at once.
-const POLL_DELAY: Duration = Duration::from_millis(1);
+const POLL_DELAY: Duration = Duration::from_millis(2);
 
 /// Runs a broker on its own threads until `context.shutdown` is cancelled.
 pub async fn run_broker(settings: BrokerSettings, context: ServiceContext) -> anyhow::Result<()> {

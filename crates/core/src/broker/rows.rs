@@ -6,6 +6,7 @@
 use bytes::Bytes;
 
 use super::ProtocolError::{self, MalformedRows};
+use super::flow::BATCH_BYTES;
 use super::prefetch::prefetch_spare_capacity;
 use crate::progress::{Incarnation, LeasePromise, NodeRole, Progress};
 use crate::{Generation, LeaseEpoch, Lsn, NodeId, Term, TimelineId};
@@ -164,7 +165,7 @@ impl RowWriter {
         self.keys.len() + self.values.len()
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn write_delta(&mut self, handle: u32, slot: u8, delta: &Delta) {
         self.write_key(Key::new(handle, slot, delta.step));
         append_group(&mut self.values, &delta.bytes, delta.byte_count);
@@ -187,7 +188,7 @@ impl RowWriter {
     /// Returns the rows without copying them, and reserves room for a similar batch.
     pub(super) fn take_rows(&mut self) -> Rows {
         let [keys, values] = [&mut self.keys, &mut self.values].map(|column| {
-            let capacity = column.len().min(super::flow::BATCH_BYTES) * 3 / 2;
+            let capacity = (column.len().min(BATCH_BYTES) * 5 / 4).next_power_of_two();
             Bytes::from(std::mem::replace(column, Vec::with_capacity(capacity)))
         });
         Rows { keys, values }

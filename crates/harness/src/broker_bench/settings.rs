@@ -42,8 +42,8 @@ pub struct BrokerBenchSettings {
     /// Length of the load
     #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
     pub duration: Duration,
-    /// Time between two batches of one log node; 1s gives one burst a second
-    #[arg(long, default_value = "10ms", value_parser = humantime::parse_duration)]
+    /// Time between two batches of one log node. The default is that of a real one; 1s gives one burst a second
+    #[arg(long, default_value = "50ms", value_parser = humantime::parse_duration)]
     pub publish_interval: Duration,
     /// Number of additional timelines that change 20 times a second and that every node subscribes to
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=1_000_000))]

@@ -12,6 +12,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::BrokerBenchSettings;
 
 pub(super) const REPLICA_COUNT: u32 = 3;
+/// As in the catalog, a log node shares timelines only with a bounded group of peers.
+const GROUP_SIZE: u32 = 90;
 const HOT_PERIOD_MICROS: u64 = 50_000;
 /// One update in this many also trims, which the broker cannot send as a delta.
 const TRIM_PERIOD_ROUNDS: u64 = 1024;
@@ -94,11 +96,14 @@ impl Workload {
         })
     }
 
-    /// Replica `index` is on a random log node whose number is `index` modulo 3.
+    /// Replica `index` is on a random node of the timeline's group whose number is `index` modulo 3.
     fn get_replica_node(&self, timeline: u32, index: u32) -> u32 {
-        let candidate_count = (self.log_node_count - index).div_ceil(REPLICA_COUNT);
+        let group_count = (self.log_node_count / GROUP_SIZE).max(1);
+        let group = self.compute_hash(4, timeline.into()) as u32 % group_count;
+        let (first_node, stride) = (group * REPLICA_COUNT + index, group_count * REPLICA_COUNT);
+        let candidate_count = (self.log_node_count - first_node).div_ceil(stride);
         let hash = self.compute_hash(3, u64::from(timeline) << 32 | u64::from(index));
-        hash as u32 % candidate_count * REPLICA_COUNT + index
+        first_node + hash as u32 % candidate_count * stride
     }
 
     fn compute_hash(&self, domain: u64, value: u64) -> u64 {
