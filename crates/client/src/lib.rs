@@ -10,6 +10,7 @@ mod page_reader;
 pub mod progress;
 mod reader;
 mod sessions;
+mod turn_pacer;
 mod writer;
 
 pub use client::{Client, ClientSettings};
@@ -20,4 +21,5 @@ pub use pacer::Pacer;
 pub use page_reader::{Page, PageReadError, PageReader};
 pub use reader::{LogReader, ReplicaStates};
 pub use sessions::{LinkError, SessionOptions, SessionPool};
+pub use turn_pacer::TurnPacer;
 pub use writer::{BatchWriter, LogWriter, MAX_APPEND_BYTES, TimelineWriter, WriterOptions};

@@ -27,6 +27,8 @@ mod membership;
 
 pub mod page;
 
+mod prefetch;
+
 pub mod progress;
 
 pub mod protocol;

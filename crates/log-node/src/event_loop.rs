@@ -3,19 +3,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Interval, MissedTickBehavior};
 use walbroker_client::progress::{Participant, ProgressClient, Reporter};
-use walbroker_client::{Clock, Pacer, SessionOptions, SessionPool};
-use walbroker_core::Instant;
+use walbroker_client::{Clock, SessionOptions, SessionPool, TurnPacer};
 use walbroker_core::catalog::Catalog;
 use walbroker_core::log_node::{
     Action, Completion, Event, LogNode, NodeIdentity, SessionId, TICK_INTERVAL,
 };
-use walbroker_core::progress::NodeRole;
+use walbroker_core::progress::{NodeRole, Progress};
 use walbroker_core::protocol::SessionRole;
+use walbroker_core::{Instant, TimelineId};
 use walbroker_proto::log::{ResponseSender, SessionEvent, SessionEvents};
 use walbroker_remote_store::CatalogClient;
 use walbroker_service::ServiceContext;
@@ -28,8 +29,6 @@ use crate::tasks::Storage;
 
 /// Above this, the node stops reading from writers until the disk has caught up.
 const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
-/// A node that sends fewer batches than this per batch interval delays none.
-const BATCH_BUDGET: u32 = 64;
 /// Long enough for the last heartbeat to reach every session.
 const MIN_DRAIN_DURATION: Duration = Duration::from_millis(100);
 /// A stream with no other source never moves, so draining cannot wait for all of them.
@@ -50,7 +49,9 @@ pub(crate) struct EventLoop<'a> {
     disk: Disk,
     storage: Storage,
     tasks: JoinSet<Completion>,
-    batch_interval: Duration,
+    publications: Vec<(TimelineId, Progress)>,
+    ticks: Interval,
+    pacer: TurnPacer,
     drain_start_time: Option<Instant>,
 }
 
@@ -92,6 +93,8 @@ impl<'a> EventLoop<'a> {
         let mut catalog_versions = catalog.subscribe();
         // The catalog may have advanced since the node was recovered.
         catalog_versions.mark_changed();
+        let mut ticks = tokio::time::interval(TICK_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Self {
             node,
             clock,
@@ -111,50 +114,50 @@ impl<'a> EventLoop<'a> {
             catalog_versions,
             disk,
             tasks: JoinSet::new(),
-            batch_interval: settings.batch_interval,
+            publications: Vec::new(),
+            ticks,
+            pacer: TurnPacer::new(settings.fleet.batch_interval),
             drain_start_time: None,
         })
     }
 
     pub(crate) async fn run_until_drained(&mut self) -> anyhow::Result<()> {
-        let mut pacer = Pacer::with_batch_budget(self.batch_interval, BATCH_BUDGET);
-        let mut ticks = tokio::time::interval(TICK_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
-            while let Some(action) = self.node.poll_action() {
-                self.execute_action(action)?;
-            }
-            self.context.event_log.flush_events();
-            pacer.run_flush(|| self.flush_outputs());
-            tokio::select! {
-                Some(event) = self.client_events.next_event(), if self.accepts_writes() => self.handle_session_event(event),
-                Some(event) = self.node_events.next_event() => self.handle_session_event(event),
-                (peer, event) = self.peers.next_event() => self.node.handle_link_event(self.clock.now(), peer, event),
-                result = self.disk.wait_for_sync() => {
-                    result?;
-                    self.metrics.syncs.inc();
-                    self.node.handle_write_synced(self.clock.now(), self.disk.get_usage());
-                }
-                Some(completion) = self.tasks.join_next() => self.node.handle_completion(self.clock.now(), completion?),
-                updates = self.progress.next_updates() => {
-                    let now = self.clock.now();
-                    updates.reports.iter().for_each(|report| self.node.handle_report(now, report));
-                }
-                Ok(()) = self.catalog_versions.changed() => {
-                    let catalog = self.catalog_versions.borrow_and_update().clone();
-                    self.node.handle_catalog(self.clock.now(), &catalog);
-                }
-                _ = ticks.tick() => {
-                    self.node.handle_tick(self.clock.now(), self.disk.get_usage());
-                    self.metrics.record_statistics(&self.node.get_statistics(), &self.disk.reader.get_usage());
-                    if self.context.shutdown.is_cancelled() && self.advance_drain() {
-                        return Ok(());
-                    }
-                }
-                () = pacer.wait_for_deferred_flush() => {}
-            }
+        while !(self.context.shutdown.is_cancelled() && self.advance_drain()) {
+            self.flush_outputs()?;
+            self.pacer.finish_turn().await;
+            self.handle_next_input().await?;
+            // No other task runs meanwhile, so this ends, and one group commit covers all of it.
             self.handle_ready_events();
+            while let Some(result) = self.handle_next_input().now_or_never() {
+                result?;
+            }
         }
+        Ok(())
+    }
+
+    /// Cancel-safe.
+    async fn handle_next_input(&mut self) -> anyhow::Result<()> {
+        tokio::select! {
+            Some(event) = self.client_events.next_event(), if self.accepts_writes() => self.handle_session_event(event),
+            Some(event) = self.node_events.next_event() => self.handle_session_event(event),
+            (peer, event) = self.peers.next_event() => self.node.handle_link_event(self.clock.now(), peer, event),
+            result = self.disk.wait_for_sync() => {
+                result?;
+                self.metrics.syncs.inc();
+                self.node.handle_write_synced(self.clock.now(), self.disk.get_usage());
+            }
+            Some(completion) = self.tasks.join_next() => self.node.handle_completion(self.clock.now(), completion?),
+            updates = self.progress.next_updates() => self.node.handle_reports(self.clock.now(), &updates.reports),
+            Ok(()) = self.catalog_versions.changed() => {
+                let catalog = self.catalog_versions.borrow_and_update().clone();
+                self.node.handle_catalog(self.clock.now(), &catalog);
+            }
+            _ = self.ticks.tick() => {
+                self.node.handle_tick(self.clock.now(), self.disk.get_usage());
+                self.metrics.record_statistics(&self.node.get_statistics(), &self.disk.reader.get_usage());
+            }
+        }
+        Ok(())
     }
 
     fn accepts_writes(&self) -> bool {
@@ -202,20 +205,26 @@ impl<'a> EventLoop<'a> {
         self.node.close_session(session);
     }
 
-    /// Returns the number of batches that were handed to the disk and the sockets.
-    fn flush_outputs(&mut self) -> usize {
-        let mut batch_count = self.peers.execute_commands(self.node.links_mut());
+    fn flush_outputs(&mut self) -> anyhow::Result<()> {
+        while let Some(action) = self.node.poll_action() {
+            self.execute_action(action)?;
+        }
+        self.context.event_log.flush_events();
         if let Some(operations) = self.node.poll_write_batch() {
-            batch_count += 1;
             self.disk.start_write(operations);
         }
         while let Some((session, responses)) = self.node.poll_responses() {
-            batch_count += 1;
             if self.sessions[&session].send_batch(responses).is_err() {
                 self.close_session(session);
             }
         }
-        batch_count
+        self.peers.execute_commands(self.node.links_mut());
+        if !self.publications.is_empty() {
+            self.pacer.record_activity(self.publications.len());
+            self.progress.publish_batch(&self.publications);
+            self.publications.clear();
+        }
+        Ok(())
     }
 
     fn execute_action(&mut self, action: Action) -> anyhow::Result<()> {
@@ -236,7 +245,7 @@ impl<'a> EventLoop<'a> {
             }
             Action::UnregisterTimeline(timeline) => self.progress.unregister_timeline(timeline),
             Action::PublishProgress(timeline, progress) => {
-                self.progress.publish_progress(timeline, progress)
+                self.publications.push((timeline, progress))
             }
             Action::PublishLoad(load) => self.progress.publish_load(load),
             Action::RecordEvent(event) => {

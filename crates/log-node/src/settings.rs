@@ -46,9 +46,6 @@ pub struct LogNodeSettings {
     /// How long one write may take before the node gives up its streams and leases
     #[arg(long, value_name = "DURATION", default_value_t = CoreSettings::default().disk_stall_timeout.into())]
     pub disk_stall_timeout: Duration,
-    /// Longest time for which a busy node delays work in order to batch it
-    #[arg(long, value_name = "DURATION", default_value = "4ms", value_parser = parse_batch_interval)]
-    pub batch_interval: std::time::Duration,
 }
 
 impl LogNodeSettings {
@@ -76,13 +73,4 @@ fn parse_disk_budget(text: &str) -> Result<ByteSize, String> {
     } else {
         Err(format!("expected at least {MIN_DISK_BUDGET}"))
     }
-}
-
-fn parse_batch_interval(text: &str) -> anyhow::Result<std::time::Duration> {
-    let (interval, limit) = (
-        humantime::parse_duration(text)?,
-        walbroker_core::log_node::TICK_INTERVAL,
-    );
-    anyhow::ensure!(interval <= limit, "expected at most {limit:?}");
-    Ok(interval)
 }

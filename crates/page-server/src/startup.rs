@@ -9,8 +9,8 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::service::Routes;
-use walbroker_client::LogConsumer;
 use walbroker_client::progress::Reporter;
+use walbroker_client::{LogConsumer, TurnPacer};
 use walbroker_core::catalog::{CatalogScope, NodeRegistration};
 use walbroker_core::page::Replay;
 use walbroker_core::progress::{Incarnation, NodeRole};
@@ -164,7 +164,7 @@ pub async fn run_page_server(
     let mut result = Ok(());
     let event_loop = async {
         result = Server::new(shared, replay, consumer, applied_log)
-            .run_event_loop(commands)
+            .run_event_loop(commands, TurnPacer::new(settings.fleet.batch_interval))
             .await;
     };
     transport.serve_routes(listener, routes, event_loop).await?;

@@ -2,9 +2,11 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use tracing_subscriber::filter::Targets;
 use walbroker_core::NodeId;
+use walbroker_core::log_node::TICK_INTERVAL;
 use walbroker_proto::TransportSettings;
 
 use crate::LogFormat;
@@ -54,6 +56,18 @@ pub struct FleetSettings {
         required = true
     )]
     pub brokers: Vec<String>,
+    /// Longest time for which a node with thousands of active timelines delays work to batch it
+    #[arg(long, value_name = "DURATION", default_value = "2ms", value_parser = parse_batch_interval)]
+    pub batch_interval: Duration,
+}
+
+fn parse_batch_interval(text: &str) -> anyhow::Result<Duration> {
+    let interval = humantime::parse_duration(text)?;
+    anyhow::ensure!(
+        interval <= TICK_INTERVAL,
+        "expected at most {TICK_INTERVAL:?}"
+    );
+    Ok(interval)
 }
 
 impl FleetSettings {

@@ -84,6 +84,7 @@ pub struct LogConsumer {
     applied_catalog: Arc<Catalog>,
     clock: Clock,
     ticker: Interval,
+    publication_count: usize,
 }
 
 impl LogConsumer {
@@ -117,6 +118,7 @@ impl LogConsumer {
             applied_catalog,
             clock: Clock::start(),
             ticker,
+            publication_count: 0,
         })
     }
 
@@ -153,6 +155,11 @@ impl LogConsumer {
         self.consumer.get_source(timeline)
     }
 
+    /// Returns how many progress changes were published since the last call, for a [`crate::TurnPacer`].
+    pub fn take_publication_count(&mut self) -> usize {
+        std::mem::take(&mut self.publication_count)
+    }
+
     /// Returns the log nodes that ask for a checkpoint because of disk pressure.
     pub fn get_checkpoint_requesters(&self) -> &BTreeSet<NodeId> {
         self.consumer.get_checkpoint_requesters()
@@ -167,8 +174,10 @@ impl LogConsumer {
     pub async fn next_batch(&mut self) -> ConsumerBatch {
         loop {
             self.sessions.execute_commands(self.consumer.links_mut());
-            for (timeline, progress) in self.consumer.take_progress() {
-                self.progress.publish_progress(timeline, progress);
+            let progress: Vec<_> = self.consumer.take_progress().collect();
+            if !progress.is_empty() {
+                self.publication_count += progress.len();
+                self.progress.publish_batch(&progress);
             }
             let batch = ConsumerBatch {
                 chunks: self.consumer.take_chunks(),
@@ -212,6 +221,8 @@ impl LogConsumer {
             self.applied_catalog = catalog;
         }
         if let Some(Updates { reports, .. }) = self.progress.try_next_updates() {
+            self.consumer
+                .prefetch_streams(reports.iter().map(|report| report.timeline));
             for report in &reports {
                 self.consumer.handle_report(report);
             }

@@ -8,7 +8,6 @@
 mod client;
 mod flow;
 mod messages;
-mod prefetch;
 mod router;
 mod rows;
 #[cfg(test)]

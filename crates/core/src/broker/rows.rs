@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::ProtocolError::{self, MalformedRows};
 use super::flow::BATCH_BYTES;
-use super::prefetch::prefetch_spare_capacity;
+use crate::prefetch::prefetch_spare_capacity;
 use crate::progress::{Incarnation, LeasePromise, NodeRole, Progress};
 use crate::{Generation, LeaseEpoch, Lsn, NodeId, Term, TimelineId};
 

@@ -26,6 +26,7 @@ pub use self::settings::{ConsumerSettings, ConsumerSettingsError, Detection, Han
 use self::stream::Stream;
 use crate::catalog::TimelineSpec;
 use crate::links::{LinkEvent, Links};
+use crate::prefetch::prefetch_values;
 use crate::progress::{NodeRole, Progress, Report};
 use crate::protocol::{
     Heartbeat, ReplyBody, RequestBody, RequestTag, Response, STREAM_WINDOW_BYTES,
@@ -134,6 +135,7 @@ impl Consumer {
                     .context
                     .detector
                     .record_response(self.context.now, node);
+                self.prefetch_streams(responses.iter().filter_map(Response::get_timeline));
                 for response in responses {
                     match response {
                         Response::Generations(_) => {}
@@ -162,6 +164,18 @@ impl Consumer {
             }
             stream.handle_progress(&mut self.context, report.node, &report.progress);
         }
+    }
+
+    /// Loads the state of `timelines` into the processor's cache, before a batch of their reports.
+    pub fn prefetch_streams(&self, timelines: impl Iterator<Item = TimelineId>) {
+        let streams: Vec<_> = timelines
+            .filter_map(|timeline| self.streams.get(&timeline))
+            .collect();
+        prefetch_values(streams.into_iter().map(|stream| {
+            stream.lsn.0
+                ^ u64::from(stream.replicas[1].node.0 ^ stream.failed_round_count)
+                ^ u64::from(stream.source.is_some() ^ stream.lag_probe.is_some())
+        }));
     }
 
     /// Applies the timeouts. It visits all timelines only when a link changes its status, and once

@@ -88,6 +88,9 @@ impl LogNode {
         {
             return;
         }
+        self.prefetch_replicas(requests.iter().map(|request| request.timeline), |replica| {
+            replica.sample_fields() ^ replica.sample_cache()
+        });
         for Request { timeline, body } in requests {
             if let RequestBody::Credit(byte_count) = body {
                 self.add_credit(session, byte_count);
@@ -144,10 +147,16 @@ impl LogNode {
         }
     }
 
-    /// Handles a report from the broker. It may be arbitrarily old.
-    pub fn handle_report(&mut self, now: Instant, report: &Report) {
+    /// Handles reports from the broker. They may be arbitrarily old.
+    pub fn handle_reports(&mut self, now: Instant, reports: &[Report]) {
         self.context.now = now;
-        self.context.needs_catalog |= !self.route_report(report);
+        self.prefetch_replicas(
+            reports.iter().map(|report| report.timeline),
+            Replica::sample_fields,
+        );
+        for report in reports {
+            self.context.needs_catalog |= !self.route_report(report);
+        }
     }
 
     /// Returns false if the report must wait for a newer catalog.

@@ -31,6 +31,7 @@ use self::replica::Replica;
 pub use self::settings::{LogNodeSettings, SettingsError};
 use self::sweep::Sweep;
 use crate::links::Links;
+use crate::prefetch::prefetch_values;
 use crate::progress::Report;
 use crate::protocol::Response;
 use crate::storage::WriteOperation;
@@ -102,6 +103,7 @@ impl LogNode {
         for output in batch.outputs {
             self.context.emit_output(output);
         }
+        self.prefetch_replicas(batch.timelines.iter().copied(), Replica::sample_fields);
         for timeline in batch.timelines {
             self.update_replica(timeline, Replica::handle_synced);
         }
@@ -221,6 +223,18 @@ impl LogNode {
         if let Some(replica) = self.replicas.get_mut(&timeline) {
             update(replica, &mut self.context);
         }
+    }
+
+    /// A node's replicas do not fit the processor's caches, and a batch touches most only once.
+    fn prefetch_replicas(
+        &self,
+        timelines: impl Iterator<Item = TimelineId>,
+        sample: impl Fn(&Replica) -> u64,
+    ) {
+        let replicas: Vec<_> = timelines
+            .filter_map(|timeline| self.replicas.get(&timeline))
+            .collect();
+        prefetch_values(replicas.into_iter().map(sample));
     }
 
     fn admit_transfers(&mut self) {

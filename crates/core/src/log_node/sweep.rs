@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::replica::Replica;
 use super::{Action, DiskUsage, LogNode, NodeStatistics, TICK_INTERVAL};
 use crate::Instant;
 use crate::progress::NodeLoad;
@@ -92,16 +93,21 @@ impl LogNode {
             });
     }
 
-    pub(super) fn evict_cache(&mut self) {
-        let context = &mut self.context;
+    fn evict_cache(&mut self) {
+        let (context, mut evicted) = (&mut self.context, Vec::new());
         while let Some(entry) = context.cache_entries.pop_front_if(|entry| {
             context.cache_bytes > context.settings.cache_bytes
                 || context.now - entry.insert_time > CACHE_DURATION
         }) {
             context.cache_bytes -= entry.byte_count;
-            if let Some(replica) = self.replicas.get_mut(&entry.timeline) {
-                replica.evict_chunk(entry.lsn);
-            }
+            evicted.push(entry);
+        }
+        self.prefetch_replicas(
+            evicted.iter().map(|entry| entry.timeline),
+            Replica::sample_cache,
+        );
+        for entry in evicted {
+            self.update_replica(entry.timeline, |replica, _| replica.evict_chunk(entry.lsn));
         }
     }
 

@@ -24,6 +24,16 @@ pub enum Response {
     },
 }
 
+impl Response {
+    /// Returns the timeline of a reply.
+    pub fn get_timeline(&self) -> Option<TimelineId> {
+        match self {
+            Self::Reply { timeline, .. } => Some(*timeline),
+            _ => None,
+        }
+    }
+}
+
 /// The liveness signal of a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Heartbeat {

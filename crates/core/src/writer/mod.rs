@@ -17,6 +17,7 @@ use self::timeline::TimelineWriter;
 use crate::catalog::TimelineSpec;
 use crate::generations::GenerationTable;
 use crate::links::{LinkEvent, Links};
+use crate::prefetch::prefetch_values;
 use crate::protocol::{Candidacy, Refusal, ReplyBody, Response};
 use crate::{Generation, Instant, Lsn, Membership, NodeId, Term, TimelineId, WriterId};
 
@@ -192,6 +193,7 @@ impl Writer {
         let LinkEvent::Responses(responses) = event else {
             return self.set_link_open(node, event == LinkEvent::Opened);
         };
+        self.prefetch_timelines(responses.iter().filter_map(Response::get_timeline));
         let mut is_current = self.generations.is_link_current(node);
         for response in responses {
             match response {
@@ -287,6 +289,15 @@ impl Writer {
             }
         }
         is_new
+    }
+
+    fn prefetch_timelines(&self, ids: impl Iterator<Item = TimelineId>) {
+        let timelines: Vec<_> = ids.filter_map(|id| self.timelines.get(&id)).collect();
+        prefetch_values(
+            timelines
+                .into_iter()
+                .map(|timeline| timeline.sample_fields()),
+        );
     }
 
     fn set_link_open(&mut self, node: NodeId, is_open: bool) {

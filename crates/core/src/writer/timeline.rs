@@ -94,6 +94,15 @@ impl TimelineWriter {
         }
     }
 
+    /// Reads a word from each part of the struct, for [`crate::prefetch::prefetch_values`].
+    pub(super) fn sample_fields(&self) -> u64 {
+        let [first, .., last] = &self.replicas;
+        self.term.0
+            ^ u64::from(self.retry_count)
+            ^ u64::from(self.membership.version.0)
+            ^ u64::from(first.has_voted ^ last.has_voted ^ matches!(self.phase, Phase::Abandoned))
+    }
+
     pub(super) fn get_buffered_bytes(&self) -> u64 {
         self.end_lsn - self.commit_lsn
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::MissedTickBehavior;
 use tonic::Status;
-use walbroker_client::{Clock, ConsumerBatch, LogConsumer};
+use walbroker_client::{Clock, ConsumerBatch, LogConsumer, TurnPacer};
 use walbroker_core::catalog::Catalog;
 use walbroker_core::consumer::ConsumerEvent;
 use walbroker_core::page::Replay;
@@ -91,6 +91,7 @@ impl Server {
     pub(crate) async fn run_event_loop(
         mut self,
         mut commands: mpsc::Receiver<Command>,
+        mut pacer: TurnPacer,
     ) -> anyhow::Result<()> {
         let peer_monitor = self.shared.spawn_task(monitor_peers(self.shared.clone()));
         let mut catalog_updates = self.shared.catalog.subscribe();
@@ -99,7 +100,14 @@ impl Server {
         self.apply_catalog()?;
         loop {
             tokio::select! {
-                batch = self.consumer.next_batch() => self.handle_batch(batch)?,
+                batch = self.consumer.next_batch() => {
+                    self.handle_batch(batch)?;
+                    while let Ok(command) = commands.try_recv() {
+                        self.handle_command(command);
+                    }
+                    pacer.record_activity(self.consumer.take_publication_count());
+                    pacer.finish_turn().await;
+                }
                 Some(command) = commands.recv() => self.handle_command(command),
                 Some((shard, worker, event)) = self.shard_events.recv() => {
                     self.handle_shard_event(shard, worker, event)?;

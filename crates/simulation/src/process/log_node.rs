@@ -159,9 +159,8 @@ impl LogNodeProcess {
     }
 
     fn flush_outputs(&mut self, environment: &mut Environment<'_>) {
-        for report in self.progress.take_reports(environment) {
-            self.node.handle_report(environment.now, &report);
-        }
+        let reports = self.progress.take_reports(environment);
+        self.node.handle_reports(environment.now, &reports);
         while let Some(action) = self.node.poll_action() {
             self.execute_action(environment, action);
         }

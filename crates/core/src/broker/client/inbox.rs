@@ -5,8 +5,8 @@ use std::mem;
 
 use smallvec::SmallVec;
 
-use crate::broker::prefetch::prefetch_values;
 use crate::broker::rows::{Source, Version};
+use crate::prefetch::prefetch_values;
 use crate::progress::{Incarnation, NodeLoad, Report};
 use crate::{NodeId, TimelineId};
 

@@ -10,9 +10,9 @@ use super::Timeline;
 use super::inbox::Inbox;
 use crate::Instant;
 use crate::broker::flow::{BATCH_BYTES, Backlog, CLIENT_WINDOW, Flow};
-use crate::broker::prefetch::prefetch_values;
 use crate::broker::rows::{Delta, MAX_HANDLE_COUNT, RowWriter, Source, Version};
 use crate::broker::{BrokerMessage, ClientMessage, ProtocolError, Registration, Rows};
+use crate::prefetch::prefetch_values;
 use crate::progress::NodeLoad;
 
 /// Limits a caller that publishes continuously to 100 messages a second.

@@ -9,9 +9,9 @@ use slab::Slab;
 use self::inbox::Inbox;
 pub use self::inbox::Updates;
 use self::link::Link;
-use super::prefetch::prefetch_values;
 use super::rows::Version;
 use super::{BrokerMessage, ClientMessage, ProtocolError};
+use crate::prefetch::prefetch_values;
 use crate::progress::{NodeLoad, Progress};
 use crate::{Instant, TenantId, TimelineId};
 

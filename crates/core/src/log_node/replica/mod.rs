@@ -112,6 +112,26 @@ impl Replica {
         self.trim_log(context);
     }
 
+    /// Reads a word from each part of the struct, for [`crate::prefetch::prefetch_values`].
+    pub(super) fn sample_fields(&self) -> u64 {
+        self.spec.start_lsn.0
+            ^ self.acceptor.end_lsn.0
+            ^ self.acceptor.promise.term.0
+            ^ self.flush_lsn.0
+            ^ self.witnessed.lsn.0
+            ^ self.grantor.promise.epoch.0
+            ^ u64::from(self.stream.is_some())
+            ^ u64::from(self.published.is_some())
+            ^ u64::from(self.backlog.is_some())
+            ^ u64::from(self.is_stored)
+            ^ self.extents.len() as u64
+    }
+
+    /// Reads both ends of the cache, for [`crate::prefetch::prefetch_values`].
+    pub(super) fn sample_cache(&self) -> u64 {
+        self.cache.get_byte_count()
+    }
+
     pub(super) fn evict_chunk(&mut self, lsn: Lsn) {
         self.cache.pop_chunk(lsn);
     }

@@ -9,9 +9,9 @@ use crate::protocol::{Alarm, Candidacy, ReplicaState};
 use crate::writer::{WriterError, WriterEvent};
 use crate::{Term, WriterId};
 
-/// A writer that still sends other requests is probably only slow. Elections on all its timelines
-/// would add load when there is least capacity for it.
-const BUSY_WRITER_TIMEOUT_FACTOR: u32 = 4;
+/// A writer that still sends other requests announces its own commits, and is probably only slow.
+/// Elections on all its timelines would add load when there is least capacity for it.
+const BUSY_WRITER_TIMEOUT_FACTOR: u32 = 7;
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Makes an overloaded node, whose elections are slow, start few of them.
 const MAX_ELECTION_COUNT: usize = 256;

@@ -18,9 +18,9 @@ use self::blocks::BlockArray;
 use self::entry::{Entry, EntryDetails, EntryState, Routes};
 use super::SessionError;
 use super::outbox::Outboxes;
-use crate::broker::prefetch::prefetch_values;
 use crate::broker::rows::{MAX_PUBLISHER_COUNT, Source, Version};
 use crate::broker::{Participant, Registration};
+use crate::prefetch::prefetch_values;
 use crate::{ClusterId, Instant, TenantId, TimelineId};
 
 /// The number of handles whose topics and reports fit in the L1 cache.

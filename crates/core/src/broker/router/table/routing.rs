@@ -7,9 +7,9 @@ use super::entry::{Entry, EntryState, convert_to_tick};
 use super::{PREFETCH_COUNT, RoutingTable, StoredReport, compute_routes, iter_subscribers};
 use crate::Instant;
 use crate::broker::flow::BATCH_BYTES;
-use crate::broker::prefetch::prefetch_values;
 use crate::broker::rows::{RowWriter, encode_delivery};
 use crate::broker::{ProtocolError, Rows};
+use crate::prefetch::prefetch_values;
 
 impl RoutingTable {
     /// Stores the rows of `session` and appends them to the subscribers' outboxes.
