@@ -1,5 +1,7 @@
 //! The contract between a log node and its disk.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +32,49 @@ pub enum WriteOperation {
     Delete { timeline: TimelineId },
     /// Replaces the node's metadata, which is opaque to the disk.
     SetNodeMetadata { metadata: Bytes },
+}
+
+impl WriteOperation {
+    /// Returns `None` for an operation on the node.
+    pub fn get_timeline_id(&self) -> Option<TimelineId> {
+        match *self {
+            Self::Reset { timeline, .. }
+            | Self::Append { timeline, .. }
+            | Self::Truncate { timeline, .. }
+            | Self::Trim { timeline, .. }
+            | Self::SetMetadata { timeline, .. }
+            | Self::Delete { timeline } => Some(timeline),
+            Self::SetNodeMetadata { .. } => None,
+        }
+    }
+
+    /// Returns a timeline's range after this operation, or the precondition that it violates. A
+    /// timeline that does not exist has no range.
+    pub fn apply_to_range(&self, range: Option<Range<Lsn>>) -> Result<Option<Range<Lsn>>, String> {
+        use WriteOperation::*;
+        Ok(Some(match (self, range) {
+            (Delete { .. } | SetNodeMetadata { .. }, _) => return Ok(None),
+            (&Reset { lsn, .. }, _) => lsn..lsn,
+            (_, None) => return Err("no Reset has created it".into()),
+            (SetMetadata { .. }, Some(range)) => range,
+            (Append { lsn, data, .. }, Some(range)) => match lsn.0.checked_add(data.len() as u64) {
+                Some(end) if *lsn == range.end => range.start..Lsn(end),
+                Some(_) => {
+                    return Err(format!("append at lsn {lsn}, but end_lsn is {}", range.end));
+                }
+                None => return Err(format!("append at lsn {lsn} overflows 64 bits")),
+            },
+            (&(Truncate { lsn, .. } | Trim { lsn, .. }), Some(Range { start, end }))
+                if lsn < start || lsn > end =>
+            {
+                return Err(format!(
+                    "trim or truncation at lsn {lsn} is outside {start}..={end}"
+                ));
+            }
+            (&Truncate { lsn, .. }, Some(range)) => range.start..lsn,
+            (&Trim { lsn, .. }, Some(range)) => lsn..range.end,
+        }))
+    }
 }
 
 /// A timeline as recovered from the disk, which holds its bytes in `start_lsn..end_lsn`.

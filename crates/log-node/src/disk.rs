@@ -1,5 +1,6 @@
 //! The thread that writes batches to the log store.
 
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::Duration;
 
 use tokio::sync::mpsc;
@@ -8,19 +9,21 @@ use walbroker_core::storage::WriteOperation;
 use walbroker_log_store::{LogReader, LogStore, StoreError};
 
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// How soon a node without writes learns of corruption that a read or the scrubber has found.
+const FAILURE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Writes one batch at a time.
 pub(crate) struct Disk {
     pub(crate) reader: LogReader,
     budget_bytes: u64,
-    batches: mpsc::Sender<Vec<WriteOperation>>,
+    batches: SyncSender<Vec<WriteOperation>>,
     results: mpsc::Receiver<Result<(), StoreError>>,
 }
 
 impl Disk {
     pub(crate) fn start(store: LogStore, budget_bytes: u64) -> Self {
         let reader = store.create_reader();
-        let (batches, batch_receiver) = mpsc::channel(1);
+        let (batches, batch_receiver) = sync_channel(1);
         let (result_sender, results) = mpsc::channel(1);
         std::thread::spawn(move || {
             // The store is dropped before its error is reported, so that it can be reopened.
@@ -67,10 +70,18 @@ pub(crate) fn measure_usage(reader: &LogReader, budget_bytes: u64) -> DiskUsage 
 
 fn write_batches(
     mut store: LogStore,
-    mut batches: mpsc::Receiver<Vec<WriteOperation>>,
+    batches: Receiver<Vec<WriteOperation>>,
     results: &mpsc::Sender<Result<(), StoreError>>,
 ) -> Result<(), StoreError> {
-    while let Some(operations) = batches.blocking_recv() {
+    loop {
+        let operations = match batches.recv_timeout(FAILURE_POLL_INTERVAL) {
+            Ok(operations) => operations,
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            Err(RecvTimeoutError::Timeout) => {
+                store.check_failure()?;
+                continue;
+            }
+        };
         // While this retries, the node counts as stalled and its roles move to its peers.
         while let Err(error) = store.write_batch(operations.clone()) {
             if !matches!(error, StoreError::DiskFull { .. }) || results.is_closed() {
@@ -81,5 +92,4 @@ fn write_batches(
         }
         results.blocking_send(Ok(())).ok();
     }
-    Ok(())
 }

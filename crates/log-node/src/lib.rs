@@ -8,6 +8,8 @@ mod settings;
 mod startup;
 mod tasks;
 
+use std::time::Duration;
+
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_log_store::StoreError;
 use walbroker_proto::log::create_log_service;
@@ -17,6 +19,10 @@ use crate::event_loop::EventLoop;
 use crate::metrics::Metrics;
 pub use crate::settings::LogNodeSettings;
 
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+/// Each attempt to start on a full, unverified disk commits a generation to the catalog.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+
 /// Runs a log node until `context.shutdown` is cancelled and the node has drained.
 pub async fn run_log_node(
     settings: LogNodeSettings,
@@ -24,6 +30,7 @@ pub async fn run_log_node(
 ) -> anyhow::Result<()> {
     settings.to_core_settings().validate_timeouts()?;
     let metrics = Metrics::register(&mut context.metrics.lock());
+    let mut retry_delay = MIN_RETRY_DELAY;
     loop {
         let result = run_incarnation(&settings, &context, &metrics).await;
         context.readiness.set_ready(false);
@@ -31,6 +38,14 @@ pub async fn run_log_node(
             Err(error) if matches!(error.downcast_ref(), Some(StoreError::Corrupt(_))) => {
                 metrics.corruptions.inc();
                 tracing::error!(%error, "reopening the disk as unverified");
+            }
+            Err(error) if matches!(error.downcast_ref(), Some(StoreError::DiskFull { .. })) => {
+                tracing::error!(%error, "waiting for disk space");
+                let delay = tokio::time::sleep(retry_delay);
+                if context.shutdown.run_until_cancelled(delay).await.is_none() {
+                    return Ok(());
+                }
+                retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
             }
             result => return result,
         }

@@ -14,6 +14,7 @@ use crate::index::{Index, Relocation, Selection};
 use crate::manifest::{Boot, MANIFEST_NAME, append_manifest, encode_envelope};
 use crate::policy::{Activity, MergePlan, plan_merge, plan_reclamation};
 use crate::run_writer::{RunTarget, write_run};
+use crate::scrubber::Scrubber;
 use crate::shared::Shared;
 use crate::timeline::Location;
 
@@ -67,9 +68,15 @@ impl Compactor {
     }
 
     fn execute_due_work(&mut self, activity: Activity) -> Result<bool, StoreError> {
+        self.shared.refresh_available_bytes()?;
+        // The file system may have less space than the budget.
+        let mut limits = self.shared.limits;
+        let file_bytes = self.shared.directory.file_bytes.load(Relaxed);
+        let space_bytes = file_bytes.saturating_add(self.shared.available_bytes.load(Relaxed));
+        limits.pressure_bytes = limits.pressure_bytes.min(space_bytes / 3);
         let state = self.shared.state.lock();
         state.check_failure()?;
-        let reclamation = plan_reclamation(&state.index, &self.shared.limits, activity);
+        let reclamation = plan_reclamation(&state.index, &limits, activity);
         let is_due = reclamation.is_due || state.get_backlog_percent(&self.shared.limits) >= 100;
         let extent_count: u64 = state
             .index
@@ -79,7 +86,14 @@ impl Compactor {
             .sum();
         drop(state);
         if is_due {
-            self.write_checkpoint(&reclamation.inputs)?;
+            match self.write_checkpoint(&reclamation.inputs) {
+                // Without the copies, a checkpoint still frees the files that have no live byte.
+                Err(error @ StoreError::DiskFull { .. }) => {
+                    self.write_checkpoint(&FxHashSet::default())?;
+                    return Err(error);
+                }
+                result => result?,
+            }
         }
         if activity == Activity::Idle {
             let spare_files = std::mem::take(&mut *self.shared.spare_files.lock());
@@ -93,7 +107,6 @@ impl Compactor {
             }
         }
         let has_merged = self.advance_merge()?;
-        self.shared.refresh_available_bytes()?;
         Ok(is_due || has_merged)
     }
 
@@ -230,6 +243,7 @@ impl Compactor {
 /// The body of the background thread. It returns when the store closes or fails.
 pub(crate) fn run_compaction(shared: &Shared, compactor: &Mutex<Compactor>) {
     let (mut sequence, mut batch_time) = (0, Instant::now());
+    let mut scrubber = Scrubber::new();
     while !shared.is_closing.load(Relaxed) {
         let current_sequence = shared.state.lock().index.cursor.sequence;
         if current_sequence != sequence {
@@ -244,7 +258,10 @@ pub(crate) fn run_compaction(shared: &Shared, compactor: &Mutex<Compactor>) {
             Activity::Busy
         };
         compactor.is_paced = true;
-        let result = compactor.run_step(activity);
+        let result = (shared.update_reserve())
+            .and_then(|()| scrubber.verify_due_file(shared, Instant::now()))
+            .inspect_err(|error| shared.record_failure(error))
+            .and_then(|()| compactor.run_step(activity));
         compactor.is_paced = false;
         MutexGuard::unlock_fair(compactor);
         match result {

@@ -100,47 +100,6 @@ pub(crate) struct Index {
     pub(crate) buffer: AppendBuffer,
 }
 
-/// Returns `None` for an operation on the node.
-pub(crate) fn get_timeline_id(operation: &WriteOperation) -> Option<TimelineId> {
-    match *operation {
-        WriteOperation::Reset { timeline, .. }
-        | WriteOperation::Append { timeline, .. }
-        | WriteOperation::Truncate { timeline, .. }
-        | WriteOperation::Trim { timeline, .. }
-        | WriteOperation::SetMetadata { timeline, .. }
-        | WriteOperation::Delete { timeline } => Some(timeline),
-        WriteOperation::SetNodeMetadata { .. } => None,
-    }
-}
-
-/// Returns a timeline's range after `operation`. A timeline that does not exist has no range.
-fn check_operation(
-    range: Option<Range<Lsn>>,
-    operation: &WriteOperation,
-) -> Result<Option<Range<Lsn>>, String> {
-    use WriteOperation::*;
-    Ok(Some(match (operation, range) {
-        (Delete { .. } | SetNodeMetadata { .. }, _) => return Ok(None),
-        (&Reset { lsn, .. }, _) => lsn..lsn,
-        (_, None) => return Err("no Reset has created it".into()),
-        (SetMetadata { .. }, Some(range)) => range,
-        (Append { lsn, data, .. }, Some(range)) => match lsn.0.checked_add(data.len() as u64) {
-            Some(end) if *lsn == range.end => range.start..Lsn(end),
-            Some(_) => return Err(format!("append at lsn {lsn}, but end_lsn is {}", range.end)),
-            None => return Err(format!("append at lsn {lsn} overflows 64 bits")),
-        },
-        (&(Truncate { lsn, .. } | Trim { lsn, .. }), Some(Range { start, end }))
-            if lsn < start || lsn > end =>
-        {
-            return Err(format!(
-                "trim or truncation at lsn {lsn} is outside {start}..={end}"
-            ));
-        }
-        (&Truncate { lsn, .. }, Some(range)) => range.start..lsn,
-        (&Trim { lsn, .. }, Some(range)) => lsn..range.end,
-    }))
-}
-
 fn are_appends_to_one_timeline(left: &WriteOperation, right: &WriteOperation) -> bool {
     use WriteOperation::Append;
     matches!((left, right), (Append { timeline: left, .. }, Append { timeline: right, .. }) if left == right)
@@ -150,9 +109,9 @@ impl Index {
     /// Checks the preconditions of `operations`, which are sorted by timeline.
     pub(crate) fn check_batch(&self, operations: &[WriteOperation]) -> Result<(), StoreError> {
         for group in
-            operations.chunk_by(|left, right| get_timeline_id(left) == get_timeline_id(right))
+            operations.chunk_by(|left, right| left.get_timeline_id() == right.get_timeline_id())
         {
-            let Some(id) = get_timeline_id(&group[0]) else {
+            let Some(id) = group[0].get_timeline_id() else {
                 continue;
             };
             let range = self
@@ -161,7 +120,7 @@ impl Index {
                 .map(|timeline| timeline.start_lsn..timeline.end_lsn);
             group
                 .iter()
-                .try_fold(range, check_operation)
+                .try_fold(range, |range, operation| operation.apply_to_range(range))
                 .map_err(|cause| StoreError::InvalidBatch(format!("timeline {id}: {cause}")))?;
         }
         Ok(())
@@ -200,7 +159,7 @@ impl Index {
         if let WriteOperation::SetNodeMetadata { metadata } = &group[0] {
             self.node_metadata = Some(Bytes::copy_from_slice(metadata));
         }
-        let Some(id) = get_timeline_id(&group[0]) else {
+        let Some(id) = group[0].get_timeline_id() else {
             return;
         };
         let files = &mut self.files;

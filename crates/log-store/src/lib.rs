@@ -47,7 +47,9 @@ mod marker;
 mod policy;
 mod reader;
 mod recovery;
+mod reserve;
 mod run_writer;
+mod scrubber;
 mod shared;
 mod store;
 #[cfg(test)]

@@ -24,6 +24,8 @@ pub(crate) struct Shared {
     /// Obsolete log files that the writer will overwrite, which needs no metadata sync.
     pub(crate) spare_files: Mutex<Vec<FileId>>,
     pub(crate) is_closing: AtomicBool,
+    /// `None` while an earlier process may have left a reserve.
+    pub(crate) has_reserve: Mutex<Option<bool>>,
     pub(crate) live_bytes: AtomicU64,
     pub(crate) appended_bytes: AtomicU64,
     pub(crate) available_bytes: AtomicU64,
@@ -61,6 +63,7 @@ impl Shared {
             read_barrier: RwLock::default(),
             spare_files: Mutex::default(),
             is_closing: AtomicBool::default(),
+            has_reserve: Mutex::default(),
             appended_bytes: AtomicU64::default(),
             available_bytes: AtomicU64::default(),
             manifest_bytes: AtomicU64::default(),
@@ -69,6 +72,9 @@ impl Shared {
 
     /// Makes every later write fail, unless `error` left the store usable.
     pub(crate) fn record_failure(&self, error: &StoreError) {
+        if let StoreError::DiskFull { .. } = error {
+            self.release_reserve();
+        }
         let mut state = self.state.lock();
         if let (StoreError::Corrupt(_), Some(marker)) = (error, &mut state.marker) {
             marker.clear_generation();

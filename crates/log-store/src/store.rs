@@ -14,7 +14,7 @@ use walbroker_core::{ClusterId, Generation, NodeId};
 use crate::compactor::{Compactor, run_compaction};
 use crate::directory::Directory;
 use crate::frame::{MAX_BATCH_BYTES, encode_prefix, get_appended_data};
-use crate::index::{LogCursor, get_timeline_id};
+use crate::index::LogCursor;
 use crate::log_writer::LogWriter;
 use crate::manifest::{Boot, IDENTITY_NAME, encode_envelope};
 use crate::marker::Marker;
@@ -63,6 +63,8 @@ impl LogStore {
     ///
     /// A verified open reads only the manifest and the log after it; other blocks are verified
     /// when they are read. An unverified open verifies every live block.
+    ///
+    /// After [`StoreError::DiskFull`], open it again: the failure has released the reserved space.
     pub fn open(settings: LogStoreSettings) -> Result<(Self, Recovery), StoreError> {
         let limits = Limits::new(settings.disk_budget_bytes, settings.node);
         Self::open_with_limits(settings, limits, true)
@@ -112,7 +114,9 @@ impl LogStore {
             _directory_lock: directory_lock,
         };
         if verification == Verification::Verified {
-            store.begin_boot(boot.incarnation.generation)?;
+            store
+                .begin_boot(boot.incarnation.generation)
+                .inspect_err(|error| store.shared.record_failure(error))?;
             store.start_compaction()?;
         }
         Ok((
@@ -176,6 +180,11 @@ impl LogStore {
             .inspect_err(|error| self.shared.record_failure(error))
     }
 
+    /// Returns the error that a reader, compaction or scrubbing has found, if there is one.
+    pub fn check_failure(&self) -> Result<(), StoreError> {
+        self.shared.state.lock().check_failure()
+    }
+
     /// Returns a reader that other threads can use.
     pub fn create_reader(&self) -> LogReader {
         LogReader {
@@ -203,7 +212,7 @@ impl LogStore {
             }
         }
         // Timelines are independent, and a stable sort makes each one's appends one extent.
-        operations.sort_by_key(get_timeline_id);
+        operations.sort_by_key(WriteOperation::get_timeline_id);
         let sequence = {
             let state = state.lock();
             state.check_failure()?;

@@ -1,5 +1,7 @@
 //! Damaged, truncated and missing files.
 
+use std::time::{Duration, Instant};
+
 use rand::RngExt;
 use walbroker_core::Lsn;
 
@@ -8,6 +10,7 @@ use super::memory_file_system::Snapshot;
 use super::model::Model;
 use crate::block::BLOCK_SIZE;
 use crate::policy::Activity;
+use crate::scrubber::Scrubber;
 use crate::{ReadError, StoreError, UnverifiedReason, Verification};
 
 fn edit_files(fixture: &Fixture, edit: impl FnOnce(&mut Snapshot)) {
@@ -161,4 +164,32 @@ fn missing_file_without_live_bytes_is_harmless() {
         files.retain(|name, _| !name.ends_with(".log"))
     });
     fixture.assert_verified_restart();
+}
+
+#[test]
+fn scrubber_finds_exactly_the_damage_that_a_read_would_find() {
+    let mut outcome_counts = [0, 0];
+    for seed in 0..60 {
+        let mut fixture = Fixture::with_steps(seed, 20);
+        let mut snapshot = fixture.file_system.lock_disk().take_snapshot();
+        let file_index = fixture.random.random_range(0..snapshot.len());
+        let data = snapshot.values_mut().nth(file_index).unwrap();
+        let offset = fixture.random.random_range(0..data.len());
+        data[offset] ^= 1;
+        fixture.file_system.lock_disk().restore_snapshot(&snapshot);
+
+        let reader = fixture.get_store().create_reader();
+        let mut scrubber = Scrubber::new();
+        let is_damaged = (1..=snapshot.len() as u64).any(|hour| {
+            let now = Instant::now() + Duration::from_hours(hour);
+            scrubber.verify_due_file(&reader.shared, now).is_err()
+        });
+        let is_unreadable = fixture.model.timelines.iter().any(|(id, timeline)| {
+            let range = timeline.start_lsn..timeline.get_end_lsn();
+            reader.read_range(*id, range).is_err()
+        });
+        assert_eq!(is_damaged, is_unreadable, "seed {seed}");
+        outcome_counts[usize::from(is_damaged)] += 1;
+    }
+    assert!(outcome_counts.iter().all(|count| *count >= 5));
 }

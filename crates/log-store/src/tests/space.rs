@@ -5,6 +5,7 @@ use walbroker_core::storage::WriteOperation;
 use walbroker_core::{Lsn, NodeId};
 
 use super::fixture::Fixture;
+use crate::StoreError;
 use crate::policy::{Activity, Limits};
 
 const BUDGET_BYTES: u64 = 32 << 20;
@@ -138,4 +139,38 @@ fn small_batch_costs_one_write_and_one_sync() {
     let call_count = fixture.file_system.lock_disk().call_count;
     fixture.append_bytes(0..100, 200);
     assert_eq!(fixture.file_system.lock_disk().call_count, call_count + 2);
+}
+
+#[test]
+fn store_starts_and_frees_space_on_a_full_file_system() {
+    for has_rebooted in [false, true] {
+        let mut fixture = create_fixture();
+        let shared = fixture.get_store().create_reader().shared;
+        fixture.file_system.lock_disk().capacity = Some(1 << 30);
+        shared.refresh_available_bytes().unwrap();
+        shared.update_reserve().unwrap();
+        // The last two batches are still buffered, so the start must write a run.
+        for _ in 0..32 {
+            fixture.finish_compaction(Activity::Busy);
+            fixture.append_bytes(0..100, 2400);
+        }
+        let capacity = fixture.file_system.lock_disk().get_used_bytes();
+        // Another program also takes the space of the spare files.
+        let spare_bytes = shared.spare_files.lock().len() as u64 * fixture.limits.file_size;
+        fixture.file_system.lock_disk().capacity = Some(capacity - spare_bytes);
+        if has_rebooted {
+            std::fs::remove_dir_all(&fixture.settings.runtime_directory).unwrap();
+        }
+        let result = fixture.restart_store();
+        assert!(matches!(result, Err(StoreError::DiskFull { .. })));
+
+        fixture.restart_store().unwrap();
+        fixture.assert_content();
+        for timeline in 0..50 {
+            trim_timeline(&mut fixture, 2 * timeline, 10);
+        }
+        fixture.finish_compaction(Activity::Idle);
+        assert!(fixture.file_system.lock_disk().get_used_bytes() < capacity * 3 / 4);
+        fixture.assert_verified_restart();
+    }
 }
