@@ -22,3 +22,12 @@ proptest! {
         broker::run_inputs(&data);
     }
 }
+
+/// A minimized libFuzzer input: a peer has trimmed to the highest LSNs, and sends bytes there.
+#[test]
+fn fetched_bytes_beyond_the_highest_lsn_are_not_written() {
+    log_node::run_inputs(&[
+        33, 252, 222, 222, 222, 222, 222, 222, 222, 222, 222, 0, 245, 255, 107, 45, 49, 1, 154,
+        154, 0, 0, 251, 245, 255, 161, 154, 154, 154, 154, 245, 255, 161, 154, 154, 154, 154,
+    ]);
+}

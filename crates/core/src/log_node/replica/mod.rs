@@ -254,7 +254,11 @@ impl Replica {
             lsn <= end_lsn,
             "an append at {lsn} leaves a gap after {end_lsn}"
         );
-        let byte_count = (lsn + data.len() as u64) - end_lsn;
+        let Some(data_end_lsn) = lsn.0.checked_add(data.len() as u64).map(Lsn) else {
+            let cause = format!("the bytes at LSN {lsn} end beyond 64 bits");
+            return Err(Refusal::Malformed(cause));
+        };
+        let byte_count = data_end_lsn - end_lsn;
         if byte_count == 0 {
             return Ok(());
         }
