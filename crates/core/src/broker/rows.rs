@@ -3,10 +3,11 @@
 //! A delta row does not depend on its receiver, so the broker copies a publisher's bytes to each
 //! subscriber without encoding them again.
 
+use std::mem;
+
 use bytes::Bytes;
 
 use super::ProtocolError::{self, MalformedRows};
-use super::flow::BATCH_BYTES;
 use crate::prefetch::prefetch_spare_capacity;
 use crate::progress::{Incarnation, LeasePromise, NodeRole, Progress};
 use crate::{Generation, LeaseEpoch, Lsn, NodeId, Term, TimelineId};
@@ -158,6 +159,7 @@ impl Delta {
 pub(super) struct RowWriter {
     keys: Vec<u8>,
     values: Vec<u8>,
+    previous: Rows,
 }
 
 impl RowWriter {
@@ -185,13 +187,21 @@ impl RowWriter {
         self.values.extend_from_slice(value);
     }
 
-    /// Returns the rows without copying them, and reserves room for a similar batch.
+    /// Returns the rows without copying them, and continues in the buffers of the previous batch.
+    /// Freeing those on the thread that sent them would contend for the allocator's lock.
     pub(super) fn take_rows(&mut self) -> Rows {
-        let [keys, values] = [&mut self.keys, &mut self.values].map(|column| {
-            let capacity = (column.len().min(BATCH_BYTES) * 5 / 4).next_power_of_two();
-            Bytes::from(std::mem::replace(column, Vec::with_capacity(capacity)))
-        });
-        Rows { keys, values }
+        let swap_buffers = |column: &mut Vec<u8>, previous: &mut Bytes| {
+            let capacity_limit = 4 * column.len().max(256);
+            let spare = mem::replace(previous, mem::take(column).into());
+            if spare.is_unique() {
+                *column = spare.into();
+                column.clear();
+                column.shrink_to(capacity_limit);
+            }
+        };
+        swap_buffers(&mut self.keys, &mut self.previous.keys);
+        swap_buffers(&mut self.values, &mut self.previous.values);
+        self.previous.clone()
     }
 
     #[inline]
