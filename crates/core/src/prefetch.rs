@@ -11,12 +11,18 @@ pub(crate) fn prefetch_values(values: impl Iterator<Item = u64>) {
 /// appends to far more buffers at once than the hardware prefetcher follows.
 #[inline]
 pub(super) fn prefetch_spare_capacity(buffer: &[u8]) {
+    prefetch_address(buffer.as_ptr_range().end.wrapping_add(64));
+}
+
+/// Starts loading the cache line of `address` without waiting for it.
+#[inline]
+pub(crate) fn prefetch_address<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         // SAFETY: every x86-64 processor has SSE, and a prefetch of any address is harmless.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(buffer.as_ptr_range().end.wrapping_add(64).cast()) };
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) };
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = buffer;
+    let _ = address;
 }

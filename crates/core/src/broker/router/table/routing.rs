@@ -7,9 +7,12 @@ use super::entry::{Entry, EntryState, convert_to_tick};
 use super::{PREFETCH_COUNT, RoutingTable, StoredReport, compute_routes, iter_subscribers};
 use crate::Instant;
 use crate::broker::flow::BATCH_BYTES;
-use crate::broker::rows::{RowWriter, encode_delivery};
+use crate::broker::rows::{Key, RowWriter, encode_delivery};
 use crate::broker::{ProtocolError, Rows};
-use crate::prefetch::prefetch_values;
+use crate::prefetch::prefetch_address;
+
+/// Routing this many rows takes about as long as a memory access with a TLB miss.
+const PREFETCH_DISTANCE: usize = 12;
 
 impl RoutingTable {
     /// Stores the rows of `session` and appends them to the subscribers' outboxes.
@@ -73,13 +76,19 @@ impl RoutingTable {
         entries: &mut BlockArray<Entry>,
         rows: &Rows,
     ) -> Result<(), ProtocolError> {
-        let batch_entries = rows
-            .iter_keys()
-            .filter_map(|key| entries.get(key.get_handle()));
-        prefetch_values(batch_entries.map(|entry| entry.sequence));
+        let prefetch_entry = |entries: &BlockArray<Entry>, key: Option<Key>| {
+            if let Some(entry) = key.and_then(|key| entries.get(key.get_handle())) {
+                prefetch_address(entry);
+            }
+        };
+        let mut upcoming_keys = rows.iter_keys();
+        for _ in 0..PREFETCH_DISTANCE {
+            prefetch_entry(entries, upcoming_keys.next());
+        }
         let mut values = rows.read_values()?;
         let mut buffer = Vec::new();
         for key in rows.iter_keys() {
+            prefetch_entry(entries, upcoming_keys.next());
             let handle = key.get_handle();
             // The client publishes on a refused handle too, because it does not know which it is.
             let entry = (entries.get_mut(handle)).filter(|entry| entry.state != EntryState::Vacant);
