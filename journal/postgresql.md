@@ -1,0 +1,58 @@
+# Carrying PostgreSQL's WAL
+
+## Problem
+
+An unmodified PostgreSQL must commit through walbroker, and recover every acknowledged transaction from a base backup.
+Its recovery treats almost any failure of `restore_command` as the end of the log, and then opens for writes.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where does the log end? | A bound from a verified quorum, then a wait until a commit LSN covers it. | One replica's commit LSN: a writer that crashes after an acknowledgement never announces it. An election: it would fence the primary at every poll of a standby. |
+| How does a failure differ from the end? | Exit code 200 for every failure, usage errors included. PostgreSQL aborts above 125. | A shell wrapper that maps codes: forgetting it loses data silently. |
+| Whose WAL does a timeline hold? | The id contains the system identifier and the PostgreSQL timeline. | A catalog field: a format change for one client. The first page header: absent from a new timeline. |
+| Has the primary diverged? | Each connection receives up to 64 KiB again and compares it. | Identity alone: a restored disk snapshot keeps it. |
+| Who reports durability? | `archive_cleanup_command`, which runs after each restart point. | A process that polls the standby: another service and another password, for precision that trimming rounds away. |
+| Which protocol library? | `postgres-protocol` for messages and SCRAM. | `pgwire-replication` is a client for logical replication. |
+
+The first version opened the timeline before it compared WAL, so a diverged primary would have fenced a healthy one
+and then exited. Ingest now compares first, on a stream without the slot.
+
+The tests pass with PostgreSQL 15.18 and 18.6. Three deliberate faults, applied in one build, each failed a test:
+
+| Fault | Result |
+|---|---|
+| `restore-wal` omits the incomplete segment | Recovery had 3,407 of a client's 4,212 acknowledged transactions. |
+| Failures exit with 1 | The server kept running without a quorum instead of aborting recovery. |
+| The reader accepts the quorum's commit LSN without waiting | It returned LSN 0 after LSN 6 was acknowledged. |
+
+## Throughput: below the target
+
+The target is the TPS of `ANY 2` of three `pg_receivewal --synchronous`. These are alternating runs of
+`cargo bench -p walbroker --bench postgres -- --seconds 4` at dd2de95, with PostgreSQL 15.18 and everything on one
+disk. Other work kept the 32-core machine at a load average of 140 to 240. No idle machine has been measured.
+
+| Clients | `pg_receivewal`, TPS | walbroker, TPS | Ratio of medians |
+|---|---|---|---|
+| 1 | 238, 313, 368 | 181, 208, 223 | 0.66 |
+| 8 | 1,496, 1,663, 1,395 | 1,249, 912, 998 | 0.67 |
+| 32 | 2,565, 2,595, 2,630 | 2,198, 2,513, 2,011 | 0.85 |
+
+A system call trace of one commit shows one synchronous write per log node and no wait on a timer. The path has six
+thread wake-ups (ingest, log node, disk thread, log node, ingest, WAL sender), where `pg_receivewal` needs two. That is
+the likely cause of the gap, and a saturated machine makes each wake-up slower.
+
+The trace also showed three commit announcements leaving before the confirmation to PostgreSQL, because tokio polls the
+main future only after all ready tasks. Ingest is now a task. Five alternating pairs of 2 s, at a load average up to
+360:
+
+| Clients | Main future, TPS | Task, TPS |
+|---|---|---|
+| 1 | 129, 147, 139, 157, 146 | 136, 158, 154, 159, 147 |
+| 8 | 370, 489, 423, 471, 600 | 450, 467, 523, 505, 504 |
+
+That is about 5% with one client, and within the noise with eight.
+
+Not tried: writing from the log node's event loop when it is idle would save two wake-ups, but a stalled disk would then
+stop its reads and streams. Delaying commit announcements would halve the requests, at the cost of delivery delay.
