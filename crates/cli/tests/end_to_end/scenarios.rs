@@ -54,6 +54,7 @@ define_scenario_tests! {
     #[ignore] power_loss_loses_no_record: "power-loss",
     #[ignore] old_disk_does_not_vote: "old-disk",
     #[ignore] rival_writer_fences_its_predecessor: "rival-writer",
+    #[ignore] superseded_holder_stops_uploading: "contested-lease",
     #[ignore] stuck_node_loses_its_streams_and_leases: "stuck-node",
     #[ignore] incomplete_segments_may_exceed_the_disk_budget: "incomplete-segments",
     #[ignore] store_outage_refuses_only_the_busy_timeline: "store-outage",
