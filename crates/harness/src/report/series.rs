@@ -101,7 +101,7 @@ impl DeliverySeries {
         }
         chart
             .configure_series_labels()
-            .position(SeriesLabelPosition::UpperRight)
+            .position(SeriesLabelPosition::UpperLeft)
             .label_font(("sans-serif", 16))
             .background_style(WHITE)
             .draw()?;
