@@ -9,7 +9,7 @@ use super::{DiskUsage, LogNode, LogNodeSettings, MetadataError};
 use crate::catalog::Catalog;
 use crate::progress::Incarnation;
 use crate::storage::{StoredState, TailId};
-use crate::{ClusterId, Instant, NodeId, TimelineId};
+use crate::{ClusterId, Instant, NodeId};
 
 /// Who a log node is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,11 +65,9 @@ impl LogNode {
             .transpose()?
             .unwrap_or_default();
         // Tail recovery takes its writer ids from this sequence, so each process needs its own.
-        let first_id = TimelineId {
-            high: generation.0,
-            low: boot_count,
-        }
-        .hash_with_node(identity.node);
+        // The node id must be part of the input: as a seed, it can cancel a small change of the input.
+        let process_key = [identity.node.0.into(), generation.0, boot_count].map(u64::to_le_bytes);
+        let first_id = xxhash_rust::xxh3::xxh3_64(process_key.as_flattened());
         let mut node = Self {
             identity,
             context: Context::new(settings, identity.node, now, disk_usage, first_id),
