@@ -106,15 +106,21 @@ impl Simulation {
         world.trace_line(format_args!("fault starts: {shutdown:?} of node {node}"));
         world.coverage.count_variant("fault", &shutdown);
         let host = self.hosts.get_mut(&node).expect("every node has a host");
+        // The process sees the sync, so that the checkers get its events. Its replies may still be lost.
+        if world
+            .disks
+            .get(&node)
+            .is_some_and(|disk| !disk.unsynced_batch.is_empty())
+            && world.rng.random()
+        {
+            host.handle_input(world, Input::Synced);
+        }
         host.process = None;
         host.has_power &= !is_power_loss;
         world.close_node_sockets(node, is_power_loss);
         if let Some(disk) = world.disks.get_mut(&node) {
             disk.marker.take_if(|_| is_power_loss);
-            if world.rng.random() {
-                disk.unsynced_batch.clear();
-            }
-            world.sync_disk(node);
+            disk.unsynced_batch.clear();
         }
     }
 
@@ -146,7 +152,7 @@ impl Simulation {
                 .iter_timelines()
                 .filter(|spec| spec.membership.contains(node)),
         );
-        let lost_replicas = &mut self.world.history.lost_replicas;
+        let lost_replicas = &self.world.history.lost_replicas;
         if specs.iter().any(|spec| {
             spec.membership
                 .iter_nodes()
@@ -154,8 +160,9 @@ impl Simulation {
         }) {
             return false;
         }
-        lost_replicas.extend(specs.iter().map(|spec| (spec.id, node)));
         self.stop_node(node, Shutdown::PowerLoss);
+        let replicas = specs.iter().map(|spec| (spec.id, node));
+        self.world.history.lost_replicas.extend(replicas);
         let world = &mut self.world;
         world.trace_line(format_args!("fault starts: {loss:?} of node {node}"));
         world.coverage.count_variant("fault", &loss);

@@ -1,6 +1,7 @@
 //! Checks of the promises. Each panics with a message that starts with the broken promise.
 
 mod convergence;
+mod promises;
 mod reports;
 mod retention;
 mod streaming;
@@ -24,6 +25,10 @@ pub(crate) struct History {
     /// The winner of each term, and the end of the log that it adopted.
     elections: FxHashMap<(TimelineId, Term), (WriterId, Lsn)>,
     lease_holders: FxHashMap<TimelineId, BTreeMap<LeaseEpoch, NodeId>>,
+    /// The epoch and candidate of each lease request, by `request_id`.
+    lease_requests: FxHashMap<u64, (LeaseEpoch, NodeId)>,
+    /// The last lease that each replica has granted since it was created.
+    pub(crate) last_grants: FxHashMap<(TimelineId, NodeId), (LeaseEpoch, NodeId)>,
     publications: FxHashMap<(TimelineId, NodeId), Vec<Progress>>,
     /// The replicas that have lost their disk and have not been verified since.
     pub(crate) lost_replicas: BTreeSet<(TimelineId, NodeId)>,

@@ -143,6 +143,11 @@ impl LogNodeProcess {
                 .register_timeline(timeline, Some(tenant)),
             Action::UnregisterTimeline(timeline) => {
                 self.published.remove(&timeline);
+                environment
+                    .world
+                    .history
+                    .last_grants
+                    .remove(&(timeline, id));
                 self.stream_epochs.remove_timeline(timeline);
                 self.progress.unregister_timeline(timeline);
             }
@@ -172,11 +177,13 @@ impl LogNodeProcess {
             environment.defer_input(Input::Synced);
         }
         let batches: Vec<_> = std::iter::from_fn(|| self.node.poll_responses()).collect();
-        self.stream_epochs.check_responses(
-            environment.world,
+        let (id, responses) = (
             environment.id.node,
             batches.iter().flat_map(|batch| &batch.1),
         );
+        environment.world.check_promises(id, responses.clone());
+        self.stream_epochs
+            .check_responses(environment.world, id, responses);
         for (session, responses) in batches {
             environment
                 .world

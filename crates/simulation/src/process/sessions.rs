@@ -87,6 +87,9 @@ impl SessionPool {
             if let LinkCommand::Send(requests) = command {
                 let socket = connection.socket.filter(|_| connection.is_open);
                 environment.world.check_requests(&requests);
+                environment
+                    .world
+                    .record_lease_requests(environment.id.node, &requests);
                 environment.world.send_packet(
                     socket.expect("links: a send on a closed session"),
                     Packet::Requests(requests),
