@@ -10,7 +10,7 @@ pub struct BrokerSettings {
     pub node: NodeSettings,
     /// Number of threads that serve connections beside the routing thread; 0 runs both on one
     /// thread, which uses the least CPU time per report
-    #[arg(long, value_name = "COUNT", default_value_t = 2)]
+    #[arg(long, value_name = "COUNT", default_value_t = 3)]
     pub io_threads: u8,
     /// Time between two partial batches to one subscriber, doubled above 1,000 sessions;
     /// a longer one saves CPU time

@@ -6,6 +6,7 @@
 mod page_server;
 
 mod bad_input;
+mod broker_bench;
 mod client_commands;
 mod cluster_up;
 mod demo;

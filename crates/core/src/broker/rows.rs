@@ -156,6 +156,7 @@ impl Delta {
 
 /// Builds [`Rows`].
 #[derive(Clone, Debug, Default)]
+#[repr(C)]
 pub(super) struct RowWriter {
     keys: Vec<u8>,
     values: Vec<u8>,

@@ -42,16 +42,21 @@ impl Server {
             log,
             _ports: ports,
         };
+        server.wait_until_listening().await?;
+        Ok(server)
+    }
+
+    async fn wait_until_listening(&self) -> anyhow::Result<()> {
         let deadline = Instant::now() + START_TIMEOUT;
-        while TcpStream::connect(address).await.is_err() {
-            let has_exited = server.process.lock().poll_exit()?.is_some();
+        while TcpStream::connect(self.address).await.is_err() {
+            let has_exited = self.process.lock().poll_exit()?.is_some();
             if has_exited || Instant::now() > deadline {
-                let log_tail = server.process.lock().read_log_tail()?;
+                let log_tail = self.process.lock().read_log_tail()?;
                 anyhow::bail!("the server did not start: {log_tail}");
             }
             sleep(Duration::from_millis(5)).await;
         }
-        Ok(server)
+        Ok(())
     }
 
     /// Kills the process, and starts another on the same address after `downtime`.
@@ -59,7 +64,7 @@ impl Server {
         self.send_signal(Signal::KILL)?;
         sleep(downtime).await;
         *self.process.lock() = spawn_process((self.create_command)(self.address), &self.log)?;
-        Ok(())
+        self.wait_until_listening().await
     }
 
     pub(super) fn send_signal(&self, signal: Signal) -> anyhow::Result<()> {

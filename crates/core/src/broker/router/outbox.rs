@@ -15,9 +15,11 @@ const MAX_BUFFERED_BYTES: usize = 192 << 10;
 /// The typical size of the full rows of one dirty handle.
 const DIRTY_HANDLE_BYTES: usize = 128;
 
+/// A delivery to a current subscriber reads and writes only the first cache line.
 #[derive(Clone, Debug, Default)]
-#[repr(align(64))]
+#[repr(C, align(64))]
 pub(super) struct Outbox {
+    has_dirty_handles: bool,
     pub(super) writer: RowWriter,
     /// The handles with a nonzero mask, each once. FIFO order starves no timeline.
     dirty_handles: VecDeque<u32>,
@@ -34,6 +36,7 @@ impl Outbox {
         let mask = &mut self.dirty_masks[handle as usize];
         if *mask == 0 && slot_mask != 0 {
             self.dirty_handles.push_back(handle);
+            self.has_dirty_handles = true;
         }
         *mask |= slot_mask;
     }
@@ -41,6 +44,7 @@ impl Outbox {
     /// Returns the handle that has been dirty for longest, and clears its mask.
     pub(super) fn pop_dirty(&mut self) -> Option<(u32, u16)> {
         let handle = self.dirty_handles.pop_front()?;
+        self.has_dirty_handles = !self.dirty_handles.is_empty();
         let mask = std::mem::take(&mut self.dirty_masks[handle as usize]);
         Some((handle, mask))
     }
@@ -92,8 +96,7 @@ impl Outboxes {
     ) {
         let outbox = &mut self.outboxes[usize::from(session)];
         // The first condition spares a current subscriber the cache miss on its masks.
-        if !outbox.dirty_handles.is_empty() && outbox.dirty_masks[handle as usize] & 1 << slot != 0
-        {
+        if outbox.has_dirty_handles && outbox.dirty_masks[handle as usize] & 1 << slot != 0 {
             self.conflated_count += 1;
         } else if outbox.writer.get_byte_count() < MAX_BUFFERED_BYTES {
             write_row(&mut outbox.writer, handle, slot);
