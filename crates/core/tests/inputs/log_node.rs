@@ -181,7 +181,7 @@ impl Driver<'_> {
                     let responses = vec![Response::Reply { timeline, body }];
                     node.handle_link_event(now, peer, LinkEvent::Responses(responses));
                 }
-                235..247 => node.handle_report(now, &input.take_value()),
+                235..247 => node.handle_reports(now, &[input.take_value()]),
                 247..249 => self.disk.used_percent = input.take_index(110) as u64,
                 249 => self.open_session(input.take_value()),
                 250 => node.close_session(session),
