@@ -53,3 +53,40 @@ timeline at most once per plan. Shards are left to the page servers, which alrea
 
 Six seeds of a 30 s scenario, with three removals or drains and a random fault every second, had no
 violation.
+
+## Removing a dead node with 6,683 replicas
+
+`scenarios/node-removal.toml`, reduced to 18 log nodes, 6 page servers, 2 writers and a fifth of each
+class: 60,000 appends a second. Other work loaded the 32-core machine in every run.
+
+| Load average | Removal | Commit p99 before the failure | After it | Violations |
+|---|---|---|---|---|
+| 155 to 350 | 61 s | 5.4 s | 136 s | 4,807 |
+| 136 | 66 s | 1.7 s | 101 s | 580 |
+| 144 (30 s of load) | 22 s | 356 ms | 251 ms | 0 |
+| 141 (40 s of load, no removal) | | 4.4 s | 1.9 s | 0 |
+| 28 to 41, after commit `253e55a` | 15 s | 105 ms | 32 ms | 0 |
+
+The violations were late deliveries, failed reads and appends, and missed convergence. In those two
+runs the writers were starved of CPU and looked absent, and over 100,000 tail recoveries fenced them and
+added to their work. The run without a removal recovered, so a removal may be what starts this near
+saturation. Commit `253e55a` bounds tail recovery, but I did not repeat the run under the same starvation.
+At 5,400 appends a second, side by side, commit p99 was 293 ms with the removal and 283 ms without.
+
+## Rebuilding an empty disk
+
+`cargo run --release -p walbroker-harness --example rebuild_bench -- target/release/walbroker`: 6,667
+replicas of 256 KiB from 16 peers, each with one append a second. All 24 nodes share one disk, whose
+rate is from `dd oflag=direct` just before the run.
+
+| Load average | Time | MiB/s | Disk MiB/s | Commit p99 before | During |
+|---|---|---|---|---|---|
+| 88 | 9.0 s | 192 | 634 | 66 ms | 106 ms |
+| 159 | 7.6 s | 225 | 658 | 31 ms | 54 ms |
+| 153 | 6.7 s | 256 | 626 | 19 ms | 62 ms |
+| 28 | 5.1 s | 335 | 1,111 | 3.5 ms | 38 ms |
+
+Both goals are missed: the rate is 30% to 41% of the disk's instead of half, and commit p99 rises up to
+11 times instead of twice. The rebuilt node used about 3 s of CPU, so it mostly waits. The donors' reads
+and fsyncs compete with its writes for the one disk, which may explain both, but I did not measure
+separate machines.
