@@ -191,6 +191,10 @@ async fn run_local_cluster(mut arguments: UpArguments) -> anyhow::Result<()> {
         .run_until_cancelled(supervise_nodes(&mut cluster, arguments.output))
         .await
         .transpose()?;
+    // A node that awaits its restart must not prevent the others from draining.
+    for exit in cluster.poll_unplanned_exits() {
+        eprintln!("{} had already exited ({})", exit.name, exit.status);
+    }
     let second_signal = listen_for_shutdown()?;
     eprintln!("Stopping the nodes. Ctrl-C again kills them, which loses no acknowledged data.");
     second_signal

@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::net::SocketAddr;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::{fmt, io};
@@ -241,7 +242,9 @@ impl LocalNode {
             .read_log_tail()
             .unwrap_or_else(|error| error.to_string());
         self.process = None;
-        if self.is_terminating && status.success() {
+        // A node that has only just been spawned has no handler for SIGTERM yet.
+        let is_clean = status.success() || status.signal() == Some(Signal::TERM.as_raw());
+        if self.is_terminating && is_clean {
             return Ok(());
         }
         Err(UnplannedExit {
