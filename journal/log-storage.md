@@ -88,7 +88,7 @@ a profile of one store at that rate, 60% of the time was in the kernel, so fewer
 **Bulk appends** (`BENCH --timelines 16 --append-size 256KiB --batch-size 32 --appends 8000`, or 12000), each after a
 `dd bs=4M oflag=direct`: 47%, 50%, 58%, 69%, 71% and 81% of dd's rate, which itself varied from 561 to 996 MB/s. Write
 amplification was 1.00. The target of 60% is therefore not shown. The process used 0.2 to 0.3 cores, and encoding does
-not overlap with writing, so that is the next thing to try on a quiet disk.
+not overlap with writing. [Bulk appends](bulk-appends.md) continues from there.
 
 ## Can the tests fail?
 

@@ -96,6 +96,9 @@ impl Compactor {
             }
         }
         if activity == Activity::Idle {
+            // The lock keeps the writer from creating a file of the same name meanwhile.
+            (self.shared.prepared_files.lock().drain(..))
+                .try_for_each(|file| self.shared.directory.remove_file(file.key.id))?;
             let spare_files = std::mem::take(&mut *self.shared.spare_files.lock());
             spare_files
                 .into_iter()

@@ -196,17 +196,25 @@ impl OutputFile {
     /// Writes as many of `blocks` as fit, and returns their size in bytes.
     pub(crate) fn write_blocks(&mut self, blocks: &mut [u8]) -> Result<usize, StoreError> {
         let size = blocks.len().min(self.get_free_size());
-        let offset = self.written_size;
-        self.key
-            .set_checksums(offset / BLOCK_SIZE, &mut blocks[..size]);
+        self.write_blocks_at(&mut blocks[..size], self.written_size)?;
         self.written_size += size;
-        self.directory
-            .record_growth(self.key.id, self.written_size as u64);
-        self.directory.written_bytes.fetch_add(size as u64, Relaxed);
-        self.file
-            .write_all_at(&blocks[..size], offset as u64)
-            .map_err(|error| StoreError::from_io("write", &self.get_path(), error))?;
         Ok(size)
+    }
+
+    /// Sets the checksums of `blocks` and writes them. The caller advances `written_size`.
+    pub(crate) fn write_blocks_at(
+        &self,
+        blocks: &mut [u8],
+        offset: usize,
+    ) -> Result<(), StoreError> {
+        let size = blocks.len() as u64;
+        self.key.set_checksums(offset / BLOCK_SIZE, blocks);
+        self.directory
+            .record_growth(self.key.id, offset as u64 + size);
+        self.directory.written_bytes.fetch_add(size, Relaxed);
+        self.file
+            .write_all_at(blocks, offset as u64)
+            .map_err(|error| StoreError::from_io("write", &self.get_path(), error))
     }
 
     pub(crate) fn sync_data(&self) -> Result<(), StoreError> {

@@ -1,32 +1,63 @@
 //! Writes frames to the log files.
 
-use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
+use std::thread::{self, Builder};
 
-use crate::block::{BLOCK_SIZE, BlockSink, BlockWriter, FileId, FileKey, PAYLOAD_SIZE};
+use parking_lot::Mutex;
+use walbroker_core::storage::WriteOperation;
+
+use crate::block::{BLOCK_SIZE, BlockBuffer, FileId, FileKey, PAYLOAD_SIZE};
 use crate::directory::OutputFile;
+use crate::frame::get_appended_data;
 use crate::index::LogCursor;
 use crate::shared::Shared;
 use crate::{OpenMode, StoreError};
 
-/// The size of the largest write: 4 MiB.
-const BUFFER_BLOCK_COUNT: usize = 1024;
+/// A larger frame is split among threads, so that copies and checksums overlap with writes.
+const MAX_WRITE_SIZE: usize = 2 << 20;
+const MAX_THREAD_COUNT: usize = 4;
+/// The files that are created for later frames while such a frame is written.
+const PREPARED_FILE_COUNT: usize = 2;
 
-/// Allocated files with durable names. The first is being written.
-struct FileQueue(VecDeque<OutputFile>);
+/// The part of a frame that no thread has taken yet.
+struct FrameCursor<'a, Parts> {
+    part: &'a [u8],
+    later_parts: Parts,
+    /// The file and byte range of each write.
+    writes: std::vec::IntoIter<(&'a OutputFile, Range<usize>)>,
+}
 
-impl BlockSink for FileQueue {
-    fn write_blocks(&mut self, blocks: &mut [u8]) -> Result<usize, StoreError> {
-        let file = self.0.iter_mut().find(|file| file.get_free_size() > 0);
-        file.expect("reserve_space precedes the write")
-            .write_blocks(blocks)
+impl<'a, Parts: Iterator<Item = &'a [u8]>> FrameCursor<'a, Parts> {
+    /// Copies the next write's payload to `buffer`, and returns its file and offset.
+    fn fill_buffer(&mut self, buffer: &mut BlockBuffer) -> Option<(&'a OutputFile, usize)> {
+        let (file, range) = self.writes.next()?;
+        buffer.set_block_count(range.len() / BLOCK_SIZE);
+        for block in buffer.chunks_mut(BLOCK_SIZE) {
+            let mut payload = &mut block[..PAYLOAD_SIZE];
+            while !payload.is_empty() {
+                let data;
+                (data, self.part) = self.part.split_at(self.part.len().min(payload.len()));
+                bytes::BufMut::put_slice(&mut payload, data);
+                if self.part.is_empty() {
+                    let Some(part) = self.later_parts.next() else {
+                        break;
+                    };
+                    self.part = part;
+                }
+            }
+            payload.fill(0);
+        }
+        Some((file, range.start))
     }
 }
 
 pub(crate) struct LogWriter {
     shared: Arc<Shared>,
-    writer: BlockWriter<FileQueue>,
+    /// Allocated files with durable names. The first is being written.
+    files: Vec<OutputFile>,
+    buffers: [BlockBuffer; MAX_THREAD_COUNT],
     salt: u64,
     next_file_number: u64,
 }
@@ -36,23 +67,51 @@ impl LogWriter {
     pub(crate) fn new(shared: Arc<Shared>, cursor: LogCursor) -> Self {
         Self {
             shared,
-            writer: BlockWriter::new(FileQueue(VecDeque::new()), BUFFER_BLOCK_COUNT),
+            files: Vec::new(),
+            buffers: Default::default(),
             salt: cursor.salt,
             next_file_number: cursor.get_file_number(),
         }
     }
 
     /// Writes and syncs a frame of `length` bytes. After [`StoreError::DiskFull`], no part of it
-    /// has been written.
-    pub(crate) fn write_frame<'a>(
+    /// has been written. The writes need no order, because a frame counts only if all its blocks
+    /// are valid.
+    pub(crate) fn write_frame(
         &mut self,
         length: u64,
-        mut parts: impl Iterator<Item = &'a [u8]>,
+        prefix: &[u8],
+        operations: &[WriteOperation],
     ) -> Result<(), StoreError> {
-        self.reserve_space((length as usize).div_ceil(PAYLOAD_SIZE) * BLOCK_SIZE)?;
-        let result = parts
-            .try_for_each(|part| self.writer.write_payload(part))
-            .and_then(|()| self.writer.flush_blocks());
+        let size = (length as usize).div_ceil(PAYLOAD_SIZE) * BLOCK_SIZE;
+        self.reserve_space(size)?;
+        let thread_count = size.div_ceil(MAX_WRITE_SIZE).min(MAX_THREAD_COUNT);
+        let cursor = Mutex::new(FrameCursor {
+            part: prefix,
+            later_parts: operations.iter().map(get_appended_data),
+            writes: plan_writes(&mut self.files, size).into_iter(),
+        });
+        let write_blocks = |buffer: &mut BlockBuffer| loop {
+            let Some((file, offset)) = cursor.lock().fill_buffer(buffer) else {
+                return Ok(());
+            };
+            file.write_blocks_at(buffer, offset)?;
+        };
+        let (own_buffers, other_buffers) = self.buffers[..thread_count].split_at_mut(1);
+        // A thread that cannot be created only costs time, because this one then does its work.
+        let result = thread::scope(|scope| {
+            if size > MAX_WRITE_SIZE {
+                let prepare = || prepare_files(&self.shared, self.salt, self.next_file_number);
+                Builder::new().spawn_scoped(scope, prepare).ok();
+            }
+            let handles: Vec<_> = (other_buffers.iter_mut())
+                .flat_map(|buffer| Builder::new().spawn_scoped(scope, || write_blocks(buffer)))
+                .collect();
+            let own_result = write_blocks(&mut own_buffers[0]);
+            (handles.into_iter())
+                .map(|handle| handle.join().expect("a write does not panic"))
+                .fold(own_result, Result::and)
+        });
         if let Err(StoreError::DiskFull { path }) = result {
             // A retry would write some blocks twice, and a crash could then mix the two frames.
             return Err(StoreError::from_fatal(
@@ -61,38 +120,65 @@ impl LogWriter {
                 io::ErrorKind::StorageFull.into(),
             ));
         }
-        self.writer.sink.0.retain(|file| file.get_free_size() > 0);
+        self.files.retain(|file| file.get_free_size() > 0);
         result
     }
 
     fn reserve_space(&mut self, size: usize) -> Result<(), StoreError> {
-        let Shared {
-            directory,
-            limits,
-            spare_files,
-            ..
-        } = &*self.shared;
-        let files = &mut self.writer.sink.0;
-        while files.iter().map(OutputFile::get_free_size).sum::<usize>() < size {
-            let id = FileId::Log(self.next_file_number);
-            let spare_file = spare_files.lock().pop();
-            if let Some(spare_file) = spare_file {
-                directory.rename_file(spare_file, id)?;
-            }
-            let file = OutputFile::open(
-                directory,
-                FileKey {
-                    id,
-                    salt: self.salt,
-                },
-                OpenMode::WriteSynchronous,
-                limits.file_size,
-            )?;
-            file.allocate_capacity()?;
-            directory.sync_entries()?;
-            files.push_back(file);
+        while self
+            .files
+            .iter()
+            .map(OutputFile::get_free_size)
+            .sum::<usize>()
+            < size
+        {
+            let prepared_file = self.shared.prepared_files.lock().pop_front();
+            self.files.push(match prepared_file {
+                Some(file) => file,
+                None => create_file(&self.shared, self.salt, self.next_file_number)?,
+            });
             self.next_file_number += 1;
         }
         Ok(())
     }
+}
+
+/// Stops at an error, which recurs when a frame needs that file.
+fn prepare_files(shared: &Shared, salt: u64, first_number: u64) {
+    let mut files = shared.prepared_files.lock();
+    for index in files.len()..PREPARED_FILE_COUNT {
+        match create_file(shared, salt, first_number + index as u64) {
+            Ok(file) => files.push_back(file),
+            Err(error) => return shared.record_failure(&error),
+        }
+    }
+}
+
+/// Returns an allocated log file with a durable name.
+fn create_file(shared: &Shared, salt: u64, number: u64) -> Result<OutputFile, StoreError> {
+    let (directory, id) = (&shared.directory, FileId::Log(number));
+    let spare_file = shared.spare_files.lock().pop();
+    if let Some(spare_file) = spare_file {
+        directory.rename_file(spare_file, id)?;
+    }
+    let (key, size) = (FileKey { id, salt }, shared.limits.file_size);
+    let file = OutputFile::open(directory, key, OpenMode::WriteSynchronous, size)?;
+    file.allocate_capacity()?;
+    directory.sync_entries()?;
+    Ok(file)
+}
+
+/// Claims `size` bytes of `files`, and splits them into writes.
+fn plan_writes(files: &mut [OutputFile], mut size: usize) -> Vec<(&OutputFile, Range<usize>)> {
+    let mut writes = Vec::new();
+    for file in files {
+        let start = file.written_size;
+        let end = start + size.min(file.get_free_size());
+        file.written_size = end;
+        size -= end - start;
+        for offset in (start..end).step_by(MAX_WRITE_SIZE) {
+            writes.push((&*file, offset..end.min(offset + MAX_WRITE_SIZE)));
+        }
+    }
+    writes
 }

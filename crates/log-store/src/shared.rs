@@ -1,12 +1,13 @@
 //! The state that the writer, the readers and the compactor share.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::{Mutex, RwLock};
 
 use crate::block::FileId;
-use crate::directory::Directory;
+use crate::directory::{Directory, OutputFile};
 use crate::index::Index;
 use crate::marker::Marker;
 use crate::policy::Limits;
@@ -23,6 +24,8 @@ pub(crate) struct Shared {
     pub(crate) read_barrier: RwLock<()>,
     /// Obsolete log files that the writer will overwrite, which needs no metadata sync.
     pub(crate) spare_files: Mutex<Vec<FileId>>,
+    /// The log files that follow the writer's, created early during bulk appends.
+    pub(crate) prepared_files: Mutex<VecDeque<OutputFile>>,
     pub(crate) is_closing: AtomicBool,
     /// `None` while an earlier process may have left a reserve.
     pub(crate) has_reserve: Mutex<Option<bool>>,
@@ -62,6 +65,7 @@ impl Shared {
             }),
             read_barrier: RwLock::default(),
             spare_files: Mutex::default(),
+            prepared_files: Mutex::default(),
             is_closing: AtomicBool::default(),
             has_reserve: Mutex::default(),
             appended_bytes: AtomicU64::default(),

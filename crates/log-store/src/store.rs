@@ -13,7 +13,7 @@ use walbroker_core::{ClusterId, Generation, NodeId};
 
 use crate::compactor::{Compactor, run_compaction};
 use crate::directory::Directory;
-use crate::frame::{MAX_BATCH_BYTES, encode_prefix, get_appended_data};
+use crate::frame::{MAX_BATCH_BYTES, encode_prefix};
 use crate::index::LogCursor;
 use crate::log_writer::LogWriter;
 use crate::manifest::{Boot, IDENTITY_NAME, encode_envelope};
@@ -227,8 +227,7 @@ impl LogStore {
             );
             return Err(StoreError::InvalidBatch(cause));
         }
-        let parts = std::iter::once(&prefix[..]).chain(operations.iter().map(get_appended_data));
-        log_writer.write_frame(header.length, parts)?;
+        log_writer.write_frame(header.length, &prefix, &operations)?;
 
         let mut state = state.lock();
         let appended_bytes = header.length - header.data_offset;

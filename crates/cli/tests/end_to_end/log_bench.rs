@@ -6,7 +6,13 @@ use crate::support::{acquire_cluster_permit, build_command, expect_success};
 async fn log_bench_reads_back_from_disk_and_segments_and_leaves_no_file() {
     let _permit = acquire_cluster_permit().await;
     let directory = tempfile::tempdir().unwrap();
-    let arguments = ["bench", "log", "--size=40MiB", "--timelines=2"];
+    let arguments = [
+        "bench",
+        "log",
+        "--size=40MiB",
+        "--timelines=2",
+        "--writers=2",
+    ];
     let output = expect_success(build_command(directory.path(), &arguments), b"").await;
     let report: serde_json::Value = serde_json::from_slice(&output).unwrap();
     assert_eq!(report["append_count"], 160);

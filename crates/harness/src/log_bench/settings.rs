@@ -23,10 +23,10 @@ pub struct LogBenchSettings {
     #[arg(long, value_name = "COUNT", default_value_t = 16)]
     pub timelines: usize,
     /// Uncommitted appends of all writers together
-    #[arg(long, value_name = "COUNT", default_value_t = 128)]
+    #[arg(long, value_name = "COUNT", default_value_t = 384)]
     pub in_flight: usize,
     /// Writer threads, each with its own timelines and connections
-    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    #[arg(long, value_name = "COUNT", default_value_t = 4)]
     pub writers: usize,
     /// Limit on the appended bytes
     #[arg(long, value_name = "SIZE", default_value = "2GiB")]

@@ -195,3 +195,32 @@ fn full_disk_refuses_work_and_recovers_without_a_restart() {
         "{refusal_counts:?}"
     );
 }
+
+#[test]
+fn batch_that_several_threads_write_is_atomic() {
+    for seed in 0..12 {
+        let mut fixture = Fixture::new(seed);
+        fixture.limits.file_size = 3 << 20;
+        fixture.restart_store().unwrap();
+        fixture.append_bytes(0..2, 3_000_000);
+        if seed % 3 == 0 {
+            fixture.finish_compaction(Activity::Idle);
+        }
+        fixture.append_bytes(0..2, 3_000_000);
+        let timeline = fixture.model.timelines[&0.into()].clone();
+        let append = WriteOperation::Append {
+            timeline: 0.into(),
+            lsn: timeline.get_end_lsn(),
+            data: timeline.data.into(),
+        };
+        fixture.attempted_model.apply_operation(&append);
+        let call_count = fixture.file_system.lock_disk().call_count;
+        fixture.file_system.lock_disk().fault = Fault::Crash(call_count + seed / 2);
+        assert!(fixture.get_store().write_batch(vec![append]).is_err());
+        if seed % 2 == 0 {
+            fixture.assert_verified_restart();
+        } else {
+            fixture.assert_power_loss_recovery();
+        }
+    }
+}

@@ -1,0 +1,47 @@
+# Bulk appends
+
+## Problem
+
+Bulk appends on one log node should reach 60% of its disk's sequential bandwidth. The disk thread copied, checksummed
+and wrote 4 MiB at a time, and created a file every 16 MiB, so the disk was idle between its writes.
+
+`walbroker bench log --peer-directory /dev/shm` times 256 KiB appends until the one node on the disk has synced them
+all. The reference is the higher of two passes of 16 MiB direct writes with one final sync, before and after.
+
+## Roofline
+
+The node writes each byte once, plus 0.1% of checksums. It also uploads a third of the segments, which it reads back
+from the same disk. If a read costs as much as a write, the limit is 75% of the disk's bandwidth.
+
+The node uses 1.5 to 2.4 core-seconds per GiB over all its threads. In a profile, its event loop spent 12% of the
+samples in `recvfrom`, 9% in copies and 2% in page faults. The disk thread spent 8% in `pwrite`, and 15% in work that
+left the disk idle: copies 6%, file creation 5% and checksums 4%.
+
+## Changes
+
+Variants ran alternately, three times each, on 32-core virtual machines. Each row adds to the one above it.
+
+**Disk of 760 to 1,040 MiB/s**, development profile, other work at a load average of about 16, `--size 1536MiB`:
+
+| Change | MiB/s | Share of the disk | Kept |
+|---|---|---|---|
+| Before | 480, 442, 535 | 53%, 44%, 60% | |
+| Four threads write a frame in parts of 2 MiB | 506, 550, 595 | 49%, 54%, 65% | Yes |
+| Another thread creates the next two files meanwhile | 580, 617, 659 | 65%, 66%, 72% | Yes |
+| Eight threads, four files, 64 MiB unsynced and higher `malloc` thresholds | 629, 647, 597 | 60%, 70%, 70% | No |
+
+**Disk of 1,650 to 2,600 MiB/s**, release profile, a quiet machine, `--in-flight 128`:
+
+| Change | MiB/s | Share of the disk | Kept |
+|---|---|---|---|
+| Before, one writer thread | 313, 632, 615 | 13%, 24%, 28% | |
+| Four writer threads | 801, 749, 786 | 38%, 29%, 35% | The benchmark's default |
+| Four threads write a frame | 932, 862, 812 | 43%, 42%, 38% | Yes |
+| Higher `malloc` mapping and trim thresholds | 947, 924, 923 | 44%, 43%, 42% | No: within the range above |
+| 64 MiB unsynced instead of 32, and 4 MiB writes | 1,009, 1,010, 927 | 53%, 52%, 36% | No: up to 60 MiB more memory |
+
+So the target is met on the slower disk and was missed on the faster one. There, 32 MiB in flight probably limited the
+writers; early file creation and the default of 96 MiB in flight were not measured on it.
+
+Frames up to 2 MiB still take one system call and no thread. HTTP/2 frames were already 256 KiB, and the copies in the
+transport were left alone.
