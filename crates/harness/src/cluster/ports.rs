@@ -6,16 +6,15 @@ use std::ops::Range;
 use anyhow::Context;
 use tokio::net::TcpSocket;
 
-/// Below Linux's ephemeral range, so no outgoing connection takes the port of a stopped node.
-const PORTS: Range<u16> = 12_288..32_768;
+const PORTS: Range<u16> = 10_240..65_472;
 const BLOCK_SIZE: u16 = 64;
-const BLOCK_COUNT: u16 = (PORTS.end - PORTS.start) / BLOCK_SIZE;
+const EPHEMERAL_RANGE_PATH: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 
 /// Hands out ports from blocks. Listening on a block's first port locks the block against the
 /// allocators of all processes, and the kernel releases that lock when its holder dies.
 #[derive(Debug)]
 pub struct PortAllocator {
-    first_block: u16,
+    seed: u64,
     locks: Vec<TcpListener>,
     unused_ports: Range<u16>,
 }
@@ -23,9 +22,8 @@ pub struct PortAllocator {
 impl PortAllocator {
     /// Creates an allocator. Equal seeds give equal ports, as long as these are free.
     pub fn new(seed: u64) -> Self {
-        let first_block = (seed % u64::from(BLOCK_COUNT)) as u16;
         Self {
-            first_block,
+            seed,
             locks: Vec::new(),
             unused_ports: 0..0,
         }
@@ -43,14 +41,33 @@ impl PortAllocator {
     }
 
     fn lock_block(&mut self) -> anyhow::Result<()> {
-        let (first_port, lock) = (0..BLOCK_COUNT)
-            .map(|offset| PORTS.start + (self.first_block + offset) % BLOCK_COUNT * BLOCK_SIZE)
+        let range_text =
+            std::fs::read_to_string(EPHEMERAL_RANGE_PATH).context(EPHEMERAL_RANGE_PATH)?;
+        let mut blocks = list_blocks(&range_text)?;
+        let first_index = self.seed as usize % blocks.len().max(1);
+        blocks.rotate_left(first_index);
+        let (first_port, lock) = blocks
+            .into_iter()
             .find_map(|port| Some((port, TcpListener::bind(get_loopback_address(port)).ok()?)))
-            .with_context(|| format!("no free block of loopback ports in {PORTS:?}"))?;
+            .with_context(|| format!("no free block of ports outside {EPHEMERAL_RANGE_PATH}"))?;
         self.locks.push(lock);
         self.unused_ports = first_port + 1..first_port + BLOCK_SIZE;
         Ok(())
     }
+}
+
+/// Returns the first port of each block outside the ephemeral range, in which an outgoing
+/// connection could take the port of a stopped node.
+fn list_blocks(range_text: &str) -> anyhow::Result<Vec<u16>> {
+    let (first, last) = range_text
+        .trim()
+        .split_once(char::is_whitespace)
+        .context(EPHEMERAL_RANGE_PATH)?;
+    let (first, last): (u16, u16) = (first.parse()?, last.trim().parse()?);
+    let blocks = PORTS.step_by(BLOCK_SIZE.into());
+    Ok(blocks
+        .filter(|&port| port + BLOCK_SIZE <= first || port > last)
+        .collect())
 }
 
 fn get_loopback_address(port: u16) -> SocketAddr {
@@ -69,6 +86,11 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn blocks_avoid_the_ephemeral_range() {
+        assert_eq!(list_blocks("10367\t65344\n").unwrap(), [10_240, 65_408]);
+    }
 
     #[test]
     fn allocators_with_one_seed_return_distinct_addresses() {
