@@ -19,7 +19,6 @@ pub(crate) struct BrokerAddresses {
     /// Address of a broker; repeat it for a standby
     #[arg(
         long = "broker",
-        env = "WALBROKER_BROKER",
         value_name = "HOST:PORT",
         value_delimiter = ',',
         required = true

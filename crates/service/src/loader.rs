@@ -54,7 +54,8 @@ pub enum SettingsError {
 /// variable `WALBROKER_SOME_FLAG` or by the key `some_flag` in that file.
 ///
 /// Any other command that has `--store` gets `--profile`, which names a [`Profile`]. If neither is
-/// set, the profile of the local cluster in the default directory applies.
+/// set, the profile of the local cluster in the default directory applies. Its `--store*` and
+/// `--broker` flags get environment variables too.
 pub fn load_settings<P: Parser>(
     arguments: impl IntoIterator<Item = impl Into<OsString>>,
 ) -> Result<P, SettingsError> {
@@ -76,12 +77,7 @@ pub fn load_settings<P: Parser>(
 
 fn add_setting_sources(command: Command) -> Command {
     if has_argument(&command, CONFIG_ID) {
-        command.mut_args(|argument| match get_key(&argument) {
-            Some(key) => argument
-                .env(format!("WALBROKER_{}", key.to_uppercase()))
-                .hide_env_values(true),
-            None => argument,
-        })
+        add_environment_variables(command, |_| true)
     } else if has_argument(&command, STORE_ID) {
         let help = format!(
             "TOML file with store, store_endpoint, broker and tls_directory [default without --store: {DEFAULT_CLUSTER_DIRECTORY}/{PROFILE_FILE_NAME}]"
@@ -89,7 +85,7 @@ fn add_setting_sources(command: Command) -> Command {
         let profile = Arg::new(PROFILE_ID)
             .long(PROFILE_ID)
             .env("WALBROKER_PROFILE");
-        command.arg(
+        add_environment_variables(command, |key| key.starts_with(STORE_ID) || key == "broker").arg(
             profile
                 .value_name("FILE")
                 .value_parser(clap::value_parser!(PathBuf))
@@ -98,6 +94,15 @@ fn add_setting_sources(command: Command) -> Command {
     } else {
         command.mut_subcommands(add_setting_sources)
     }
+}
+
+fn add_environment_variables(command: Command, is_selected: fn(&str) -> bool) -> Command {
+    command.mut_args(|argument| match get_key(&argument) {
+        Some(key) if is_selected(&key) => argument
+            .env(format!("WALBROKER_{}", key.to_uppercase()))
+            .hide_env_values(true),
+        _ => argument,
+    })
 }
 
 fn has_argument(command: &Command, id: &str) -> bool {

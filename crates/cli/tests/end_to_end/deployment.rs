@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use walbroker_core::NodeId;
 use walbroker_harness::cluster::{NodeName, fetch_text};
 
-use crate::support::{TestCluster, expect_failure};
+use crate::support::{TestCluster, build_command, expect_failure, expect_success};
 
 const LOG_NODE: NodeName = NodeName::LogNode(NodeId(1));
 const PAGE_SERVER: NodeName = NodeName::PageServer(NodeId(1001));
@@ -84,4 +84,27 @@ async fn invalid_settings_are_refused_by_name() {
         command.env("WALBROKER_CONFIG", &path);
         expect_failure(command, expected_message).await;
     }
+}
+
+#[tokio::test]
+async fn client_commands_read_the_store_and_broker_from_the_environment() {
+    let mut cluster = TestCluster::create(|settings| settings.store = None).await;
+    let store = cluster.get_store_settings().store.unwrap();
+    let broker = cluster.get_node_mut(NodeName::Broker(1));
+    broker
+        .environment
+        .push(("WALBROKER_STORE".into(), store.clone().into()));
+    cluster.start_nodes().await.unwrap();
+    let create_command = |arguments: [&str; 2]| {
+        let mut command = build_command(cluster.get_directory(), &arguments);
+        command.env("WALBROKER_STORE", &store);
+        command.env("WALBROKER_BROKER", &cluster.get_broker_addresses()[0]);
+        command
+    };
+    for arguments in [["cluster", "init"], ["node", "list"], ["timeline", "top"]] {
+        expect_success(create_command(arguments), b"").await;
+    }
+    let mut command = create_command(["cluster", "init"]);
+    command.env("WALBROKER_STORE_ENDPOINT", "unused");
+    expect_failure(command, "store_endpoint applies only to an s3:// store").await;
 }
