@@ -50,8 +50,15 @@ fn fleet_with_full_disks_recovers_from_a_power_loss() {
     let [first, _, third] = MEMBERS.map(|node| simulation.get_disk_range(node, TIMELINE).end);
     assert!(first < third);
     for node in MEMBERS {
-        simulation.stop_node(node, Shutdown::PowerLoss);
+        simulation.restart_node(node, Shutdown::PowerLoss);
     }
+    simulation.wait_until(30, |simulation| {
+        MEMBERS.iter().all(|&node| {
+            simulation
+                .get_progress(node, TIMELINE)
+                .is_some_and(|progress| progress.is_verified)
+        })
+    });
     simulation.check_recovery();
 }
 

@@ -1,0 +1,59 @@
+# Source failover
+
+## Problem
+
+A rack goes silent without resetting its connections. Delivery must resume within 500 ms, with or
+without a broker. Busy CPUs must not cause source changes, and no survivor may end with more than 1.25
+times the mean number of streams.
+
+## What all options share
+
+- The consumer keeps a session open with every member and subscribes without asking first. The replica
+  refuses if it is behind. A failover costs the suspicion timeout plus one round trip.
+- Timeouts run on a clock that advances by at most 60 ms per tick. A paused or backpressured consumer
+  therefore needs five ticks, each after reading its sockets, before it suspects a link.
+- A suspected session stays open, and a stream keeps its source until a candidate has reached its position.
+- Lag is the time that a source takes to reach one LSN that another replica reported. A difference in
+  bytes between two reports would grow with the write rate and the age of the reports.
+- A log node is polled every 2.5 s unless a provably recent report of it has arrived. This needs no notion
+  of "the broker is down", and covers a stale broker too. Its cost is that a wholly idle fleet is polled.
+
+## Detection and handover
+
+Real processes of a development build at `5d09821` on a shared 32-core machine: 6 log nodes in 6 racks,
+2 page servers, 2,000 timelines at one append a second and 20 at 50, for 8 s. The policies alternated,
+three runs each, selected by `--set fleet.page_server_settings.source_detection=adaptive` and likewise
+`source_handover`. In "rack loss" one rack is paused for 3 s. In "short pauses" each log node is paused
+for 400 ms, a second apart, so that every source change is avoidable. Cells give the range of the runs.
+
+| Detection | Handover | Rack loss: stall p99, ms | Short pauses: stall p99, ms | Short pauses: source changes |
+|---|---|---|---|---|
+| fixed | immediate | 227 to 303 | 281 to 297 | 2,690 to 2,710 |
+| **fixed** | **hedged** | 270 to 274 | 283 to 297 | 1,088 to 1,133 |
+| adaptive | immediate | 285 to 297 | 401 to 408 | 336 to 347 |
+| adaptive | hedged | 256 to 287 | 406 to 408 | 132 to 145 |
+
+Hedging starts a second stream at the suspicion, and switches only if that stream delivers new bytes first.
+It removes 60% of the avoidable changes and adds no stall. A permanent second stream was not built: it
+doubles the bandwidth, and needs two epochs to be valid at once.
+
+Adaptive detection removes 88%, because the first pause raises the timeout for the others. The price is
+that a real failure in the next 15 to 30 s is detected later, by construction after up to 1 s. Fixed detection
+is the default because it bounds the stall. These runs do not measure saturated CPUs or the reference fleet.
+
+## Selection
+
+The test in `crates/core/src/consumer/tests/balance.rs` has 10 consumers, 2,400 timelines and 4 racks of 3
+scripted log nodes, of which one per rack holds twice the replicas. One rack goes silent.
+
+| Selection | Load ratio, skewed placement | Load ratio, "rack loss" above |
+|---|---|---|
+| most advanced | 2.30 | 1.03 to 1.04 |
+| **load-weighted** | 1.12 | 1.01 |
+
+The test's replicas are equally advanced, so "most advanced" there shows what ignoring the load costs. The
+load-weighted choice is a rendezvous hash with weight `stream_count ^ -16`. Loads come from heartbeats, so
+it works without a broker. Between heartbeats each consumer assumes that all others repeat its choices.
+
+Streams do not move back. A returning node gets streams only from later failovers and new timelines, and
+after a restart of the whole fleet the first nodes to return keep more than their share.
