@@ -84,6 +84,11 @@ The event logs showed the previous owner stopping up to 250 ms before its succes
 both refinements to help. Neither showed a gain above the noise. The second stays, because the time that log nodes need
 to read the assignment grows with store latency, which a local store hides. The third added state and was dropped.
 
+With 50 page servers on a starved machine, servers missed five probes without failing. Each lost its shards, answered
+again and took them back, and the moves starved others: 671 planned moves in 100 s, at a rising rate. Repeated false
+suspicions now lengthen the timeout and suspend rebalancing. A unit test shows the moves ending; the fleet run was not
+repeated. The price is a takeover of up to 40 s if a server really fails meanwhile.
+
 ## CPU at the reference rate
 
 A server with 4,000 timelines and 6,000 records a second used 0.13 to 0.17 core with the applied log on, and up to 0.21

@@ -3,12 +3,14 @@
 //! A wrong move costs time but no data, because the manifest chain fences the previous owner.
 //! Liveness is judged by direct probes, so the broker has no influence.
 
+mod damping;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use self::damping::Damping;
 use crate::catalog::{Catalog, Change, NodeSpec, NodeState, ShardSpec};
 use crate::progress::NodeRole;
 use crate::{CatalogVersion, Generation, NodeId, ShardId};
@@ -80,6 +82,7 @@ pub struct PeerMonitor {
     /// For each peer that missed the last round, the connected rounds that it missed in a row.
     silent_round_counts: BTreeMap<NodeId, u32>,
     contested_peers: BTreeSet<NodeId>,
+    damping: Damping,
     owned_shards: BTreeSet<ShardId>,
 }
 
@@ -149,6 +152,12 @@ impl PeerMonitor {
             self.contested_peers = silent_peers;
         }
         self.owned_shards = catalog.iter_owned_shards(self.node).collect();
+        let suspects = self
+            .silent_round_counts
+            .iter()
+            .filter(|(_, count)| **count >= FAILURE_ROUND_COUNT);
+        self.damping
+            .handle_round(catalog, suspects.map(|(peer, _)| *peer), &round);
         self.round = round;
     }
 
@@ -165,7 +174,10 @@ impl PeerMonitor {
         };
         let changes =
             self.spread_shards(catalog, |owner| self.is_down(owner) || is_draining(owner));
-        if changes.is_empty() && self.connected_round_count >= STABLE_ROUND_COUNT {
+        if changes.is_empty()
+            && self.connected_round_count >= STABLE_ROUND_COUNT
+            && !self.damping.is_active()
+        {
             return self.take_fair_share(catalog);
         }
         changes
@@ -180,7 +192,7 @@ impl PeerMonitor {
         let limit = if self.contested_peers.contains(&peer) {
             CONTESTED_ROUND_COUNT
         } else {
-            FAILURE_ROUND_COUNT
+            FAILURE_ROUND_COUNT * self.damping.get_timeout_factor()
         };
         self.silent_round_counts
             .get(&peer)

@@ -172,3 +172,23 @@ fn draining_server_gives_up_its_shards_and_takes_none_back() {
         (vec![24, 0, 24], 16)
     );
 }
+
+#[test]
+fn repeated_false_suspicions_stop_moving_shards_until_the_fleet_recovers() {
+    let mut fleet = Fleet::new(10);
+    let stall_each_server = |fleet: &mut Fleet| {
+        for stalled in 0..10 {
+            fleet.run_rounds(FAILURE_ROUND_COUNT + 3, |node, _| node != stalled);
+            fleet.run_rounds(3, |_, _| true);
+        }
+    };
+    stall_each_server(&mut fleet);
+    let move_count = fleet.move_count;
+    stall_each_server(&mut fleet);
+    assert_eq!(fleet.move_count, move_count);
+
+    fleet.run_rounds(damping::RECOVERY_ROUND_COUNT + 5, |_, _| true);
+    assert_eq!(fleet.get_shard_counts(), [16; 10]);
+    fleet.run_rounds(FAILURE_ROUND_COUNT, |node, _| node != 0);
+    assert_eq!(fleet.get_shard_counts()[0], 0);
+}
