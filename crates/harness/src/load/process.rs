@@ -96,7 +96,7 @@ pub async fn run_writer(settings: WriterProcessSettings) -> Result<()> {
         &evidence_directory.join(format!("writer-{writer_index}-{process_number}.history")),
     )?;
     let seed = mix_seed(plan.scenario.seed, !process_number);
-    // Commit announcements then travel with the next tick's appends instead of in batches of their own.
+    // Beyond the batch budget, commit announcements wait for the next tick's appends.
     let options = WriterOptions {
         flush_interval: plan.scenario.load.tick,
         ..WriterOptions::default()

@@ -87,23 +87,8 @@ impl Links {
             is_cut: true,
             ..LinkConditions::default()
         };
-        let add_rules = |direction, peers: Vec<EndpointId>, conditions| {
-            let own = self.get_endpoints(processes);
-            let flows = [
-                (Direction::Outbound, own.clone(), peers.clone()),
-                (Direction::Inbound, peers, own),
-            ];
-            let flows = flows
-                .into_iter()
-                .filter(|flow| direction == Direction::Both || direction == flow.0);
-            self.rules
-                .borrow_mut()
-                .extend(flows.map(|(_, sources, destinations)| Rule {
-                    fault_id,
-                    sources,
-                    destinations,
-                    conditions,
-                }));
+        let add_rules = |direction, peers, conditions| {
+            self.add_rules(fault_id, processes, direction, peers, conditions)
         };
         match *kind {
             FaultKind::Cut {
@@ -138,14 +123,8 @@ impl Links {
                 let rack = resolve_targets(&[Target::Rack(
                     (fault_id % u64::from(scenario.fleet.racks)) as u32,
                 )]);
-                add_rules(
-                    Direction::Both,
-                    everyone
-                        .into_iter()
-                        .filter(|endpoint| !rack.contains(endpoint))
-                        .collect(),
-                    cut,
-                );
+                let others = everyone.into_iter().filter(|other| !rack.contains(other));
+                add_rules(Direction::Both, others.collect(), cut);
                 for process in processes {
                     self.endpoints
                         .borrow_mut()
@@ -157,6 +136,32 @@ impl Links {
             _ => unreachable!("{kind:?} is not a link fault"),
         }
         self.apply_rules()
+    }
+
+    fn add_rules(
+        &self,
+        fault_id: u64,
+        processes: &[ProcessId],
+        direction: Direction,
+        peers: Vec<EndpointId>,
+        conditions: LinkConditions,
+    ) {
+        let own = self.get_endpoints(processes);
+        let flows = [
+            (Direction::Outbound, own.clone(), peers.clone()),
+            (Direction::Inbound, peers, own),
+        ];
+        let flows = flows
+            .into_iter()
+            .filter(|flow| direction == Direction::Both || direction == flow.0);
+        self.rules
+            .borrow_mut()
+            .extend(flows.map(|(_, sources, destinations)| Rule {
+                fault_id,
+                sources,
+                destinations,
+                conditions,
+            }));
     }
 
     pub(super) fn remove_fault(&self, fault_id: u64) -> Result<()> {
