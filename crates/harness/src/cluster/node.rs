@@ -204,11 +204,6 @@ impl LocalNode {
         self.remove_directory(&self.data_directory)
     }
 
-    /// Deletes the stopped node's runtime directory, as a reboot does.
-    pub fn wipe_runtime_directory(&mut self) -> anyhow::Result<()> {
-        self.remove_directory(&self.runtime_directory)
-    }
-
     fn remove_directory(&self, directory: &Path) -> anyhow::Result<()> {
         ensure!(self.process.is_none(), "{} is still running", self.name);
         match std::fs::remove_dir_all(directory) {

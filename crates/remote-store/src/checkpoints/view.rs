@@ -23,11 +23,6 @@ impl ShardView {
         self.manifest_number
     }
 
-    /// Returns the number of runs.
-    pub fn get_run_count(&self) -> usize {
-        self.runs.len()
-    }
-
     /// Iterates in id order over the positions of the checkpointed timelines.
     pub fn iter_positions(&self) -> impl Iterator<Item = &ReplayPosition> {
         self.runs
