@@ -77,10 +77,7 @@ impl Benchmark {
             pages: vec![[0; PAGE_SIZE]; PAGES_PER_TIMELINE as usize],
             random: SmallRng::seed_from_u64(seed),
         });
-        let reader = PageReader::new(
-            client.get_transport().clone(),
-            client.get_catalog_client().subscribe(),
-        );
+        let reader = client.create_page_reader();
         Self {
             cluster,
             client,

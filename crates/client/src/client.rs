@@ -7,7 +7,9 @@ use walbroker_core::catalog::{CatalogScope, TimelineSpec};
 use walbroker_proto::{Transport, TransportSettings};
 use walbroker_remote_store::{CatalogClient, RemoteStore, StoreSettings};
 
-use crate::{BatchWriter, ClientError, LogReader, LogWriter, TimelineWriter, WriterOptions};
+use crate::{
+    BatchWriter, ClientError, LogReader, LogWriter, PageReader, TimelineWriter, WriterOptions,
+};
 
 /// How a [`Client`] reaches a cluster.
 #[derive(Clone, Debug, clap::Args)]
@@ -134,6 +136,11 @@ impl Client {
     /// Creates a writer for the caller's own event loop, with sessions of its own.
     pub fn create_batch_writer(&self, options: WriterOptions) -> BatchWriter {
         BatchWriter::new(self.transport.clone(), self.catalog.subscribe(), options)
+    }
+
+    /// Creates a reader of pages, with its own connections to the page servers.
+    pub fn create_page_reader(&self) -> PageReader {
+        PageReader::new(self.transport.clone(), self.catalog.subscribe())
     }
 
     /// Closes every writer of this client and its clones: see [`LogWriter::close`].

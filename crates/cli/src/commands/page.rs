@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::json;
 use tokio::io::AsyncReadExt;
-use walbroker_client::{Client, PageReader};
+use walbroker_client::Client;
 use walbroker_core::Lsn;
 use walbroker_core::page::{PAGE_SIZE, Record};
 
@@ -67,10 +67,7 @@ async fn print_page(arguments: GetArguments) -> anyhow::Result<()> {
         Some(lsn) => lsn,
         None => client.get_reader().get_commit_lsn(timeline).await?,
     };
-    let reader = PageReader::new(
-        client.get_transport().clone(),
-        client.get_catalog_client().subscribe(),
-    );
+    let reader = client.create_page_reader();
     let page = reader
         .get_page(timeline, arguments.page, min_lsn, settings.timeout)
         .await?;

@@ -155,10 +155,7 @@ async fn write_through_fault(
 }
 
 async fn verify_timelines(client: &Client, models: &[TimelineModel]) {
-    let page_reader = PageReader::new(
-        client.get_transport().clone(),
-        client.get_catalog_client().subscribe(),
-    );
+    let page_reader = client.create_page_reader();
     futures::stream::iter(models)
         .for_each_concurrent(32, |model| model.verify_content(client, &page_reader))
         .await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use futures::future::join_all;
 use serde::Serialize;
-use walbroker_client::{Client, PageReader};
+use walbroker_client::Client;
 use walbroker_core::catalog::{ConsumerSpec, TimelineSpec};
 use walbroker_core::progress::{LeasePromise, Progress};
 use walbroker_core::protocol::ReplicaState;
@@ -109,10 +109,7 @@ async fn query_replica(
 
 /// Reads the last page for its LSN. That page is almost never written, so the read does no I/O.
 async fn query_applied_lsn(client: &Client, spec: &TimelineSpec, timeout: Duration) -> Option<Lsn> {
-    let reader = PageReader::new(
-        client.get_transport().clone(),
-        client.get_catalog_client().subscribe(),
-    );
+    let reader = client.create_page_reader();
     Some(
         reader
             .get_page(spec.id, u32::MAX, spec.start_lsn, timeout)

@@ -122,10 +122,7 @@ impl Fixture {
                 random: SmallRng::seed_from_u64(seed),
             });
         }
-        let reader = PageReader::new(
-            client.get_transport().clone(),
-            client.get_catalog_client().subscribe(),
-        );
+        let reader = client.create_page_reader();
         Self {
             cluster,
             store,
