@@ -3,7 +3,7 @@
 //! The caller's thread runs the event loop, which applies the log and answers cached reads. A
 //! background runtime makes all store requests and probes, so that they never delay applying.
 
-mod audit;
+mod applied_log;
 mod metrics;
 mod page_loader;
 mod peers;
@@ -13,6 +13,5 @@ mod settings;
 mod shard_worker;
 mod startup;
 
-pub use audit::PageServerEvent;
 pub use settings::PageServerSettings;
 pub use startup::run_page_server;

@@ -20,7 +20,7 @@ use walbroker_remote_store::{CatalogClient, RemoteStore, StoreError};
 use walbroker_service::ServiceContext;
 
 use crate::PageServerSettings;
-use crate::audit::AppliedLog;
+use crate::applied_log::AppliedLog;
 use crate::metrics::Metrics;
 use crate::server::Server;
 use crate::service::PageService;

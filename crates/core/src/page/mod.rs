@@ -4,6 +4,7 @@ mod applied_log;
 mod checkpoint;
 mod compaction;
 mod delta;
+mod event;
 mod ownership;
 mod record;
 mod replay;
@@ -12,6 +13,7 @@ pub use applied_log::{AppliedLogDecoder, AppliedLogEncoder, AppliedLogError, App
 pub use checkpoint::{Checkpoint, ReplayPosition, TimelineCheckpoint};
 pub use compaction::{RunSize, plan_compaction};
 pub use delta::{DeltaMerger, PageDelta, apply_delta, is_valid_delta};
+pub use event::PageServerEvent;
 pub use ownership::{PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, may_claim_shard};
 pub use record::{MAX_RECORD_BYTES, RECORD_OVERHEAD_BYTES, Record, RecordDecoder, RecordError};
 pub use replay::{ApplyOutcome, CheckpointTicket, RecentPage, Replay, ReplaySettings};

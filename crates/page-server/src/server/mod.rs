@@ -21,7 +21,7 @@ use walbroker_core::{Instant, ShardId};
 pub(crate) use self::reads::PageRead;
 use self::reads::WaitingReads;
 use self::shards::ShardSlot;
-use crate::audit::AppliedLog;
+use crate::applied_log::AppliedLog;
 use crate::peers::monitor_peers;
 use crate::shard_worker::{ShardEvent, WorkerId};
 use crate::startup::Shared;

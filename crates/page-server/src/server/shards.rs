@@ -6,12 +6,11 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use walbroker_core::catalog::{ConsumerSpec, TimelineSpec};
-use walbroker_core::page::{CheckpointTicket, ReplayPosition};
+use walbroker_core::page::{CheckpointTicket, PageServerEvent, ReplayPosition};
 use walbroker_core::{Lsn, ShardId, TimelineId};
 use walbroker_remote_store::checkpoints::ShardView;
 
 use super::{Reply, Server};
-use crate::PageServerEvent;
 use crate::shard_worker::{CheckpointJob, ShardEvent, ShardWorker, WorkerId};
 
 /// The limit on the callers that wait for one shard's checkpoint.

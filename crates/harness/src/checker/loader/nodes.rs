@@ -4,10 +4,9 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 
 use anyhow::Result;
-use serde::Deserialize;
 use walbroker_core::log_node::{Event, UploadOutcome};
-use walbroker_core::page::{AppliedLogDecoder, AppliedRange};
-use walbroker_core::{Lsn, NodeId, ShardId, TimelineId};
+use walbroker_core::page::{AppliedLogDecoder, AppliedRange, PageServerEvent};
+use walbroker_core::{NodeId, ShardId};
 use walbroker_remote_store::keys::{CHECKPOINTS_PREFIX, TAILS_PREFIX, parse_segment_key};
 
 use super::{Loader, Source, read_json_lines};
@@ -17,25 +16,6 @@ use crate::checker::evidence::{
 };
 use crate::history::Micros;
 use crate::store_service::{RequestMethod, RequestOutcome, RequestRecord};
-
-/// The events of a page server that the checker needs.
-#[derive(Deserialize)]
-#[serde(tag = "event", rename_all = "snake_case")]
-enum PageServerEvent {
-    ShardClaimed {
-        shard: ShardId,
-        claim: u64,
-        positions: Vec<(TimelineId, Lsn)>,
-    },
-    CheckpointCommitted {
-        shard: ShardId,
-        claim: u64,
-        manifest: u64,
-        positions: Vec<(TimelineId, Lsn)>,
-    },
-    #[serde(other)]
-    Other,
-}
 
 impl Loader<'_> {
     pub(super) fn load_log_node_events(&self, source: &Source, node: NodeId) -> Result<()> {
@@ -101,7 +81,7 @@ impl Loader<'_> {
                     },
                     positions,
                 ),
-                PageServerEvent::Other => return,
+                PageServerEvent::ShardReleased { .. } | PageServerEvent::Other => return,
             };
             self.manifest_commits.lock().push(commit);
             for (timeline, lsn) in positions {

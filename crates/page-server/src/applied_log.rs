@@ -1,36 +1,14 @@
-//! The audit trail of a page server: events as JSON lines, and the compact applied log.
+//! Writes the applied log, which the history checker reads.
 
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
 
 use anyhow::Context;
-use serde::{Deserialize, Serialize};
 use walbroker_core::consumer::Chunk;
 use walbroker_core::page::AppliedLogEncoder;
-use walbroker_core::{Lsn, NodeId, ShardId, TimelineId};
+use walbroker_core::{NodeId, TimelineId};
 use walbroker_service::get_monotonic_nanos;
-
-/// An entry of the event log, which also has each [`walbroker_core::consumer::ConsumerEvent`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(tag = "event", rename_all = "snake_case")]
-pub enum PageServerEvent {
-    /// Replay of the shard starts at `positions`.
-    ShardClaimed {
-        shard: ShardId,
-        claim: u64,
-        positions: Vec<(TimelineId, Lsn)>,
-    },
-    /// Written before `positions` are reported as durable.
-    CheckpointCommitted {
-        shard: ShardId,
-        claim: u64,
-        manifest: u64,
-        positions: Vec<(TimelineId, Lsn)>,
-    },
-    /// The server no longer applies or serves the shard under `claim`.
-    ShardReleased { shard: ShardId, claim: u64 },
-}
 
 /// The optional file of applied ranges.
 pub(crate) struct AppliedLog(Option<(AppliedLogEncoder, File)>);
