@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use procfs::process::Process;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::ConstCounter;
@@ -21,15 +22,13 @@ pub(crate) struct ProcessUsage {
 impl ProcessUsage {
     pub(crate) fn measure_usage() -> Self {
         let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
-        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-        let parse_bytes = |key| {
-            let text = status.lines().find_map(|line| line.strip_prefix(key))?;
-            Some(text.strip_suffix("kB")?.trim().parse::<u64>().ok()? << 10)
-        };
+        let status = Process::myself().and_then(|process| process.status());
+        let (resident_kib, peak_kib) =
+            status.map_or((None, None), |status| (status.vmrss, status.vmhwm));
         Self {
             cpu_seconds: cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9,
-            resident_bytes: parse_bytes("VmRSS:"),
-            peak_resident_bytes: parse_bytes("VmHWM:"),
+            resident_bytes: resident_kib.map(|kib| kib << 10),
+            peak_resident_bytes: peak_kib.map(|kib| kib << 10),
         }
     }
 }
