@@ -1,7 +1,6 @@
 //! Feeds inputs to the state machine and carries out its outputs.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
@@ -26,13 +25,6 @@ use crate::disk::Disk;
 use crate::metrics::Metrics;
 use crate::startup::RecoveredNode;
 use crate::tasks::Storage;
-
-/// Above this, the node stops reading from writers until the disk has caught up.
-const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
-/// Long enough for the last heartbeat to reach every session.
-const MIN_DRAIN_DURATION: Duration = Duration::from_millis(100);
-/// A stream with no other source never moves, so draining cannot wait for all of them.
-const MAX_DRAIN_DURATION: Duration = Duration::from_secs(2);
 
 pub(crate) struct EventLoop<'a> {
     node: LogNode,
@@ -138,7 +130,7 @@ impl<'a> EventLoop<'a> {
     /// Cancel-safe.
     async fn handle_next_input(&mut self) -> anyhow::Result<()> {
         tokio::select! {
-            Some(event) = self.client_events.next_event(), if self.accepts_writes() => self.handle_session_event(event),
+            Some(event) = self.client_events.next_event(), if self.node.accepts_writes() => self.handle_session_event(event),
             Some(event) = self.node_events.next_event() => self.handle_session_event(event),
             (peer, event) = self.peers.next_event() => self.node.handle_link_event(self.clock.now(), peer, event),
             result = self.disk.wait_for_sync() => {
@@ -160,13 +152,9 @@ impl<'a> EventLoop<'a> {
         Ok(())
     }
 
-    fn accepts_writes(&self) -> bool {
-        self.node.get_unsynced_bytes() < MAX_UNSYNCED_BYTES
-    }
-
     /// Takes everything that has arrived, so that one group commit covers it.
     fn handle_ready_events(&mut self) {
-        while self.accepts_writes()
+        while self.node.accepts_writes()
             && let Some(event) = self.client_events.try_next_event()
         {
             self.handle_session_event(event);
@@ -277,7 +265,6 @@ impl<'a> EventLoop<'a> {
             self.node.start_draining(now);
             now
         });
-        now - start_time >= MAX_DRAIN_DURATION
-            || (now - start_time >= MIN_DRAIN_DURATION && self.node.is_drained())
+        self.node.may_exit(now - start_time)
     }
 }

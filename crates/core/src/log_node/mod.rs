@@ -39,6 +39,12 @@ use crate::{CatalogVersion, Instant, NodeId, TimelineId};
 
 /// How often the driver calls [`LogNode::handle_tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// Above this, the node stops reading from writers until the disk has caught up.
+const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
+/// Long enough for the last heartbeat to reach every session.
+const MIN_DRAIN_DURATION: Duration = Duration::from_millis(100);
+/// A stream with no other source never moves, so draining cannot wait for all of them.
+const MAX_DRAIN_DURATION: Duration = Duration::from_secs(2);
 
 /// The state machine of one log node.
 ///
@@ -204,10 +210,15 @@ impl LogNode {
             && !self.replicas.values().any(Replica::is_streaming)
     }
 
-    /// Returns the log bytes that wait for the disk. The driver stops reading from writers while
-    /// they are many.
-    pub fn get_unsynced_bytes(&self) -> u64 {
-        self.context.disk.get_unsynced_bytes()
+    /// Returns whether a node that has been draining for `drain_duration` may exit.
+    pub fn may_exit(&self, drain_duration: Duration) -> bool {
+        drain_duration >= MAX_DRAIN_DURATION
+            || (drain_duration >= MIN_DRAIN_DURATION && self.is_drained())
+    }
+
+    /// Returns whether the driver may read more requests from writers.
+    pub fn accepts_writes(&self) -> bool {
+        self.context.disk.get_unsynced_bytes() < MAX_UNSYNCED_BYTES
     }
 
     fn announce_draining(&mut self) {

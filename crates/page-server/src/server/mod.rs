@@ -28,9 +28,6 @@ use crate::startup::Shared;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
-/// A server whose checkpoint is pending for this long receives no more shards.
-const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-
 /// The limit on a graceful shutdown. Exiting earlier costs only replay time.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(6);
 
@@ -186,7 +183,8 @@ impl Server {
         let Shared {
             metrics, context, ..
         } = &*self.shared;
-        let pending_duration = self.replay.get_pending_duration(self.clock.now());
+        let now = self.clock.now();
+        let pending_duration = self.replay.get_pending_duration(now);
         let timeline_count = self.replay.get_timeline_count();
         metrics.timelines.set(timeline_count as i64);
         metrics
@@ -204,7 +202,7 @@ impl Server {
             .set(pending_duration.as_secs() as i64);
         self.shared
             .is_stalled
-            .store(pending_duration >= STALL_TIMEOUT, Ordering::Relaxed);
+            .store(self.replay.is_stalled(now), Ordering::Relaxed);
         // Later moves do not make a running server unready.
         let has_started = context.readiness.is_ready() || claimed_count == self.shards.len();
         context

@@ -19,6 +19,9 @@ use crate::{Instant, Lsn, ShardId, TimelineId};
 /// An estimate of a page's share of a map node and of the allocator's header.
 const PAGE_OVERHEAD_BYTES: usize = 80;
 
+/// A server whose checkpoint is pending for this long receives no more shards.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// The limits of a [`Replay`].
 #[derive(Clone, Copy, Debug)]
 pub struct ReplaySettings {
@@ -372,5 +375,10 @@ impl Replay {
             .values()
             .filter_map(|shard| shard.schedule.get_pending_start_time());
         now - start_times.min().unwrap_or(now)
+    }
+
+    /// Returns whether checkpoints are so slow that the server must receive no more shards.
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        self.get_pending_duration(now) >= STALL_TIMEOUT
     }
 }
