@@ -1,4 +1,7 @@
-//! One timeline's election and commit.
+//! One timeline's writer: its state, appends and commits.
+
+mod election;
+mod refusals;
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -10,15 +13,11 @@ use super::{Context, WriterError, WriterEvent};
 use crate::catalog::TimelineSpec;
 use crate::protocol::{
     Append, Candidacy, Elected, MAX_CHUNK_BYTES, Refusal, ReplicaState, ReplyBody, RequestBody,
-    RequestTag, TermPromise, Vote,
+    RequestTag, Vote,
 };
 use crate::{
     Instant, Lsn, Membership, MembershipVersion, NodeId, Term, TermHistory, TimelineId, WriterId,
 };
-
-/// A voter can witness the commits of a later term, so one election whose best log is too short
-/// does not prove a loss. The next election meets that term.
-const MAX_SHORT_ELECTION_COUNT: u8 = 3;
 
 #[derive(Clone, Debug)]
 enum Phase {
@@ -113,15 +112,6 @@ impl TimelineWriter {
             .iter()
             .map(|replica| replica.refusal.as_deref().cloned());
         self.membership.iter_nodes().zip(refusals).collect()
-    }
-
-    pub(super) fn start_election(&mut self, context: &mut Context, known_term: Term) {
-        self.term = self.term.max(known_term).next();
-        self.phase = Phase::Electing {
-            best_vote: None,
-            witnessed_lsn: self.commit_lsn,
-        };
-        self.reset_replicas(context);
     }
 
     pub(super) fn update_membership(&mut self, context: &mut Context, membership: Membership) {
@@ -317,55 +307,6 @@ impl TimelineWriter {
         }
     }
 
-    fn handle_vote(
-        &mut self,
-        context: &mut Context,
-        index: usize,
-        vote: Box<ReplicaState>,
-    ) -> Result<(), WriterError> {
-        self.replicas[index].has_voted = true;
-        let has_quorum = self.get_quorum_value(|replica| replica.has_voted);
-        let Phase::Electing {
-            best_vote,
-            witnessed_lsn,
-        } = &mut self.phase
-        else {
-            return Ok(());
-        };
-        self.replicas[index].refusal = None;
-        *witnessed_lsn = vote.witnessed_lsn.max(*witnessed_lsn);
-        let best = match best_vote {
-            Some(best) if best.get_position() >= vote.get_position() => best,
-            _ => best_vote.insert(vote),
-        };
-        if !has_quorum {
-            return Ok(());
-        }
-        let (end_lsn, witnessed_lsn) = (best.progress.flush_lsn, *witnessed_lsn);
-        if end_lsn < witnessed_lsn {
-            self.short_election_count += 1;
-            if self.short_election_count == MAX_SHORT_ELECTION_COUNT {
-                return Err(WriterError::LogLost {
-                    end_lsn,
-                    witnessed_lsn,
-                });
-            }
-            self.phase = Phase::Abandoned;
-            self.set_timer(context, context.settings.min_retry_delay);
-            return Ok(());
-        }
-        self.short_election_count = 0;
-        let timeout = context.settings.adoption_timeout;
-        let history = best.history.start_term(self.term, end_lsn);
-        self.phase = Phase::Leading {
-            history,
-            adoption_deadline: Some(context.now + timeout),
-        };
-        self.set_timer(context, timeout);
-        self.reset_replicas(context);
-        Ok(())
-    }
-
     fn handle_flush(&mut self, context: &mut Context, index: usize, flush_lsn: Lsn) {
         let replica = &mut self.replicas[index];
         let has_advanced = replica
@@ -422,79 +363,6 @@ impl TimelineWriter {
         {}
         if self.buffer.is_empty() {
             self.buffer.shrink_to(16);
-        }
-    }
-
-    fn handle_refusal(
-        &mut self,
-        context: &mut Context,
-        index: usize,
-        refusal: Refusal,
-    ) -> Result<(), WriterError> {
-        match refusal {
-            Refusal::StaleTerm {
-                promised_term,
-                writer_promise,
-            } => return self.handle_stale_term(context, promised_term, writer_promise),
-            Refusal::StaleMembership(membership) => self.update_membership(context, membership),
-            Refusal::PermissionDenied | Refusal::TooLarge { .. } | Refusal::Malformed(_) => {
-                return Err(WriterError::Refused(refusal));
-            }
-            // The requests that were in flight behind a refused one are refused as its consequence.
-            _ if self.replicas[index].is_suspended => {}
-            _ => {
-                self.replicas[index].is_suspended = true;
-                self.replicas[index].refusal = Some(Box::new(refusal.clone()));
-                let delay = context.settings.min_retry_delay * (1 << self.retry_count.min(16));
-                self.set_timer(context, delay.min(context.settings.max_retry_delay));
-                if matches!(refusal, Refusal::RetentionExceeded { .. }) && !self.buffer.is_empty() {
-                    self.tighten_throttle(context, refusal);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Each commit clears the throttle, so one full replica of three never blocks the timeline.
-    fn tighten_throttle(&mut self, context: &mut Context, refusal: Refusal) {
-        match self.throttle {
-            Throttle::Inactive => self.throttle = Throttle::Slowed { since: context.now },
-            Throttle::Slowed { since }
-                if context.now - since < context.settings.throttle_timeout => {}
-            Throttle::Slowed { .. } => {
-                self.throttle = Throttle::Blocked(Box::new(refusal.clone()));
-                context
-                    .events
-                    .push_back((self.id, WriterEvent::Blocked(refusal)));
-            }
-            Throttle::Blocked(_) => self.throttle = Throttle::Blocked(Box::new(refusal)),
-        }
-    }
-
-    fn handle_stale_term(
-        &mut self,
-        context: &mut Context,
-        promised_term: Term,
-        writer_promise: TermPromise,
-    ) -> Result<(), WriterError> {
-        // The replica voted for the loser of this term, and accepts the winner's announcement.
-        if promised_term == self.term && matches!(self.phase, Phase::Leading { .. }) {
-            return Ok(());
-        }
-        match self.candidacy {
-            Candidacy::TailRecovery => Err(WriterError::Fenced {
-                term: promised_term,
-            }),
-            Candidacy::Reopen(open_term) if writer_promise.term > open_term => {
-                Err(WriterError::Fenced {
-                    term: writer_promise.term,
-                })
-            }
-            Candidacy::Open | Candidacy::Reopen(_) => {
-                self.short_election_count = 0;
-                self.start_election(context, promised_term);
-                Ok(())
-            }
         }
     }
 }

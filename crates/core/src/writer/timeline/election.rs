@@ -1,0 +1,97 @@
+//! Winning a term, and choosing the log that it adopts.
+
+use super::{Phase, TimelineWriter};
+use crate::Term;
+use crate::protocol::{Candidacy, ReplicaState, TermPromise};
+use crate::writer::{Context, WriterError};
+
+/// A voter can witness the commits of a later term, so one election whose best log is too short
+/// does not prove a loss. The next election meets that term.
+const MAX_SHORT_ELECTION_COUNT: u8 = 3;
+
+impl TimelineWriter {
+    pub(in crate::writer) fn start_election(&mut self, context: &mut Context, known_term: Term) {
+        self.term = self.term.max(known_term).next();
+        self.phase = Phase::Electing {
+            best_vote: None,
+            witnessed_lsn: self.commit_lsn,
+        };
+        self.reset_replicas(context);
+    }
+
+    pub(super) fn handle_vote(
+        &mut self,
+        context: &mut Context,
+        index: usize,
+        vote: Box<ReplicaState>,
+    ) -> Result<(), WriterError> {
+        self.replicas[index].has_voted = true;
+        let has_quorum = self.get_quorum_value(|replica| replica.has_voted);
+        let Phase::Electing {
+            best_vote,
+            witnessed_lsn,
+        } = &mut self.phase
+        else {
+            return Ok(());
+        };
+        self.replicas[index].refusal = None;
+        *witnessed_lsn = vote.witnessed_lsn.max(*witnessed_lsn);
+        let best = match best_vote {
+            Some(best) if best.get_position() >= vote.get_position() => best,
+            _ => best_vote.insert(vote),
+        };
+        if !has_quorum {
+            return Ok(());
+        }
+        let (end_lsn, witnessed_lsn) = (best.progress.flush_lsn, *witnessed_lsn);
+        if end_lsn < witnessed_lsn {
+            self.short_election_count += 1;
+            if self.short_election_count == MAX_SHORT_ELECTION_COUNT {
+                return Err(WriterError::LogLost {
+                    end_lsn,
+                    witnessed_lsn,
+                });
+            }
+            self.phase = Phase::Abandoned;
+            self.set_timer(context, context.settings.min_retry_delay);
+            return Ok(());
+        }
+        self.short_election_count = 0;
+        let timeout = context.settings.adoption_timeout;
+        let history = best.history.start_term(self.term, end_lsn);
+        self.phase = Phase::Leading {
+            history,
+            adoption_deadline: Some(context.now + timeout),
+        };
+        self.set_timer(context, timeout);
+        self.reset_replicas(context);
+        Ok(())
+    }
+
+    pub(super) fn handle_stale_term(
+        &mut self,
+        context: &mut Context,
+        promised_term: Term,
+        writer_promise: TermPromise,
+    ) -> Result<(), WriterError> {
+        // The replica voted for the loser of this term, and accepts the winner's announcement.
+        if promised_term == self.term && matches!(self.phase, Phase::Leading { .. }) {
+            return Ok(());
+        }
+        match self.candidacy {
+            Candidacy::TailRecovery => Err(WriterError::Fenced {
+                term: promised_term,
+            }),
+            Candidacy::Reopen(open_term) if writer_promise.term > open_term => {
+                Err(WriterError::Fenced {
+                    term: writer_promise.term,
+                })
+            }
+            Candidacy::Open | Candidacy::Reopen(_) => {
+                self.short_election_count = 0;
+                self.start_election(context, promised_term);
+                Ok(())
+            }
+        }
+    }
+}
