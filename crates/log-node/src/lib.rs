@@ -29,7 +29,7 @@ pub async fn run_log_node(
     context: ServiceContext,
 ) -> anyhow::Result<()> {
     settings.to_core_settings().validate_timeouts()?;
-    let metrics = Metrics::register(&mut context.metrics.lock());
+    let metrics = Metrics::new(&mut context.metrics.lock());
     let mut retry_delay = MIN_RETRY_DELAY;
     loop {
         let result = run_incarnation(&settings, &context, &metrics).await;

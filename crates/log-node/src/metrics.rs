@@ -69,7 +69,7 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub(crate) fn register(registry: &mut Registry) -> Self {
+    pub(crate) fn new(registry: &mut Registry) -> Self {
         let registry = registry.sub_registry_with_prefix("log_node");
         Self {
             gauges: GAUGES.map(|(name, help, _)| add_metric(registry, name, help)),

@@ -55,13 +55,13 @@ pub async fn report_restart_point(
 
     // The broker withdraws the report when this process exits. The replicas pass it on.
     let wait_for_quorum = async {
-        let mut informed_nodes = BTreeSet::new();
+        let mut confirming_nodes = BTreeSet::new();
         while !spec
             .membership
-            .has_quorum(|node| informed_nodes.contains(&node))
+            .has_quorum(|node| confirming_nodes.contains(&node))
         {
             let reports = progress.next_updates().await.reports.into_iter();
-            informed_nodes.extend(
+            confirming_nodes.extend(
                 reports
                     .filter(|report| report.progress.page_durable_lsn >= lsn)
                     .map(|report| report.node),

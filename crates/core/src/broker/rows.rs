@@ -130,7 +130,7 @@ pub(super) struct Delta {
 
 impl Delta {
     /// Returns the delta from `base` to `target`, or `None` if the change needs a full row.
-    pub(super) fn compute(base: &Version, target: &Version) -> Option<Self> {
+    pub(super) fn from_versions(base: &Version, target: &Version) -> Option<Self> {
         let step = target.sequence.wrapping_sub(base.sequence);
         let mut delta = Self {
             step: (1..1 << STEP_BITS).contains(&step).then_some(step as u8)?,

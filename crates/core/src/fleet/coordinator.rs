@@ -255,7 +255,7 @@ impl Coordinator {
         let (moves, is_goal_reached) = match &self.goal {
             FleetGoal::Drain(nodes) => (
                 catalog.plan_drain(nodes, is_available)?,
-                count_holdings(catalog, nodes) == (0, 0),
+                count_replicas_and_shards(catalog, nodes) == (0, 0),
             ),
             FleetGoal::Rebalance => {
                 let moves = catalog.plan_rebalance(is_available)?;
@@ -276,7 +276,7 @@ impl Coordinator {
 
     fn count_waiting_work(&mut self, now: Instant, catalog: &Catalog) {
         let (move_count, shard_count) = match &self.goal {
-            FleetGoal::Drain(nodes) => count_holdings(catalog, nodes),
+            FleetGoal::Drain(nodes) => count_replicas_and_shards(catalog, nodes),
             FleetGoal::Rebalance => (self.planned_moves.len() + self.probed_moves.len(), 0),
         };
         if shard_count < self.progress.waiting_shard_count {
@@ -290,7 +290,7 @@ impl Coordinator {
 }
 
 /// Returns how many replicas `nodes` keep after the moves in progress, and how many shards they own.
-fn count_holdings(catalog: &Catalog, nodes: &[NodeId]) -> (usize, usize) {
+fn count_replicas_and_shards(catalog: &Catalog, nodes: &[NodeId]) -> (usize, usize) {
     let members = catalog
         .iter_timelines()
         .flat_map(|spec| spec.membership.get_target_members());

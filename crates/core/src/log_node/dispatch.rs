@@ -40,7 +40,7 @@ impl LogNode {
                 return Err(SessionError::TooManySessions { limit });
             }
             SessionRole::Peer { node, generation } => {
-                let current = context.writer.generations().get_generation(node);
+                let current = context.writer.get_generations().get_generation(node);
                 if generation < current {
                     return Err(SessionError::StaleGeneration {
                         node,
@@ -57,7 +57,7 @@ impl LogNode {
         context.sessions.insert_session(now, session, hello);
         context.sessions.send_response(
             session,
-            Response::Generations(context.writer.generations().to_entries()),
+            Response::Generations(context.writer.get_generations().to_entries()),
         );
         Ok(())
     }
@@ -84,7 +84,7 @@ impl LogNode {
         };
         state.last_request_time = now;
         let role = state.role;
-        if matches!(role, SessionRole::Peer { node, generation } if generation < self.context.writer.generations().get_generation(node))
+        if matches!(role, SessionRole::Peer { node, generation } if generation < self.context.writer.get_generations().get_generation(node))
         {
             return;
         }

@@ -73,7 +73,7 @@ impl LogNode {
         }
         let context = &mut self.context;
         if context.metadata_batch == context.disk.get_open_number() {
-            let generations = context.writer.generations().to_entries();
+            let generations = context.writer.get_generations().to_entries();
             let metadata = encode_metadata(&NodeMetadata {
                 catalog_version: self.catalog_version,
                 generations,
@@ -137,7 +137,7 @@ impl LogNode {
         let generation = self
             .context
             .writer
-            .generations()
+            .get_generations()
             .get_generation(self.identity.node);
         if generation > self.identity.incarnation.generation {
             return Some(Action::Exit(generation));

@@ -241,7 +241,7 @@ impl Writer {
     }
 
     /// Returns the state of the sessions.
-    pub fn links(&self) -> &Links {
+    pub fn get_links(&self) -> &Links {
         &self.context.links
     }
 
@@ -275,7 +275,7 @@ impl Writer {
         self.timelines.len()
     }
 
-    pub(crate) fn generations(&self) -> &GenerationTable {
+    pub(crate) fn get_generations(&self) -> &GenerationTable {
         &self.generations
     }
 

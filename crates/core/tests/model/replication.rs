@@ -357,7 +357,7 @@ impl Replication {
     }
 
     /// Drops acknowledgements that can no longer raise a commit, which merges equivalent states.
-    fn discard_useless_flushes(&self, state: &mut State) {
+    fn discard_obsolete_flushes(&self, state: &mut State) {
         for writer in &mut state.writers {
             if let Phase::Leading {
                 history,
@@ -508,7 +508,7 @@ impl Model for Replication {
                 }
             }
         }
-        self.discard_useless_flushes(&mut state);
+        self.discard_obsolete_flushes(&mut state);
         Some(state)
     }
 

@@ -176,7 +176,7 @@ impl Link {
         if let Some(latest) = &timeline.latest
             && (handle as usize) < MAX_HANDLE_COUNT
         {
-            match (outgoing.sent.as_ref()).and_then(|sent| Delta::compute(sent, latest)) {
+            match (outgoing.sent.as_ref()).and_then(|sent| Delta::from_versions(sent, latest)) {
                 Some(delta) => self.writer.write_delta(handle, 0, &delta),
                 None => self.writer.write_publication(handle, latest),
             }

@@ -143,7 +143,7 @@ impl Replica {
         let before = (self.log_version, self.acceptor.end_lsn);
         context.needs_catalog |= state.membership_version > self.spec.membership.version;
         self.learn_peer_progress(context, &state.progress);
-        if self.judge_donor(context, donor, &state) {
+        if self.accept_donor(context, donor, &state) {
             self.adopt_donor_log(context, &state);
             if lsn <= self.acceptor.end_lsn {
                 // Bytes that the disk budget refuses count as a miss, and are fetched again.
@@ -165,7 +165,7 @@ impl Replica {
         if let Some(catch_up) = self.get_fetch_from(donor) {
             catch_up.donor_end_lsn = state.progress.flush_lsn;
             self.finish_attempt(context, has_advanced);
-            self.consider_tail_recovery(context, &state);
+            self.start_due_tail_recovery(context, &state);
         }
     }
 
@@ -204,7 +204,7 @@ impl Replica {
 
     /// Returns whether the replica follows the log of `donor`. An unverified replica also takes
     /// over the donor's promises.
-    fn judge_donor(&mut self, context: &mut Context, donor: NodeId, state: &ReplicaState) -> bool {
+    fn accept_donor(&mut self, context: &mut Context, donor: NodeId, state: &ReplicaState) -> bool {
         let Some(reconciliation) = &mut self.reconciliation else {
             return self.acceptor.accepts_donor(state);
         };
@@ -319,7 +319,7 @@ impl Replica {
 
 /// A frozen peer keeps its session open for a while, and would occupy the fetch budget.
 fn is_reachable(context: &Context, peer: NodeId) -> bool {
-    context.writer.links().is_open(peer)
+    context.writer.get_links().is_open(peer)
         && context.now - context.peers.get_state(peer).last_response_time
             < context.settings.lease_duration * 2 / 3
 }

@@ -108,7 +108,7 @@ impl Replica {
     }
 
     /// Confirms this node's lease, or stands for the next epoch if the holder has failed.
-    pub(super) fn pursue_lease(&mut self, context: &mut Context) {
+    pub(super) fn acquire_lease(&mut self, context: &mut Context) {
         let Some(backlog) = &mut self.backlog else {
             return;
         };
@@ -167,7 +167,7 @@ impl Replica {
         {
             context.actions.push_back(Action::ProbeStore);
         }
-        if self.judge_holder(context, Duration::ZERO) == HolderStatus::Healthy {
+        if self.classify_holder(context, Duration::ZERO) == HolderStatus::Healthy {
             return false;
         }
         let candidates = self
@@ -178,7 +178,7 @@ impl Replica {
         let rank = candidates
             .filter(|&node| timeline.hash_with_node(node) > timeline.hash_with_node(context.node))
             .count();
-        match self.judge_holder(context, context.settings.lease_duration / 2 * rank as u32) {
+        match self.classify_holder(context, context.settings.lease_duration / 2 * rank as u32) {
             HolderStatus::Healthy => false,
             // After an outage that hit everyone, the holder has this long to catch up.
             HolderStatus::Stalled => context.store.get_healthy_duration() >= stall_timeout / 3,
@@ -186,8 +186,8 @@ impl Replica {
         }
     }
 
-    /// Judges the promised holder, as failed only if it has been so for `delay`.
-    fn judge_holder(&self, context: &Context, delay: Duration) -> HolderStatus {
+    /// Classifies the promised holder, as failed only if it has been so for `delay`.
+    fn classify_holder(&self, context: &Context, delay: Duration) -> HolderStatus {
         let Some(wait) = self.get_upload_wait(context.now).checked_sub(delay) else {
             return HolderStatus::Healthy;
         };
@@ -270,7 +270,7 @@ impl Replica {
         }
         let (now, duration) = (context.now, context.settings.lease_duration);
         if request.is_probe {
-            let status = self.judge_holder(context, Duration::ZERO);
+            let status = self.classify_holder(context, Duration::ZERO);
             self.grantor
                 .answer_probe(now, duration, candidate, request.epoch, status)
         } else {

@@ -154,7 +154,7 @@ impl Replica {
     }
 
     fn serve_committed(&mut self, context: &mut Context) {
-        self.pump_stream(context);
+        self.advance_stream(context);
         self.maintain_upload(context);
     }
 

@@ -63,7 +63,7 @@ impl Replica {
             flow: Flow::Reading,
         });
         self.send_stream_data(context, session, epoch, lsn, Bytes::new());
-        self.pump_stream(context);
+        self.advance_stream(context);
         Ok(())
     }
 
@@ -93,7 +93,7 @@ impl Replica {
             .filter(|stream| stream.flow == Flow::AwaitingCredit)
         {
             stream.flow = Flow::Idle;
-            self.pump_stream(context);
+            self.advance_stream(context);
         }
     }
 
@@ -109,7 +109,7 @@ impl Replica {
     }
 
     /// Sends committed bytes until they or the credit run out, or a read must wait for storage.
-    pub(super) fn pump_stream(&mut self, context: &mut Context) {
+    pub(super) fn advance_stream(&mut self, context: &mut Context) {
         while let Some(mut stream) = self.stream
             && stream.flow != Flow::Reading
             && stream.next_lsn < self.get_readable_lsn()

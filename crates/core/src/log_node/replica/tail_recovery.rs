@@ -39,7 +39,7 @@ impl Replica {
 
     /// Stands for election if fetching has not settled the log. `peer` has just answered, so an
     /// isolated replica never raises its term, and neither does one that alone misses the writer.
-    pub(super) fn consider_tail_recovery(&mut self, context: &mut Context, peer: &ReplicaState) {
+    pub(super) fn start_due_tail_recovery(&mut self, context: &mut Context, peer: &ReplicaState) {
         let rank = self
             .spec
             .membership

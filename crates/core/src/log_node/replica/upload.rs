@@ -128,7 +128,7 @@ impl Replica {
         }
         match self.get_valid_epoch(context.now) {
             Some(epoch) => self.start_uploads(context, epoch),
-            None => self.pursue_lease(context),
+            None => self.acquire_lease(context),
         }
     }
 

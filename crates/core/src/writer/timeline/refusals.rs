@@ -28,7 +28,7 @@ impl TimelineWriter {
                 let delay = context.settings.min_retry_delay * (1 << self.retry_count.min(16));
                 self.set_timer(context, delay.min(context.settings.max_retry_delay));
                 if matches!(refusal, Refusal::RetentionExceeded { .. }) && !self.buffer.is_empty() {
-                    self.tighten_throttle(context, refusal);
+                    self.escalate_throttle(context, refusal);
                 }
             }
         }
@@ -36,7 +36,7 @@ impl TimelineWriter {
     }
 
     /// Each commit clears the throttle, so one full replica of three never blocks the timeline.
-    fn tighten_throttle(&mut self, context: &mut Context, refusal: Refusal) {
+    fn escalate_throttle(&mut self, context: &mut Context, refusal: Refusal) {
         match self.throttle {
             Throttle::Inactive => self.throttle = Throttle::Slowed { since: context.now },
             Throttle::Slowed { since }

@@ -1,4 +1,4 @@
-//! Writes the evidence of a flawless run.
+//! Writes the evidence of a valid run.
 //!
 //! Each timeline gets a record every 100 ms. Halfway, a second writer adopts a torn record. Log node
 //! 1 uploads and streams, and one checkpoint after the load lets every replica trim.

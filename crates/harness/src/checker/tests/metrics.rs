@@ -10,7 +10,7 @@ use crate::history::RunEvent;
 use crate::scenario::FaultKind;
 
 #[test]
-fn flawless_run_has_exact_metrics_and_no_violation() {
+fn valid_run_has_exact_metrics_and_no_violation() {
     let verdict = check_evidence(create_evidence()).unwrap();
     assert_eq!(verdict.violations.to_string(), "");
     let report = verdict.report;

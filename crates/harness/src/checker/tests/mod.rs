@@ -1,4 +1,4 @@
-//! Shows that the checker accepts a flawless run and detects each way of breaking it.
+//! Shows that the checker accepts a valid run and detects each way of breaking it.
 
 mod fixture;
 mod metrics;

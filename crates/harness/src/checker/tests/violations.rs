@@ -190,7 +190,7 @@ fn early_trims_are_detected() {
 }
 
 #[test]
-fn external_store_is_judged_by_the_events_of_the_nodes() {
+fn external_store_is_checked_by_the_events_of_the_nodes() {
     expect_violations(&[], |evidence| evidence.store = None);
     expect_violations(&[EarlyTrim], |evidence| {
         evidence.store = None;
@@ -233,7 +233,7 @@ fn segment_conflicts_are_detected() {
 }
 
 #[test]
-fn late_upload_is_excused_only_without_the_broker_or_a_quorum() {
+fn late_upload_is_allowed_only_without_the_broker_or_a_quorum() {
     for (expected, kind, target) in [
         (&[LateUpload][..], FaultKind::StoreRefusal {}, "log-node:0"),
         (&[LateUpload], FaultKind::Kill {}, "page-server:0"),
@@ -251,7 +251,7 @@ fn late_upload_is_excused_only_without_the_broker_or_a_quorum() {
 }
 
 #[test]
-fn late_delivery_is_excused_only_without_the_page_server_or_a_quorum() {
+fn late_delivery_is_allowed_only_without_the_page_server_or_a_quorum() {
     for (expected, kind, target, seconds) in [
         (&[LateDelivery][..], FaultKind::Pause {}, "rack:0", 10..25),
         (&[LateDelivery], FaultKind::Kill {}, "broker:0", 10..25),
@@ -294,7 +294,7 @@ fn lease_violations_are_detected() {
 }
 
 #[test]
-fn pause_excuses_only_an_upload_that_could_have_been_decided_before_it() {
+fn pause_allows_only_an_upload_that_could_have_been_decided_before_it() {
     for (expected, segment) in [(&[][..], 23), (&[StaleEpoch], 25)] {
         expect_violations(expected, |evidence| {
             add_fault(evidence, FaultKind::Pause {}, "log-node:0", 50..56);

@@ -91,7 +91,11 @@ pub(super) struct StoredReport<'a> {
 
 impl<'a> StoredReport<'a> {
     /// Returns the report of `member`, if it has one that is visible to `tenant`.
-    fn find(tables: &'a [HandleTable], member: &Member, tenant: Option<TenantId>) -> Option<Self> {
+    fn from_member(
+        tables: &'a [HandleTable],
+        member: &Member,
+        tenant: Option<TenantId>,
+    ) -> Option<Self> {
         let table = &tables[usize::from(member.session)];
         let report = Self {
             session: member.session,
@@ -299,7 +303,7 @@ impl RoutingTable {
         tenant: Option<TenantId>,
     ) -> impl Iterator<Item = StoredReport<'a>> {
         (topic.iter_publishers())
-            .filter_map(move |(member, _)| StoredReport::find(&self.tables, member, tenant))
+            .filter_map(move |(member, _)| StoredReport::from_member(&self.tables, member, tenant))
     }
 
     fn find_handle_topic(&self, session: u16, handle: u32) -> Option<&Topic> {

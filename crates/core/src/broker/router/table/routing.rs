@@ -59,7 +59,8 @@ impl RoutingTable {
             for (member, slot) in topic.iter_publishers() {
                 if slot_mask & 1 << slot != 0
                     && member.session != session
-                    && let Some(report) = StoredReport::find(&self.tables, member, table.tenant)
+                    && let Some(report) =
+                        StoredReport::from_member(&self.tables, member, table.tenant)
                 {
                     let version = report.get_version();
                     encode_delivery(&mut buffer, topic.timeline, report.source, &version);
