@@ -10,8 +10,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use parking_lot::{Mutex, MutexGuard};
 use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 use serde::de::DeserializeOwned;
-use walbroker_core::TimelineId;
+use walbroker_core::{Lsn, TimelineId};
 use walbroker_service::EventRecord;
 
 use super::evidence::{Evidence, ManifestCommit, StoreEvidence, TimelineEvidence};
@@ -110,21 +111,39 @@ pub(super) fn load_evidence(directory: &Path, overrides: &[String]) -> Result<Ev
             anyhow::Ok(source.clock.get_max_error())
         });
     let clock_error = clock_errors.try_reduce(|| 0, |left, right| Ok(left.max(right)))?;
+    let timelines: Vec<_> = (loader.timelines.into_iter())
+        .map(Mutex::into_inner)
+        .collect();
+    require_event_logs(&timelines)?;
     Ok(Evidence {
         nodes: manifest.nodes.into_iter().collect(),
         is_external: manifest.is_external,
         clock_error: 2 * clock_error,
         run_events: loader.run_events.into_inner(),
         offered_count: loader.offered_count.into_inner(),
-        timelines: loader
-            .timelines
-            .into_iter()
-            .map(Mutex::into_inner)
-            .collect(),
+        timelines,
         manifest_commits: loader.manifest_commits.into_inner(),
         store: loader.store.into_inner(),
         plan,
     })
+}
+
+/// Fails if a log node has trimmed but recorded no trim. Without its event log, the node would pass
+/// every rule about trims and leases.
+fn require_event_logs(timelines: &[TimelineEvidence]) -> Result<()> {
+    let trims = timelines.iter().flat_map(|timeline| &timeline.trims);
+    let recorded_nodes: FxHashSet<_> = trims.map(|trim| trim.node).collect();
+    for (node, progress) in timelines
+        .iter()
+        .flat_map(|timeline| &timeline.final_replicas)
+    {
+        let has_trimmed = progress.is_some_and(|progress| progress.start_lsn > Lsn(0));
+        anyhow::ensure!(
+            !has_trimmed || recorded_nodes.contains(node),
+            "the evidence is incomplete: node {node} has trimmed, but no log-node-{node}.jsonl records a trim"
+        );
+    }
+    Ok(())
 }
 
 impl Loader<'_> {

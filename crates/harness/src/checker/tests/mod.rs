@@ -12,13 +12,14 @@ use super::loader::load_evidence;
 use crate::history::{Micros, RunEvent};
 use crate::scenario::{FaultKind, Target};
 
+const SCENARIO_TEXT: &str = r#"
+    duration = "60s"
+    fleet = { log_nodes = 3, page_servers = 1, segment_size = "4KiB", disk_budget = "32MiB" }
+    classes.all.count = 3"#;
+
 fn create_evidence() -> Evidence {
     let directory = tempfile::tempdir().unwrap();
-    let scenario_text = r#"
-        duration = "60s"
-        fleet = { log_nodes = 3, page_servers = 1, segment_size = "4KiB", disk_budget = "32MiB" }
-        classes.all.count = 3"#;
-    write_evidence(directory.path(), scenario_text);
+    write_evidence(directory.path(), SCENARIO_TEXT);
     load_evidence(directory.path(), &[]).unwrap()
 }
 
@@ -55,4 +56,13 @@ fn stall_delivery(evidence: &mut Evidence, seconds: Range<u64>) {
     for chunk in chunks.filter(|chunk| get_time_at(seconds.start) <= chunk.time) {
         chunk.time = chunk.time.max(get_time_at(seconds.end));
     }
+}
+
+#[test]
+fn evidence_without_a_log_node_event_log_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    write_evidence(directory.path(), SCENARIO_TEXT);
+    std::fs::remove_file(directory.path().join("0/log-node-2.jsonl")).unwrap();
+    let error = load_evidence(directory.path(), &[]).err().unwrap();
+    assert!(error.to_string().contains("log-node-2.jsonl"), "{error}");
 }
