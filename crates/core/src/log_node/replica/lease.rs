@@ -55,9 +55,8 @@ impl Replica {
     ) {
         self.learn_lease(context, reply.promise);
         self.learn_uploaded(context, reply.uploaded_lsn);
-        let has_segment = self.spec.segment_size.round_down(self.get_readable_lsn())
-            > self.uploaded_lsn
-            || self.needs_eager_move(context);
+        let has_segment =
+            self.spec.segment_size.round_down(self.get_readable_lsn()) > self.uploaded_lsn;
         let Some(backlog) = self.backlog.as_mut().filter(|_| has_segment) else {
             return;
         };
@@ -158,21 +157,6 @@ impl Replica {
     pub(super) fn cancel_lease_round(&mut self) {
         if let Some(backlog) = &mut self.backlog {
             backlog.round = None;
-        }
-    }
-
-    /// Returns whether the holder is silent, or this node has yet to win the epoch it stands for.
-    pub(super) fn needs_eager_move(&self, context: &Context) -> bool {
-        let LeasePromise { epoch, holder } = self.grantor.promise;
-        match holder {
-            Some(holder) if holder == context.node => {
-                self.backlog.is_some() && self.held_lease.0 != epoch
-            }
-            Some(holder) => {
-                context.now - context.peers.get_state(holder).last_response_time
-                    >= context.settings.lease_duration
-            }
-            None => false,
         }
     }
 

@@ -107,8 +107,7 @@ impl Replica {
 
     pub(super) fn maintain_upload(&mut self, context: &mut Context) {
         let has_segment = |lsn| self.spec.segment_size.round_down(lsn) > self.uploaded_lsn;
-        let can_upload = self.is_verified()
-            && (has_segment(self.get_readable_lsn()) || self.needs_eager_move(context));
+        let can_upload = self.is_verified() && has_segment(self.get_readable_lsn());
         // A replica that cannot upload the segment must still notice a stalled holder.
         if !can_upload && !has_segment(self.witnessed.lsn) {
             self.backlog = None;
