@@ -1,6 +1,7 @@
 //! Routing of sessions, requests, peer replies and broker reports to replicas.
 
 use super::context::Context;
+use super::health::PeerState;
 use super::replica::Replica;
 use super::{LogNode, SessionId};
 use crate::links::LinkEvent;
@@ -49,8 +50,11 @@ impl LogNode {
                     });
                 }
                 context.raise_generations([(node, generation)]);
-                // A peer that drained and restarted may use its leases again.
-                context.peers.track_peer(now, node).is_draining = false;
+                // A restarted peer keeps its leases while this node's own session is reconnecting.
+                *context.peers.track_peer(now, node) = PeerState {
+                    last_response_time: now,
+                    is_draining: false,
+                };
             }
             _ => {}
         }
