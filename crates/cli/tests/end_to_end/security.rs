@@ -222,6 +222,43 @@ async fn log_node_refuses_the_requests_of_other_roles() {
 }
 
 #[tokio::test]
+async fn consumer_reads_only_its_own_timelines() {
+    let (cluster, admin) = start_cluster(false).await;
+    let writer = admin.open_writer(TIMELINE).await.unwrap();
+    let end_lsn = writer.append("record").await.unwrap();
+    let connect_consumer = |node| {
+        let transport = create_transport(&cluster, Identity::PageServer(node));
+        Client::new(transport, admin.get_catalog_client().clone(), TIMEOUT)
+    };
+    let (consumer, replica) = (connect_consumer(CONSUMER), NodeId(1));
+    let read_log = async |client: &Client| {
+        let reader = client.get_reader();
+        reader
+            .read_replica(replica, TIMELINE, Lsn(0), end_lsn.0)
+            .await
+    };
+    wait_until("the timeline's consumer reads the record", async || {
+        read_log(&consumer)
+            .await
+            .is_ok_and(|reply| reply.data == "record")
+    })
+    .await;
+
+    // Another external consumer, and a page server of the fleet.
+    for node in [5001, 1001].map(NodeId) {
+        let client = connect_consumer(node);
+        let state = client.get_reader().get_replica_state(replica, TIMELINE);
+        for error in [
+            state.await.unwrap_err(),
+            read_log(&client).await.unwrap_err(),
+        ] {
+            let expected = format!("does not assign the timeline to node {node}");
+            assert!(error.to_string().contains(&expected), "{error}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn node_reports_only_as_itself() {
     let (cluster, admin) = start_cluster(false).await;
     for identity in [

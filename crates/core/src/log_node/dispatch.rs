@@ -217,11 +217,9 @@ fn dispatch_request(
         (SessionRole::Peer { node, .. }, _) if !replica.spec.membership.contains(node) => {
             Some(node)
         }
-        (SessionRole::Consumer { node }, RequestBody::Subscribe(_) | RequestBody::Recover(_))
-            if replica.consumer_node != Some(node) =>
-        {
-            Some(node)
-        }
+        // A shard's previous owner ends its stream. The request affects only its own session.
+        (SessionRole::Consumer { .. }, RequestBody::Unsubscribe(_)) => None,
+        (SessionRole::Consumer { node }, _) if replica.consumer_node != Some(node) => Some(node),
         _ => None,
     };
     if let Some(node) = unassigned_node {
