@@ -106,8 +106,6 @@ impl CatalogClient {
 
 impl RemoteStore {
     async fn delete_prefixes(&self, prefixes: Vec<String>) -> Result<usize, StoreError> {
-        // Ids can repeat between clusters, so the store must be the one of the cached catalog.
-        self.validate_store().await?;
         stream::iter(prefixes)
             .map(|prefix| async move { self.delete_prefix(&prefix).await })
             .buffer_unordered(MAX_PARALLEL_SWEEPS)

@@ -56,6 +56,7 @@ impl RemoteStore {
         segment_size: SegmentSize,
         range: Range<Lsn>,
     ) -> Result<Bytes, StoreError> {
+        self.confirm_cluster().await?;
         let mut parts = Vec::new();
         let mut lsn = range.start;
         while lsn < range.end {

@@ -3,6 +3,7 @@
 use std::error::Error;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -57,6 +58,8 @@ struct Shared {
     directory: Option<PathBuf>,
     timeout: Duration,
     expected_catalog: OnceLock<(ClusterId, CatalogVersion)>,
+    /// Set once the store has proved to hold `expected_catalog`.
+    is_cluster_confirmed: AtomicBool,
     /// Set once the store has passed the checks that precede the first conditional create.
     validation: OnceCell<()>,
 }
@@ -92,6 +95,7 @@ impl RemoteStore {
             directory,
             timeout,
             expected_catalog: OnceLock::new(),
+            is_cluster_confirmed: AtomicBool::new(false),
             validation: OnceCell::new(),
         };
         Ok(Self {
@@ -130,19 +134,29 @@ impl RemoteStore {
             .await
     }
 
-    /// Refuses writes until the store proves to hold this catalog version. A node that started
-    /// from its cache with a wrong `store` setting would otherwise upload there and trim.
+    /// Refuses writes, deletions and reads of the log until the store proves to hold this catalog
+    /// version. Ids can repeat between clusters, so a node that started from its cache with a wrong
+    /// `store` setting would otherwise treat another cluster's objects as its own.
     pub(crate) fn expect_catalog(&self, cluster: ClusterId, version: CatalogVersion) {
         self.shared
             .expected_catalog
             .get_or_init(|| (cluster, version));
     }
 
+    /// Enforces [`Self::expect_catalog`]. It needs no write access.
+    pub(crate) async fn confirm_cluster(&self) -> Result<(), StoreError> {
+        if let Some(&(cluster, version)) = self.shared.expected_catalog.get()
+            && !self.shared.is_cluster_confirmed.load(Relaxed)
+        {
+            self.check_catalog_version(cluster, version).await?;
+            self.shared.is_cluster_confirmed.store(true, Relaxed);
+        }
+        Ok(())
+    }
+
     pub(crate) async fn validate_store(&self) -> Result<(), StoreError> {
         let validation = self.shared.validation.get_or_try_init(|| async {
-            if let Some(&(cluster, version)) = self.shared.expected_catalog.get() {
-                self.check_catalog_version(cluster, version).await?;
-            }
+            self.confirm_cluster().await?;
             self.check_conditional_writes().await
         });
         // Callers queue on the cell, so each needs a timeout of its own.
@@ -323,6 +337,7 @@ impl RemoteStore {
 
     /// Deletes `keys`. A key that does not exist is no error.
     pub(crate) async fn delete_objects(&self, keys: Vec<String>) -> Result<(), StoreError> {
+        self.confirm_cluster().await?;
         let Some(first_key) = keys.first().cloned() else {
             return Ok(());
         };

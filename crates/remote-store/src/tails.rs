@@ -87,6 +87,7 @@ impl RemoteStore {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
+        self.confirm_cluster().await?;
         let key = format_tail_key(node, id);
         let part = self
             .read_part(&key, Some(get_encoded_range(&range)))

@@ -2,14 +2,20 @@
 
 use walbroker_core::catalog::NodeState;
 use walbroker_core::storage::TailId;
-use walbroker_core::{Generation, NodeId, SegmentIndex};
+use walbroker_core::{Generation, Lsn, NodeId, SegmentIndex};
 use walbroker_harness::store_service::{FaultRule, StoreFault};
 use walbroker_remote_store::keys::{SEGMENTS_PREFIX, parse_segment_key};
-use walbroker_remote_store::{CatalogClient, CatalogScope, RemoteStore};
+use walbroker_remote_store::{CatalogClient, CatalogScope, RemoteStore, StoreError, StoreSettings};
 
 use crate::fixture::{
     Fixture, PAGE_SERVERS, build_registration, build_requests, create_cluster, generate_bytes,
     wait_until,
+};
+
+const TAIL: TailId = TailId {
+    generation: Generation(1),
+    boot_count: 1,
+    sequence: 1,
 };
 
 async fn upload_segments(store: &RemoteStore, timelines: std::ops::Range<u128>) {
@@ -32,11 +38,6 @@ async fn list_timelines(store: &RemoteStore) -> Vec<u128> {
 #[tokio::test]
 async fn full_sweep_deletes_late_uploads_and_nothing_else() {
     let fixture = Fixture::new();
-    let tail = TailId {
-        generation: Generation(1),
-        boot_count: 1,
-        sequence: 1,
-    };
     for store in fixture.open_all_stores() {
         let client = create_cluster(&store).await;
         client
@@ -57,7 +58,7 @@ async fn full_sweep_deletes_late_uploads_and_nothing_else() {
         upload_segments(&store, 0..4).await;
         for node in [1, 11, 111] {
             store
-                .put_tail(NodeId(node), tail, generate_bytes(1, 10))
+                .put_tail(NodeId(node), TAIL, generate_bytes(1, 10))
                 .await
                 .unwrap();
         }
@@ -123,4 +124,55 @@ async fn restarted_collector_sweeps_a_deleted_timeline_but_not_one_that_left_its
     })
     .await;
     assert_eq!(list_timelines(&store).await.len(), 3);
+}
+
+#[tokio::test]
+async fn node_with_the_store_of_another_cluster_neither_deletes_nor_reads_its_log() {
+    let fixture = Fixture::new();
+    let (node, data) = (NodeId(1), generate_bytes(1, 10));
+    let open_node = |store| {
+        let cache_directory = fixture.directory.path().join("cache");
+        CatalogClient::open(store, CatalogScope::Node(node), Some(cache_directory))
+    };
+    let own_settings = StoreSettings::from_directory(fixture.directory.path().join("own"));
+    let own_store = RemoteStore::open(&own_settings).unwrap();
+    create_cluster(&own_store).await;
+    open_node(own_store).await.unwrap();
+
+    let other_store = fixture.open_store("other");
+    create_cluster(&other_store).await;
+    upload_segments(&other_store, 0..1).await;
+    other_store
+        .put_tail(node, TAIL, data.clone())
+        .await
+        .unwrap();
+
+    // The store does not answer the check at startup, so the node starts from its cache.
+    fixture
+        .service
+        .add_fault(FaultRule::new(StoreFault::Refusal));
+    let store = fixture.open_store("node");
+    let _client = open_node(store.clone()).await.unwrap();
+    fixture.service.clear_faults();
+    let segment_size = 1024.try_into().unwrap();
+    for result in [
+        store
+            .read_segment_range(0.into(), segment_size, Lsn(0)..Lsn(1))
+            .await
+            .map(drop),
+        store.read_tail_range(node, TAIL, 0..10).await.map(drop),
+        store.delete_tail(node, TAIL).await,
+    ] {
+        assert!(
+            matches!(result, Err(StoreError::WrongStore { .. })),
+            "{result:?}"
+        );
+    }
+    assert_eq!(
+        other_store
+            .read_tail_range(node, TAIL, 0..10)
+            .await
+            .unwrap(),
+        data
+    );
 }
