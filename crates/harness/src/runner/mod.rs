@@ -9,6 +9,7 @@ mod injector;
 mod links;
 mod probes;
 mod read_back;
+mod retry;
 mod store;
 mod timelines;
 mod transfer;

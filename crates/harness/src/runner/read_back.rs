@@ -20,6 +20,7 @@ use walbroker_remote_store::keys::{
 use walbroker_remote_store::{CatalogClient, RemoteStore};
 
 use super::coordinator::Coordinator;
+use super::retry::retry_store_request;
 use crate::checker::is_converged;
 use crate::history::{
     HistoryWriter, Micros, Observation, Read, ReadResult, StoreUsage, compute_checksum, get_time,
@@ -55,6 +56,8 @@ struct ReadBack {
     read_budget: Semaphore,
     /// Set by the first failed read for all timelines, so that a broken node cannot prolong the run.
     repair_deadline: OnceLock<Micros>,
+    /// See [`retry_store_request`].
+    store_outage: OnceLock<()>,
     /// The last replicas of the timelines that may be deleted.
     churned_replicas: BTreeMap<TimelineIndex, Vec<NodeId>>,
 }
@@ -82,6 +85,7 @@ impl Coordinator {
                 )?),
                 read_budget: Semaphore::new(MAX_READ_BYTES),
                 repair_deadline: OnceLock::new(),
+                store_outage: OnceLock::new(),
                 churned_replicas: self.churned_replicas.borrow().clone(),
             };
             let indexes = (task_index as u32..self.plan.timelines.len() as u32)
@@ -110,7 +114,8 @@ impl Coordinator {
         &self,
         store: &RemoteStore,
     ) -> Result<Vec<(TimelineIndex, SegmentIndex)>> {
-        let objects = store.list_objects(SEGMENTS_PREFIX).await?;
+        let objects =
+            retry_store_request(&OnceLock::new(), || store.list_objects(SEGMENTS_PREFIX)).await?;
         let segments = objects
             .iter()
             .filter_map(|object| parse_segment_key(&object.key));
@@ -138,13 +143,10 @@ impl Coordinator {
     }
 
     pub(super) async fn measure_store(&self) -> Result<StoreUsage> {
+        let store = self.client.get_catalog_client().get_store();
         let sum_bytes = async |prefix| {
-            let objects = self
-                .client
-                .get_catalog_client()
-                .get_store()
-                .list_objects(prefix)
-                .await?;
+            let objects =
+                retry_store_request(&OnceLock::new(), || store.list_objects(prefix)).await?;
             anyhow::Ok(objects.iter().map(|object| object.byte_count).sum())
         };
         Ok(StoreUsage {
@@ -245,11 +247,10 @@ impl ReadBack {
             .read_budget
             .acquire_many(segment_size.to_bytes() as u32)
             .await;
-        let data = self
-            .catalog
-            .get_store()
-            .read_segment_range(id, segment_size, segment_size.get_range(index))
-            .await;
+        let store = self.catalog.get_store();
+        let read_range =
+            || store.read_segment_range(id, segment_size, segment_size.get_range(index));
+        let data = retry_store_request(&self.store_outage, read_range).await;
         let checksum = data
             .inspect_err(|error| tracing::error!(%error, "cannot read a segment"))
             .ok()
