@@ -34,6 +34,11 @@ pub fn format_segment_key(timeline: TimelineId, index: SegmentIndex) -> String {
     format!("{}{index:020}", format_segment_prefix(timeline))
 }
 
+/// Returns the key of a segment's checksums in a directory store.
+pub(crate) fn format_checksums_key(segment_key: &str) -> String {
+    format!("{segment_key}.checksums-v1")
+}
+
 /// Inverts [`format_segment_key`].
 pub fn parse_segment_key(key: &str) -> Option<(TimelineId, SegmentIndex)> {
     let (timeline, index) = key.strip_prefix(SEGMENTS_PREFIX)?.split_once('/')?;

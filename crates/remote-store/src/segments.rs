@@ -1,7 +1,7 @@
 //! Complete segments. An object is exactly the log's bytes, so that other tools can read it.
 //!
 //! On S3, a metadata header holds one checksum per block, so that ranged reads are verified too.
-//! A directory store has no metadata, and reads verify only the object's length.
+//! A directory store has no metadata, and keeps the same text in a file beside the segment.
 
 use std::ops::Range;
 
@@ -10,7 +10,7 @@ use object_store::{Attribute, Attributes};
 use walbroker_core::{Lsn, SegmentIndex, SegmentSize, TimelineId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::keys::format_segment_key;
+use crate::keys::{format_checksums_key, format_segment_key};
 use crate::{CreateOutcome, RemoteStore, StoreError};
 
 const CHECKSUMS_ATTRIBUTE: Attribute =
@@ -44,9 +44,18 @@ impl RemoteStore {
         let segment_size = SegmentSize::try_from(data.len() as u64)
             .map_err(|error| StoreError::InvalidRequest(error.to_string()))?;
         let checksums = format_checksums(&data, get_block_bytes(segment_size));
-        let attributes = Attributes::from_iter([(CHECKSUMS_ATTRIBUTE, checksums)]);
-        self.create_object_with_attributes(&format_segment_key(timeline, index), data, attributes)
-            .await
+        let attributes = Attributes::from_iter([(CHECKSUMS_ATTRIBUTE, checksums.clone())]);
+        let key = format_segment_key(timeline, index);
+        let outcome = self
+            .create_object_with_attributes(&key, data, attributes)
+            .await?;
+        // The file comes second, so that it describes the content that won. After a crash in
+        // between, the segment does not count as uploaded, and the next upload adds the file.
+        if self.is_directory() {
+            self.create_object(&format_checksums_key(&key), checksums.into())
+                .await?;
+        }
+        Ok(outcome)
     }
 
     /// Returns exactly the bytes of `range`, which may span several uploaded segments.
@@ -94,11 +103,17 @@ impl RemoteStore {
             );
             return Err(StoreError::from_corruption(key, reason));
         }
-        if let Some(checksums) = part.attributes.get(&CHECKSUMS_ATTRIBUTE) {
+        let checksums = if self.is_directory() {
+            self.read_object(&format_checksums_key(key)).await?
+        } else {
+            let header = part.attributes.get(&CHECKSUMS_ATTRIBUTE);
+            header.map(|text| Bytes::copy_from_slice(text.as_bytes()))
+        };
+        if let Some(checksums) = checksums {
             let expected = checksums
                 .get(first_block as usize * CHECKSUM_DIGITS..)
-                .unwrap_or("");
-            if !expected.starts_with(&format_checksums(&part.data, block_bytes)) {
+                .unwrap_or_default();
+            if !expected.starts_with(format_checksums(&part.data, block_bytes).as_bytes()) {
                 return Err(StoreError::from_corruption(
                     key,
                     format!("checksum mismatch in bytes {aligned:?}"),

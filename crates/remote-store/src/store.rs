@@ -108,6 +108,10 @@ impl RemoteStore {
         &self.shared.location
     }
 
+    pub(crate) fn is_directory(&self) -> bool {
+        self.shared.directory.is_some()
+    }
+
     /// Fails with [`StoreError::NoConditionalWrites`] if a conditional create overwrites an object.
     /// The first conditional create of each handle runs this check by itself.
     pub async fn check_conditional_writes(&self) -> Result<(), StoreError> {

@@ -170,10 +170,13 @@ async fn verify_segments(client: &Client, models: &[TimelineModel]) -> usize {
             expected_segments.insert(format_segment_key(model.spec.id, SegmentIndex(index)), data);
         }
     }
-    assert_eq!(
-        store.list_objects(SEGMENTS_PREFIX).await.unwrap().len(),
-        expected_segments.len()
-    );
+    let mut objects = store.list_objects(SEGMENTS_PREFIX).await.unwrap();
+    // A directory store has one more file for each segment.
+    objects.retain(|object| {
+        let segment_key = object.key.strip_suffix(".checksums-v1");
+        segment_key.is_none_or(|key| !expected_segments.contains_key(key))
+    });
+    assert_eq!(objects.len(), expected_segments.len());
     for (key, expected) in &expected_segments {
         assert!(
             store.read_object(key).await.unwrap().unwrap() == *expected,

@@ -4,7 +4,7 @@ use walbroker_core::catalog::NodeState;
 use walbroker_core::storage::TailId;
 use walbroker_core::{Generation, Lsn, NodeId, SegmentIndex};
 use walbroker_harness::store_service::{FaultRule, StoreFault};
-use walbroker_remote_store::keys::{SEGMENTS_PREFIX, parse_segment_key};
+use walbroker_remote_store::keys::{SEGMENTS_PREFIX, format_segment_prefix, parse_segment_key};
 use walbroker_remote_store::{CatalogClient, CatalogScope, RemoteStore, StoreError, StoreSettings};
 
 use crate::fixture::{
@@ -31,7 +31,7 @@ async fn list_timelines(store: &RemoteStore) -> Vec<u128> {
     let objects = store.list_objects(SEGMENTS_PREFIX).await.unwrap();
     objects
         .iter()
-        .map(|object| parse_segment_key(&object.key).unwrap().0.into())
+        .filter_map(|object| Some(parse_segment_key(&object.key)?.0.into()))
         .collect()
 }
 
@@ -62,7 +62,10 @@ async fn full_sweep_deletes_late_uploads_and_nothing_else() {
                 .await
                 .unwrap();
         }
-        assert_eq!(client.collect_garbage().await.unwrap(), 2);
+        let prefix = format_segment_prefix(1.into());
+        let object_count = store.list_objects(&prefix).await.unwrap().len();
+        assert_eq!(client.collect_garbage().await.unwrap(), object_count + 1);
+        assert_eq!(store.list_objects(&prefix).await.unwrap(), []);
         assert_eq!(list_timelines(&store).await, [0, 2, 3]);
         for (node, tail_count) in [(1, 1), (11, 0), (111, 1)] {
             assert_eq!(

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use walbroker_core::storage::TailId;
 use walbroker_core::{Generation, Lsn, NodeId, SegmentIndex, SegmentSize};
 use walbroker_remote_store::keys::{SEGMENTS_PREFIX, format_segment_key, parse_segment_key};
-use walbroker_remote_store::{CreateOutcome, StoreError};
+use walbroker_remote_store::{CreateOutcome, RemoteStore, StoreError, StoreSettings};
 
 use crate::fixture::{Fixture, TIMELINE, generate_bytes};
 
@@ -143,5 +143,40 @@ async fn tails_are_read_listed_and_deleted_per_node() {
         }
         assert_eq!(store.list_tails(NodeId(1)).await.unwrap(), [ids[1]]);
         assert_eq!(store.list_tails(NodeId(11)).await.unwrap(), [ids[0]]);
+    }
+}
+
+#[tokio::test]
+async fn corrupt_segment_in_a_directory_store_is_detected() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = RemoteStore::open(&StoreSettings::from_directory(&directory)).unwrap();
+    let data = generate_bytes(1, 256 << 10);
+    let size = SegmentSize::try_from(data.len() as u64).unwrap();
+    for (index, expected) in [
+        (0, CreateOutcome::Created),
+        (1, CreateOutcome::AlreadyStored),
+    ] {
+        let index = SegmentIndex(index);
+        let path = directory.path().join(format_segment_key(TIMELINE, index));
+        if expected == CreateOutcome::AlreadyStored {
+            // An earlier uploader crashed before it stored the checksums.
+            std::fs::write(&path, &data).unwrap();
+        }
+        let outcome = store.upload_segment(TIMELINE, index, data.clone()).await;
+        assert_eq!(outcome.unwrap(), expected);
+        let mut damaged = data.to_vec();
+        *damaged.last_mut().unwrap() ^= 1;
+        std::fs::write(&path, damaged).unwrap();
+
+        let start_lsn = size.get_range(index).start;
+        let read_byte = |offset| {
+            store.read_segment_range(TIMELINE, size, start_lsn + offset..start_lsn + (offset + 1))
+        };
+        assert_eq!(read_byte(0).await.unwrap(), data[..1]);
+        let result = read_byte(size.to_bytes() - 1).await;
+        assert!(
+            matches!(result, Err(StoreError::Corrupt { .. })),
+            "{result:?}"
+        );
     }
 }
