@@ -107,7 +107,8 @@ impl StoreSettings {
                 ));
             }
             builder = builder
-                .with_endpoint(endpoint)
+                // AWS_ENDPOINT_URL_S3 would take precedence over `with_endpoint`.
+                .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint)
                 .with_allow_http(is_plaintext);
         }
         if let Some(credentials) = &self.credentials {
