@@ -85,6 +85,8 @@ impl ServiceContext {
         let router = endpoints::create_router(self.clone())
             .fallback(move |request: Request| node_routes.lock().clone().oneshot(request));
         let service = router.into_make_service_with_connect_info::<SocketAddr>();
+        // axum provides the peer's address for a custom listener only through `tap_io`.
+        let listener = axum::serve::ListenerExt::tap_io(endpoints::HttpListener(listener), |_| {});
         tokio::spawn(axum::serve(listener, service).into_future());
         Ok(local_address)
     }

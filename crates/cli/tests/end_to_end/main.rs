@@ -11,6 +11,7 @@ mod client_commands;
 mod cluster_up;
 mod demo;
 mod deployment;
+mod environment;
 mod fleet_changes;
 mod log_bench;
 mod main_job;

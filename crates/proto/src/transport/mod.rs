@@ -1,5 +1,6 @@
 //! Connections between processes: plaintext or mutual TLS, with one set of HTTP/2 parameters.
 
+mod accept;
 mod authority;
 mod credentials;
 mod identity;
@@ -15,6 +16,7 @@ use std::{fmt, io, iter};
 use serde::{Deserialize, Serialize};
 use tonic::transport::{Channel, Endpoint};
 
+pub use accept::accept_connection;
 pub use authority::{AuthorityError, CertificateAuthority};
 use credentials::Credentials;
 pub use identity::{Identity, ParseIdentityError};

@@ -6,18 +6,18 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::stream;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 use tonic::service::Routes;
 use tonic::transport::Server;
-use tonic::transport::server::{Connected, TcpConnectInfo, TcpIncoming};
+use tonic::transport::server::{Connected, TcpConnectInfo};
 use tonic::{Request, Status};
 
 use super::{
     CONNECTION_WINDOW_BYTES, Identity, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_FRAME_BYTES,
-    STREAM_WINDOW_BYTES, Transport, TransportError,
+    STREAM_WINDOW_BYTES, Transport, TransportError, accept_connection,
 };
 
 const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
@@ -59,13 +59,14 @@ impl Transport {
         }
         let (draining, closed) = (CancellationToken::new(), CancellationToken::new());
         let _close_on_drop = closed.clone().drop_guard();
-        let connections =
-            TcpIncoming::from(listener)
-                .with_nodelay(Some(true))
-                .map_ok(move |stream| Connection {
-                    stream,
-                    closed: Box::pin(closed.child_token().cancelled_owned()),
-                });
+        let connections = stream::unfold((listener, closed), |(listener, closed)| async move {
+            let (stream, _) = accept_connection(&listener).await;
+            let connection = stream.set_nodelay(true).map(|()| Connection {
+                stream,
+                closed: Box::pin(closed.child_token().cancelled_owned()),
+            });
+            Some((connection, (listener, closed)))
+        });
         let serving = server
             .add_routes(add_standard_services(routes))
             .serve_with_incoming_shutdown(connections, draining.cancelled());

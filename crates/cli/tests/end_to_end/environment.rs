@@ -1,0 +1,89 @@
+//! Process limits and environment variables that a node does not control.
+
+use std::net::TcpStream;
+
+use walbroker_core::NodeId;
+use walbroker_core::catalog::{ConsumerSpec, TimelineRequest};
+use walbroker_harness::cluster::{NodeName, set_store_credentials};
+use walbroker_harness::store_service::{StoreService, StoreServiceSettings};
+use walbroker_remote_store::keys::CATALOG_PREFIX;
+
+use crate::support::{TestCluster, build_command, expect_success, wait_until};
+
+#[tokio::test]
+async fn idle_connections_leave_descriptors_for_log_files() {
+    const DESCRIPTOR_LIMIT: usize = 128;
+    let node_id = NodeId(1);
+    let name = NodeName::LogNode(node_id);
+    let mut cluster = TestCluster::create(|_| {}).await;
+    let node = cluster
+        .iter_nodes_mut()
+        .find(|node| node.name == name)
+        .unwrap();
+    let script = format!("ulimit -n {DESCRIPTOR_LIMIT} && exec \"$@\"");
+    node.launcher
+        .splice(..0, ["sh", "-c", &script, "sh"].map(Into::into));
+    let addresses = [node.address, node.metrics_address];
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    let timeline = 1.into();
+    let request = TimelineRequest {
+        consumer: Some(ConsumerSpec::External(NodeId(5000))),
+        ..TimelineRequest::new(timeline)
+    };
+    let catalog = client.get_catalog_client();
+    catalog.create_timelines(&[request]).await.unwrap();
+    let get_state = || client.get_reader().get_replica_state(node_id, timeline);
+    let writer = client.open_writer(timeline).await.unwrap();
+    wait_until("the node follows the writer", async || {
+        get_state()
+            .await
+            .is_ok_and(|state| state.history.get_term().0 > 0)
+    })
+    .await;
+
+    let connections: Vec<_> = (addresses.repeat(DESCRIPTOR_LIMIT).into_iter())
+        .map(|address| TcpStream::connect(address).unwrap())
+        .collect();
+    // More than one log file.
+    for _ in 0..80 {
+        writer.append(vec![0; 1 << 20]).await.unwrap();
+    }
+    wait_until("the node has flushed every append", async || {
+        cluster.check_processes().unwrap();
+        get_state()
+            .await
+            .is_ok_and(|state| state.progress.flush_lsn == writer.get_commit_lsn())
+    })
+    .await;
+
+    drop(connections);
+    let client = cluster.connect_client().await;
+    wait_until("the node accepts connections again", async || {
+        client
+            .get_reader()
+            .get_replica_state(node_id, timeline)
+            .await
+            .is_ok()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn store_endpoint_overrides_the_aws_variables() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [selected, other] = (directories.each_ref())
+        .map(|directory| StoreService::start(StoreServiceSettings::new(directory.path())).unwrap());
+    let settings = selected.get_store_settings("test");
+    let mut command = build_command(directories[0].path(), &["cluster", "init"]);
+    set_store_credentials(&mut command, &settings);
+    command.args(["--store", &settings.store.unwrap()]);
+    command.args(["--store-endpoint", &settings.store_endpoint.unwrap()]);
+    let other_endpoint = other.get_store_settings("test").store_endpoint.unwrap();
+    for name in ["AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"] {
+        command.env(name, &other_endpoint);
+    }
+    expect_success(command, b"").await;
+    assert_eq!(other.list_objects(""), []);
+    assert_eq!(selected.list_objects(CATALOG_PREFIX).len(), 1);
+}

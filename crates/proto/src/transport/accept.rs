@@ -1,0 +1,41 @@
+//! Accepts connections without exhausting the file descriptors of the process.
+
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use rustix::process::{Resource, getrlimit};
+use tokio::net::{TcpListener, TcpStream};
+
+/// The descriptors that remain for files and outgoing connections, up to half of the limit. A log
+/// node exits if it cannot open its next log file.
+const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 2048;
+
+/// After `EMFILE` the connection stays in the backlog, so an immediate retry would spin.
+const RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// Returns the next connection, and closes those that would occupy a reserved descriptor.
+/// Cancel-safe.
+pub async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    let mut has_warned = false;
+    loop {
+        let cause = match listener.accept().await {
+            Ok((stream, address)) => {
+                let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+                let first_reserved = limit - MAX_RESERVED_DESCRIPTOR_COUNT.min(limit / 2);
+                // POSIX assigns the lowest unused descriptor, so this covers all listeners.
+                if (stream.as_raw_fd() as u64) < first_reserved {
+                    return (stream, address);
+                }
+                format!("{first_reserved} file descriptors are open, and RLIMIT_NOFILE is {limit}")
+            }
+            Err(error) => {
+                tokio::time::sleep(RETRY_DELAY).await;
+                error.to_string()
+            }
+        };
+        if !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!(cause, "cannot accept connections");
+        }
+    }
+}
