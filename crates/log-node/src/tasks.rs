@@ -81,6 +81,7 @@ impl Storage {
             )
         };
         Completion::Offload {
+            tail,
             is_stored: offload
                 .await
                 .inspect_err(|error| tracing::warn!(%error, "tail offload failed"))

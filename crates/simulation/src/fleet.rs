@@ -150,6 +150,22 @@ impl Simulation {
             .expect("the timeline exists")
     }
 
+    /// Returns the size of the tail objects of `node`.
+    pub fn get_tail_bytes(&self, node: NodeId) -> u64 {
+        let tails = self
+            .world
+            .store
+            .tails
+            .iter()
+            .filter(|(key, _)| key.0 == node);
+        tails.map(|(_, object)| object.data.len() as u64).sum()
+    }
+
+    /// Changes every node's disk budget, as another program on the file system does.
+    pub fn set_disk_budget(&mut self, budget_bytes: u64) {
+        self.world.settings.disk_budget_bytes = budget_bytes;
+    }
+
     /// Returns the LSN of the last committed checkpoint.
     pub fn get_checkpoint_lsn(&self, timeline: TimelineId) -> Lsn {
         self.world.store.manifests[&timeline].lsn

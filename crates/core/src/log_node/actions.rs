@@ -103,6 +103,7 @@ pub enum Completion {
         outcome: UploadOutcome,
     },
     Offload {
+        tail: TailId,
         is_stored: bool,
     },
     /// `None` if the listing failed.
@@ -123,6 +124,11 @@ pub enum Event {
     },
     /// The replica has moved its log below `lsn` to a tail object.
     Offloaded {
+        timeline: TimelineId,
+        lsn: Lsn,
+    },
+    /// The replica has moved the extent that ends at `lsn` out of a sparse tail object.
+    ExtentRelocated {
         timeline: TimelineId,
         lsn: Lsn,
     },

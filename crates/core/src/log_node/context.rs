@@ -1,10 +1,12 @@
 //! The state that all replicas of a node share.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use super::disk_queue::{BatchNumber, DiskQueue, Output};
 use super::health::{PeerHealth, StoreHealth};
+use super::metadata::TailExtent;
 use super::sessions::Sessions;
+use super::tail_table::TailTable;
 use super::transfers::{PendingRead, TransferQueue};
 use super::{Action, DiskUsage, Event, LogNodeSettings, ReadPlan, SessionId, TaskId};
 use crate::protocol::{Refusal, Refused, ReplyBody, RequestTag, Response};
@@ -51,8 +53,8 @@ pub(super) struct Context {
     pub(super) cache_entries: VecDeque<CacheEntry>,
     pub(super) cache_bytes: u64,
     pub(super) gap_bytes: u64,
-    /// The number of extents in each tail object.
-    pub(super) tail_references: BTreeMap<TailId, usize>,
+    pub(super) replica_count: u64,
+    pub(super) tails: TailTable,
     pub(super) needs_catalog: bool,
     pub(super) is_draining: bool,
     last_id: u64,
@@ -85,7 +87,8 @@ impl Context {
             cache_entries: VecDeque::new(),
             cache_bytes: 0,
             gap_bytes: 0,
-            tail_references: BTreeMap::new(),
+            replica_count: 0,
+            tails: TailTable::default(),
             needs_catalog: false,
             is_draining: false,
             last_id: first_id,
@@ -172,20 +175,17 @@ impl Context {
         }
     }
 
-    /// Drops one extent of `tail`, and deletes the object once no durable metadata refers to it.
-    pub(super) fn release_tail(&mut self, tail: TailId) {
-        let count = self
-            .tail_references
-            .get_mut(&tail)
-            .expect("every extent is counted");
-        *count -= 1;
-        if *count == 0 {
-            self.tail_references.remove(&tail);
-            self.delete_tail(tail);
-        }
+    /// Drops `extent`, whose replica has queued metadata without it.
+    pub(super) fn release_extent(&mut self, extent: &TailExtent) {
+        self.tails.remove_extent(extent);
+        self.delete_unreferenced_tail(extent.tail);
     }
 
-    pub(super) fn delete_tail(&mut self, tail: TailId) {
+    /// If `tail` has no extent, deletes it once no durable metadata refers to it.
+    pub(super) fn delete_unreferenced_tail(&mut self, tail: TailId) {
+        if self.tails.contains(tail) {
+            return;
+        }
         self.save_metadata();
         self.emit_after(
             self.metadata_batch,

@@ -35,8 +35,16 @@ pub(super) struct NodeMetadata {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct TailExtent {
     pub(super) tail: TailId,
+    /// The payload size of the whole object, from which a restart learns how sparse it is.
+    pub(super) object_bytes: u64,
     pub(super) offset: u64,
     pub(super) range: Range<Lsn>,
+}
+
+impl TailExtent {
+    pub(super) fn get_byte_count(&self) -> u64 {
+        self.range.end - self.range.start
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -14,6 +14,7 @@ mod replica;
 mod sessions;
 mod settings;
 mod sweep;
+mod tail_table;
 mod transfers;
 
 use std::time::Duration;
@@ -182,7 +183,7 @@ impl LogNode {
                     self.announce_draining();
                 }
             }
-            Completion::Offload { is_stored } => self.handle_offload_result(is_stored),
+            Completion::Offload { tail, is_stored } => self.handle_offload_result(tail, is_stored),
             Completion::ListTails(tails) => self.handle_tail_listing(tails),
             Completion::ProbeStore { is_writable } => {
                 self.context.store.finish_probe(now, is_writable)

@@ -75,7 +75,7 @@ impl LogNode {
             catalog_version: metadata.catalog_version,
             deferred_reports: Default::default(),
             sweep: Sweep::new(now),
-            offloader: Offloader::new(now),
+            offloader: Offloader::new(now, settings.transfer_bytes),
         };
         node.context.raise_generations(
             metadata

@@ -9,4 +9,7 @@ mod retention;
 pub use acceptor::{Acceptor, StaleTerm};
 pub use lease::{HolderStatus, LeaseGrantor};
 pub use reconciliation::{Reconciliation, UnverifiedCause};
-pub use retention::{compute_reconciliation_room, compute_retention_allowance, compute_trim_lsn};
+pub use retention::{
+    compute_quiet_allowance, compute_reconciliation_room, compute_retention_allowance,
+    compute_trim_lsn,
+};

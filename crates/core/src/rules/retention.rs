@@ -19,11 +19,29 @@ pub fn compute_trim_lsn(
 ///
 /// The allowance is proportional to the free space. Growing timelines therefore stop themselves,
 /// largest first, while space remains for quiet ones: one stops at 65% of the budget. The last
-/// 3/16 of the budget is reserved for reconciliation, compaction and metadata.
+/// 3/16 of the budget is reserved for quiet timelines, reconciliation, compaction and metadata.
 pub fn compute_retention_allowance(used_bytes: u64, budget_bytes: u64) -> u64 {
     (budget_bytes / 16 * 13)
         .saturating_sub(used_bytes)
         .saturating_mul(4)
+}
+
+/// Returns how many bytes a timeline may retain even if [`compute_retention_allowance`] is lower.
+///
+/// Many equally growing timelines stop so close to 13/16 of the budget that the store's overhead
+/// takes that allowance to zero. The next 1/16 is therefore open to timelines that retain less than
+/// a quarter of an equal share of the budget. `used_bytes` includes the append of `added_bytes`,
+/// which may take only an eighth of what is left, so that large appends leave room for small ones.
+pub fn compute_quiet_allowance(
+    used_bytes: u64,
+    added_bytes: u64,
+    budget_bytes: u64,
+    timeline_count: u64,
+) -> u64 {
+    let room_bytes = (budget_bytes / 16 * 14)
+        .saturating_sub(used_bytes)
+        .saturating_sub(added_bytes.saturating_mul(7));
+    room_bytes.min(budget_bytes / 16) * 4 / timeline_count.max(16)
 }
 
 /// Returns how many more bytes an unverified replica may fetch, whatever it retains already.
@@ -45,6 +63,16 @@ mod tests {
         assert_eq!(compute_trim_lsn(size, high, low, high), Lsn(1024));
         assert_eq!(compute_trim_lsn(size, high, high, low), Lsn(1024));
         assert_eq!(compute_trim_lsn(size, high, high, high), Lsn(8192));
+    }
+
+    #[test]
+    fn quiet_allowance_admits_only_small_timelines_and_small_appends() {
+        let budget = 1_600_000;
+        assert_eq!(compute_retention_allowance(1_350_000, budget), 0);
+        assert_eq!(compute_quiet_allowance(1_350_000, 0, budget, 100), 2000);
+        assert_eq!(compute_quiet_allowance(0, 0, budget, 100), budget / 100 / 4);
+        assert_eq!(compute_quiet_allowance(1_350_000, 8000, budget, 100), 0);
+        assert_eq!(compute_quiet_allowance(1_400_000, 0, budget, 100), 0);
     }
 
     #[test]

@@ -236,7 +236,8 @@ impl Driver<'_> {
                     segment,
                     outcome: input.take_value(),
                 },
-                Action::Offload { .. } => Completion::Offload {
+                Action::Offload { tail, .. } => Completion::Offload {
+                    tail,
                     is_stored: input.take_value(),
                 },
                 Action::ListTails => Completion::ListTails(Some(Vec::new())),

@@ -43,7 +43,10 @@ fn build_request(
                 .map(|plan| world.read_plan(node, plan))
                 .collect();
             let data = parts
-                .ok_or(Completion::Offload { is_stored: false })?
+                .ok_or(Completion::Offload {
+                    tail,
+                    is_stored: false,
+                })?
                 .concat()
                 .into();
             let ranges = plans
@@ -78,7 +81,8 @@ pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Opt
                 outcome,
             })
         }
-        (StoreRequest::PutTail(..), _) => Some(Completion::Offload {
+        (&StoreRequest::PutTail(_, tail, _), _) => Some(Completion::Offload {
+            tail,
             is_stored: is_success,
         }),
         (StoreRequest::ListTails(_), StoreReply::Tails(tails)) => {

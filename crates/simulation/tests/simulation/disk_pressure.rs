@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use walbroker_core::Lsn;
+use walbroker_core::{Lsn, TimelineId};
 use walbroker_simulation::*;
 
 use crate::scenario::*;
@@ -99,4 +99,140 @@ fn offload_that_lands_after_a_restart_is_deleted() {
     simulation.heal_fleet();
     simulation.run_seconds(10);
     simulation.check_convergence();
+}
+
+fn open_timelines(simulation: &mut Simulation, count: usize) -> Vec<TimelineId> {
+    let timelines: Vec<_> = (0..count)
+        .map(|_| simulation.create_timeline(MEMBERS, Lsn(0)))
+        .collect();
+    for &timeline in &timelines {
+        simulation.open_timeline(WRITER, timeline);
+    }
+    simulation.run_seconds(5);
+    timelines
+}
+
+fn append_to_each(simulation: &mut Simulation, timelines: &[TimelineId], byte_count: u64) {
+    for &timeline in timelines {
+        simulation.append_bytes(WRITER, timeline, byte_count);
+        simulation.run_for(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn quiet_timeline_commits_beside_many_refused_ones() {
+    let mut simulation = start_small_disks(64 * SEGMENT_BYTES);
+    let timelines = open_timelines(&mut simulation, 30);
+    simulation.impair_member_uploads(StoreFault::Refusal);
+    for _ in 0..40 {
+        append_to_each(&mut simulation, &timelines, 100);
+    }
+    assert!(simulation.get_count("writer.Blocked") >= 30);
+    // Disk use is now above 13/16, as after the overhead of a real store.
+    simulation.set_disk_budget(62 * SEGMENT_BYTES);
+    let sum_commits = |simulation: &Simulation| -> u64 {
+        timelines
+            .iter()
+            .map(|&timeline| simulation.get_committed_lsn(timeline).0)
+            .sum()
+    };
+    let committed_bytes = sum_commits(&simulation);
+    for _ in 0..5 {
+        simulation.commit_bytes(20);
+        simulation.run_seconds(1);
+    }
+    assert_eq!(sum_commits(&simulation), committed_bytes);
+    simulation.check_recovery();
+}
+
+#[test]
+fn concurrent_offloads_keep_up_with_a_slow_store() {
+    let mut simulation = start_small_disks(8 * SEGMENT_BYTES);
+    let timelines = open_timelines(&mut simulation, 30);
+    // One object at a time would free about 500 bytes/s, and the timelines write 1,000 bytes/s.
+    simulation.impair_member_uploads(StoreFault::Latency(Duration::from_secs(2)));
+    for _ in 0..100 {
+        append_to_each(&mut simulation, &timelines, 10);
+    }
+    simulation.wait_until(3, |simulation| {
+        timelines
+            .iter()
+            .all(|&timeline| simulation.get_committed_lsn(timeline) == Lsn(1000))
+    });
+    assert_eq!(simulation.get_count("writer.Blocked"), 0);
+    simulation.check_recovery();
+}
+
+/// Offloads 30 timelines, and completes the segments of all but the returned ones.
+fn create_sparse_objects() -> (Simulation, Vec<TimelineId>) {
+    let mut simulation = start_small_disks(8 * SEGMENT_BYTES);
+    let timelines = open_timelines(&mut simulation, 30);
+    for _ in 0..10 {
+        append_to_each(&mut simulation, &timelines, 100);
+        simulation.run_seconds(4);
+    }
+    let (incomplete, complete): (Vec<_>, Vec<_>) = timelines
+        .into_iter()
+        .partition(|timeline| timeline.low % 8 == 0);
+    append_to_each(&mut simulation, &complete, SEGMENT_BYTES - 1000);
+    simulation.run_seconds(2);
+    assert!(!are_tails_compact(&simulation, &incomplete));
+    (simulation, incomplete)
+}
+
+fn are_tails_compact(simulation: &Simulation, timelines: &[TimelineId]) -> bool {
+    MEMBERS.into_iter().all(|node| {
+        let live_bytes: u64 = timelines
+            .iter()
+            .map(|&timeline| simulation.get_disk_range(node, timeline).start.0)
+            .sum();
+        simulation.get_tail_bytes(node) <= 2 * live_bytes + SEGMENT_BYTES
+    })
+}
+
+/// The simulation compares each completed segment with the committed bytes.
+fn expect_rewrite(mut simulation: Simulation, timelines: &[TimelineId]) {
+    simulation.wait_until(70, |simulation| are_tails_compact(simulation, timelines));
+    assert!(simulation.get_count("event.ExtentRelocated") > 0);
+    append_to_each(&mut simulation, timelines, SEGMENT_BYTES - 1000);
+    simulation.check_convergence();
+    assert_eq!(MEMBERS.map(|node| simulation.get_tail_bytes(node)), [0; 3]);
+}
+
+#[test]
+fn sparse_objects_are_rewritten_after_a_restart() {
+    let (mut simulation, timelines) = create_sparse_objects();
+    for node in MEMBERS {
+        simulation.restart_node(node, Shutdown::Crash);
+    }
+    expect_rewrite(simulation, &timelines);
+}
+
+#[test]
+fn failed_rewrites_are_retried_and_leave_no_object() {
+    let (mut simulation, timelines) = create_sparse_objects();
+    simulation.impair_member_uploads(StoreFault::LostReply);
+    simulation.run_seconds(20);
+    assert_eq!(simulation.get_count("event.ExtentRelocated"), 0);
+    simulation.heal_fleet();
+    expect_rewrite(simulation, &timelines);
+}
+
+#[test]
+fn rewrite_survives_a_power_loss_after_its_put_or_its_delete() {
+    for change in [std::cmp::Ordering::Greater, std::cmp::Ordering::Less] {
+        let (mut simulation, timelines) = create_sparse_objects();
+        let has_changed = (0..100_000).any(|_| {
+            let previous_bytes = simulation.get_tail_bytes(MEMBERS[0]);
+            simulation.run_for(Duration::from_micros(100));
+            simulation.get_tail_bytes(MEMBERS[0]).cmp(&previous_bytes) == change
+        });
+        assert!(has_changed);
+        for node in MEMBERS {
+            simulation.restart_node(node, Shutdown::PowerLoss);
+        }
+        simulation.run_seconds(5);
+        assert_eq!(simulation.get_count("disk.reset"), 0);
+        expect_rewrite(simulation, &timelines);
+    }
 }

@@ -60,8 +60,9 @@ impl Replica {
         acceptor.end_lsn = end_lsn;
         // A damaged disk can hold fewer bytes than were committed.
         acceptor.commit_lsn = acceptor.commit_lsn.clamp(start_lsn, end_lsn);
+        context.replica_count += 1;
         for extent in &extents {
-            *context.tail_references.entry(extent.tail).or_default() += 1;
+            context.tails.add_extent(extent);
         }
         let replica = Self {
             spec,
@@ -186,6 +187,7 @@ impl Replica {
         }
         self.end_stream(context, Refusal::UnknownTimeline);
         self.detach_writer(context);
+        context.replica_count -= 1;
         self.stop_catch_up(context);
         self.release_extents(context, Lsn(u64::MAX));
         self.emit_when_durable(

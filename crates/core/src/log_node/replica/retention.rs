@@ -8,7 +8,10 @@ use crate::log_node::Event;
 use crate::log_node::context::Context;
 use crate::log_node::metadata::TailExtent;
 use crate::protocol::{Refusal, TrimBlocker};
-use crate::rules::{compute_reconciliation_room, compute_retention_allowance, compute_trim_lsn};
+use crate::rules::{
+    compute_quiet_allowance, compute_reconciliation_room, compute_retention_allowance,
+    compute_trim_lsn,
+};
 use crate::storage::WriteOperation;
 
 impl Replica {
@@ -30,10 +33,31 @@ impl Replica {
         {
             return;
         }
-        *context.tail_references.entry(extent.tail).or_default() += 1;
+        context.tails.add_extent(&extent);
         self.extents.push(extent);
         self.discard_prefix(context, lsn);
         self.record_when_durable(context, Event::Offloaded { timeline, lsn });
+    }
+
+    pub(in crate::log_node) fn get_extents(&self) -> &[TailExtent] {
+        &self.extents
+    }
+
+    /// Replaces the extent that has the range of `copy`, unless it was released in the meantime.
+    pub(in crate::log_node) fn relocate_extent(&mut self, context: &mut Context, copy: TailExtent) {
+        let (timeline, lsn) = (self.spec.id, copy.range.end);
+        let Some(extent) = self
+            .extents
+            .iter_mut()
+            .find(|extent| extent.range == copy.range)
+        else {
+            return;
+        };
+        context.tails.add_extent(&copy);
+        let original = std::mem::replace(extent, copy);
+        self.save_metadata(context);
+        context.release_extent(&original);
+        self.record_when_durable(context, Event::ExtentRelocated { timeline, lsn });
     }
 
     /// Returns the LSN below which the replica relies on the uploaded segments.
@@ -88,7 +112,7 @@ impl Replica {
             self.save_metadata(context);
             self.extents
                 .drain(..count)
-                .for_each(|extent| context.release_tail(extent.tail));
+                .for_each(|extent| context.release_extent(&extent));
             self.extents.shrink_to_fit();
         }
     }
@@ -140,7 +164,12 @@ impl Replica {
             .settings
             .timeline_retention_bytes
             .max(2 * self.spec.segment_size.to_bytes());
-        compute_retention_allowance(used_bytes, context.disk_usage.budget_bytes).min(timeline_limit)
+        let budget_bytes = context.disk_usage.budget_bytes;
+        let quiet_bytes =
+            compute_quiet_allowance(used_bytes, added_bytes, budget_bytes, context.replica_count);
+        compute_retention_allowance(used_bytes, budget_bytes)
+            .max(quiet_bytes)
+            .min(timeline_limit)
     }
 
     fn discard_prefix(&mut self, context: &mut Context, lsn: Lsn) {
