@@ -58,6 +58,7 @@ define_scenario_tests! {
     #[ignore] stuck_node_loses_its_streams_and_leases: "stuck-node",
     #[ignore] incomplete_segments_may_exceed_the_disk_budget: "incomplete-segments",
     #[ignore] store_outage_refuses_only_the_busy_timeline: "store-outage",
+    #[ignore] many_busy_timelines_spare_the_quiet_ones: "many-busy-timelines",
     #[ignore] stalled_checkpoints_refuse_only_the_busy_timeline: "stalled-checkpoints",
     #[ignore] deleted_timelines_do_not_return: "deletion-churn",
     #[ignore] survivors_claim_the_shards_of_a_lost_page_server: "page-server-loss",
