@@ -36,7 +36,7 @@ impl Replica {
     ) -> Result<(), Refusal> {
         self.admit_writer(context, vote.membership_version, vote.term)?;
         self.update_acceptor(context, |acceptor| acceptor.grant_vote(vote))?;
-        self.last_writer_time = context.now;
+        self.record_election_activity(context, vote.candidacy);
         self.send_state(context, session, ReplyBody::Voted);
         Ok(())
     }
@@ -61,7 +61,8 @@ impl Replica {
             )));
         }
         self.update_acceptor(context, |acceptor| acceptor.accept_election(elected))?;
-        self.attach_writer(context, session);
+        self.writer_session = Some(session);
+        self.record_election_activity(context, elected.candidacy);
         self.learn_commit(history.get_term(), history.get_base_lsn());
         self.acknowledge_log(context);
         if self.acceptor.end_lsn < adopted_lsn {

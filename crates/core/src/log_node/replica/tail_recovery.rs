@@ -23,13 +23,24 @@ impl Replica {
         self.request_catch_up(context);
     }
 
+    /// Restarts the writer's timeout for a vote or an announcement. A client's election does not
+    /// postpone the recovery of an existing tail, because a slow client can repeat it indefinitely.
+    pub(super) fn record_election_activity(&mut self, context: &Context, candidacy: Candidacy) {
+        if candidacy == Candidacy::TailRecovery || !self.acceptor.has_uncommitted_tail() {
+            self.last_writer_time = context.now;
+        }
+    }
+
     /// Returns for how long the writer's timeout has been over, or `None` if it is active.
     pub(super) fn get_writer_absence(&self, context: &Context) -> Option<Duration> {
         let timeout = context.settings.tail_recovery_timeout;
         let absence =
             (context.now - self.last_writer_time.max(context.resume_time)).checked_sub(timeout)?;
+        // A writer that a rival has fenced announces nothing more, however busy its session is.
+        let is_fenced = self.acceptor.writer_promise.term > self.acceptor.history.get_term();
         let session = self
             .writer_session
+            .filter(|_| !is_fenced)
             .and_then(|session| context.sessions.get_session(session));
         if session.is_some_and(|session| context.now - session.last_request_time < timeout) {
             return absence.checked_sub(timeout * (BUSY_WRITER_TIMEOUT_FACTOR - 1));
