@@ -213,6 +213,17 @@ impl Replica {
         }
     }
 
+    /// Returns whether a candidate's judgement replaces this replica's own stall timeout. That holds
+    /// for a replica that joined during the wait, and for a holder that cannot confirm its lease.
+    fn accepts_stall_claim(&self, context: &Context) -> bool {
+        self.backlog.as_ref().is_some_and(|backlog| {
+            let unconfirmed_duration = context.now - backlog.progress_time.max(self.held_lease.1);
+            backlog.has_unknown_wait
+                || (self.grantor.promise.holder == Some(context.node)
+                    && unconfirmed_duration >= context.settings.lease_duration)
+        })
+    }
+
     fn start_round(&mut self, context: &mut Context, epoch: LeaseEpoch, is_probe: bool) {
         let (node, membership) = (context.node, self.spec.membership);
         let request = LeaseRequest {
@@ -270,7 +281,10 @@ impl Replica {
         }
         let (now, duration) = (context.now, context.settings.lease_duration);
         if request.is_probe {
-            let status = self.classify_holder(context, Duration::ZERO);
+            let status = match self.classify_holder(context, Duration::ZERO) {
+                HolderStatus::Healthy if self.accepts_stall_claim(context) => HolderStatus::Stalled,
+                status => status,
+            };
             self.grantor
                 .answer_probe(now, duration, candidate, request.epoch, status)
         } else {
@@ -294,7 +308,7 @@ impl Replica {
         if self.grantor.promise.epoch != promise.epoch
             && let Some(backlog) = &mut self.backlog
         {
-            backlog.progress_time = context.now;
+            backlog.record_progress(context.now);
         }
         result
     }

@@ -9,6 +9,7 @@ use super::lease::LeaseRound;
 use crate::log_node::context::Context;
 use crate::log_node::{Action, Event, UploadOutcome};
 use crate::protocol::{Alarm, RequestBody};
+use crate::rules::UnverifiedCause;
 use crate::{Instant, LeaseEpoch, Lsn, SegmentIndex};
 
 /// The segments of one timeline that may be in flight.
@@ -22,11 +23,19 @@ const MISMATCH_RETRY_DELAY: Duration = Duration::from_secs(5);
 pub(super) struct Backlog {
     /// When the segment began to wait, `uploaded_lsn` last advanced, or the lease last moved.
     pub(super) progress_time: Instant,
+    /// The replica joined after `progress_time` began on its peers, so the wait may be longer.
+    pub(super) has_unknown_wait: bool,
     pub(super) retry_time: Instant,
     pub(super) round: Option<LeaseRound>,
     /// Segments that are stored, but follow one that is not.
     stored_segments: SmallVec<[SegmentIndex; 2]>,
     is_queued: bool,
+}
+
+impl Backlog {
+    pub(super) fn record_progress(&mut self, now: Instant) {
+        (self.progress_time, self.has_unknown_wait) = (now, false);
+    }
 }
 
 impl Replica {
@@ -88,7 +97,7 @@ impl Replica {
             self.clear_alarm(Alarm::SegmentMismatch);
             self.release_extents(context, lsn);
             if let Some(backlog) = &mut self.backlog {
-                backlog.progress_time = context.now;
+                backlog.record_progress(context.now);
                 // If the next segment is listed too, it is confirmed again by its upload.
                 let next_segment = self.spec.segment_size.get_index(lsn);
                 backlog
@@ -119,6 +128,10 @@ impl Replica {
                 ..Backlog::default()
             })
         });
+        backlog.has_unknown_wait |= self
+            .reconciliation
+            .as_ref()
+            .is_some_and(|reconciliation| reconciliation.cause == UnverifiedCause::Joining);
         if !can_upload
             || context.is_draining
             || backlog.is_queued
