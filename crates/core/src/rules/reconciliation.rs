@@ -102,7 +102,8 @@ impl Reconciliation {
         self.answers[self.membership.find_index(peer)?]
     }
 
-    fn get_target(&self) -> LogPosition {
+    /// Returns the position of the best log among the answers so far.
+    pub fn get_target(&self) -> LogPosition {
         self.answers
             .iter()
             .flatten()

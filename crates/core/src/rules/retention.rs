@@ -44,11 +44,23 @@ pub fn compute_quiet_allowance(
     room_bytes.min(budget_bytes / 16) * 4 / timeline_count.max(16)
 }
 
-/// Returns how many more bytes an unverified replica may fetch, whatever it retains already.
+/// Returns how many more bytes a replica may fetch to be verified or to hold an adopted log.
 ///
 /// Its target is fixed, so it may use space that no writer can, except for the last 1/16.
-pub fn compute_reconciliation_room(used_bytes: u64, budget_bytes: u64) -> u64 {
-    (budget_bytes / 16 * 15).saturating_sub(used_bytes)
+/// An uncommitted tail can be freed only once it is complete, so partial tails could deadlock a
+/// disk. Above half of the budget, where offloading begins, all `missing_tail_bytes` must fit.
+/// The replica that fetched last can then always finish.
+pub fn compute_reconciliation_room(
+    used_bytes: u64,
+    budget_bytes: u64,
+    missing_tail_bytes: u64,
+) -> u64 {
+    let room_bytes = (budget_bytes / 16 * 15).saturating_sub(used_bytes);
+    if missing_tail_bytes < room_bytes {
+        room_bytes
+    } else {
+        (budget_bytes / 64 * 33).saturating_sub(used_bytes)
+    }
 }
 
 #[cfg(test)]

@@ -251,7 +251,9 @@ impl Replica {
         let Some(reconciliation) = &self.reconciliation else {
             return;
         };
-        if reconciliation.is_complete(&self.acceptor) {
+        if reconciliation.is_complete(&self.acceptor)
+            && self.iter_inherited_extents(context).next().is_none()
+        {
             self.reconciliation = None;
             self.clear_alarm(Alarm::LogLost);
 
@@ -279,6 +281,7 @@ impl Replica {
             return;
         };
         let is_short = reconciliation.has_reached_target(&self.acceptor)
+            && !reconciliation.is_complete(&self.acceptor)
             && state.get_position() <= self.acceptor.get_position();
         let count = &mut catch_up.short_answer_counts[index];
         *count = if is_short { count.saturating_add(1) } else { 0 };

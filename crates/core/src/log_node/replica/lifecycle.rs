@@ -14,7 +14,7 @@ use crate::progress::LeasePromise;
 use crate::protocol::Refusal;
 use crate::rules::{Acceptor, LeaseGrantor, Reconciliation, UnverifiedCause};
 use crate::storage::{TailId, WriteOperation};
-use crate::{LeaseEpoch, Lsn, Membership, StreamEpoch, TermHistory};
+use crate::{LeaseEpoch, Lsn, Membership, StreamEpoch};
 
 impl Replica {
     /// Creates the replica of a timeline that the disk does not hold.
@@ -144,17 +144,8 @@ impl Replica {
         context: &mut Context,
         stored_tails: &[TailId],
     ) {
-        // An old disk can refer to tail objects that its successor deleted. Without them the log
-        // has a hole, so it is as good as absent.
-        if self
-            .extents
-            .iter()
-            .any(|extent| stored_tails.binary_search(&extent.tail).is_err())
-        {
-            self.acceptor.history = TermHistory::default();
-            self.reset_log(context, self.spec.start_lsn);
-        }
         self.start_reconciliation(context, UnverifiedCause::DiskUnverified);
+        self.check_inherited_tails(context, stored_tails);
     }
 
     pub(in crate::log_node) fn change_membership(

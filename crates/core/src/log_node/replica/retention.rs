@@ -154,10 +154,14 @@ impl Replica {
     fn get_retention_limit(&self, context: &Context, added_bytes: u64) -> u64 {
         let used_bytes =
             context.disk_usage.used_bytes + context.disk.get_unsynced_bytes() + added_bytes;
-        // Until it is verified, the replica may be what prevents the upload that would free space.
-        if !self.is_verified() {
-            let room_bytes =
-                compute_reconciliation_room(used_bytes, context.disk_usage.budget_bytes);
+        // Below its target, the replica may be what prevents the commit or upload that frees space.
+        let missing_bytes = self.get_missing_tail_bytes();
+        if !self.is_verified() || missing_bytes > 0 {
+            let room_bytes = compute_reconciliation_room(
+                used_bytes,
+                context.disk_usage.budget_bytes,
+                missing_bytes.saturating_sub(added_bytes),
+            );
             return (self.acceptor.end_lsn - self.start_lsn) + room_bytes;
         }
         let timeline_limit = context
@@ -170,6 +174,17 @@ impl Replica {
         compute_retention_allowance(used_bytes, budget_bytes)
             .max(quiet_bytes)
             .min(timeline_limit)
+    }
+
+    /// Returns how many bytes the replica lacks to be verified or to hold the adopted log, or 0
+    /// while its next byte is known to be committed.
+    fn get_missing_tail_bytes(&self) -> u64 {
+        let target_lsn = match &self.reconciliation {
+            _ if self.acceptor.end_lsn < self.witnessed.lsn => return 0,
+            Some(reconciliation) => reconciliation.get_target().end_lsn,
+            None => self.acceptor.history.get_adopted_lsn(),
+        };
+        target_lsn - self.acceptor.end_lsn
     }
 
     fn discard_prefix(&mut self, context: &mut Context, lsn: Lsn) {
