@@ -98,7 +98,7 @@ impl LogNode {
         {
             stored_tails.sort_unstable();
             for replica in node.replicas.values_mut() {
-                replica.distrust_disk(&mut node.context, &stored_tails);
+                replica.mark_unverified(&mut node.context, &stored_tails);
             }
         }
         node.initialize_statistics();

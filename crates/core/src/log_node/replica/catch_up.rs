@@ -86,7 +86,7 @@ impl Replica {
 
     pub(in crate::log_node) fn admit_fetch(&mut self, context: &mut Context) {
         let known_lsn = self.witnessed.lsn.max(self.get_announced_lsn());
-        let (end_lsn, room_bytes) = (self.acceptor.end_lsn, self.get_room_bytes(context));
+        let (end_lsn, available_bytes) = (self.acceptor.end_lsn, self.get_available_bytes(context));
         let Some(catch_up) = self
             .catch_up
             .as_mut()
@@ -110,7 +110,7 @@ impl Replica {
         let max_bytes = lag_bytes
             .saturating_add(FETCH_SLACK_BYTES)
             .min(MAX_CHUNK_BYTES as u64)
-            .min(room_bytes);
+            .min(available_bytes);
         catch_up.step = Step::Fetching {
             donor,
             deadline: context.now + FETCH_TIMEOUT,

@@ -139,7 +139,7 @@ impl Replica {
     }
 
     /// Marks the replica unverified, because the disk may be old. `stored_tails` is sorted.
-    pub(in crate::log_node) fn distrust_disk(
+    pub(in crate::log_node) fn mark_unverified(
         &mut self,
         context: &mut Context,
         stored_tails: &[TailId],

@@ -118,7 +118,7 @@ impl Replica {
     }
 
     /// Returns a byte count that [`Self::check_retention`] would accept now.
-    pub(super) fn get_room_bytes(&self, context: &Context) -> u64 {
+    pub(super) fn get_available_bytes(&self, context: &Context) -> u64 {
         // Each appended byte also lowers the allowance, by less than seven bytes.
         self.get_retention_limit(context, 0)
             .saturating_sub(self.acceptor.end_lsn - self.start_lsn)
@@ -157,12 +157,12 @@ impl Replica {
         // Below its target, the replica may be what prevents the commit or upload that frees space.
         let missing_bytes = self.get_missing_tail_bytes();
         if !self.is_verified() || missing_bytes > 0 {
-            let room_bytes = compute_reconciliation_room(
+            let available_bytes = compute_reconciliation_room(
                 used_bytes,
                 context.disk_usage.budget_bytes,
                 missing_bytes.saturating_sub(added_bytes),
             );
-            return (self.acceptor.end_lsn - self.start_lsn) + room_bytes;
+            return (self.acceptor.end_lsn - self.start_lsn) + available_bytes;
         }
         let timeline_limit = context
             .settings
