@@ -90,6 +90,7 @@ mod tests {
             stream_epoch: Default::default(),
             is_streaming: false,
             is_writer_active: false,
+            grant_remaining_millis: None,
             alarm: None,
         };
         let generations = Arc::new([1, 2, 3].map(|node| (NodeId(node), Generation(1))).into());

@@ -76,6 +76,7 @@ impl Samples {
             stream_epoch: StreamEpoch { claim, counter },
             is_streaming: self.get_flag(3),
             is_writer_active: self.get_flag(4),
+            grant_remaining_millis: self.get_flag(3).then_some(counter as u32),
             alarm: [Some(Alarm::LogLost), Some(Alarm::SegmentMismatch), None][(node % 3) as usize],
         }
     }

@@ -95,6 +95,8 @@ pub struct ReplicaState {
     /// Whether a candidate or writer has used the replica within the tail recovery timeout.
     pub is_writer_active: bool,
     pub alarm: Option<Alarm>,
+    /// When every upload lease that the replica has granted will have expired. `None` if unknown.
+    pub grant_remaining_millis: Option<u32>,
 }
 
 impl ReplicaState {

@@ -44,6 +44,15 @@ impl LeaseGrantor {
         }
     }
 
+    /// Returns the time until the last grant expires, rounded up, or `None` if it overflows.
+    pub fn get_remaining_millis(&self, now: Instant) -> Option<u32> {
+        (self.grant_expiry - now)
+            .as_micros()
+            .div_ceil(1000)
+            .try_into()
+            .ok()
+    }
+
     /// Returns whether `candidate` would be granted `epoch`. It promises nothing, so a candidate
     /// with a wrong view cannot disturb the holder.
     pub fn answer_probe(

@@ -127,7 +127,7 @@ generate_structs! {
     Report { timeline, node, role, progress }
     ReplicaState {
         progress, membership_version, history, promise, writer_promise, witnessed_lsn, stream_epoch,
-        is_streaming, is_writer_active, alarm
+        is_streaming, is_writer_active, alarm, grant_remaining_millis
     }
     Flushed { membership_version, term, flush_lsn }
     Fetched { state, lsn, data }

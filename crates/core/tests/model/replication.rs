@@ -180,6 +180,7 @@ impl Replica {
             stream_epoch: Default::default(),
             is_streaming: false,
             is_writer_active: false,
+            grant_remaining_millis: None,
             alarm: None,
         }
     }

@@ -37,6 +37,9 @@ pub(super) struct CatchUp {
     /// For each peer, the consecutive answers without a better log since the target last changed.
     short_answer_counts: [u8; Membership::MAX_NODE_COUNT],
     pub(super) recovery_deadline: Option<Instant>,
+    /// The latest expiry of the grants of the peers that have answered a joining replica. `None` if
+    /// one is unknown, or if this replica may have granted at its membership version.
+    pub(super) peer_grant_expiry: Option<Instant>,
 }
 
 impl Replica {
@@ -68,6 +71,7 @@ impl Replica {
                 miss_count: 0,
                 short_answer_counts: Default::default(),
                 recovery_deadline: None,
+                peer_grant_expiry: None,
             })
         });
         if matches!(catch_up.step, Step::Waiting { .. }) {
@@ -220,6 +224,15 @@ impl Replica {
             && let Some(catch_up) = &mut self.catch_up
         {
             catch_up.short_answer_counts = Default::default();
+        }
+        if let Some(catch_up) = &mut self.catch_up {
+            let expiry = state
+                .grant_remaining_millis
+                .map(|millis| context.now + Duration::from_millis(millis.into()));
+            catch_up.peer_grant_expiry = catch_up
+                .peer_grant_expiry
+                .zip(expiry)
+                .map(|(known, reported)| known.max(reported));
         }
         let is_accepted = reconciliation.accepts_donor(&self.acceptor, state);
         if reconciliation.has_enough_answers() && !previous.has_enough_answers() {

@@ -145,13 +145,16 @@ impl Replica {
         self.update_grantor(context, |grantor| learn(grantor, promise));
     }
 
-    /// Assumes an unexpired grant, which a lost disk may have given.
+    /// Assumes an unexpired grant, which a lost disk may have given. A joining replica assumes only
+    /// its peers' grants: they intersect every quorum of older versions, which they now refuse.
     pub(super) fn restart_grantor(&mut self, context: &Context) {
-        self.grantor = LeaseGrantor::new(
-            self.grantor.promise,
-            context.now,
-            context.settings.lease_duration,
-        );
+        let lease_duration = context.settings.lease_duration;
+        let duration = (self.catch_up.as_ref())
+            .and_then(|catch_up| catch_up.peer_grant_expiry)
+            .map_or(lease_duration, |expiry| {
+                lease_duration.min(expiry - context.now)
+            });
+        self.grantor = LeaseGrantor::new(self.grantor.promise, context.now, duration);
     }
 
     pub(super) fn cancel_lease_round(&mut self) {

@@ -167,6 +167,12 @@ impl Replica {
             .map(|reconciliation| reconciliation.cause);
         if let Some(cause) = cause.or(is_joining.then_some(UnverifiedCause::Joining)) {
             self.start_reconciliation(context, cause);
+            if let Some(catch_up) = &mut self.catch_up
+                && is_joining
+                && cause == UnverifiedCause::Joining
+            {
+                catch_up.peer_grant_expiry = Some(context.now);
+            }
         }
     }
 
@@ -196,6 +202,9 @@ impl Replica {
         self.save_metadata(context);
         self.end_stream(context, Refusal::Unverified);
         self.request_catch_up(context);
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.peer_grant_expiry = None;
+        }
     }
 
     fn connect_peers(&self, context: &mut Context) {

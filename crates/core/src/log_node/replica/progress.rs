@@ -39,6 +39,10 @@ impl Replica {
             is_streaming: self.is_streaming(),
             is_writer_active: self.get_writer_absence(context).is_none(),
             alarm: self.alarm,
+            grant_remaining_millis: self
+                .grantor
+                .get_remaining_millis(context.now)
+                .filter(|_| self.is_verified()),
         };
         self.emit_when_durable(
             context,

@@ -22,7 +22,7 @@ convert_structs! {
     }
     ReplicaState => v1::LogReplicaState {
         progress, membership_version, history, promise, writer_promise, witnessed_lsn,
-        stream_epoch, is_streaming, is_writer_active, alarm
+        stream_epoch, is_streaming, is_writer_active, alarm, grant_remaining_millis
     }
 }
 
