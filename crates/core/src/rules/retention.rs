@@ -68,6 +68,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn partial_tail_stops_just_above_the_offload_threshold() {
+        assert_eq!(compute_reconciliation_room(5000, 6400, 999), 1000);
+        assert_eq!(compute_reconciliation_room(5000, 6400, 1001), 0);
+        assert_eq!(compute_reconciliation_room(3000, 6400, 4000), 300);
+    }
+
+    #[test]
     fn each_position_limits_trimming() {
         let size = SegmentSize::try_from(1024).unwrap();
         let (low, high) = (Lsn(2047), Lsn(9000));

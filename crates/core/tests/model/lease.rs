@@ -25,6 +25,7 @@ const FIRST_PROMISE: LeasePromise = LeasePromise {
 enum Defect {
     GrantWithoutQuorum,
     TrustLostDisk,
+    GrantAfterOneAnswer,
     TrustFailedUpload,
     IgnoreCheckpoint,
 }
@@ -51,6 +52,8 @@ struct Replica {
     grantor: LeaseGrantor,
     /// The peers that an unverified replica has yet to hear.
     pending_peers: [bool; 3],
+    /// False from a wipe until the log is fetched. Grants need only the peers' answers.
+    is_verified: bool,
     round: Option<Round>,
     /// A PUT in flight, which can land after the lease has moved.
     upload: Option<u64>,
@@ -77,6 +80,7 @@ enum Step {
     Grant { node: usize, grantor: usize },
     LearnPromise { node: usize, peer: usize },
     Wipe { node: usize },
+    Verify { node: usize },
     StartUpload { node: usize },
     FinishUpload { node: usize, is_stored: bool },
     LearnUploaded { node: usize },
@@ -88,6 +92,7 @@ impl Replica {
         Self {
             grantor: LeaseGrantor::new(FIRST_PROMISE, now, LEASE_DURATION),
             pending_peers: [false; 3],
+            is_verified: true,
             round: None,
             upload: None,
             uploaded: 0,
@@ -95,7 +100,7 @@ impl Replica {
         }
     }
 
-    fn is_verified(&self) -> bool {
+    fn has_all_answers(&self) -> bool {
         !self.pending_peers.contains(&true)
     }
 }
@@ -109,6 +114,11 @@ impl Leases {
             .count()
             >= 2
             || self.defect == Some(Defect::GrantWithoutQuorum)
+    }
+
+    fn may_grant(&self, replica: &Replica) -> bool {
+        let pending_count = replica.pending_peers.into_iter().map(u8::from).sum::<u8>();
+        pending_count <= u8::from(self.defect == Some(Defect::GrantAfterOneAnswer))
     }
 
     fn is_holder(&self, state: &State, node: usize) -> bool {
@@ -140,7 +150,7 @@ impl Leases {
     fn request_grant(&self, state: &mut State, node: usize, grantor: usize) -> Option<()> {
         let mut round = state.replicas[node]
             .round
-            .filter(|round| !round.grantors[grantor] && state.replicas[grantor].is_verified())?;
+            .filter(|round| !round.grantors[grantor] && self.may_grant(&state.replicas[grantor]))?;
         round.grantors[grantor] = state.replicas[grantor].grantor.grant_lease(
             state.now,
             LEASE_DURATION,
@@ -183,14 +193,14 @@ impl Model for Leases {
         for (node, replica) in state.replicas.iter().enumerate() {
             let promise = replica.grantor.promise;
             add_step(
-                replica.is_verified() && promise.holder == Some(NodeId(node as u32)),
+                replica.is_verified && promise.holder == Some(NodeId(node as u32)),
                 Step::StartRound {
                     node,
                     is_renewal: true,
                 },
             );
             add_step(
-                replica.is_verified() && promise.epoch.0 < self.max_epoch,
+                replica.is_verified && promise.epoch.0 < self.max_epoch,
                 Step::StartRound {
                     node,
                     is_renewal: false,
@@ -207,6 +217,10 @@ impl Model for Leases {
                 add_step(true, Step::LearnPromise { node, peer });
             }
             add_step(self.has_wipe && !state.has_wiped, Step::Wipe { node });
+            add_step(
+                !replica.is_verified && replica.has_all_answers(),
+                Step::Verify { node },
+            );
             add_step(
                 self.is_holder(state, node)
                     && replica.upload.is_none()
@@ -252,8 +266,10 @@ impl Model for Leases {
                     previous.replicas[peer].grantor.promise,
                     &mut state.replicas[node],
                 );
-                if replica.is_verified() {
+                if replica.is_verified {
                     replica.grantor.learn_promise(promise);
+                } else if replica.has_all_answers() {
+                    replica.grantor.merge_promise(promise);
                 } else {
                     replica.grantor.merge_promise(promise);
                     replica.grantor =
@@ -264,9 +280,11 @@ impl Model for Leases {
             Step::Wipe { node } => {
                 state.has_wiped = true;
                 state.replicas[node] = Replica::new(state.now);
+                state.replicas[node].is_verified = false;
                 state.replicas[node].pending_peers = [0, 1, 2]
                     .map(|peer| peer != node && self.defect != Some(Defect::TrustLostDisk));
             }
+            Step::Verify { node } => state.replicas[node].is_verified = true,
             Step::StartUpload { node } => {
                 state.replicas[node].upload = Some(state.replicas[node].uploaded)
             }
@@ -352,6 +370,7 @@ fn each_removed_rule_causes_a_violation() {
     for (model, defect) in [
         (WIPE, Defect::GrantWithoutQuorum),
         (WIPE, Defect::TrustLostDisk),
+        (WIPE, Defect::GrantAfterOneAnswer),
         (TRIMMING, Defect::TrustFailedUpload),
         (TRIMMING, Defect::IgnoreCheckpoint),
     ] {
