@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use walbroker_core::progress::Progress;
 use walbroker_core::{LeaseEpoch, Lsn, NodeId, Term, TimelineId, WriterId};
 
+pub(crate) use self::promises::UnconfirmedReads;
 pub(crate) use self::reports::ReportOrder;
 pub(crate) use self::streaming::{AppliedLog, StreamEpochs};
 

@@ -56,6 +56,8 @@ impl World {
                 .read_range(log.start_lsn..commit_lsn)
                 .unwrap_or_default();
             self.check_committed("a report", timeline, log.start_lsn, data);
+            // The commit is claimed even if the report's batch has discarded its bytes.
+            self.check_committed("a report", timeline, commit_lsn, &[]);
         }
     }
 }

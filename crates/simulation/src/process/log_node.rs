@@ -17,7 +17,7 @@ use super::progress::ProgressClient;
 use super::sessions::SessionPool;
 use super::tasks::{build_completion, start_task};
 use super::{Environment, Input, Process};
-use crate::checker::StreamEpochs;
+use crate::checker::{StreamEpochs, UnconfirmedReads};
 use crate::network::{Packet, Socket};
 
 pub(crate) struct LogNodeProcess {
@@ -28,6 +28,7 @@ pub(crate) struct LogNodeProcess {
     progress: ProgressClient,
     catalog: CatalogFollower,
     stream_epochs: StreamEpochs,
+    unconfirmed_reads: UnconfirmedReads,
 }
 
 impl LogNodeProcess {
@@ -94,6 +95,7 @@ impl LogNodeProcess {
             progress: ProgressClient::new(environment, NodeRole::LogNode, incarnation),
             catalog: CatalogFollower::new(catalog),
             stream_epochs: StreamEpochs::default(),
+            unconfirmed_reads: UnconfirmedReads::default(),
         }
     }
 
@@ -169,6 +171,12 @@ impl LogNodeProcess {
         while let Some(action) = self.node.poll_action() {
             self.execute_action(environment, action);
         }
+        // Only the reports that waited for the last batch may describe what it truncated.
+        environment
+            .world
+            .get_disk_mut(environment.id.node)
+            .truncated_end_lsns
+            .clear();
         if let Some(operations) = self.node.poll_write_batch() {
             environment
                 .world
@@ -182,6 +190,8 @@ impl LogNodeProcess {
             batches.iter().flat_map(|batch| &batch.1),
         );
         environment.world.check_promises(id, responses.clone());
+        self.unconfirmed_reads
+            .check_responses(environment.world, id, responses.clone());
         self.stream_epochs
             .check_responses(environment.world, id, responses);
         for (session, responses) in batches {
@@ -216,6 +226,7 @@ impl Process for LogNodeProcess {
             }
             Input::Synced => {
                 environment.world.sync_disk(id);
+                self.unconfirmed_reads.record_sync();
                 self.node
                     .handle_write_synced(now, environment.world.get_disk_usage(id));
             }

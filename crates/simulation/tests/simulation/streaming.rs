@@ -99,3 +99,20 @@ fn draining_source_hands_over_before_it_exits() {
     simulation.wait_until(1, |simulation| simulation.is_drained(source));
     assert_eq!(simulation.get_count("source.Draining"), 1);
 }
+
+#[test]
+fn unfinished_elections_do_not_postpone_an_unannounced_commit() {
+    let mut simulation = start_scenario(0);
+    simulation.add_fault(Fault::Delay(WRITER, Duration::from_millis(300)));
+    simulation.add_fault(Fault::Delay(RIVAL_WRITER, Duration::from_millis(300)));
+    let end_lsn = simulation.commit_bytes(100);
+    simulation.add_fault(Fault::Isolation(WRITER));
+    assert!(simulation.get_applied_lsn(TIMELINE) < Some(end_lsn));
+    // Each opening abandons the previous election before its announcement.
+    for _ in 0..20 {
+        simulation.open_timeline(RIVAL_WRITER, TIMELINE);
+        simulation.run_for(Duration::from_millis(500));
+    }
+    assert_eq!(simulation.get_applied_lsn(TIMELINE), Some(end_lsn));
+    simulation.check_recovery();
+}

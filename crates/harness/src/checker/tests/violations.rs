@@ -295,7 +295,11 @@ fn lease_violations_are_detected() {
 
 #[test]
 fn pause_allows_only_an_upload_that_could_have_been_decided_before_it() {
-    for (expected, segment) in [(&[][..], 23), (&[StaleEpoch], 25)] {
+    for (expected, segment, upload_seconds) in [
+        (&[][..], 23, 56),
+        (&[StaleEpoch], 25, 56),
+        (&[StaleEpoch], 23, 62),
+    ] {
         expect_violations(expected, |evidence| {
             add_fault(evidence, FaultKind::Pause {}, "log-node:0", 50..56);
             let create_use = |seconds, id| LeaseUse {
@@ -304,7 +308,8 @@ fn pause_allows_only_an_upload_that_could_have_been_decided_before_it() {
                 epoch: LeaseEpoch(id.into()),
             };
             evidence.timelines[0].leases.push(create_use(54, 2));
-            evidence.timelines[0].upload_starts = vec![(SegmentIndex(segment), create_use(56, 1))];
+            evidence.timelines[0].upload_starts =
+                vec![(SegmentIndex(segment), create_use(upload_seconds, 1))];
         });
     }
 }

@@ -1,5 +1,7 @@
 //! Upload leases: one holder per epoch, and no upload under a superseded epoch.
 
+use std::ops::Range;
+
 use walbroker_core::{LeaseEpoch, NodeId, SegmentIndex};
 
 use super::TimelineCheck;
@@ -14,6 +16,9 @@ const REPORT_GRACE: Micros = 15_000_000;
 
 /// A fault is recorded up to this long before its signal stops the process.
 const SIGNAL_DELAY: Micros = 100_000;
+
+/// A resumed process has this long to finish the event-loop turn that the pause interrupted.
+const RESUME_DELAY: Micros = 3_000_000;
 
 impl TimelineCheck<'_> {
     pub(super) fn check_leases(&mut self, store_times: &[Option<Micros>]) {
@@ -49,7 +54,7 @@ impl TimelineCheck<'_> {
             }
             if let Some(successor) = acquisitions.iter().find(|lease| {
                 lease.epoch > epoch && lease.time + self.run.clock_error < upload.time
-            }) && !self.was_paused_since_commit(node, segment, successor.time)
+            }) && !self.was_paused_since_commit(node, segment, successor.time..upload.time)
             {
                 let [start, superseded] =
                     [upload.time, successor.time].map(|time| self.windows.format_time(time));
@@ -59,15 +64,22 @@ impl TimelineCheck<'_> {
     }
 
     /// A node can be paused between checking its lease and acting on it, which no lease prevents.
-    /// That explains only the uploads of segments that were complete before the pause.
-    fn was_paused_since_commit(&self, node: NodeId, segment: SegmentIndex, time: Micros) -> bool {
+    /// That explains only the uploads of segments that were complete before the pause, and only
+    /// directly after it. `stale_period` lasts from the successor's lease to the upload.
+    fn was_paused_since_commit(
+        &self,
+        node: NodeId,
+        segment: SegmentIndex,
+        stale_period: Range<Micros>,
+    ) -> bool {
         let commit_time = self
             .model
             .get_commit_time(self.plan.segment_size.get_range(segment).end);
         self.windows.faults.iter().any(|fault| {
             fault.kind == FaultKind::Pause {}
                 && fault.nodes.contains(&node)
-                && (fault.start..fault.serving).contains(&time)
+                && (fault.start..fault.serving).contains(&stale_period.start)
+                && stale_period.end <= fault.serving + RESUME_DELAY
                 && commit_time < Some(fault.start + SIGNAL_DELAY)
         })
     }
