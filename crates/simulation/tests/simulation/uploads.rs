@@ -117,3 +117,16 @@ fn wrong_stored_segment_stops_trimming_until_it_is_removed() {
     simulation.delete_segment(TIMELINE, SegmentIndex(0));
     simulation.check_recovery();
 }
+
+#[test]
+fn holder_that_advances_but_falls_behind_loses_its_lease() {
+    let mut simulation = start_scenario(0);
+    let latency = StoreFault::Latency(Duration::from_secs(5));
+    simulation.add_fault(Fault::Store(MEMBERS[0], latency));
+    for _ in 0..200 {
+        simulation.append_bytes(WRITER, TIMELINE, SEGMENT_BYTES);
+        simulation.run_for(Duration::from_millis(100));
+    }
+    simulation.wait_for_upload(simulation.get_committed_lsn(TIMELINE));
+    assert_eq!(simulation.get_count("lease.takeover"), 1);
+}

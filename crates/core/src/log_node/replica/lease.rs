@@ -165,7 +165,7 @@ impl Replica {
 
     fn may_take_over(&self, context: &mut Context) -> bool {
         let (timeline, stall_timeout) = (self.spec.id, context.settings.upload_stall_timeout);
-        if self.get_upload_wait(context.now) >= stall_timeout / 2
+        if self.get_holder_delay(context.now) >= stall_timeout / 2
             && context.store.start_probe(context.now)
         {
             context.actions.push_back(Action::ProbeStore);
@@ -191,7 +191,7 @@ impl Replica {
 
     /// Classifies the promised holder, as failed only if it has been so for `delay`.
     fn classify_holder(&self, context: &Context, delay: Duration) -> HolderStatus {
-        let Some(wait) = self.get_upload_wait(context.now).checked_sub(delay) else {
+        let Some(wait) = self.get_holder_delay(context.now).checked_sub(delay) else {
             return HolderStatus::Healthy;
         };
         let Some(holder) = self
@@ -312,6 +312,7 @@ impl Replica {
             && let Some(backlog) = &mut self.backlog
         {
             backlog.record_progress(context.now);
+            backlog.upload_target = None;
         }
         result
     }

@@ -25,6 +25,9 @@ pub(super) struct Backlog {
     pub(super) progress_time: Instant,
     /// The replica joined after `progress_time` began on its peers, so the wait may be longer.
     pub(super) has_unknown_wait: bool,
+    /// A time, and the end of the segments that were waiting then. It exposes a holder that advances
+    /// but falls behind. `None` after a stall or a lease move, whose backlog any holder would have.
+    pub(super) upload_target: Option<(Instant, Lsn)>,
     pub(super) retry_time: Instant,
     pub(super) round: Option<LeaseRound>,
     /// Segments that are stored, but follow one that is not.
@@ -97,6 +100,14 @@ impl Replica {
             self.clear_alarm(Alarm::SegmentMismatch);
             self.release_extents(context, lsn);
             if let Some(backlog) = &mut self.backlog {
+                let has_stalled =
+                    context.now - backlog.progress_time >= context.settings.upload_stall_timeout;
+                let complete_lsn = self.spec.segment_size.round_down(self.witnessed.lsn);
+                backlog.upload_target = match backlog.upload_target {
+                    _ if has_stalled => None,
+                    Some((_, target_lsn)) if lsn >= target_lsn => Some((context.now, complete_lsn)),
+                    target => target,
+                };
                 backlog.record_progress(context.now);
                 // If the next segment is listed too, it is confirmed again by its upload.
                 let next_segment = self.spec.segment_size.get_index(lsn);
@@ -114,6 +125,15 @@ impl Replica {
             .map_or(Duration::ZERO, |backlog| now - backlog.progress_time)
     }
 
+    /// Returns the time that counts toward the holder's `upload_stall_timeout`.
+    pub(super) fn get_holder_delay(&self, now: Instant) -> Duration {
+        let target = self
+            .backlog
+            .as_ref()
+            .and_then(|backlog| backlog.upload_target);
+        target.map_or(self.get_upload_wait(now), |(time, _)| now - time)
+    }
+
     pub(super) fn maintain_upload(&mut self, context: &mut Context) {
         let has_segment = |lsn| self.spec.segment_size.round_down(lsn) > self.uploaded_lsn;
         let can_upload = self.is_verified() && has_segment(self.get_readable_lsn());
@@ -125,6 +145,10 @@ impl Replica {
         let backlog = self.backlog.get_or_insert_with(|| {
             Box::new(Backlog {
                 progress_time: context.now,
+                upload_target: Some((
+                    context.now,
+                    self.spec.segment_size.round_down(self.witnessed.lsn),
+                )),
                 ..Backlog::default()
             })
         });
