@@ -20,6 +20,9 @@ use super::{
     STREAM_WINDOW_BYTES, Transport, TransportError, accept_connection,
 };
 
+/// The limit on one connection's concurrent requests. A client queues further ones itself.
+const MAX_STREAM_COUNT: u32 = 4096;
+
 const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
 /// A whole fleet reconnects at once after a restart, and a dropped SYN costs a second.
@@ -51,6 +54,7 @@ impl Transport {
             .http2_keepalive_timeout(Some(KEEPALIVE_TIMEOUT))
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_concurrent_streams(MAX_STREAM_COUNT)
             .max_frame_size(MAX_FRAME_BYTES);
         if let Some(credentials) = &self.credentials {
             server = server
