@@ -1,14 +1,15 @@
 //! Routing of sessions, requests, peer replies and broker reports to replicas.
 
 use super::context::Context;
+use super::disk_queue::{BatchNumber, Output};
 use super::health::PeerState;
 use super::replica::Replica;
 use super::{LogNode, SessionId};
 use crate::links::LinkEvent;
 use crate::progress::{NodeRole, Report};
 use crate::protocol::{
-    Candidacy, Hello, Refusal, ReplyBody, Request, RequestBody, Response, STREAM_WINDOW_BYTES,
-    SessionError, SessionRole,
+    Candidacy, Hello, Refusal, Refused, ReplyBody, Request, RequestBody, Response,
+    STREAM_WINDOW_BYTES, SessionError, SessionRole,
 };
 use crate::{Instant, NodeId};
 
@@ -109,7 +110,12 @@ impl LogNode {
                 replica.and_then(|replica| dispatch_request(replica, context, session, role, body))
             {
                 context.needs_catalog |= refusal == Refusal::UnknownTimeline;
-                context.send_refusal(session, timeline, tag, refusal);
+                // Waiting for the node's metadata orders this after a deleted replica's last replies.
+                let reply = ReplyBody::Refused(Box::new(Refused { tag, refusal }));
+                context.emit_after(
+                    BatchNumber::default(),
+                    Output::Reply(session, timeline, reply),
+                );
             }
         }
     }
