@@ -53,6 +53,8 @@ pub(super) struct Context {
     pub(super) cache_entries: VecDeque<CacheEntry>,
     pub(super) cache_bytes: u64,
     pub(super) gap_bytes: u64,
+    /// How many more fetches that are not urgent may start in this tick.
+    pub(super) deferrable_fetch_count: u32,
     pub(super) replica_count: u64,
     pub(super) tails: TailTable,
     pub(super) needs_catalog: bool,
@@ -87,6 +89,7 @@ impl Context {
             cache_entries: VecDeque::new(),
             cache_bytes: 0,
             gap_bytes: 0,
+            deferrable_fetch_count: 0,
             replica_count: 0,
             tails: TailTable::default(),
             needs_catalog: false,

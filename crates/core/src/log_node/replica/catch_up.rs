@@ -16,6 +16,8 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Requested beyond the known lag, because the donor has advanced since.
 const FETCH_SLACK_BYTES: u64 = 16 << 10;
+/// A timeline with a larger lag is busy, and its gap would fill memory while its fetch waited.
+const MAX_DEFERRED_LAG_BYTES: u64 = 64 << 10;
 /// A peer's first answers can predate the commit of the missing bytes.
 const ALARM_ANSWER_COUNT: u8 = 3;
 
@@ -103,14 +105,26 @@ impl Replica {
             .membership
             .iter_nodes()
             .filter(|&peer| peer != context.node && is_reachable(context, peer));
-        let Some(donor) = peers
-            .clone()
-            .nth(catch_up.donor_cursor % peers.count().max(1))
-        else {
+        let peer_count = peers.clone().count();
+        let Some(donor) = peers.clone().nth(catch_up.donor_cursor % peer_count.max(1)) else {
             catch_up.step = Step::Waiting { until: context.now };
             return;
         };
         let lag_bytes = known_lsn.max(catch_up.donor_end_lsn) - end_lsn;
+        // While both peers serve, nothing waits for this replica. A returning rack has 100,000 such
+        // replicas, whose fetches would take the processors from commits.
+        if self.reconciliation.is_none()
+            && self.backlog.is_none()
+            && peer_count >= 2
+            && end_lsn < self.witnessed.lsn
+            && lag_bytes < MAX_DEFERRED_LAG_BYTES
+        {
+            let Some(remaining_count) = context.deferrable_fetch_count.checked_sub(1) else {
+                catch_up.step = Step::Waiting { until: context.now };
+                return;
+            };
+            context.deferrable_fetch_count = remaining_count;
+        }
         let max_bytes = lag_bytes
             .saturating_add(FETCH_SLACK_BYTES)
             .min(MAX_CHUNK_BYTES as u64)
