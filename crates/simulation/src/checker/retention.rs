@@ -84,6 +84,9 @@ impl World {
     /// Checks that each term has one winner, which adopts one log.
     pub(crate) fn check_requests(&mut self, requests: &[Request]) {
         for Request { timeline, body } in requests {
+            if matches!(body, RequestBody::Append(append) if !append.data.is_empty()) {
+                self.coverage.count_path("writer.chunk_sent");
+            }
             if let RequestBody::Elected(elected) = body {
                 let (term, election) = (
                     elected.history.get_term(),

@@ -270,3 +270,16 @@ fn restored_replica_survives_a_late_delete_of_its_tail_object() {
         simulation.check_convergence();
     }
 }
+
+#[test]
+fn refused_writer_retries_with_one_chunk() {
+    let mut simulation = start_small_disks(16 * SEGMENT_BYTES);
+    simulation.impair_member_uploads(StoreFault::Refusal);
+    fill_disks(&mut simulation);
+    let previous_count = simulation.get_count("writer.chunk_sent");
+    simulation.run_seconds(10);
+    // The buffer has about 50 chunks, and each of 3 replicas gets a retry every 640 ms.
+    let chunk_count = simulation.get_count("writer.chunk_sent") - previous_count;
+    assert!((1..=3 * 16).contains(&chunk_count), "{chunk_count}");
+    simulation.check_recovery();
+}

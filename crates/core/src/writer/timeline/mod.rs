@@ -2,6 +2,7 @@
 
 mod election;
 mod refusals;
+mod window;
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::window::SendWindow;
 use super::{Context, WriterError, WriterEvent};
 use crate::catalog::TimelineSpec;
 use crate::protocol::{
@@ -42,6 +44,7 @@ struct Replica {
     is_suspended: bool,
     flush_lsn: Option<Lsn>,
     refusal: Option<Box<Refusal>>,
+    window: Option<Box<SendWindow>>,
 }
 
 #[derive(Clone, Debug)]
@@ -155,6 +158,10 @@ impl TimelineWriter {
                     candidacy,
                     history,
                 })));
+                if let Some(window) = &mut self.replicas[index].window {
+                    **window = SendWindow::default();
+                    return self.advance_window(context, index, node);
+                }
                 for (lsn, data) in &self.buffer {
                     send(self.build_append(*lsn, data.clone()));
                 }
@@ -213,6 +220,7 @@ impl TimelineWriter {
                 if self.is_current(flushed.term, flushed.membership_version) =>
             {
                 self.handle_flush(context, index, flushed.flush_lsn);
+                self.advance_window(context, index, node);
                 Ok(())
             }
             ReplyBody::Refused(refused) if refused.tag == RequestTag::Write(self.term) => {
@@ -299,7 +307,7 @@ impl TimelineWriter {
         }
         self.announced_lsn = self.commit_lsn;
         for (node, replica) in self.membership.iter_nodes().zip(&self.replicas) {
-            if !replica.is_suspended {
+            if !replica.is_suspended && (replica.window.is_none() || data.is_empty()) {
                 context
                     .links
                     .send_request(node, self.id, self.build_append(lsn, data.clone()));

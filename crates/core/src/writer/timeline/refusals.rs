@@ -25,6 +25,12 @@ impl TimelineWriter {
             _ => {
                 self.replicas[index].is_suspended = true;
                 self.replicas[index].refusal = Some(Box::new(refusal.clone()));
+                if matches!(
+                    refusal,
+                    Refusal::RetentionExceeded { .. } | Refusal::Unverified
+                ) {
+                    self.replicas[index].window.get_or_insert_default();
+                }
                 let delay = context.settings.min_retry_delay * (1 << self.retry_count.min(16));
                 self.set_timer(context, delay.min(context.settings.max_retry_delay));
                 if matches!(refusal, Refusal::RetentionExceeded { .. }) && !self.buffer.is_empty() {
