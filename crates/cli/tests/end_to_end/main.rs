@@ -9,6 +9,7 @@ mod bad_input;
 mod broker_bench;
 mod client_commands;
 mod cluster_up;
+mod compatibility;
 mod demo;
 mod deployment;
 mod environment;
