@@ -34,6 +34,8 @@ impl Replica {
         candidate: NodeId,
         request: LeaseRequest,
     ) {
+        // A draining node requests no lease, so such a heartbeat came from its previous process.
+        context.peers.track_peer(context.now, candidate).is_draining = false;
         let is_granted = self.decide_lease(context, candidate, request);
         let reply = LeaseReply {
             request_id: request.request_id,

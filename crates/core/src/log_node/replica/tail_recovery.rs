@@ -42,10 +42,12 @@ impl Replica {
             .writer_session
             .filter(|_| !is_fenced)
             .and_then(|session| context.sessions.get_session(session));
-        if session.is_some_and(|session| context.now - session.last_request_time < timeout) {
-            return absence.checked_sub(timeout * (BUSY_WRITER_TIMEOUT_FACTOR - 1));
-        }
-        Some(absence)
+        // The result grows from zero when the session falls silent, which keeps the candidates staggered.
+        let session_absence = session.map_or(Some(absence), |session| {
+            (context.now - session.last_request_time).checked_sub(timeout)
+        });
+        let busy_absence = absence.checked_sub(timeout * (BUSY_WRITER_TIMEOUT_FACTOR - 1));
+        session_absence.min(Some(absence)).max(busy_absence)
     }
 
     /// Stands for election if fetching has not settled the log. `peer` has just answered, so an
