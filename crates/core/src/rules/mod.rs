@@ -10,6 +10,6 @@ pub use acceptor::{Acceptor, StaleTerm};
 pub use lease::{HolderStatus, LeaseGrantor};
 pub use reconciliation::{Reconciliation, UnverifiedCause};
 pub use retention::{
-    compute_quiet_allowance, compute_reconciliation_room, compute_retention_allowance,
+    compute_quiet_allowance, compute_reconciliation_allowance, compute_retention_allowance,
     compute_trim_lsn,
 };

@@ -38,10 +38,10 @@ pub fn compute_quiet_allowance(
     budget_bytes: u64,
     timeline_count: u64,
 ) -> u64 {
-    let room_bytes = (budget_bytes / 16 * 14)
+    let available_bytes = (budget_bytes / 16 * 14)
         .saturating_sub(used_bytes)
         .saturating_sub(added_bytes.saturating_mul(7));
-    room_bytes.min(budget_bytes / 16) * 4 / timeline_count.max(16)
+    available_bytes.min(budget_bytes / 16) * 4 / timeline_count.max(16)
 }
 
 /// Returns how many more bytes a replica may fetch to be verified or to hold an adopted log.
@@ -50,14 +50,14 @@ pub fn compute_quiet_allowance(
 /// An uncommitted tail can be freed only once it is complete, so partial tails could deadlock a
 /// disk. Above half of the budget, where offloading begins, all `missing_tail_bytes` must fit.
 /// The replica that fetched last can then always finish.
-pub fn compute_reconciliation_room(
+pub fn compute_reconciliation_allowance(
     used_bytes: u64,
     budget_bytes: u64,
     missing_tail_bytes: u64,
 ) -> u64 {
-    let room_bytes = (budget_bytes / 16 * 15).saturating_sub(used_bytes);
-    if missing_tail_bytes < room_bytes {
-        room_bytes
+    let available_bytes = (budget_bytes / 16 * 15).saturating_sub(used_bytes);
+    if missing_tail_bytes < available_bytes {
+        available_bytes
     } else {
         (budget_bytes / 64 * 33).saturating_sub(used_bytes)
     }
@@ -69,9 +69,9 @@ mod tests {
 
     #[test]
     fn partial_tail_stops_just_above_the_offload_threshold() {
-        assert_eq!(compute_reconciliation_room(5000, 6400, 999), 1000);
-        assert_eq!(compute_reconciliation_room(5000, 6400, 1001), 0);
-        assert_eq!(compute_reconciliation_room(3000, 6400, 4000), 300);
+        assert_eq!(compute_reconciliation_allowance(5000, 6400, 999), 1000);
+        assert_eq!(compute_reconciliation_allowance(5000, 6400, 1001), 0);
+        assert_eq!(compute_reconciliation_allowance(3000, 6400, 4000), 300);
     }
 
     #[test]
@@ -95,7 +95,7 @@ mod tests {
     }
 
     #[test]
-    fn a_growing_timeline_stops_while_a_quiet_one_has_room() {
+    fn a_growing_timeline_stops_while_a_quiet_one_continues() {
         let budget = 1600;
         let retained = (0..budget)
             .find(|&bytes| bytes >= compute_retention_allowance(bytes, budget))

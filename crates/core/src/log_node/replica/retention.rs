@@ -9,7 +9,7 @@ use crate::log_node::context::Context;
 use crate::log_node::metadata::TailExtent;
 use crate::protocol::{Refusal, TrimBlocker};
 use crate::rules::{
-    compute_quiet_allowance, compute_reconciliation_room, compute_retention_allowance,
+    compute_quiet_allowance, compute_reconciliation_allowance, compute_retention_allowance,
     compute_trim_lsn,
 };
 use crate::storage::WriteOperation;
@@ -157,7 +157,7 @@ impl Replica {
         // Below its target, the replica may be what prevents the commit or upload that frees space.
         let missing_bytes = self.get_missing_tail_bytes();
         if !self.is_verified() || missing_bytes > 0 {
-            let available_bytes = compute_reconciliation_room(
+            let available_bytes = compute_reconciliation_allowance(
                 used_bytes,
                 context.disk_usage.budget_bytes,
                 missing_bytes.saturating_sub(added_bytes),
