@@ -57,3 +57,8 @@ it works without a broker. Between heartbeats each consumer assumes that all oth
 
 Streams do not move back. A returning node gets streams only from later failovers and new timelines, and
 after a restart of the whole fleet the first nodes to return keep more than their share.
+
+## Removed options
+
+Immediate handover and most-advanced selection are removed. `971f5c7` is the last commit that has them, as
+`source_handover` and `source_selection`. Adaptive detection remains as `source_detection`, off by default.

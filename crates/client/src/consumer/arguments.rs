@@ -2,21 +2,15 @@
 
 use std::time::Duration;
 
-use serde::de::{DeserializeOwned, IntoDeserializer, value};
-use walbroker_core::consumer::{ConsumerSettings, Detection, Handover, Selection};
+use serde::de::{Deserialize, IntoDeserializer, value};
+use walbroker_core::consumer::{ConsumerSettings, Detection};
 
 /// The failover flags of a program that embeds a [`super::LogConsumer`].
 #[derive(Clone, Debug, clap::Args)]
 pub struct ConsumerArguments {
     /// How the suspicion timeout is set: fixed or adaptive
-    #[arg(long, default_value = "fixed", value_parser = parse_policy::<Detection>)]
+    #[arg(long, default_value = "fixed", value_parser = parse_detection)]
     source_detection: Detection,
-    /// When a stream leaves a suspected source: immediate or hedged
-    #[arg(long, default_value = "hedged", value_parser = parse_policy::<Handover>)]
-    source_handover: Handover,
-    /// How a source is chosen: load_weighted or most_advanced
-    #[arg(long, default_value = "load_weighted", value_parser = parse_policy::<Selection>)]
-    source_selection: Selection,
     /// Idle time after which a log node sends a heartbeat
     #[arg(long, value_name = "DURATION", default_value_t = ConsumerSettings::default().heartbeat_interval.into())]
     source_heartbeat_interval: humantime::Duration,
@@ -36,8 +30,6 @@ impl ConsumerArguments {
     pub fn to_settings(&self) -> ConsumerSettings {
         ConsumerSettings {
             detection: self.source_detection,
-            handover: self.source_handover,
-            selection: self.source_selection,
             heartbeat_interval: Duration::from(self.source_heartbeat_interval),
             suspicion_timeout: Duration::from(self.source_suspicion_timeout),
             failure_timeout: Duration::from(self.source_failure_timeout),
@@ -47,6 +39,6 @@ impl ConsumerArguments {
     }
 }
 
-fn parse_policy<T: DeserializeOwned>(text: &str) -> Result<T, value::Error> {
-    T::deserialize(text.into_deserializer())
+fn parse_detection(text: &str) -> Result<Detection, value::Error> {
+    Detection::deserialize(text.into_deserializer())
 }

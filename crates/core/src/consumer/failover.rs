@@ -10,7 +10,7 @@ use super::context::{Context, Lease};
 use super::detector::LinkStatus;
 use super::lag::{LagProbe, LagStatus};
 use super::stream::{Replica, Stream, StreamState};
-use super::{ChangeReason, ConsumerEvent, Handover, Selection};
+use super::{ChangeReason, ConsumerEvent};
 use crate::NodeId;
 use crate::protocol::{RequestBody, Subscribe};
 
@@ -143,11 +143,13 @@ impl Stream {
     }
 
     /// Returns whether `candidate` replaces the source although it has delivered nothing new.
+    ///
+    /// A source that is only suspected stays until the candidate delivers new bytes first, so a
+    /// false suspicion moves only the timelines whose delivery was delayed.
     fn is_promotable(&self, context: &Context, candidate: &Lease) -> bool {
         let needs_new_data = self.source.is_some_and(|source| {
             let is_suspected = context.detector.get_status(source.node) == LinkStatus::Suspected;
-            self.change_reason == ChangeReason::Lagging
-                || (is_suspected && context.settings.handover == Handover::Hedged)
+            self.change_reason == ChangeReason::Lagging || is_suspected
         });
         !needs_new_data
             && candidate.term == Some(self.term)
@@ -199,10 +201,7 @@ impl Stream {
                 self.change_reason,
                 ChangeReason::StaleTerm | ChangeReason::Resumed
             ) && self.last_source_node == Some(replica.node);
-            let cost = match context.settings.selection {
-                Selection::LoadWeighted => context.loads.compute_cost(self.timeline, replica.node),
-                Selection::MostAdvanced => -(replica.commit_lsn.unwrap_or_default().0 as f64),
-            };
+            let cost = context.loads.compute_cost(self.timeline, replica.node);
             (
                 (context.loads.is_draining(replica.node), !is_resubscription),
                 cost,

@@ -22,7 +22,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::context::Context;
 use self::detector::LinkStatus;
 pub use self::output::{ChangeReason, Chunk, ConsumerEvent};
-pub use self::settings::{ConsumerSettings, ConsumerSettingsError, Detection, Handover, Selection};
+pub use self::settings::{ConsumerSettings, ConsumerSettingsError, Detection};
 use self::stream::Stream;
 use crate::catalog::TimelineSpec;
 use crate::links::{LinkEvent, Links};

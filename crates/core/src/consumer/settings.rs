@@ -13,30 +13,12 @@ pub enum Detection {
     Fixed,
     /// For 1.5 times the longest recent silence from which any link recovered, within
     /// [`ConsumerSettings::suspicion_timeout`] and [`ConsumerSettings::failure_timeout`].
+    ///
+    /// It avoids most of the source changes that repeated short pauses cause. It is off by default,
+    /// because a real failure within 30 s of a pause then stalls delivery for up to
+    /// `failure_timeout`. Turn it on where log nodes pause often, and source changes cost more than
+    /// that stall. `journal/source-failover.md` has the measurements.
     Adaptive,
-}
-
-/// When a stream leaves a suspected source.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Handover {
-    /// As soon as another replica confirms the subscription.
-    Immediate,
-    /// When a second stream delivers new bytes first, or at [`ConsumerSettings::failure_timeout`].
-    /// A false suspicion then moves only the timelines whose delivery was delayed.
-    #[default]
-    Hedged,
-}
-
-/// How a source is chosen among the eligible replicas.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Selection {
-    /// By rendezvous hash, weighted against nodes with many streams.
-    #[default]
-    LoadWeighted,
-    /// By the highest reported `commit_lsn`.
-    MostAdvanced,
 }
 
 /// The policies and timeouts of a [`super::Consumer`].
@@ -44,8 +26,6 @@ pub enum Selection {
 #[serde(default, deny_unknown_fields)]
 pub struct ConsumerSettings {
     pub detection: Detection,
-    pub handover: Handover,
-    pub selection: Selection,
     /// The idle time after which a log node sends a heartbeat.
     pub heartbeat_interval: Duration,
     /// The silence after which a link's streams subscribe to other replicas.
@@ -66,8 +46,6 @@ impl Default for ConsumerSettings {
     fn default() -> Self {
         Self {
             detection: Detection::default(),
-            handover: Handover::default(),
-            selection: Selection::default(),
             heartbeat_interval: Duration::from_millis(100),
             suspicion_timeout: Duration::from_millis(300),
             failure_timeout: Duration::from_secs(1),

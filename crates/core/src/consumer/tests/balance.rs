@@ -4,14 +4,8 @@ const RACK_SIZE: u32 = 3;
 const TIMELINE_COUNT: u32 = 2400;
 
 /// Creates 4 racks and 10 consumers. The first node of each rack has twice the replicas of another.
-fn create_fleet(selection: Selection) -> Fixture {
-    let mut fixture = Fixture::new(
-        ConsumerSettings {
-            selection,
-            ..ConsumerSettings::default()
-        },
-        10,
-    );
+fn create_fleet() -> Fixture {
+    let mut fixture = Fixture::new(ConsumerSettings::default(), 10);
     for index in 0..TIMELINE_COUNT {
         let timeline = TimelineId::from(u128::from(index));
         let members = [0, 1, 2].map(|offset| {
@@ -32,27 +26,22 @@ fn compute_load_ratio(fixture: &Fixture) -> f64 {
 
 #[test]
 fn streams_of_a_lost_rack_spread_evenly_despite_skewed_placement() {
-    for (selection, is_balanced) in [
-        (Selection::LoadWeighted, true),
-        (Selection::MostAdvanced, false),
-    ] {
-        let mut fixture = create_fleet(selection);
-        fixture.run_millis(200);
-        for node in 0..RACK_SIZE {
-            fixture.get_node(NodeId(node)).is_silent = true;
-        }
-        fixture.commit_bytes(1);
-        fixture.run_millis(300);
-        assert!(fixture.applied_lsns.values().all(|&lsn| lsn == Lsn(1)));
-        let load_ratio = compute_load_ratio(&fixture);
-        println!("{selection:?}: load_ratio {load_ratio:.3}");
-        assert_eq!(load_ratio <= 1.25, is_balanced);
+    let mut fixture = create_fleet();
+    fixture.run_millis(200);
+    for node in 0..RACK_SIZE {
+        fixture.get_node(NodeId(node)).is_silent = true;
     }
+    fixture.commit_bytes(1);
+    fixture.run_millis(300);
+    assert!(fixture.applied_lsns.values().all(|&lsn| lsn == Lsn(1)));
+    let load_ratio = compute_load_ratio(&fixture);
+    println!("load_ratio {load_ratio:.3}");
+    assert!(load_ratio <= 1.25);
 }
 
 #[test]
 fn first_node_to_create_the_timelines_does_not_get_all_their_streams() {
-    let mut fixture = create_fleet(Selection::LoadWeighted);
+    let mut fixture = create_fleet();
     for refusal in [Some(Refusal::UnknownTimeline), None] {
         for node in 1..4 * RACK_SIZE {
             fixture.get_node(NodeId(node)).refusal = refusal.clone();

@@ -37,10 +37,10 @@ fn adaptive_detection_tolerates_a_repeated_delay() {
     for (detection, expected_count) in [(Detection::Fixed, 1), (Detection::Adaptive, 0)] {
         let (mut fixture, source, others) = start_stream_with(ConsumerSettings {
             detection,
-            handover: Handover::Immediate,
             ..ConsumerSettings::default()
         });
         silence_node(&mut fixture, others[0], 400);
+        fixture.commit_bytes(100);
         silence_node(&mut fixture, source, 400);
         assert_eq!(fixture.get_move_reasons().len(), expected_count);
     }
