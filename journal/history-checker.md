@@ -51,6 +51,15 @@ None lost a record or returned a wrong byte. Six failed:
 An overloaded run also reported lost records that were only late, because the checker took the replicas' highest commit
 LSN for the end of the log. Such a run now fails as `not_converged`.
 
+## Independent review of the corrections
+
+| Correction | Verdict |
+|---|---|
+| A store delay lasts until its last PUT (seed 2) | As strict. The rule is removed first, and the fault is extended only by the injected delay. |
+| An append between an opening and its fencing (seed 18) | As strict. The record stays outstanding and fails with the next event's cause. Fencing is still allowed only after a writer fault, and without an event the run fails. |
+| A late replica is `not_converged` (`1f1a8bb`) | As strict. The run still fails, and a log that ends below an acknowledgement is still `record_lost`. |
+| A pause excuses an upload under a superseded epoch (`170db03`) | Too weak: it excused such an upload at any later time. The exception now ends 3 s after the node serves again. |
+
 ## Cost
 
 Single runs of a release build, on a 32-core machine that other work was overloading.

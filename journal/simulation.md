@@ -44,20 +44,59 @@ Two checks were wrong and were corrected. One demanded that a report's `flush_ls
 although the report's own atomic batch may truncate or delete it afterwards. The other forbade reads from a
 reconciled replica until its verification was durable, which only votes and acknowledgements need.
 
-## Result of 100,000 seeds
+An independent review found both corrections too weak, and tightened them:
 
-`cargo run --profile simulation --example simulate -- --seed-count 100000 --thread-count 10` at `21c0b22`
-took 254 s. The passing seeds cover 35 simulated days, 18.8 million commits, 313,000 lost disks, 209,000
-finished moves, 91,000 lease takeovers and 37,000 tail recoveries.
+- The exception for a truncated report lasted until the disk's next write, and skipped the check of
+  `commit_lsn`. It now covers only the reports that waited for that batch, and the commit is always checked.
+- The check of reads had been removed, not replaced. A lost replica that serves a byte must now have its
+  verification in the batch in flight or the next one. Serving while unverified fails over 200 of the tests' seeds.
 
-**18 seeds fail.** The checks are unchanged for them, and they are not among the tests.
+## Rare failures
 
-| Seeds | Failure | Condition |
+Of seeds 0 to 99,999, 18 failed at `21c0b22`, and seed 42759 had failed at `89ce6bc`. New seeds then found the
+last three rows. Every seed in the table is now a test.
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 12289 | A verified replica has a hole | A wiped node's DELETE of a tail object landed after the old disk was restored and had listed it | Extents are copied to the new generation before verification. If the object is missing, the log is fetched from peers. |
+| 15, such as 5540 | No convergence on a full disk | Several replicas each fetched part of an uncommitted tail, which cannot be freed. A verified replica had no reserve for adoption. | Above half of the budget a tail is fetched only if all of it fits. Adoption may use the reserve. |
+| 30407 | A segment waits over 30 s | The quorum needed a replica whose stall timeout had started late | A new replica, and a holder that cannot confirm its lease, accept the candidate's judgement. |
+| 52455 | The same | Each joining replica presumed a 3.3 s grant, and moves were more frequent than that | It presumes only the grants that its peers report. |
+| 42759 | Delivery takes over 10 s | A slow rival's election restarted the tail recovery timeout | A client's election does not postpone an existing tail, and a fenced writer gets no longer timeout. |
+| 195103 | A segment waits over 30 s | A slow holder kept advancing while its backlog grew | The stall timeout restarts only when all segments that were waiting are stored. |
+| 310563 | Delivery takes over 10 s | A busy session fell silent, every replica's stagger had already passed, and the vote split | The stagger counts from the silence. |
+| 355069 | Two upload leases overlap | A late heartbeat of a drained process released the lease of its successor | A lease request clears the draining flag. |
+
+Undoing the fixes for 12289, 42759 and 195103 fails a handwritten test for each. The other fixes rest on their
+seeds, whose schedules shift with the code.
+
+Two cheaper fixes for 12289 were rejected. Healing at the next listing leaves a replica with a hole verified
+until then. Discarding the log when a generation was skipped loses data after two fleet-wide power losses in
+quick succession. The copy has a cost, which is not measured: after a reboot, a node rewrites all its offloaded
+bytes, and the replicas that have any stay unverified until theirs are stored.
+
+For 195103, the stricter timeout is suspended after an outage or a lease move until the backlog is empty.
+Otherwise a backlog that any holder needs over 10 s for would move the lease repeatedly.
+
+## Results
+
+`cargo run --profile simulation --example simulate -- --first-seed FIRST --seed-count COUNT --thread-count 16`
+
+| Commit | Seeds | Failures |
 |---|---|---|
-| 15, such as 5540 and 12264 | A timeline does not converge | A node is full, and the uncommitted bytes of its timelines exceed 1/8 of its budget. Such bytes can be neither uploaded nor offloaded, so a replica has no room for the log that it must adopt. The traced cases have 4 KiB disks and 2 KiB in flight per timeline. |
-| 30407, 52455 | A segment is not stored within 30 s | One timeline's membership changes 45 and 16 times within 45 s, while one log node is faulty. Each change cancels lease rounds, and each new replica first waits out a presumed grant. |
-| 12289 | One replica has a hole in checkpointed bytes | A node is wiped, sends a DELETE for an old tail object, and is restored from a snapshot before that DELETE lands. The other replicas are unaffected. |
+| `21c0b22` | 0 to 99,999 | 18 |
+| Between these two | 0 to 99,999, then 100,000 to 259,999 | 52455, then 195103 |
+| `9b58ee1` | 0 to 99,999 and 300,000 to 399,999 | 17672, 310563, 355069 |
+| `58c11b2` | 0 to 99,999 | **10400, 21995** |
+| `58c11b2` | 400,000 to 649,999 | None |
 
-An earlier run of 100,000 seeds, at `89ce6bc`, showed one more case (seed 42759). A new writer with seconds
-of link delay fenced the old one before it announced its last commit, and its slow election held off tail
-recovery for more than 10 s.
+**Two failures remain.** The checks are unchanged for them, and they are not among the tests. Neither loses or
+alters a byte.
+
+| Seed | Failure | Condition |
+|---|---|---|
+| 10400 | Two timelines do not converge | Each has an uncommitted tail of half a 4 KiB disk. Every node holds one tail and has no room for the other, which a joint quorum needs. The fetch rule prevents a deadlock on one disk, but not across disks. Seed 17672 was the same, and passes now only because its schedule shifted. A fix needs a limit on uncommitted bytes that follows from the peers' budgets. |
+| 21995 | Delivery takes over 10 s | The writer has 4 s of delay and one replica is faulty. The other two split the tail recovery vote twice, and each retry waits out the 3 s election timeout and the busy writer's timeout. An immediate retry by the higher-ranked candidate is untried. |
+
+The fix for 355069 leaves a narrower race: the late heartbeat can arrive after the lease request. The result is a
+duplicate upload. Closing it needs the sender's incarnation in the heartbeat.
