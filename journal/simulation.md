@@ -87,16 +87,19 @@ Otherwise a backlog that any holder needs over 10 s for would move the lease rep
 | `21c0b22` | 0 to 99,999 | 18 |
 | Between these two | 0 to 99,999, then 100,000 to 259,999 | 52455, then 195103 |
 | `9b58ee1` | 0 to 99,999 and 300,000 to 399,999 | 17672, 310563, 355069 |
-| `58c11b2` | 0 to 99,999 | **10400, 21995** |
+| `58c11b2` | 0 to 99,999 | 10400, 21995 |
 | `58c11b2` | 400,000 to 649,999 | None |
+| With a recovery term per replica | 0 to 99,999 | **10400** |
 
-**Two failures remain.** The checks are unchanged for them, and they are not among the tests. Neither loses or
+In seed 21995, two replicas split the tail recovery vote twice, and delivery took over 10 s. Each replica now adds its
+rank to the term for which it stands.
+
+**One failure remains.** The checks are unchanged for it, and it is not among the tests. It neither loses nor
 alters a byte.
 
 | Seed | Failure | Condition |
 |---|---|---|
 | 10400 | Two timelines do not converge | Each has an uncommitted tail of half a 4 KiB disk. Every node holds one tail and has no room for the other, which a joint quorum needs. The fetch rule prevents a deadlock on one disk, but not across disks. Seed 17672 was the same, and passes now only because its schedule shifted. A fix needs a limit on uncommitted bytes that follows from the peers' budgets. |
-| 21995 | Delivery takes over 10 s | The writer has 4 s of delay and one replica is faulty. The other two split the tail recovery vote twice, and each retry waits out the 3 s election timeout and the busy writer's timeout. An immediate retry by the higher-ranked candidate is untried. |
 
 The fix for 355069 leaves a narrower race: the late heartbeat can arrive after the lease request. The result is a
 duplicate upload. Closing it needs the sender's incarnation in the heartbeat.

@@ -78,6 +78,8 @@ impl Replica {
                 .term
                 .max(peer.promise.term)
                 .max(self.witnessed.term);
+            // Replicas that stand at once choose different terms, so they cannot split the vote.
+            let known_term = Term(known_term.0.saturating_add(rank.into()));
             let writer = WriterId(context.allocate_id());
             context.writer.open_timeline_after(
                 context.now,
