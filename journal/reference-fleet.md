@@ -1,15 +1,76 @@
 # The reference fleet on one machine
 
-Every run used a release build on a 32-vCPU virtual machine that ran nothing else. None had a violation. Times are in ms.
+All 21 runs used `walbroker scenario run` of a release build, on a 32-vCPU virtual machine that ran nothing else. None had
+a violation, and every offered record was acknowledged. Each table is one machine. The hosts had other tenants: "wait" is
+the total time for which the vCPUs waited for the host. Delivery is measured outside faults.
 
-| Commit | Scenario | Stall p99 / max | Delivery p99 | Commit p99 outside / in faults |
-|---|---|---|---|---|
-| b3ba4ca | `source-loss` | 375 / 516 | 34 | 83 / 360 |
-| b3ba4ca | `source-loss` | 311 / 340 | 20 | 40 / 266 |
-| b3ba4ca | `source-loss` | 315 / 358 | 22 | 49 / 356 |
-| b3ba4ca | `source-loss-broker-down` | 309 / 336 | 21 | 43 / 194 |
-| b3ba4ca | `source-loss-broker-down` | 311 / 338 | 22 | 49 / 141 |
-| b3ba4ca | `source-loss-broker-down` | 309 / 342 | 22 | 48 / 136 |
-| 26d9b5e | `rack-bounce` | 301 / 524 | 70 | 181 / 913 |
-| 26d9b5e | `broker-restart` | | 49 | 126 / 81 |
-| 26d9b5e | `rack-outage` | 222 / 305 | 22 | 51 / 176 |
+## Runs
+
+At `b3ba4ca`:
+
+| Scenario | Stall p99 / max, ms | Delivery p50 / p99, ms | Commit p99 outside / in faults, ms | Load ratio | Catch-up, s | Wait, s |
+|---|---|---|---|---|---|---|
+| `source-loss` | 375 / 516 | 12 / 34 | 83 / 360 | 1.03 | 2.3 | 20 |
+| `source-loss` | 311 / 340 | 10 / 20 | 40 / 266 | 1.13 | 1.5 | 1 |
+| `source-loss` | 315 / 358 | 10 / 22 | 49 / 356 | 1.02 | 1.4 | 1 |
+| `source-loss-broker-down` | 309 / 336 | 10 / 21 | 43 / 194 | 1.04 | 1.5 | 2 |
+| `source-loss-broker-down` | 311 / 338 | 10 / 22 | 49 / 141 | 1.04 | 1.3 | 1 |
+| `source-loss-broker-down` | 309 / 342 | 10 / 22 | 48 / 136 | 1.12 | 1.4 | 2 |
+
+At `26d9b5e`. The last four rows are `source-loss`, and the three policy runs have `duration=33s`:
+
+| Scenario | Stall p99 / max, ms | Delivery p50 / p99, ms | Commit p99 outside / in faults, ms | Load ratio | Catch-up, s | Wait, s |
+|---|---|---|---|---|---|---|
+| `rack-bounce` | 301 / 524 | 16 / 70 | 181 / 913 | 1.13 | 16.2 | 277 |
+| `broker-restart` | | 10 / 49 | 126 / 81 | | | 5 |
+| `rack-outage` | 222 / 305 | 10 / 22 | 51 / 176 | 1.07 | 3.3 | 3 |
+| `page-server-loss` | max 5,702 | 10 / 21 | 45 / 483 | | | 12 |
+| `fleet.tls=true` | 502 / 766 | 13 / 45 | 118 / 762 | 1.04 | 2.3 | 7 |
+| `source_selection=most_advanced` | 426 / 532 | 10 / 22 | 50 / 496 | 1.03 | 1.5 | 1 |
+| `source_detection=adaptive` | 322 / 451 | 9 / 21 | 50 / 428 | 1.10 | 1.5 | 1 |
+| `source_handover=immediate` | 322 / 479 | 9 / 17 | 31 / 410 | 1.04 | 1.8 | 0 |
+
+At `58c11b2`, except for the baseline:
+
+| Scenario | Stall p99 / max, ms | Delivery p50 / p99, ms | Commit p99 outside / in faults, ms | Load ratio | Catch-up, s | Wait, s |
+|---|---|---|---|---|---|---|
+| `source-loss` | 326 / 371 | 15 / 61 | 163 / 369 | 1.04 | 7.9 | 107 |
+| `source-loss` (plotted) | 313 / 344 | 10 / 25 | 59 / 131 | 1.03 | 7.5 | 1 |
+| `source-loss` | 315 / 342 | 12 / 46 | 121 / 126 | 1.04 | 7.6 | 10 |
+| `rack-outage` | 250 / 453 | 11 / 33 | 81 / 208 | 1.03 | 9.9 | 19 |
+| `rack-bounce` | 240 / 324 | 10 / 21 | 42 / 93 | 1.04 | 47.3 | 3 |
+| `rolling-restart` | 29,491 / 40,632 | 9 / 19 | 39 / 186 | 1.48 | 9.9 | 4 |
+| `source-loss` at the baseline, `a462095` | 334 / 385 | 26 / 63 | 144 / 494 | 1.02 | 1.5 | 3 |
+
+## Against the baseline
+
+The [baseline](baseline.md) already met the stall target, and the stall has not changed. Median commit latency fell from
+71 ms to between 23 and 44 ms, and median delivery delay from 26 ms to between 10 and 15 ms. The baseline ran once, with
+its own scenario file: the same load from 6 writer processes instead of 10, and no `batch_interval` setting. The gain
+therefore combines code and configuration.
+
+## Pacing catch-up
+
+The worst commit latency came when the rack returned. `7af4db4` paces the catch-up of quiet timelines. Commit p99 in the
+`source-loss` fault fell from 266 and 356 ms to 126 and 131 ms, leaving out each set's run with the most host contention
+(360 and 369 ms). `rack-outage` showed no gain: 176 ms before and 208 ms after. Other commits lie between these runs.
+
+The price is a longer time with two current replicas. Catch-up rose from 1.5 to 7.6 s after the pause, and from 3.3 to
+9.9 s after the outage. In `rack-bounce` it took 47 s, so some replica stayed behind through several bounces.
+
+## Policies
+
+One run each does not separate adaptive detection or immediate handover from the defaults. Most-advanced selection had
+a stall p99 about 100 ms higher, and balanced as well on this even placement. The shortened runs end with the fault's
+recovery time, so their lack of source changes outside faults is not comparable with the 4 to 13 of the full runs.
+[Source failover](source-failover.md) has the experiments that chose the defaults.
+
+## Open problems
+
+- `rolling-restart` stalled streams for up to 40.6 s and failed 142 reads. Upload lag reached 29 s and PUT amplification
+  1.23. It restarts a rack every 10 s, about as long as paced catch-up takes, and a page server every second. Neither has
+  been isolated as the cause.
+- Up to 6 leases moved after a rack's return in the other rack scenarios, of 468 or more changes in each run.
+- Fifteen restarted log nodes took 2.0 to 2.7 s to serve, and 6.9 s in the run with the most host contention.
+- The broker's view rebuild took 1.3 to 1.9 s inside this fleet, and 6.8 s in `rolling-restart`, against 0.9 s alone.
+- Log node memory rose by 5% to 23% between the second and last quarter of a run. No run had more than 95 s of load.
