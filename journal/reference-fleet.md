@@ -74,3 +74,12 @@ recovery time, so their lack of source changes outside faults is not comparable 
 - Fifteen restarted log nodes took 2.0 to 2.7 s to serve, and 6.9 s in the run with the most host contention.
 - The broker's view rebuild took 1.3 to 1.9 s inside this fleet, and 6.8 s in `rolling-restart`, against 0.9 s alone.
 - Log node memory rose by 5% to 23% between the second and last quarter of a run. No run had more than 95 s of load.
+
+## The rolling restart stall
+
+A 32 s form at `35d2064` restarted two racks, and 12 page servers one second apart. It stalled streams for 8.9 s with no
+violation, at 3% to 5% idle CPU. The long stalls line up with page servers and not with log nodes. Four of them logged
+"moving shards", reached their 6 s drain timeout and exited. The two that were traced then took 8 s to register again,
+which is also a catalog commit. Why those commits were slow is not established: contention on the chain, a snapshot
+write and CPU starvation are all candidates. The scenario also starts each restart without waiting for the previous
+one. It now expects a worst stall of 500 ms, so it fails until this is fixed.
