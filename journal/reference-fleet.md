@@ -83,3 +83,14 @@ violation, at 3% to 5% idle CPU. The long stalls line up with page servers and n
 which is also a catalog commit. Why those commits were slow is not established: contention on the chain, a snapshot
 write and CPU starvation are all candidates. The scenario also starts each restart without waiting for the previous
 one. It now expects a worst stall of 500 ms, so it fails until this is fixed.
+
+## `source-loss` on a second machine
+
+Three runs at `96c81b3` on another 32-vCPU machine, which has a slower disk, had no violation. Delays outside the fault
+were higher than in any run above. The machine and the commit both differ, so the cause is not isolated.
+
+| Stall p99 / max, ms | Delivery p99, ms | Commit p99 outside / in the fault, ms |
+|---|---|---|
+| 328 / 365 | 82 | 207 / 214 |
+| 328 / 440 | 104 | 270 / 293 |
+| 328 / 379 | 108 | 281 / 420 |
