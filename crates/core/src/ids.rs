@@ -172,6 +172,8 @@ macro_rules! define_wide_id {
 }
 
 define_wide_id! {
+    /// One catalog batch, and through its predecessors one history. Its author chooses it at random.
+    BatchId;
     /// A timeline. Ids are never reused.
     TimelineId;
     /// A cluster, chosen at random when its catalog is created.

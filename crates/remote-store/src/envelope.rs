@@ -28,6 +28,15 @@ impl Envelope {
         key: &str,
         encoded: &'a [u8],
     ) -> Result<T, StoreError> {
+        Ok(self.decode_prefix(key, encoded)?.0)
+    }
+
+    /// Decodes the start of the body, and also returns the remaining bytes.
+    pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(
+        self,
+        key: &str,
+        encoded: &'a [u8],
+    ) -> Result<(T, &'a [u8]), StoreError> {
         let (content, _) = encoded
             .split_last_chunk()
             .filter(|(content, checksum)| xxh3_64(content) == u64::from_le_bytes(**checksum))
@@ -44,6 +53,6 @@ impl Envelope {
                 supported: self.version,
             });
         }
-        postcard::from_bytes(body).map_err(|error| StoreError::from_corruption(key, error))
+        postcard::take_from_bytes(body).map_err(|error| StoreError::from_corruption(key, error))
     }
 }

@@ -14,7 +14,8 @@ pub const SEGMENTS_PREFIX: &str = "segments/";
 /// The prefix of offloaded incomplete segments.
 pub const TAILS_PREFIX: &str = "tails/";
 
-pub(crate) const SNAPSHOTS_PREFIX: &str = "catalog/snapshots/";
+/// Version 0.2.0 writes snapshots without the batch extension to `catalog/snapshots/`.
+pub(crate) const SNAPSHOTS_PREFIX: &str = "catalog/snapshots-v2/";
 
 pub(crate) fn format_batch_key(version: CatalogVersion) -> String {
     format!("{CATALOG_PREFIX}batches/{version:020}")

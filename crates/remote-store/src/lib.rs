@@ -36,7 +36,9 @@ mod store;
 mod tail_deletion;
 mod tails;
 
-pub use catalog::{CatalogClient, MAX_CHANGES_PER_COMMIT, initialize_cluster};
+pub use catalog::{
+    CatalogClient, MAX_CHANGES_PER_COMMIT, decode_batch, encode_batch, initialize_cluster,
+};
 pub use error::StoreError;
 pub use retry::retry_transient;
 pub use settings::{StoreCredentials, StoreSettings};

@@ -223,7 +223,7 @@ impl TimelineModel {
 async fn force_catalog_snapshot(client: &Client, directory: &Path) {
     let catalog = client.get_catalog_client();
     for id in (1000u128..).map(TimelineId::from) {
-        if !list_files(directory.join("store/catalog/snapshots")).is_empty() {
+        if !list_files(directory.join("store/catalog/snapshots-v2")).is_empty() {
             return;
         }
         catalog

@@ -4,8 +4,8 @@ use imbl::{ordmap, ordset};
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use super::{Catalog, CatalogScope, NodeSpec, ShardSpec, TimelineSpec};
-use crate::{CatalogVersion, ClusterId, ShardId, TimelineId};
+use super::{Catalog, CatalogScope, ExtensionChanges, NodeSpec, ShardSpec, TimelineSpec};
+use crate::{BatchId, CatalogVersion, ClusterId, ShardId, TimelineId};
 
 /// The entries that changed from `base_version` to `version`. A snapshot is a batch whose
 /// `base_version` is 0.
@@ -19,6 +19,24 @@ pub struct Batch {
     pub timelines: Vec<TimelineSpec>,
     /// The timelines that left the scope. Under [`CatalogScope::All`] these are tombstones.
     pub removed_timelines: Vec<TimelineId>,
+    /// The id of the chain's batch at `version`. The author sets it in a planned batch.
+    #[serde(skip)]
+    pub id: Option<BatchId>,
+    #[serde(skip)]
+    pub extension: BatchExtension,
+}
+
+/// What is stored after the body of a [`Batch`], where version 0.2.0 ignores it. A batch of that
+/// version has the default value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchExtension {
+    /// The id of the chain's batch at `base_version`.
+    pub predecessor: Option<BatchId>,
+    /// Whether `removed_timelines` may name timelines that still exist outside the scope.
+    pub is_scoped: bool,
+    /// The commit requests that the batch completes, so that a repeated request is recognized.
+    pub request_ids: Vec<u128>,
+    pub changes: ExtensionChanges,
 }
 
 impl Batch {
@@ -28,6 +46,7 @@ impl Batch {
             && self.shards.is_empty()
             && self.timelines.is_empty()
             && self.removed_timelines.is_empty()
+            && self.extension.changes == ExtensionChanges::default()
     }
 }
 
@@ -46,6 +65,8 @@ pub enum BatchError {
         base_version: CatalogVersion,
         version: CatalogVersion,
     },
+    #[error("the catalog batch follows another batch {0} than the one that this process applied")]
+    Fork(CatalogVersion),
     /// The caller applies a snapshot and the later batches to an empty catalog instead.
     #[error("the node gained shard {0}, whose timelines are outside its catalog scope")]
     ShardGained(ShardId),
@@ -60,6 +81,13 @@ impl Catalog {
             version: self.version,
             nodes: collect_new_values(&previous.nodes, &self.nodes),
             shards: collect_new_values(&previous.shards, &self.shards),
+            id: self.batch_id,
+            extension: BatchExtension {
+                predecessor: previous.batch_id,
+                is_scoped: matches!(self.scope, CatalogScope::Node(_)),
+                request_ids: Vec::new(),
+                changes: self.extension.compute_changes(&previous.extension),
+            },
             ..Batch::default()
         };
         for (timeline, spec) in self.iter_timeline_changes(previous) {
@@ -88,6 +116,9 @@ impl Catalog {
         // The final shard owners decide the scope, so they precede the timelines of every batch.
         for batch in batches {
             next.check_continuity(batch)?;
+            // A batch cannot supply the extension entries that a cache of version 0.2.0 lacks.
+            let is_complete = next.batch_id.is_some() || next.version == CatalogVersion(0);
+            next.batch_id = batch.id.filter(|_| is_complete);
             next.version = batch.version;
             next.nodes
                 .extend(batch.nodes.iter().map(|node| (node.id, node.clone())));
@@ -99,8 +130,13 @@ impl Catalog {
             for spec in &batch.timelines {
                 next.put_timeline(*spec);
             }
-            for timeline in &batch.removed_timelines {
-                next.put_tombstone(*timeline);
+            next.extension.apply_changes(&batch.extension.changes);
+            for &timeline in &batch.removed_timelines {
+                if batch.extension.is_scoped {
+                    next.remove_timeline(timeline);
+                } else {
+                    next.put_tombstone(timeline);
+                }
             }
         }
         *self = next;
@@ -120,7 +156,12 @@ impl Catalog {
                 version: self.version,
             });
         }
-        Ok(())
+        match (batch.extension.predecessor, self.batch_id) {
+            (Some(expected), Some(actual)) if expected != actual => {
+                Err(BatchError::Fork(self.version))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Removes the timelines of the shards that the scope's node has lost since `previous`.

@@ -26,6 +26,7 @@
 mod batch;
 mod change;
 mod error;
+mod extension;
 mod moves;
 mod placement;
 mod ring;
@@ -34,9 +35,10 @@ mod state;
 #[cfg(test)]
 pub(crate) mod tests;
 
-pub use batch::{Batch, BatchError};
+pub use batch::{Batch, BatchError, BatchExtension};
 pub use change::{Change, SHARDS_PER_PAGE_SERVER};
 pub use error::CatalogError;
+pub use extension::{ExtensionChanges, MapChanges};
 pub use moves::PlannedMove;
 pub use placement::TimelineRequest;
 pub use specs::*;

@@ -5,9 +5,10 @@ use imbl::{OrdMap, OrdSet};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::extension::ExtensionState;
 use super::{ConsumerSpec, NodeSpec, NodeState, ShardSpec, TimelineSpec};
 use crate::progress::NodeRole;
-use crate::{CatalogVersion, ClusterId, NodeId, ShardId, TimelineId};
+use crate::{BatchId, CatalogVersion, ClusterId, NodeId, ShardId, TimelineId};
 
 /// Which timelines a [`Catalog`] holds. Every scope holds all nodes and shards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,7 +29,9 @@ pub enum CatalogScope {
 pub struct Catalog {
     pub(super) cluster: ClusterId,
     pub(super) version: CatalogVersion,
+    pub(super) batch_id: Option<BatchId>,
     pub(super) scope: CatalogScope,
+    pub(super) extension: ExtensionState,
     pub(super) nodes: OrdMap<NodeId, NodeSpec>,
     pub(super) shards: OrdMap<ShardId, ShardSpec>,
     pub(super) tombstones: OrdSet<TimelineId>,
@@ -84,6 +87,14 @@ impl Catalog {
     /// Returns the number of batches applied.
     pub fn get_version(&self) -> CatalogVersion {
         self.version
+    }
+
+    /// Returns the id of the last batch applied. `None` means that the catalog was built in memory,
+    /// or derives from a cache of version 0.2.0 and may lack the entries of [`ExtensionChanges`].
+    ///
+    /// [`ExtensionChanges`]: super::ExtensionChanges
+    pub fn get_batch_id(&self) -> Option<BatchId> {
+        self.batch_id
     }
 
     /// Returns which timelines the catalog holds.
@@ -248,6 +259,7 @@ impl Catalog {
 
     pub(super) fn put_tombstone(&mut self, timeline: TimelineId) {
         self.remove_timeline(timeline);
+        self.extension.remove_timeline(timeline);
         if [CatalogScope::All, CatalogScope::Timeline(timeline)].contains(&self.scope) {
             self.tombstones.insert(timeline);
         }

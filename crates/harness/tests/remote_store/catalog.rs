@@ -137,7 +137,10 @@ async fn reader_starts_from_a_snapshot_that_keeps_tombstones() {
             .await
             .unwrap();
     }
-    assert_eq!(fixture.service.list_objects("catalog/snapshots/").len(), 2);
+    assert_eq!(
+        fixture.service.list_objects("catalog/snapshots-v2/").len(),
+        2
+    );
     assert_eq!(fixture.service.list_objects("catalog/batches/").len(), 802);
 
     let reader = open_client(&fixture.open_store("reader"), CatalogScope::All).await;

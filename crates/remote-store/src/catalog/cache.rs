@@ -103,7 +103,9 @@ impl CatalogCache {
     }
 
     fn write_catalog(&mut self, catalog: &Catalog, previous: &Catalog) -> io::Result<()> {
-        if let Some(appender) = &mut self.appender {
+        if let Some(appender) = &mut self.appender
+            && previous.get_batch_id().is_some()
+        {
             let record = encode_record(&catalog.compute_batch(previous));
             if let Some(remaining_bytes) = appender.remaining_bytes.checked_sub(record.len()) {
                 appender.remaining_bytes = remaining_bytes;
@@ -138,6 +140,6 @@ pub(super) fn replace_file(path: &Path, content: &[u8]) -> io::Result<File> {
 }
 
 fn encode_record(batch: &Batch) -> Vec<u8> {
-    let encoded = encode_batch(batch, [0; 16]);
+    let encoded = encode_batch(batch);
     [&(encoded.len() as u64).to_le_bytes()[..], &encoded].concat()
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use serde::{Deserialize, Serialize};
 use walbroker_core::catalog::{Batch, BatchError, Catalog, CatalogScope};
 use walbroker_core::{CatalogVersion, ClusterId};
 
@@ -23,26 +22,40 @@ const BATCH_ENVELOPE: Envelope = Envelope {
 pub(super) const SNAPSHOT_INTERVAL: u64 = 256;
 /// The older snapshot serves readers that listed before the newer one was stored.
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
-const MAX_PARALLEL_READS: u64 = 16;
+const MAX_PARALLEL_READS: u64 = 64;
 /// The pauses between attempts to learn the outcome of a create whose request failed.
 const CREATE_RETRY_DELAYS_MS: [u64; 4] = [50, 200, 800, 2000];
 
-/// A batch or a snapshot.
-#[derive(Serialize, Deserialize)]
-struct StoredBatch<B> {
-    /// Random in the chain, so that two processes that commit equal batches cannot both win.
-    nonce: [u8; 16],
-    batch: B,
+/// The format version of the section after a batch's body.
+const EXTENSION_VERSION: u8 = 1;
+
+/// Returns the stored form of a batch or a snapshot. The random id keeps two processes that commit
+/// equal changes from both winning.
+pub fn encode_batch(batch: &Batch) -> Bytes {
+    let id = batch.id.map_or(0, u128::from).to_be_bytes();
+    BATCH_ENVELOPE.encode_value(&(id, batch, EXTENSION_VERSION, &batch.extension))
 }
 
-pub(super) fn encode_batch(batch: &Batch, nonce: [u8; 16]) -> Bytes {
-    BATCH_ENVELOPE.encode_value(&StoredBatch { nonce, batch })
-}
-
-pub(super) fn decode_batch(key: &str, encoded: &[u8]) -> Result<Batch, StoreError> {
-    Ok(BATCH_ENVELOPE
-        .decode_value::<StoredBatch<Batch>>(key, encoded)?
-        .batch)
+/// Inverts [`encode_batch`]. Errors name `key`.
+pub fn decode_batch(key: &str, encoded: &[u8]) -> Result<Batch, StoreError> {
+    let ((id, mut batch), rest): (([u8; 16], Batch), _) =
+        BATCH_ENVELOPE.decode_prefix(key, encoded)?;
+    batch.id = (id != [0; 16]).then(|| u128::from_be_bytes(id).into());
+    match rest {
+        [] => {}
+        [EXTENSION_VERSION, extension @ ..] => {
+            batch.extension = postcard::from_bytes(extension)
+                .map_err(|error| StoreError::from_corruption(key, error))?;
+        }
+        [version, ..] => {
+            return Err(StoreError::UnsupportedVersion {
+                key: key.to_owned(),
+                version: (*version).into(),
+                supported: EXTENSION_VERSION.into(),
+            });
+        }
+    }
+    Ok(batch)
 }
 
 /// Creates an empty catalog unless the store has one, and returns the id of its cluster.
@@ -56,11 +69,10 @@ pub async fn initialize_cluster(store: &RemoteStore) -> Result<ClusterId, StoreE
         let batch = Batch {
             cluster: rand::random::<u128>().into(),
             version,
+            id: Some(rand::random::<u128>().into()),
             ..Batch::default()
         };
-        store
-            .append_batch(version, encode_batch(&batch, rand::random()))
-            .await?;
+        store.append_batch(version, encode_batch(&batch)).await?;
     }
 }
 
@@ -181,7 +193,7 @@ impl RemoteStore {
     pub(super) async fn write_snapshot(&self) -> Result<(), StoreError> {
         let catalog = self.load_catalog(CatalogScope::All).await?;
         let key = format_snapshot_key(catalog.get_version());
-        let encoded = run_blocking(move || encode_batch(&catalog.to_snapshot(), [0; 16])).await;
+        let encoded = run_blocking(move || encode_batch(&catalog.to_snapshot())).await;
         self.create_object(&key, encoded).await?;
         let snapshots = self.list_objects(SNAPSHOTS_PREFIX).await?;
         let superseded = snapshots.into_iter().rev().skip(RETAINED_SNAPSHOT_COUNT);
@@ -245,9 +257,12 @@ mod tests {
             index in any::<Index>(),
             mask in 1..=u8::MAX,
         ) {
-            let batch = build_snapshot(&Vec::from_iter(ids));
-            let mut encoded = encode_batch(&batch, [7; 16]).to_vec();
+            let mut batch = build_snapshot(&Vec::from_iter(ids));
+            batch.id = Some(7.into());
+            batch.extension.predecessor = Some(6.into());
+            let mut encoded = encode_batch(&batch).to_vec();
             prop_assert_eq!(&decode_batch("key", &encoded)?, &batch);
+            let extension_offset = BATCH_ENVELOPE.encode_value(&([0u8; 16], &batch)).len() - 8;
             let offset = index.index(encoded.len());
             prop_assert!(decode_batch("key", &encoded[..offset]).is_err());
             encoded[offset] ^= mask;
@@ -263,7 +278,10 @@ mod tests {
                 }
                 Err(error) => {
                     let is_version_error = matches!(error, StoreError::UnsupportedVersion { .. });
-                    prop_assert_eq!(is_version_error, (4..8).contains(&offset));
+                    let is_version_field = (4..8).contains(&offset) || offset == extension_offset;
+                    prop_assert!(is_version_error || !is_version_field);
+                    // A damaged length in the body moves the start of the extension.
+                    prop_assert!(!is_version_error || (4..=extension_offset).contains(&offset));
                 }
             }
         }

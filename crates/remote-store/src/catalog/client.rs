@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
+use walbroker_core::CatalogVersion;
 use walbroker_core::catalog::{Batch, Catalog, CatalogError, CatalogScope, Change};
 
 use super::cache::CatalogCache;
@@ -198,8 +199,10 @@ impl Shared {
         }
         let base = catalog.clone();
         let (encoded, batch) = run_blocking(move || {
-            base.plan_batch(changes)
-                .map(|batch| (encode_batch(&batch, rand::random()), batch))
+            base.plan_batch(changes).map(|mut batch| {
+                batch.id = Some(rand::random::<u128>().into());
+                (encode_batch(&batch), batch)
+            })
         })
         .await?;
         if batch.is_empty() {
@@ -220,7 +223,14 @@ impl Shared {
 
     async fn read_latest_catalog(&self, catalog: Arc<Catalog>) -> Result<Arc<Catalog>, StoreError> {
         let published = self.sender.borrow().clone();
-        let catalog = std::cmp::max_by_key(catalog, published, |catalog| catalog.get_version());
+        let catalog = std::cmp::max_by_key(catalog, published, |catalog| get_recency(catalog));
+        if catalog.get_batch_id().is_none() {
+            let (cluster, version) = (catalog.get_cluster_id(), catalog.get_version());
+            self.store.check_catalog_version(cluster, version).await?;
+            return Ok(Arc::new(
+                self.store.load_catalog(catalog.get_scope()).await?,
+            ));
+        }
         let batches = self.store.read_batches_after(catalog.get_version()).await?;
         if batches.is_empty() {
             return Ok(catalog);
@@ -251,7 +261,7 @@ impl Shared {
     async fn refresh_catalog(self: &Arc<Self>) -> Result<(), StoreError> {
         let published = self.sender.borrow().clone();
         let latest = self.read_latest_catalog(published.clone()).await?;
-        if latest.get_version() > published.get_version() {
+        if get_recency(&latest) > get_recency(&published) {
             self.publish_catalog(latest).await?;
         }
         Ok(())
@@ -263,7 +273,7 @@ impl Shared {
         run_blocking(move || {
             let mut cache = shared.cache.lock();
             let published = shared.sender.borrow().clone();
-            if catalog.get_version() > published.get_version() {
+            if get_recency(&catalog) > get_recency(&published) {
                 if let Some(cache) = cache.as_mut() {
                     cache.store_catalog(&catalog, &published)?;
                 }
@@ -273,6 +283,11 @@ impl Shared {
         })
         .await
     }
+}
+
+/// Orders catalogs. One that was read from the store replaces a cache of version 0.2.0.
+fn get_recency(catalog: &Catalog) -> (CatalogVersion, bool) {
+    (catalog.get_version(), catalog.get_batch_id().is_some())
 }
 
 async fn follow_chain(shared: Arc<Shared>) {

@@ -6,5 +6,5 @@ mod client;
 mod operations;
 mod sweep_queue;
 
-pub use chain::initialize_cluster;
+pub use chain::{decode_batch, encode_batch, initialize_cluster};
 pub use client::{CatalogClient, MAX_CHANGES_PER_COMMIT};
