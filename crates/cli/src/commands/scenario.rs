@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow};
 use walbroker_harness::load::{WriterProcessSettings, run_writer};
 use walbroker_harness::runner::{self, EVIDENCE_DIRECTORY, RecordingStore, RunSettings};
 use walbroker_harness::scenario::{Scenario, apply_overrides, read_scenario_file};
-use walbroker_harness::store_service::StoreServiceSettings;
+use walbroker_harness::store_service::{StoreLatency, StoreServiceSettings};
 use walbroker_proto::{Transport, TransportSettings};
 use walbroker_service::listen_for_shutdown;
 
@@ -62,6 +62,8 @@ pub(crate) struct StoreArguments {
     /// Where to record the requests
     #[arg(long, value_name = "DIRECTORY")]
     evidence_directory: PathBuf,
+    #[command(flatten)]
+    latency: StoreLatency,
 }
 
 #[derive(clap::Args)]
@@ -154,7 +156,9 @@ fn run_scenario(arguments: RunArguments) -> anyhow::Result<()> {
 }
 
 async fn serve_store(arguments: StoreArguments) -> anyhow::Result<()> {
+    arguments.latency.validate_percentiles()?;
     let settings = StoreServiceSettings {
+        latency: arguments.latency,
         listen: arguments.listen,
         secret_access_key: std::env::var("AWS_SECRET_ACCESS_KEY")
             .context("AWS_SECRET_ACCESS_KEY is not set")?,

@@ -230,7 +230,13 @@ impl Injector<'_> {
                 .borrow_mut()
                 .start_writer(process.index)
                 .map(drop),
-            _ => self.fleet.get_node_mut(process).start_process(),
+            _ => {
+                if self.coordinator.plan.scenario.fleet.upgrade_on_restart {
+                    let binary = self.fleet.cluster.borrow().get_settings().binary.clone();
+                    self.fleet.get_node_mut(process).launcher = vec![binary.into()];
+                }
+                self.fleet.get_node_mut(process).start_process()
+            }
         })
     }
 

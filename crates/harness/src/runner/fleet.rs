@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tokio::time::sleep;
 use walbroker_client::ClientSettings;
 use walbroker_core::NodeId;
@@ -44,8 +44,15 @@ impl LocalFleet {
         scenario: &Scenario,
     ) -> Result<Self> {
         let (fleet, evidence_directory) = (&scenario.fleet, directory.join(EVIDENCE_DIRECTORY));
+        let node_binary = (fleet.node_binary.as_ref())
+            .map(|path| {
+                path.canonicalize()
+                    .with_context(|| format!("invalid fleet.node_binary {}", path.display()))
+            })
+            .transpose()?;
         let store_settings = StoreServiceSettings {
             seed: scenario.seed,
+            latency: fleet.store_latency,
             ..StoreServiceSettings::new(directory.join("store"))
         };
         let store = fleet
@@ -77,6 +84,9 @@ impl LocalFleet {
         .await?;
         for node in cluster.iter_nodes_mut() {
             node.store = get_store_settings(&node.name.to_string());
+            if let Some(path) = &node_binary {
+                node.launcher = vec![path.into()];
+            }
             if let NodeName::PageServer(_) = node.name {
                 let path = evidence_directory.join(format!("{}.applied", node.name));
                 node.arguments.extend(["--applied-log".into(), path.into()]);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::time::sleep;
+use walbroker_core::TenantId;
 use walbroker_core::catalog::{Catalog, TimelineRequest, TimelineSpec};
 
 use super::coordinator::Coordinator;
@@ -83,6 +84,7 @@ impl Coordinator {
             None => None,
         };
         Ok(TimelineRequest {
+            tenant: TenantId(class.tenant),
             segment_size: timeline.segment_size,
             members,
             placement_skew: class.placement_skew,
@@ -110,20 +112,24 @@ impl Coordinator {
             let middle = nodes.len() / 2;
             *nodes.select_nth_unstable(middle).1
         });
-        let writer_count = self.plan.scenario.load.writers;
-        let mut writer_indexes: Vec<_> = self
-            .plan
-            .timelines
-            .iter()
-            .map(|timeline| timeline.index % writer_count)
+        let scenario = &self.plan.scenario;
+        let classes = scenario.classes.values();
+        let pools: Vec<_> = classes.map(|class| scenario.list_writers(class)).collect();
+        let mut writer_indexes: Vec<_> = (self.plan.timelines.iter())
+            .map(|timeline| {
+                let pool = &pools[timeline.class_index];
+                pool[timeline.index as usize % pool.len()]
+            })
             .collect();
-        let timelines = groups
+        let timelines: Vec<_> = groups
             .iter()
             .flatten()
-            .filter_map(|spec| self.plan.find_timeline(spec.id));
-        for (rank, timeline) in timelines.enumerate() {
-            writer_indexes[timeline.index as usize] =
-                (rank * writer_count as usize / specs.len()) as u32;
+            .filter_map(|spec| self.plan.find_timeline(spec.id))
+            .filter(|timeline| self.plan.get_class(timeline).writers.is_empty())
+            .collect();
+        for (rank, timeline) in timelines.iter().enumerate() {
+            let pool = &pools[timeline.class_index];
+            writer_indexes[timeline.index as usize] = pool[rank * pool.len() / timelines.len()];
         }
         writer_indexes
     }

@@ -1,12 +1,14 @@
 //! The TOML form of a scenario.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 use super::{Fault, FleetChange, RandomFaults};
+use crate::store_service::StoreLatency;
 
 /// A fleet, its load and its faults. Every time is relative to the start of the load.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -26,6 +28,8 @@ pub struct Scenario {
     /// How long the fleet may take to converge after the load has ended.
     #[serde(with = "humantime_serde")]
     pub convergence_timeout: Duration,
+    /// The number of timelines on which `get_page` follows acknowledgements, for the read stall.
+    pub probed_timelines: u32,
     pub fleet: Fleet,
     pub load: LoadSettings,
     pub classes: BTreeMap<String, TimelineClass>,
@@ -45,6 +49,7 @@ impl Default for Scenario {
             warmup: Duration::from_secs(1),
             recovery_time: Duration::from_secs(3),
             convergence_timeout: Duration::from_secs(90),
+            probed_timelines: 0,
             fleet: Fleet::default(),
             load: LoadSettings::default(),
             classes: BTreeMap::new(),
@@ -75,6 +80,12 @@ pub struct Fleet {
     /// A directory or `s3://bucket/prefix` that replaces the recording S3 service.
     pub store: Option<String>,
     pub store_endpoint: Option<String>,
+    /// The latency of the recording S3 service.
+    pub store_latency: StoreLatency,
+    /// The executable of the nodes, if it is not that of the run.
+    pub node_binary: Option<PathBuf>,
+    /// Whether a node that a fault has stopped starts with the run's executable instead.
+    pub upgrade_on_restart: bool,
     /// Further keys of the log nodes' configuration file.
     pub log_node_settings: toml::Table,
     pub page_server_settings: toml::Table,
@@ -94,6 +105,9 @@ impl Default for Fleet {
             tls: false,
             store: None,
             store_endpoint: None,
+            store_latency: StoreLatency::default(),
+            node_binary: None,
+            upgrade_on_restart: false,
             log_node_settings: toml::Table::new(),
             page_server_settings: toml::Table::new(),
             broker_settings: toml::Table::new(),
@@ -159,6 +173,12 @@ pub struct TimelineClass {
     pub placement_skew: f64,
     /// Whether log nodes may refuse appends of this class. Otherwise a refusal is a violation.
     pub allow_refusal: bool,
+    /// Whether the class is offered more than the fleet can carry, so that its writers' buffers
+    /// may overflow with no fault.
+    pub allow_overflow: bool,
+    pub tenant: u32,
+    /// The indexes of writer processes that are reserved for the classes that name them.
+    pub writers: Vec<u32>,
 }
 
 impl Default for TimelineClass {
@@ -182,6 +202,9 @@ impl Default for TimelineClass {
             replicas: None,
             placement_skew: 0.0,
             allow_refusal: false,
+            allow_overflow: false,
+            tenant: 0,
+            writers: Vec::new(),
         }
     }
 }

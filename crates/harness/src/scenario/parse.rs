@@ -78,6 +78,7 @@ impl Scenario {
     pub fn parse_text(text: &str) -> Result<Self> {
         let scenario: Self = toml::from_str(text)?;
         scenario.validate_sizes()?;
+        scenario.validate_fleet()?;
         for (name, class) in &scenario.classes {
             scenario
                 .validate_class(class)
@@ -143,6 +144,20 @@ impl Scenario {
         Ok(())
     }
 
+    fn validate_fleet(&self) -> Result<()> {
+        let fleet = &self.fleet;
+        fleet.store_latency.validate_percentiles()?;
+        ensure!(
+            fleet.store.is_none() || fleet.store_latency.p50.is_zero(),
+            "fleet.store_latency needs the recording S3 service, but fleet.store is set: set p50 and p99 to 0s"
+        );
+        ensure!(
+            !fleet.upgrade_on_restart || fleet.node_binary.is_some(),
+            "fleet.upgrade_on_restart needs fleet.node_binary"
+        );
+        Ok(())
+    }
+
     fn validate_class(&self, class: &TimelineClass) -> Result<()> {
         SegmentSize::try_from(class.segment_size.unwrap_or(self.fleet.segment_size).0)?;
         ensure!(
@@ -176,6 +191,15 @@ impl Scenario {
                 .flatten()
                 .all(|&index| index < self.fleet.log_nodes),
             "replicas has an index that is not below fleet.log_nodes"
+        );
+        let writers = self.list_writers(class);
+        ensure!(
+            !writers.is_empty(),
+            "other classes have reserved all of load.writers"
+        );
+        ensure!(
+            writers.iter().all(|&index| index < self.load.writers),
+            "writers has an index that is not below load.writers"
         );
         class
             .lifetime

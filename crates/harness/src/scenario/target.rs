@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::Scenario;
+use super::{Scenario, TimelineClass};
 
 /// The kind of a process in a scenario.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -45,7 +45,7 @@ impl fmt::Display for ProcessId {
     }
 }
 
-/// A set of processes, written `ROLE:INDEX`, `ROLE:*` or `rack:INDEX`.
+/// A set of processes, written `ROLE:INDEX`, `ROLE:*`, `rack:INDEX` or `whole-rack:INDEX`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Target {
@@ -53,6 +53,8 @@ pub enum Target {
     Role(Role),
     /// The log nodes of a rack.
     Rack(u32),
+    /// The log nodes and page servers of a rack.
+    WholeRack(u32),
 }
 
 impl TryFrom<String> for Target {
@@ -63,6 +65,7 @@ impl TryFrom<String> for Target {
             let role = Role::ALL.into_iter().find(|role| role.get_name() == name);
             match (name, index) {
                 ("rack", _) => index.parse().ok().map(Self::Rack),
+                ("whole-rack", _) => index.parse().ok().map(Self::WholeRack),
                 (_, "*") => role.map(Self::Role),
                 _ => Some(Self::Process(ProcessId {
                     role: role?,
@@ -72,7 +75,7 @@ impl TryFrom<String> for Target {
         });
         target.ok_or_else(|| {
             format!(
-                "invalid target {text:?}: expected rack:INDEX, ROLE:INDEX or ROLE:*, \
+                "invalid target {text:?}: expected rack:INDEX, whole-rack:INDEX, ROLE:INDEX or ROLE:*, \
                  where ROLE is broker, log-node, page-server or writer"
             )
         })
@@ -85,6 +88,7 @@ impl From<Target> for String {
             Target::Process(process) => process.to_string(),
             Target::Role(role) => format!("{}:*", role.get_name()),
             Target::Rack(index) => format!("rack:{index}"),
+            Target::WholeRack(index) => format!("whole-rack:{index}"),
         }
     }
 }
@@ -101,6 +105,21 @@ impl Scenario {
         (0..count).map(move |index| ProcessId { role, index })
     }
 
+    /// Returns the indexes of the writer processes that hold the timelines of `class`.
+    pub fn list_writers(&self, class: &TimelineClass) -> Vec<u32> {
+        if !class.writers.is_empty() {
+            return class.writers.clone();
+        }
+        let is_reserved = |index: &u32| {
+            self.classes
+                .values()
+                .any(|class| class.writers.contains(index))
+        };
+        (0..self.load.writers)
+            .filter(|index| !is_reserved(index))
+            .collect()
+    }
+
     /// Returns the processes that `targets` select, sorted and without duplicates.
     pub fn resolve_targets(&self, targets: &[Target]) -> Vec<ProcessId> {
         let is_selected = |process: &ProcessId, target: &Target| match *target {
@@ -108,6 +127,10 @@ impl Scenario {
             Target::Role(role) => process.role == role,
             Target::Rack(rack) => {
                 process.role == Role::LogNode && process.index % self.fleet.racks == rack
+            }
+            Target::WholeRack(rack) => {
+                matches!(process.role, Role::LogNode | Role::PageServer)
+                    && process.index % self.fleet.racks == rack
             }
         };
         Role::ALL

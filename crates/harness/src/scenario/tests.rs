@@ -51,11 +51,33 @@ fn invalid_input_is_refused_by_name() {
             "random_faults={mean_interval='1s',max_duration='1s',kinds=['melt']}",
             "\"melt\"",
         ),
+        (
+            "fleet.store_latency={p50='2s',p99='1s'}",
+            "p50 2s and p99 1s",
+        ),
+        (
+            "fleet={store='x',store_latency={p50='1s',p99='1s'}}",
+            "fleet.store is set",
+        ),
+        ("fleet.upgrade_on_restart=true", "fleet.node_binary"),
+        ("classes.all.writers=[2]", "load.writers"),
+        ("classes.other.writers=[0,1]", "reserved all"),
         ("expect.speed.max=1", "expect.speed"),
     ] {
         let error = format!("{:#}", parse_overrides(&[assignment]).unwrap_err());
         assert!(error.contains(expected), "{assignment}: {error}");
     }
+}
+
+#[test]
+fn whole_rack_has_its_log_nodes_and_page_servers() {
+    let scenario = parse_overrides(&["fleet.page_servers=5", "faults.0.targets=['whole-rack:1']"]);
+    let processes = scenario.unwrap().build_schedule()[0].groups.concat();
+    let names: Vec<_> = processes.iter().map(ToString::to_string).collect();
+    assert_eq!(
+        names,
+        ["log-node:1", "log-node:4", "page-server:1", "page-server:4"]
+    );
 }
 
 #[test]

@@ -8,6 +8,8 @@ use std::time::SystemTime;
 use futures::{StreamExt, stream};
 use hyper::StatusCode;
 use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::checksum::ChecksumHasher;
 use s3s::dto::{
@@ -22,7 +24,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::faults::FaultTable;
 use super::objects::ObjectTable;
 use super::record::RequestLog;
-use super::{BUCKET, RequestMethod, RequestOutcome, RequestRecord, StoreFault};
+use super::{
+    BUCKET, RequestMethod, RequestOutcome, RequestRecord, StoreFault, StoreLatency,
+    StoreServiceSettings,
+};
 
 // `s3s` logs each 5xx response as an error, so injected faults pass through it with these statuses.
 /// Closes the connection instead of being sent.
@@ -40,14 +45,18 @@ pub(super) struct State {
     pub(super) objects: ObjectTable,
     pub(super) faults: Mutex<FaultTable>,
     pub(super) log: Mutex<RequestLog>,
+    latency: StoreLatency,
+    latency_random: Mutex<SmallRng>,
 }
 
 impl State {
-    pub(super) fn new(directory: PathBuf, seed: u64, secret_access_key: String) -> Self {
+    pub(super) fn new(directory: PathBuf, settings: &StoreServiceSettings) -> Self {
         Self {
-            secret_access_key,
+            secret_access_key: settings.secret_access_key.clone(),
             objects: ObjectTable::new(directory),
-            faults: Mutex::new(FaultTable::new(seed)),
+            faults: Mutex::new(FaultTable::new(settings.seed)),
+            latency: settings.latency,
+            latency_random: Mutex::new(SmallRng::seed_from_u64(!settings.seed)),
             log: Mutex::default(),
         }
     }
@@ -72,6 +81,13 @@ impl Exchange {
     /// Waits out the request's delays, and fails if a fault refuses the request.
     async fn inject_faults(&mut self) -> S3Result<()> {
         let faults = self.state.faults.lock().draw_faults(&self.record);
+        let latency = self
+            .state
+            .latency
+            .draw_sample(&mut *self.state.latency_random.lock());
+        if let Some(latency) = latency {
+            tokio::time::sleep(latency).await;
+        }
         let mut deciding_fault = None;
         for (fault, removal) in faults {
             self.record.fault = Some(fault);

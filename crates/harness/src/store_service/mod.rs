@@ -5,6 +5,7 @@
 
 mod faults;
 mod handler;
+mod latency;
 mod objects;
 mod record;
 
@@ -24,6 +25,7 @@ use walbroker_remote_store::{StoreCredentials, StoreSettings};
 
 pub use faults::{FaultId, FaultRule, StoreFault};
 use handler::{Handler, LOST_REPLY_STATUS, REFUSAL_STATUS, State};
+pub use latency::StoreLatency;
 pub use objects::ObjectSummary;
 pub use record::{RequestMethod, RequestOutcome, RequestRecord};
 
@@ -35,8 +37,10 @@ pub struct StoreServiceSettings {
     /// The parent of a temporary directory for the objects.
     pub directory: PathBuf,
     pub listen: SocketAddr,
-    /// Seeds the faults that have a probability.
+    /// Seeds the latency, and the faults that have a probability.
     pub seed: u64,
+    /// Delays every request. It is not a fault, and the delays of faults add to it.
+    pub latency: StoreLatency,
     /// The secret of every caller.
     pub secret_access_key: String,
 }
@@ -48,6 +52,7 @@ impl StoreServiceSettings {
             directory: directory.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             seed: 0,
+            latency: StoreLatency::default(),
             secret_access_key: format!("{:032x}", rand::random::<u128>()),
         }
     }
@@ -67,11 +72,7 @@ impl StoreService {
     pub fn start(settings: StoreServiceSettings) -> io::Result<Self> {
         std::fs::create_dir_all(&settings.directory)?;
         let directory = tempfile::tempdir_in(&settings.directory)?;
-        let state = Arc::new(State::new(
-            directory.path().to_owned(),
-            settings.seed,
-            settings.secret_access_key,
-        ));
+        let state = Arc::new(State::new(directory.path().to_owned(), &settings));
         let mut builder = S3ServiceBuilder::new(Handler(state.clone()));
         builder.set_auth(Handler(state.clone()));
 
