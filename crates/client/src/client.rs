@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use walbroker_core::TimelineId;
 use walbroker_core::catalog::{CatalogScope, TimelineSpec};
+use walbroker_core::{Lsn, TimelineId};
 use walbroker_proto::{Transport, TransportSettings};
 use walbroker_remote_store::{CatalogClient, RemoteStore, StoreSettings};
 
@@ -131,6 +131,12 @@ impl Client {
     pub async fn open_writer(&self, timeline: TimelineId) -> Result<TimelineWriter, ClientError> {
         self.find_timeline(timeline).await?;
         self.writer.open_timeline(timeline).await
+    }
+
+    /// Ends `timeline` permanently, and returns its end: see [`LogWriter::seal_timeline`].
+    pub async fn seal_timeline(&self, timeline: TimelineId) -> Result<Lsn, ClientError> {
+        self.find_timeline(timeline).await?;
+        self.writer.seal_timeline(timeline).await
     }
 
     /// Creates a writer for the caller's own event loop, with sessions of its own.

@@ -36,6 +36,9 @@ pub enum ClientError {
     /// Appends above the last commit may or may not be in the log. Opening the timeline tells.
     #[error("fenced: another writer has opened timeline {timeline} at term {term} or later")]
     Fenced { timeline: TimelineId, term: Term },
+    /// Appends above the last commit may or may not be in the log. Reading the timeline tells.
+    #[error("fenced: timeline {0} is sealed, and accepts no writer")]
+    Sealed(TimelineId),
     /// For example [`Refusal::RetentionExceeded`].
     #[error("timeline {timeline} refused the request: {refusal}")]
     Refused {
@@ -112,6 +115,7 @@ impl ClientError {
         match error {
             WriterError::NotOpen => Self::NotOpen(timeline),
             WriterError::Fenced { term } => Self::Fenced { timeline, term },
+            WriterError::Sealed => Self::Sealed(timeline),
             WriterError::LogLost {
                 end_lsn,
                 witnessed_lsn,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use tokio::sync::watch;
-use walbroker_core::catalog::Catalog;
+use walbroker_core::catalog::{Catalog, TimelineSpec};
 use walbroker_core::links::LinkEvent;
 use walbroker_core::protocol::{Candidacy, Request, RequestBody, Response, SessionRole};
 use walbroker_core::writer::{MAX_BUFFER_BYTES, Writer, WriterError, WriterEvent, WriterSettings};
@@ -113,19 +113,35 @@ impl BatchWriter {
     /// Starts an election that fences every earlier writer, and ends in `Opened` or `Failed`. It
     /// has no timeout: see [`Self::get_replica_errors`].
     pub fn open_timeline(&mut self, timeline: TimelineId) -> Result<(), ClientError> {
+        let (spec, id) = (
+            self.find_writable_timeline(timeline)?,
+            WriterId(rand::random()),
+        );
+        self.writer
+            .open_timeline(self.clock.now(), &spec, id, Candidacy::Open);
+        Ok(())
+    }
+
+    /// Like [`Self::open_timeline`], but ends the timeline permanently at the LSN of `Opened`.
+    pub fn seal_timeline(&mut self, timeline: TimelineId) -> Result<(), ClientError> {
+        let (spec, id) = (
+            self.find_writable_timeline(timeline)?,
+            WriterId(rand::random()),
+        );
+        self.writer.seal_timeline(self.clock.now(), &spec, id);
+        Ok(())
+    }
+
+    fn find_writable_timeline(
+        &mut self,
+        timeline: TimelineId,
+    ) -> Result<TimelineSpec, ClientError> {
         let identity = self.identity;
         identity
             .authorize_role(ROLE)
             .map_err(|_| ClientError::PermissionDenied { timeline, identity })?;
         self.apply_catalog();
-        let spec = self.catalog.require_timeline(timeline)?;
-        self.writer.open_timeline(
-            self.clock.now(),
-            spec,
-            WriterId(rand::random()),
-            Candidacy::Open,
-        );
-        Ok(())
+        Ok(*self.catalog.require_timeline(timeline)?)
     }
 
     /// Forgets `timeline`. Its uncommitted appends may or may not end up in the log.

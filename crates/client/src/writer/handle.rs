@@ -29,11 +29,28 @@ impl LogWriter {
 
     /// Becomes the one writer of `timeline`, which fences every earlier writer.
     pub async fn open_timeline(&self, timeline: TimelineId) -> Result<TimelineWriter, ClientError> {
+        self.win_election(timeline, Command::Open).await
+    }
+
+    /// Ends `timeline` permanently, and returns its end, which covers every acknowledged append.
+    /// Repeating it returns the same LSN. After an error the timeline may or may not be sealed.
+    pub async fn seal_timeline(&self, timeline: TimelineId) -> Result<Lsn, ClientError> {
+        Ok(self
+            .win_election(timeline, Command::Seal)
+            .await?
+            .get_commit_lsn())
+    }
+
+    async fn win_election(
+        &self,
+        timeline: TimelineId,
+        build_command: fn(Opening) -> Command,
+    ) -> Result<TimelineWriter, ClientError> {
         let opening = Opening {
             timeline,
             status: watch::Sender::default(),
         };
-        self.send_command(Command::Open(opening.clone()))?;
+        self.send_command(build_command(opening.clone()))?;
         let handle = TimelineWriter {
             writer: self.clone(),
             opening,

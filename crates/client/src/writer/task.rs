@@ -61,6 +61,7 @@ pub(super) struct PendingAppend {
 
 pub(super) enum Command {
     Open(Opening),
+    Seal(Opening),
     Append(PendingAppend),
     ExplainTimeout(TimelineId, oneshot::Sender<ClientError>),
     CloseTimeline(Opening),
@@ -120,7 +121,8 @@ impl WriterTask {
     /// Returns false if the task must end.
     fn execute_command(&mut self, command: Command) -> bool {
         match command {
-            Command::Open(opening) => self.open_timeline(opening),
+            Command::Open(opening) => self.start_election(opening, BatchWriter::open_timeline),
+            Command::Seal(opening) => self.start_election(opening, BatchWriter::seal_timeline),
             Command::Append(append) => self.submit_append(append),
             Command::ExplainTimeout(timeline, reply) => {
                 _ = reply.send(self.build_timeout_error(timeline))
@@ -136,9 +138,13 @@ impl WriterTask {
         true
     }
 
-    fn open_timeline(&mut self, opening: Opening) {
+    fn start_election(
+        &mut self,
+        opening: Opening,
+        start: fn(&mut BatchWriter, TimelineId) -> Result<(), ClientError>,
+    ) {
         let timeline = opening.timeline;
-        if let Err(error) = self.writer.open_timeline(timeline) {
+        if let Err(error) = start(&mut self.writer, timeline) {
             return opening.record_failure(error);
         }
         if let Some(previous) = self.openings.insert(timeline, opening) {

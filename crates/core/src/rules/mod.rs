@@ -6,6 +6,7 @@ mod disk_budget;
 mod lease;
 mod reconciliation;
 mod retention;
+mod seal;
 
 pub use acceptor::{Acceptor, StaleTerm};
 pub use disk_budget::{
@@ -15,3 +16,4 @@ pub use disk_budget::{
 pub use lease::{HolderStatus, LeaseGrantor};
 pub use reconciliation::{Reconciliation, UnverifiedCause};
 pub use retention::{compute_trim_lsn, select_usable_tails};
+pub use seal::check_term;

@@ -55,6 +55,8 @@ pub enum WriterError {
     NotOpen,
     #[error("another writer has opened the timeline at term {term}")]
     Fenced { term: Term },
+    #[error("the timeline is sealed")]
+    Sealed,
     #[error("the replicas' logs end at LSN {end_lsn}, below the committed LSN {witnessed_lsn}")]
     LogLost { end_lsn: Lsn, witnessed_lsn: Lsn },
     #[error(transparent)]
@@ -123,6 +125,16 @@ impl Writer {
         candidacy: Candidacy,
     ) {
         self.open_timeline_after(now, spec, writer, candidacy, Term(0));
+    }
+
+    /// Ends the timeline permanently. `Opened` reports its end, which covers every acknowledged
+    /// byte and is the same for every seal of the timeline. The caller then closes the timeline.
+    pub fn seal_timeline(&mut self, now: Instant, spec: &TimelineSpec, writer: WriterId) {
+        let known_term = Term(Term::FIRST_SEALED.0 - 1);
+        self.open_timeline_after(now, spec, writer, Candidacy::TailRecovery, known_term);
+        if let Some(timeline) = self.timelines.get_mut(&spec.id) {
+            timeline.is_sealer = true;
+        }
     }
 
     pub(crate) fn open_timeline_after(

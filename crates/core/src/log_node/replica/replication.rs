@@ -8,12 +8,10 @@ use crate::log_node::chunks::ChunkQueue;
 use crate::log_node::context::Context;
 use crate::log_node::disk_queue::Output;
 use crate::protocol::{
-    Append, Elected, Flushed, MAX_CHUNK_BYTES, Refusal, ReplyBody, RequestTag, Vote,
+    Append, Candidacy, Elected, Flushed, MAX_CHUNK_BYTES, Refusal, ReplyBody, RequestTag, Vote,
 };
+use crate::rules::check_term;
 use crate::{Lsn, MAX_LSN, MembershipVersion, Term};
-
-/// Keeps a faulty client from exhausting the terms of its timeline.
-const MAX_TERM_STEP: u64 = 1 << 32;
 
 /// Appends that wait while the bytes before them are fetched from a peer. Without them, a replica
 /// could trail a busy timeline indefinitely.
@@ -32,7 +30,8 @@ impl Replica {
         session: SessionId,
         vote: &Vote,
     ) -> Result<(), Refusal> {
-        self.admit_writer(context, vote.membership_version, vote.term)?;
+        let is_recovery = vote.candidacy == Candidacy::TailRecovery;
+        self.admit_writer(context, vote.membership_version, vote.term, is_recovery)?;
         self.update_acceptor(context, |acceptor| acceptor.grant_vote(vote))?;
         self.record_election_activity(context, vote.candidacy);
         self.send_state(context, session, ReplyBody::Voted);
@@ -46,7 +45,11 @@ impl Replica {
         elected: &Elected,
     ) -> Result<(), Refusal> {
         let history = &elected.history;
-        self.admit_writer(context, elected.membership_version, history.get_term())?;
+        let (version, is_recovery) = (
+            elected.membership_version,
+            elected.candidacy == Candidacy::TailRecovery,
+        );
+        self.admit_writer(context, version, history.get_term(), is_recovery)?;
         // An elected log contains everything committed in lower terms.
         let (adopted_lsn, commit_lsn) = (history.get_adopted_lsn(), self.acceptor.commit_lsn);
         if history.get_term() == Term(0)
@@ -82,7 +85,7 @@ impl Replica {
             commit_lsn,
             data,
         } = append;
-        self.admit_writer(context, membership_version, term)?;
+        self.admit_writer(context, membership_version, term, data.is_empty())?;
         self.acceptor.check_append(term)?;
         if data.len() > MAX_CHUNK_BYTES {
             return Err(Refusal::TooLarge {
@@ -203,16 +206,11 @@ impl Replica {
         context: &mut Context,
         version: MembershipVersion,
         term: Term,
+        is_recovery: bool,
     ) -> Result<(), Refusal> {
         self.check_membership(context, version)?;
         self.require_verified()?;
-        let promised_term = self.acceptor.promise.term;
-        if term.0.saturating_sub(promised_term.0) > MAX_TERM_STEP {
-            return Err(Refusal::Malformed(format!(
-                "term {term} is more than {MAX_TERM_STEP} above the promised term {promised_term}"
-            )));
-        }
-        Ok(())
+        check_term(self.acceptor.promise.term, term, is_recovery)
     }
 
     fn attach_writer(&mut self, context: &Context, session: SessionId) {

@@ -79,15 +79,18 @@ impl TimelineWriter {
             return Ok(());
         }
         match self.candidacy {
-            Candidacy::TailRecovery => Err(WriterError::Fenced {
+            Candidacy::TailRecovery if !self.is_sealer => Err(WriterError::Fenced {
                 term: promised_term,
             }),
+            Candidacy::Open | Candidacy::Reopen(_) if promised_term.is_sealed() => {
+                Err(WriterError::Sealed)
+            }
             Candidacy::Reopen(open_term) if writer_promise.term > open_term => {
                 Err(WriterError::Fenced {
                     term: writer_promise.term,
                 })
             }
-            Candidacy::Open | Candidacy::Reopen(_) => {
+            _ => {
                 self.short_election_count = 0;
                 self.start_election(context, promised_term);
                 Ok(())

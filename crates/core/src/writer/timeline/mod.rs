@@ -62,6 +62,8 @@ pub(super) struct TimelineWriter {
     writer: WriterId,
     /// `Open` becomes `Reopen` when the first adopted log is committed.
     candidacy: Candidacy,
+    /// Unlike a replica's tail recovery, a client's seal stands again until it wins.
+    pub(super) is_sealer: bool,
     membership: Membership,
     term: Term,
     phase: Phase,
@@ -83,6 +85,7 @@ impl TimelineWriter {
             id: spec.id,
             writer,
             candidacy,
+            is_sealer: false,
             membership: spec.membership,
             term: Term(0),
             phase: Phase::Abandoned,
