@@ -33,6 +33,8 @@ pub mod progress;
 
 pub mod protocol;
 
+pub mod retry_budget;
+
 pub mod rules;
 
 pub mod storage;

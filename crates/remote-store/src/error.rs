@@ -23,6 +23,8 @@ pub enum StoreError {
     },
     #[error("the object store request for {key} exceeded its timeout of {timeout:.1?}")]
     Timeout { key: String, timeout: Duration },
+    #[error("the request for {key} was not sent because the object store is failing: {last_error}")]
+    Suspended { key: String, last_error: String },
     #[error("permission denied by the object store for {key}: {cause}")]
     PermissionDenied {
         key: String,
@@ -77,6 +79,7 @@ impl StoreError {
             self,
             Self::Request { .. }
                 | Self::Timeout { .. }
+                | Self::Suspended { .. }
                 | Self::Conflict { .. }
                 | Self::Contention { .. }
         )

@@ -43,7 +43,7 @@ impl RemoteStore {
         data: Bytes,
     ) -> Result<CreateOutcome, StoreError> {
         let pending_uploads = self.get_pending_uploads();
-        pending_uploads.extend_deadline(timeline, self.get_request_timeout(data.len() as u64));
+        pending_uploads.extend_deadline(timeline, self.get_max_write_duration(data.len() as u64));
         (self.create_segment(timeline, index, data).await)
             .inspect_err(|_| pending_uploads.extend_deadline(timeline, MAX_PUT_DELAY))
     }

@@ -70,10 +70,12 @@ impl StoreSettings {
         Ok(timeout)
     }
 
-    /// Builds the client for `location`, which is `BUCKET` or `BUCKET/PREFIX`.
+    /// Builds the client for `location`, which is `BUCKET` or `BUCKET/PREFIX`. It repeats a failed
+    /// request up to `max_retries` times.
     pub(crate) fn build_s3_backend(
         &self,
         location: &str,
+        max_retries: usize,
     ) -> Result<Box<dyn ObjectStore>, StoreError> {
         let to_error = |reason: &dyn fmt::Display| {
             StoreError::InvalidSettings(format!("store s3://{location}: {reason}"))
@@ -98,7 +100,7 @@ impl StoreSettings {
                     init_backoff: Duration::from_millis(25),
                     ..BackoffConfig::default()
                 },
-                max_retries: 2,
+                max_retries,
                 retry_timeout: self.get_timeout()?,
             });
         if let Some(endpoint) = &self.store_endpoint {

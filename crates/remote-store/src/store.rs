@@ -1,4 +1,6 @@
-//! Requests to the object store, each with a timeout.
+//! Requests to the object store, each with a timeout and within a retry budget.
+
+mod budget;
 
 use std::error::Error;
 use std::ops::Range;
@@ -13,8 +15,12 @@ use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
 use object_store::{Attributes, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions};
 use tokio::sync::OnceCell;
+use walbroker_core::retry_budget::TRIAL_INTERVAL;
 use walbroker_core::{CatalogVersion, ClusterId};
 
+use self::budget::{
+    MAX_SMALL_BODY_BYTES, MAX_WAIT_COUNT, RETRY_TIMEOUT_FACTOR, RequestBudgets, RequestKind,
+};
 use crate::blocking::run_blocking;
 use crate::directory::list_files;
 use crate::keys::PROBES_PREFIX;
@@ -28,6 +34,9 @@ const TIMEOUT_UNIT_BYTES: f64 = (16 << 20) as f64;
 const LISTING_BYTES: u64 = 1 << 30;
 
 const MAX_INTERRUPTED_RETRIES: usize = 3;
+
+/// How often the S3 client itself repeats a request without a large body.
+const MAX_IMMEDIATE_RETRIES: usize = 2;
 
 /// The result of a conditional create. In both cases the store holds the given content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +68,9 @@ pub struct RemoteStore {
 
 struct Shared {
     backend: Box<dyn ObjectStore>,
+    /// A client without retries, for large bodies. `None` for a directory, which has none anyway.
+    bulk_backend: Option<Box<dyn ObjectStore>>,
+    budgets: RequestBudgets,
     location: String,
     /// `None` for S3.
     directory: Option<PathBuf>,
@@ -89,15 +101,22 @@ impl RemoteStore {
             )
         })?;
         let timeout = settings.get_timeout()?;
-        let (backend, directory) = match location.strip_prefix("s3://") {
-            Some(bucket_and_prefix) => (settings.build_s3_backend(bucket_and_prefix)?, None),
+        let (backend, bulk_backend, directory) = match location.strip_prefix("s3://") {
+            Some(bucket_and_prefix) => (
+                settings.build_s3_backend(bucket_and_prefix, MAX_IMMEDIATE_RETRIES)?,
+                Some(settings.build_s3_backend(bucket_and_prefix, 0)?),
+                None,
+            ),
             None => (
                 settings.build_directory_backend(&location)?,
+                None,
                 Some(PathBuf::from(&location)),
             ),
         };
         let shared = Shared {
             backend,
+            bulk_backend,
+            budgets: RequestBudgets::new(),
             location,
             directory,
             timeout,
@@ -202,9 +221,22 @@ impl RemoteStore {
         if self.shared.directory.is_none() {
             options.attributes = attributes;
         }
+        let byte_count = data.len() as u64;
+        let create = |factor| self.put_and_compare(key, data, options, factor);
+        (self.send_within_budget(RequestKind::Write, key, byte_count, create)).await
+    }
+
+    async fn put_and_compare(
+        &self,
+        key: &str,
+        data: Bytes,
+        options: PutOptions,
+        timeout_factor: u32,
+    ) -> Result<CreateOutcome, StoreError> {
         let mut retry_count = 0;
         loop {
-            let put_error = match self.send_put(key, data.clone(), options.clone()).await {
+            let put = self.put_object(key, data.clone(), options.clone(), timeout_factor);
+            let put_error = match put.await {
                 Ok(()) => {
                     self.sync_directory_entries(key).await?;
                     return Ok(CreateOutcome::Created);
@@ -240,9 +272,25 @@ impl RemoteStore {
         data: Bytes,
         options: PutOptions,
     ) -> Result<(), StoreError> {
+        let byte_count = data.len() as u64;
+        let put = |factor| self.put_object(key, data, options, factor);
+        (self.send_within_budget(RequestKind::Write, key, byte_count, put)).await
+    }
+
+    async fn put_object(
+        &self,
+        key: &str,
+        data: Bytes,
+        options: PutOptions,
+        timeout_factor: u32,
+    ) -> Result<(), StoreError> {
         let (path, byte_count) = (Path::from(key), data.len() as u64);
-        let request = self.shared.backend.put_opts(&path, data.into(), options);
-        match self.await_request(key, byte_count, request).await {
+        let backend = (self.shared.bulk_backend.as_ref())
+            .filter(|_| byte_count > MAX_SMALL_BODY_BYTES)
+            .unwrap_or(&self.shared.backend);
+        let timeout = self.get_request_timeout(byte_count) * timeout_factor;
+        match await_with_timeout(key, timeout, backend.put_opts(&path, data.into(), options)).await
+        {
             Err(StoreError::NotFound { .. }) => Err(StoreError::InvalidSettings(format!(
                 "the bucket of store {} does not exist",
                 self.shared.location
@@ -271,6 +319,15 @@ impl RemoteStore {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<ObjectPart, StoreError> {
+        let get = |_| self.get_object(key, range);
+        (self.send_within_budget(RequestKind::Read, key, 0, get)).await
+    }
+
+    async fn get_object(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<ObjectPart, StoreError> {
         let path = Path::from(key);
         let request = self
             .shared
@@ -287,6 +344,11 @@ impl RemoteStore {
 
     /// Lists in key order every object below `prefix`, which consists of whole path components.
     pub async fn list_objects(&self, prefix: &str) -> Result<Vec<StoredObject>, StoreError> {
+        let list = |_| self.collect_listing(prefix);
+        (self.send_within_budget(RequestKind::List, prefix, 0, list)).await
+    }
+
+    async fn collect_listing(&self, prefix: &str) -> Result<Vec<StoredObject>, StoreError> {
         let mut objects = Vec::new();
         if let Some(directory) = self.shared.directory.clone() {
             let owned_prefix = prefix.to_owned();
@@ -309,8 +371,9 @@ impl RemoteStore {
     pub(crate) async fn list_directories(&self, prefix: &str) -> Result<Vec<String>, StoreError> {
         let path = Path::from(prefix);
         let request = self.shared.backend.list_with_delimiter(Some(&path));
+        let list = |_| self.await_request(prefix, LISTING_BYTES, request);
         let directories = self
-            .await_request(prefix, LISTING_BYTES, request)
+            .send_within_budget(RequestKind::List, prefix, 0, list)
             .await?
             .common_prefixes;
         Ok(directories
@@ -320,7 +383,13 @@ impl RemoteStore {
             .collect())
     }
 
-    pub(crate) fn get_request_timeout(&self, body_bytes: u64) -> Duration {
+    /// Covers the wait for the budget, a probe and a PUT.
+    pub(crate) fn get_max_write_duration(&self, body_bytes: u64) -> Duration {
+        let timeouts = self.get_request_timeout(0) + self.get_request_timeout(body_bytes);
+        TRIAL_INTERVAL * MAX_WAIT_COUNT + timeouts * RETRY_TIMEOUT_FACTOR
+    }
+
+    fn get_request_timeout(&self, body_bytes: u64) -> Duration {
         (self.shared.timeout).mul_f64(1.0 + body_bytes as f64 / TIMEOUT_UNIT_BYTES)
     }
 
@@ -328,7 +397,8 @@ impl RemoteStore {
     pub(crate) async fn send_delete(&self, key: &str) -> Result<(), StoreError> {
         let path = Path::from(key);
         let request = self.shared.backend.delete(&path);
-        match self.await_request(key, 0, request).await {
+        let delete = |_| self.await_request(key, 0, request);
+        match (self.send_within_budget(RequestKind::Delete, key, 0, delete)).await {
             Err(StoreError::NotFound { .. }) => Ok(()),
             result => result,
         }
@@ -340,14 +410,21 @@ impl RemoteStore {
         body_bytes: u64,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, StoreError> {
-        let timeout = self.get_request_timeout(body_bytes);
-        match tokio::time::timeout(timeout, request).await {
-            Ok(result) => result.map_err(|cause| StoreError::from_request(key, cause)),
-            Err(_) => Err(StoreError::Timeout {
-                key: key.to_owned(),
-                timeout,
-            }),
-        }
+        await_with_timeout(key, self.get_request_timeout(body_bytes), request).await
+    }
+}
+
+async fn await_with_timeout<T>(
+    key: &str,
+    timeout: Duration,
+    request: impl Future<Output = object_store::Result<T>>,
+) -> Result<T, StoreError> {
+    match tokio::time::timeout(timeout, request).await {
+        Ok(result) => result.map_err(|cause| StoreError::from_request(key, cause)),
+        Err(_) => Err(StoreError::Timeout {
+            key: key.to_owned(),
+            timeout,
+        }),
     }
 }
 

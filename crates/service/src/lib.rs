@@ -8,6 +8,7 @@ mod endpoints;
 mod event_log;
 mod http_server;
 mod loader;
+mod log_limit;
 mod logging;
 mod metrics;
 mod profile;

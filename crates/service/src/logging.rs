@@ -5,6 +5,8 @@ use std::io::{IsTerminal, stderr};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
+use crate::log_limit::WarningLimit;
+
 /// The encoding of log lines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum LogFormat {
@@ -23,6 +25,7 @@ pub fn initialize_logging(format: LogFormat, filter: Targets) {
     // Tests run several nodes in one process, and these share the first subscriber.
     let _ = tracing_subscriber::registry()
         .with(layer)
+        .with(WarningLimit::default())
         .with(filter)
         .try_init();
 }

@@ -61,6 +61,48 @@ async fn upload_that_stored_nothing_fails_until_a_retry_lands() {
 }
 
 #[tokio::test]
+async fn outage_costs_one_large_body_and_spares_reads() {
+    let fixture = Fixture::new();
+    let store = fixture.open_store("test");
+    upload_segment(&store).await.unwrap();
+    fixture.service.take_records();
+    let id = fixture.service.add_fault(FaultRule {
+        methods: vec![RequestMethod::Put],
+        ..FaultRule::new(StoreFault::Refusal)
+    });
+    let data = generate_bytes(2, 4 << 20);
+    let upload = |index| store.upload_segment(TIMELINE, SegmentIndex(index), data.clone());
+    for index in 1..=4 {
+        assert!(upload(index).await.unwrap_err().is_transient());
+    }
+    read_segment_end(&store).await.unwrap();
+    let records = fixture.service.take_records();
+    let segment_puts = records.iter().filter(|record| {
+        record.method == RequestMethod::Put && record.key.starts_with(SEGMENTS_PREFIX)
+    });
+    assert_eq!(segment_puts.count(), 1);
+    fixture.service.remove_fault(id);
+    assert_eq!(upload(1).await.unwrap(), CreateOutcome::Created);
+}
+
+#[tokio::test]
+async fn retry_outlasts_a_store_that_is_slower_than_the_timeout() {
+    let fixture = Fixture::new();
+    let settings = StoreSettings {
+        store_timeout: Some(Duration::from_secs(2)),
+        ..fixture.service.get_store_settings("test")
+    };
+    let store = RemoteStore::open(&settings).unwrap();
+    let latency = StoreFault::Latency(Duration::from_millis(2300));
+    fixture.service.add_fault(build_upload_rule(latency));
+    assert!(matches!(
+        upload_segment(&store).await,
+        Err(StoreError::Timeout { .. })
+    ));
+    upload_segment(&store).await.unwrap();
+}
+
+#[tokio::test]
 async fn lost_reply_is_settled_by_content() {
     let fixture = Fixture::new();
     let store = fixture.open_store("test");

@@ -1,0 +1,148 @@
+//! Applies a [`RetryBudget`] to every request of a process.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use object_store::PutOptions;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use walbroker_core::retry_budget::{Admission, BudgetedRequest, RetryBudget, TRIAL_INTERVAL};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::keys::PROBES_PREFIX;
+use crate::{RemoteStore, StoreError};
+
+/// A larger body is never resent outside the budget, and never tests a failing store.
+pub(super) const MAX_SMALL_BODY_BYTES: u64 = 4 << 10;
+/// The retry of a larger body gets this multiple of the timeout, in case the store is only slow.
+pub(super) const RETRY_TIMEOUT_FACTOR: u32 = 2;
+/// A request fails after it has waited this many times [`TRIAL_INTERVAL`] for the budget.
+pub(super) const MAX_WAIT_COUNT: u32 = 4;
+/// Some stores limit the rate of writes to one key, and a whole fleet probes after an outage.
+const PROBE_KEY_COUNT: u8 = 64;
+
+/// A store can fail one of these and serve the others, as a full or read-only one does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum RequestKind {
+    Read,
+    List,
+    Write,
+    Delete,
+}
+
+#[derive(Default)]
+struct ClassState {
+    budget: RetryBudget,
+    last_error: String,
+}
+
+/// One budget for each kind of request and first component of its key.
+pub(super) struct RequestBudgets {
+    start_time: Instant,
+    classes: Mutex<BTreeMap<(RequestKind, u64), ClassState>>,
+}
+
+impl RequestBudgets {
+    pub(super) fn new() -> Self {
+        Self {
+            start_time: Instant::now(),
+            classes: Mutex::default(),
+        }
+    }
+
+    fn update_class<T>(
+        &self,
+        kind: RequestKind,
+        key: &str,
+        update: impl FnOnce(&mut ClassState, walbroker_core::Instant) -> T,
+    ) -> T {
+        let prefix = key.split_once('/').map_or("", |(prefix, _)| prefix);
+        let mut classes = self.classes.lock();
+        let now = walbroker_core::Instant::ZERO + self.start_time.elapsed();
+        let class = (kind, xxh3_64(prefix.as_bytes()));
+        update(classes.entry(class).or_default(), now)
+    }
+}
+
+impl RemoteStore {
+    /// Runs `send` once the budget admits it, or fails with [`StoreError::Suspended`]. `send`
+    /// receives the factor for its timeout.
+    pub(super) async fn send_within_budget<T, F: Future<Output = Result<T, StoreError>>>(
+        &self,
+        kind: RequestKind,
+        key: &str,
+        body_bytes: u64,
+        send: impl FnOnce(u32) -> F,
+    ) -> Result<T, StoreError> {
+        let directory = key.rsplit_once('/').map_or("", |(directory, _)| directory);
+        let request = BudgetedRequest {
+            group: xxh3_64(directory.as_bytes()),
+            body_bytes,
+        };
+        let admission = self.wait_for_admission(kind, key, request).await?;
+        let is_large_retry =
+            body_bytes > MAX_SMALL_BODY_BYTES && admission != Admission::Send { is_retry: false };
+        if is_large_retry && admission == Admission::Trial {
+            Box::pin(self.send_trial_probe(key)).await?;
+        }
+        let timeout_factor = if is_large_retry {
+            RETRY_TIMEOUT_FACTOR
+        } else {
+            1
+        };
+        let result = Box::pin(send(timeout_factor)).await;
+        let failure = result.as_ref().err().filter(|error| {
+            error.is_transient() || matches!(error, StoreError::PermissionDenied { .. })
+        });
+        self.shared.budgets.update_class(kind, key, |class, now| {
+            class.budget.record_result(now, request, failure.is_none());
+            if let Some(error) = failure {
+                class.last_error = error.to_string();
+            }
+        });
+        result
+    }
+
+    async fn wait_for_admission(
+        &self,
+        kind: RequestKind,
+        key: &str,
+        request: BudgetedRequest,
+    ) -> Result<Admission, StoreError> {
+        let budgets = &self.shared.budgets;
+        for wait_count in 0..=MAX_WAIT_COUNT {
+            if wait_count > 0 {
+                sleep(TRIAL_INTERVAL).await;
+            }
+            let admission = budgets.update_class(kind, key, |class, now| {
+                class.budget.admit_request(now, request)
+            });
+            if admission != Admission::Refused {
+                return Ok(admission);
+            }
+        }
+        Err(StoreError::Suspended {
+            key: key.to_owned(),
+            last_error: budgets.update_class(kind, key, |class, _| class.last_error.clone()),
+        })
+    }
+
+    async fn send_trial_probe(&self, key: &str) -> Result<(), StoreError> {
+        let index = rand::random_range(0..PROBE_KEY_COUNT);
+        let (probe_key, data) = (
+            format!("{PROBES_PREFIX}trial-{index}"),
+            Bytes::from("probe"),
+        );
+        self.put_object(
+            &probe_key,
+            data,
+            PutOptions::default(),
+            RETRY_TIMEOUT_FACTOR,
+        )
+        .await
+        .map_err(|error| StoreError::Suspended {
+            key: key.to_owned(),
+            last_error: error.to_string(),
+        })
+    }
+}
