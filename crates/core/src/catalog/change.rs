@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Batch, Catalog, CatalogError, CatalogScope, ConsumerSpec, NodeRegistration, NodeSpec,
-    NodeState, ShardSpec, TimelineSpec,
+    NodeState, ShardSpec, TimelineLink, TimelineSpec,
 };
 use crate::progress::NodeRole;
 use crate::{
@@ -32,8 +32,15 @@ pub enum Change {
     AssignShard { shard: ShardId, owner: NodeId },
     /// Adds a timeline, usually one from [`Catalog::place_timelines`].
     CreateTimeline(TimelineSpec),
-    /// Replaces a timeline with a tombstone. Repeating it changes nothing.
+    /// Replaces a timeline that has no successor with a tombstone. Repeating it changes nothing.
     DeleteTimeline(TimelineId),
+    /// Like [`Self::DeleteTimeline`], even if the timeline has a successor.
+    DeletePredecessor(TimelineId),
+    /// Records, once, which timeline a PostgreSQL timeline continues.
+    LinkTimeline {
+        timeline: TimelineId,
+        link: TimelineLink,
+    },
     /// Makes the timeline's quorums joint.
     BeginMove {
         timeline: TimelineId,
@@ -108,7 +115,12 @@ impl Catalog {
                 Ok(())
             }
             Change::CreateTimeline(spec) => self.create_timeline(spec),
+            Change::LinkTimeline { timeline, link } => self.link_timeline(timeline, link),
             Change::DeleteTimeline(timeline) => {
+                self.require_no_successor(timeline)?;
+                self.apply_change(Change::DeletePredecessor(timeline))
+            }
+            Change::DeletePredecessor(timeline) => {
                 if !self.is_deleted(timeline) {
                     self.require_timeline(timeline)?;
                     self.put_tombstone(timeline);

@@ -49,6 +49,20 @@ pub enum CatalogError {
     #[error("timeline {0} was deleted, and its id cannot be used again")]
     DeletedTimeline(TimelineId),
     #[error(
+        "timeline {timeline} is the predecessor of timeline {successor}, and base backups from before that promotion need it; once they have expired, delete it with --discard-predecessor"
+    )]
+    HasSuccessor {
+        timeline: TimelineId,
+        successor: TimelineId,
+    },
+    #[error(
+        "cannot link timeline {timeline} to {predecessor}: expected a first link, to an earlier timeline of the same lineage, tenant and segment_size"
+    )]
+    InvalidLink {
+        timeline: TimelineId,
+        predecessor: TimelineId,
+    },
+    #[error(
         "invalid start_lsn {start_lsn}: expected a multiple of segment_size {segment_size} below 2^63"
     )]
     InvalidStartLsn { start_lsn: Lsn, segment_size: u64 },

@@ -10,6 +10,7 @@ use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 
+use super::TimelineLink;
 use crate::TimelineId;
 
 /// The new value of each changed key, or `None` for a removed key.
@@ -17,25 +18,33 @@ pub type MapChanges<K, V> = Vec<(K, Option<V>)>;
 
 /// The maps at one version.
 #[derive(Clone, Debug, Default)]
-pub(super) struct ExtensionState {}
+pub(super) struct ExtensionState {
+    pub(super) links: OrdMap<TimelineId, TimelineLink>,
+}
 
 /// The difference between two versions of the maps.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ExtensionChanges {}
-
-#[allow(unused_variables, clippy::unused_self)]
-impl ExtensionState {
-    pub(super) fn compute_changes(&self, previous: &Self) -> ExtensionChanges {
-        ExtensionChanges {}
-    }
-
-    pub(super) fn apply_changes(&mut self, changes: &ExtensionChanges) {}
-
-    /// Removes the entries of a deleted timeline.
-    pub(super) fn remove_timeline(&mut self, timeline: TimelineId) {}
+pub struct ExtensionChanges {
+    pub links: MapChanges<TimelineId, TimelineLink>,
 }
 
-#[allow(dead_code)]
+impl ExtensionState {
+    pub(super) fn compute_changes(&self, previous: &Self) -> ExtensionChanges {
+        ExtensionChanges {
+            links: compute_map_changes(&previous.links, &self.links),
+        }
+    }
+
+    pub(super) fn apply_changes(&mut self, changes: &ExtensionChanges) {
+        apply_map_changes(&mut self.links, &changes.links);
+    }
+
+    /// Removes the entries of a deleted timeline.
+    pub(super) fn remove_timeline(&mut self, timeline: TimelineId) {
+        self.links.remove(&timeline);
+    }
+}
+
 fn compute_map_changes<K: Ord + Clone, V: Clone + PartialEq>(
     previous: &OrdMap<K, V>,
     current: &OrdMap<K, V>,
@@ -52,7 +61,6 @@ fn compute_map_changes<K: Ord + Clone, V: Clone + PartialEq>(
         .collect()
 }
 
-#[allow(dead_code)]
 fn apply_map_changes<K: Ord + Clone, V: Clone>(map: &mut OrdMap<K, V>, changes: &MapChanges<K, V>) {
     for (key, value) in changes {
         match value {

@@ -82,6 +82,7 @@ impl Observation {
         let uploaded_lsn = self.get_maximum(|progress| progress.uploaded_lsn);
         let durable_lsn = self.get_maximum(|progress| progress.page_durable_lsn);
         let complete_lsn = self.get_complete_lsn();
+        let durable_lsn = self.spec.get_released_lsn(durable_lsn, complete_lsn);
         let trim_lsn = compute_trim_lsn(
             self.spec.segment_size,
             durable_lsn,

@@ -4,7 +4,9 @@ use anyhow::{anyhow, ensure};
 use bytesize::ByteSize;
 use serde::Serialize;
 use serde_json::json;
-use walbroker_core::catalog::{Catalog, ConsumerSpec, TimelineRequest, TimelineSpec};
+use walbroker_core::catalog::{
+    Catalog, Change, ConsumerSpec, TimelineLink, TimelineRequest, TimelineSpec,
+};
 use walbroker_core::{Lsn, NodeId, SegmentSize, TenantId, TimelineId};
 use walbroker_proto::{Transport, TransportSettings};
 use walbroker_remote_store::{MAX_CHANGES_PER_COMMIT, StoreSettings};
@@ -59,6 +61,9 @@ pub(crate) struct DeleteArguments {
     /// Ids of the timelines, which are deleted atomically
     #[arg(required = true)]
     timelines: Vec<TimelineId>,
+    /// Delete a PostgreSQL timeline that has a successor; base backups taken on it become useless
+    #[arg(long)]
+    discard_predecessor: bool,
     #[command(flatten)]
     store: StoreSettings,
     #[command(flatten)]
@@ -72,6 +77,8 @@ struct TimelineEntry<'a> {
     #[serde(flatten)]
     spec: &'a TimelineSpec,
     consumer_node: Option<NodeId>,
+    #[serde(flatten)]
+    link: Option<TimelineLink>,
 }
 
 impl<'a> TimelineEntry<'a> {
@@ -79,6 +86,7 @@ impl<'a> TimelineEntry<'a> {
         Self {
             spec,
             consumer_node: catalog.get_consumer_node(spec.consumer),
+            link: catalog.get_link(spec.id),
         }
     }
 
@@ -99,6 +107,15 @@ impl<'a> TimelineEntry<'a> {
     }
 }
 
+fn generate_timeline_id() -> TimelineId {
+    loop {
+        let id = TimelineId::from(rand::random::<u128>());
+        if !id.has_postgres_format() {
+            return id;
+        }
+    }
+}
+
 fn parse_segment_size(text: &str) -> anyhow::Result<SegmentSize> {
     Ok(text
         .parse::<ByteSize>()
@@ -114,11 +131,7 @@ pub(super) async fn create_timelines(arguments: CreateArguments) -> anyhow::Resu
         segment_size: arguments.segment_size,
         start_lsn: arguments.start_lsn,
         consumer: arguments.external_consumer.map(ConsumerSpec::External),
-        ..TimelineRequest::new(
-            arguments
-                .id
-                .unwrap_or_else(|| rand::random::<u128>().into()),
-        )
+        ..TimelineRequest::new(arguments.id.unwrap_or_else(generate_timeline_id))
     };
     let requests: Vec<_> = (0..arguments.count).map(create_request).collect();
     let client = open_catalog(&arguments.store).await?;
@@ -166,9 +179,16 @@ pub(super) async fn delete_timelines(mut arguments: DeleteArguments) -> anyhow::
     Transport::new(&arguments.transport)?.require_administrator()?;
     arguments.timelines.sort_unstable();
     arguments.timelines.dedup();
+    let build_change = if arguments.discard_predecessor {
+        Change::DeletePredecessor
+    } else {
+        Change::DeleteTimeline
+    };
+    // A successor has a higher id than its predecessor, and must be deleted first.
+    let timelines = arguments.timelines.iter().rev().copied();
     open_catalog(&arguments.store)
         .await?
-        .delete_timelines(&arguments.timelines)
+        .commit_changes(|_| Ok(timelines.clone().map(build_change).collect()))
         .await?;
     arguments
         .output

@@ -58,6 +58,11 @@ pub(in crate::commands) async fn append_input(
     input: impl AsyncRead + Unpin,
 ) -> anyhow::Result<()> {
     let client = Client::connect_to_timeline(&target.client, target.timeline).await?;
+    ensure!(
+        !client.find_timeline(target.timeline).await?.is_postgres(),
+        "timeline {} holds PostgreSQL's WAL, which only `walbroker postgres ingest` may write",
+        target.timeline
+    );
     let writer = client.open_writer(target.timeline).await?;
     let start_lsn = writer.get_commit_lsn();
     let result = copy_input(input, &writer).await;

@@ -146,7 +146,10 @@ fn format_status(status: &TimelineStatus) -> String {
     let rows = status.replicas.iter().map(format_replica);
     let mut lines = vec![
         format!("timeline:         {id}, tenant {tenant}, {segment_size} segments"),
-        format!("term:             {}", format_optional(status.term)),
+        format!(
+            "term:             {}",
+            format_optional(status.term.map(format_term))
+        ),
         format!("upload lease:     {}", format_optional(upload_lease)),
         format!("streaming lease:  {}", format_optional(stream_lease)),
         format!(
@@ -178,6 +181,14 @@ fn format_replica(replica: &ReplicaStatus) -> String {
         None => "unverified".into(),
     };
     let positions = list_positions(&state.progress).map(|(_, lsn)| lsn.to_string());
-    let (term, positions) = (state.progress.term, positions.join("\t"));
+    let (term, positions) = (format_term(state.progress.term), positions.join("\t"));
     format!("{node}\t{term}\t{positions}\t{condition}")
+}
+
+fn format_term(term: Term) -> String {
+    if term.is_sealed() {
+        "sealed".into()
+    } else {
+        term.to_string()
+    }
 }

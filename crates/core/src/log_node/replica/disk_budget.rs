@@ -44,9 +44,9 @@ impl Replica {
         }
         let complete_lsn = self.spec.segment_size.round_down(self.acceptor.commit_lsn);
         let blocker =
-            if self.uploaded_lsn < complete_lsn && self.uploaded_lsn <= self.page_durable_lsn {
+            if self.uploaded_lsn < complete_lsn && self.uploaded_lsn <= self.get_released_lsn() {
                 TrimBlocker::Upload
-            } else if self.page_durable_lsn < self.acceptor.commit_lsn {
+            } else if self.get_released_lsn() < self.acceptor.commit_lsn {
                 TrimBlocker::Checkpoint
             } else {
                 TrimBlocker::IncompleteSegment

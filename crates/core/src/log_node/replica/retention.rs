@@ -16,7 +16,7 @@ impl Replica {
         let readable_lsn = self.get_readable_lsn();
         let is_incomplete = self.spec.segment_size.round_down(readable_lsn) == self.uploaded_lsn
             && self.start_lsn >= self.uploaded_lsn;
-        Some(self.start_lsn..self.page_durable_lsn.min(readable_lsn))
+        Some(self.start_lsn..self.get_released_lsn().min(readable_lsn))
             .filter(|range| is_incomplete && self.alarm.is_none() && !range.is_empty())
     }
 
@@ -61,10 +61,15 @@ impl Replica {
         self.spec.segment_size.round_down(self.start_lsn)
     }
 
+    pub(super) fn get_released_lsn(&self) -> Lsn {
+        self.spec
+            .get_released_lsn(self.page_durable_lsn, self.acceptor.commit_lsn)
+    }
+
     pub(super) fn trim_log(&mut self, context: &mut Context) {
         let lsn = compute_trim_lsn(
             self.spec.segment_size,
-            self.page_durable_lsn,
+            self.get_released_lsn(),
             self.uploaded_lsn,
             self.acceptor.commit_lsn,
         );

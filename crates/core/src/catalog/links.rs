@@ -1,0 +1,176 @@
+//! PostgreSQL timelines, and the links between them that promotions create.
+//!
+//! The id of such a timeline is the database's system identifier, PostgreSQL's own timeline number
+//! and 32 random bits. A successor keeps the random bits, so the name of a WAL file determines its
+//! timeline, and no two servers of one *lineage* can take the same number.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, CatalogError, ConsumerSpec, TimelineSpec};
+use crate::{Lsn, TimelineId};
+
+/// Leaves 16 zero bits in the id, by which a PostgreSQL timeline is recognized.
+pub const MAX_POSTGRES_TIMELINE: u32 = 0xFFFF;
+
+/// A system identifier starts with the Unix time of `initdb`. This one is from 2004.
+const MIN_SYSTEM_ID: u64 = 1 << 62;
+
+/// The log of a timeline equals that of `predecessor` below `switch_lsn`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TimelineLink {
+    pub predecessor: TimelineId,
+    pub switch_lsn: Lsn,
+}
+
+impl TimelineId {
+    /// Returns PostgreSQL's number of this timeline.
+    pub fn get_postgres_timeline(self) -> u32 {
+        (self.low >> 32) as u32
+    }
+
+    /// Returns the id that PostgreSQL's timeline `number` has in the lineage of this timeline.
+    #[must_use]
+    pub fn with_postgres_timeline(self, number: u32) -> Self {
+        Self {
+            high: self.high,
+            low: u64::from(number) << 32 | u64::from(self.low as u32),
+        }
+    }
+
+    /// Returns whether `postgres init` could have generated this id.
+    pub fn has_postgres_format(self) -> bool {
+        self.high >= MIN_SYSTEM_ID
+            && (1..=MAX_POSTGRES_TIMELINE).contains(&self.get_postgres_timeline())
+    }
+}
+
+impl TimelineSpec {
+    /// Returns whether the timeline holds PostgreSQL's WAL. The spec alone decides, because version
+    /// 0.2.0 recorded nothing else.
+    pub fn is_postgres(&self) -> bool {
+        // PostgreSQL's segments have at least 1 MiB, and it never uses the first.
+        self.id.has_postgres_format()
+            && matches!(self.consumer, ConsumerSpec::External(_))
+            && self.segment_size.to_bytes() >= 1 << 20
+            && self.start_lsn > Lsn(0)
+    }
+
+    /// Returns the LSN below which the consumer needs the log only from the object store.
+    ///
+    /// PostgreSQL restores from there, and cannot be asked for a checkpoint. Waiting for its
+    /// restart point would block the commits whose WAL triggers the next one.
+    pub fn get_released_lsn(&self, page_durable_lsn: Lsn, commit_lsn: Lsn) -> Lsn {
+        if self.is_postgres() {
+            commit_lsn
+        } else {
+            page_durable_lsn
+        }
+    }
+}
+
+impl Catalog {
+    /// Returns the link of `timeline` to its predecessor, which may be deleted.
+    pub fn get_link(&self, timeline: TimelineId) -> Option<TimelineLink> {
+        self.extension.links.get(&timeline).copied()
+    }
+
+    pub(super) fn link_timeline(
+        &mut self,
+        timeline: TimelineId,
+        link: TimelineLink,
+    ) -> Result<(), CatalogError> {
+        let predecessor = link.predecessor;
+        let (spec, previous) = (
+            self.require_timeline(timeline)?,
+            self.require_timeline(predecessor)?,
+        );
+        let is_valid = predecessor < timeline
+            && predecessor.with_postgres_timeline(timeline.get_postgres_timeline()) == timeline
+            && (spec.tenant, spec.segment_size) == (previous.tenant, previous.segment_size)
+            && self.get_link(timeline).is_none();
+        if !is_valid {
+            return Err(CatalogError::InvalidLink {
+                timeline,
+                predecessor,
+            });
+        }
+        self.extension.links.insert(timeline, link);
+        Ok(())
+    }
+
+    pub(super) fn require_no_successor(&self, timeline: TimelineId) -> Result<(), CatalogError> {
+        let mut later_links =
+            (self.extension.links).range(timeline..=timeline.with_postgres_timeline(u32::MAX));
+        match later_links.find(|(_, link)| link.predecessor == timeline) {
+            Some((&successor, _)) if !self.is_deleted(timeline) => {
+                Err(CatalogError::HasSuccessor {
+                    timeline,
+                    successor,
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::NodeId;
+    use crate::catalog::tests::build_catalog;
+    use crate::catalog::{Change, TimelineRequest};
+
+    #[test]
+    fn predecessor_is_deleted_only_explicitly_or_after_its_successor() {
+        let lineage = TimelineId {
+            high: 7_000_000_000_000_000_000,
+            low: 9,
+        };
+        let [first, second] = [1, 2].map(|number| lineage.with_postgres_timeline(number));
+        let requests = [first, second].map(|id| TimelineRequest {
+            start_lsn: Lsn(16 << 20),
+            consumer: Some(ConsumerSpec::External(NodeId(5000))),
+            ..TimelineRequest::new(id)
+        });
+        let mut catalog = build_catalog(3, 3, 0, 0);
+        let specs = catalog.place_timelines(&requests).unwrap();
+        assert!(specs.iter().all(TimelineSpec::is_postgres));
+        catalog
+            .apply_changes(specs.into_iter().map(Change::CreateTimeline))
+            .unwrap();
+        let build_link = |timeline, predecessor| Change::LinkTimeline {
+            timeline,
+            link: TimelineLink {
+                predecessor,
+                switch_lsn: Lsn(17 << 20),
+            },
+        };
+        catalog.apply_changes([build_link(second, first)]).unwrap();
+
+        for (changes, expected) in [
+            (vec![build_link(first, second)], false),
+            (vec![build_link(second, first)], false),
+            (vec![Change::DeleteTimeline(first)], false),
+            (
+                vec![
+                    Change::DeletePredecessor(first),
+                    Change::DeleteTimeline(first),
+                ],
+                true,
+            ),
+            (
+                vec![
+                    Change::DeleteTimeline(second),
+                    Change::DeleteTimeline(first),
+                ],
+                true,
+            ),
+        ] {
+            assert_eq!(
+                catalog.plan_batch(changes.clone()).is_ok(),
+                expected,
+                "{changes:?}"
+            );
+        }
+    }
+}
