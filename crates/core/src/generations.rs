@@ -4,6 +4,52 @@ use std::collections::BTreeMap;
 
 use crate::{Generation, NodeId};
 
+/// The position of the exclusion epoch in a generation.
+const EPOCH_SHIFT: u32 = 32;
+
+/// On a session, the upper half of a generation is the node's *exclusion epoch*. It increases when
+/// the node is excluded, which makes it odd, and again when the node returns. Every client, also of
+/// version 0.2.0, thus discards the replies of an excluded node like those of a lost disk.
+impl Generation {
+    /// Returns the generation without its exclusion epoch.
+    #[must_use]
+    pub fn get_disk_generation(self) -> Self {
+        Self(self.0 & ((1 << EPOCH_SHIFT) - 1))
+    }
+
+    /// Returns the number of the node's exclusions and returns.
+    pub fn get_exclusion_epoch(self) -> u32 {
+        (self.0 >> EPOCH_SHIFT) as u32
+    }
+
+    /// Returns whether this is an exclusion, under which the node neither votes nor acknowledges.
+    pub fn is_excluded(self) -> bool {
+        self.get_exclusion_epoch() % 2 == 1
+    }
+
+    /// Returns the exclusion that supersedes this generation, or itself if it is one.
+    #[must_use]
+    pub fn to_excluded(self) -> Self {
+        Self(self.0 | 1 << EPOCH_SHIFT)
+    }
+
+    /// Returns the generation that ends this exclusion, or itself if it is none.
+    #[must_use]
+    pub fn to_admitted(self) -> Self {
+        Self((self.0).saturating_add(u64::from(self.is_excluded()) << EPOCH_SHIFT))
+    }
+
+    /// Returns the node's generation once its disk has `disk_generation`. A new disk generation
+    /// ends an exclusion.
+    #[must_use]
+    pub fn follow_disk(self, disk_generation: Self) -> Self {
+        match self.get_disk_generation() {
+            current if current == disk_generation => self,
+            current => Self(self.to_admitted().0 - current.0 + disk_generation.0),
+        }
+    }
+}
+
 /// The highest known generation of each log node, and the generation behind each open link.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct GenerationTable {

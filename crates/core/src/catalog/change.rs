@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Batch, Catalog, CatalogError, CatalogScope, ConsumerSpec, NodeRegistration, NodeSpec,
-    NodeState, ShardSpec, TimelineLink, TimelineSpec,
+    AdmissionChange, Batch, Catalog, CatalogError, CatalogScope, ConsumerSpec, NodeRegistration,
+    NodeSpec, NodeState, ShardSpec, TimelineLink, TimelineSpec,
 };
 use crate::progress::NodeRole;
 use crate::{
@@ -28,6 +28,11 @@ pub enum Change {
     AdvanceGeneration(NodeId),
     /// Only a node without replicas and shards can be removed.
     SetNodeState { node: NodeId, state: NodeState },
+    /// Excludes a log node from quorums, admits it, or declares its disk lost.
+    ChangeAdmission {
+        node: NodeId,
+        change: AdmissionChange,
+    },
     /// Gives a shard to an active page server.
     AssignShard { shard: ShardId, owner: NodeId },
     /// Adds a timeline, usually one from [`Catalog::place_timelines`].
@@ -106,6 +111,7 @@ impl Catalog {
                 Ok(())
             }
             Change::SetNodeState { node, state } => self.set_node_state(node, state),
+            Change::ChangeAdmission { node, change } => self.change_admission(node, change),
             Change::AssignShard { shard, owner } => {
                 self.require_active_node(owner, NodeRole::PageServer)?;
                 self.shards
@@ -222,6 +228,7 @@ impl Catalog {
             }
         }
         self.nodes[&node].state = state;
+        self.extension.lost_disks.remove(&node);
         Ok(())
     }
 
@@ -337,7 +344,11 @@ impl Catalog {
         }
     }
 
-    fn require_role(&self, node: NodeId, expected: NodeRole) -> Result<&NodeSpec, CatalogError> {
+    pub(super) fn require_role(
+        &self,
+        node: NodeId,
+        expected: NodeRole,
+    ) -> Result<&NodeSpec, CatalogError> {
         let spec = self.require_node(node)?;
         if spec.role != expected {
             return Err(CatalogError::WrongRole {

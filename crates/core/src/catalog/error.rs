@@ -40,6 +40,10 @@ pub enum CatalogError {
         replica_count: usize,
         shard_count: usize,
     },
+    #[error(
+        "the generation or state of log node {0} has changed since its admission change was planned"
+    )]
+    StaleAdmission(NodeId),
     #[error("shard {0} does not exist")]
     UnknownShard(ShardId),
     #[error("timeline {0} does not exist")]

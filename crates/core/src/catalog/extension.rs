@@ -10,8 +10,8 @@ use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 
-use super::TimelineLink;
-use crate::TimelineId;
+use super::{Admission, TimelineLink};
+use crate::{Generation, NodeId, TimelineId};
 
 /// The new value of each changed key, or `None` for a removed key.
 pub type MapChanges<K, V> = Vec<(K, Option<V>)>;
@@ -20,23 +20,31 @@ pub type MapChanges<K, V> = Vec<(K, Option<V>)>;
 #[derive(Clone, Debug, Default)]
 pub(super) struct ExtensionState {
     pub(super) links: OrdMap<TimelineId, TimelineLink>,
+    pub(super) admissions: OrdMap<NodeId, Admission>,
+    pub(super) lost_disks: OrdMap<NodeId, Generation>,
 }
 
 /// The difference between two versions of the maps.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExtensionChanges {
     pub links: MapChanges<TimelineId, TimelineLink>,
+    pub admissions: MapChanges<NodeId, Admission>,
+    pub lost_disks: MapChanges<NodeId, Generation>,
 }
 
 impl ExtensionState {
     pub(super) fn compute_changes(&self, previous: &Self) -> ExtensionChanges {
         ExtensionChanges {
             links: compute_map_changes(&previous.links, &self.links),
+            admissions: compute_map_changes(&previous.admissions, &self.admissions),
+            lost_disks: compute_map_changes(&previous.lost_disks, &self.lost_disks),
         }
     }
 
     pub(super) fn apply_changes(&mut self, changes: &ExtensionChanges) {
         apply_map_changes(&mut self.links, &changes.links);
+        apply_map_changes(&mut self.admissions, &changes.admissions);
+        apply_map_changes(&mut self.lost_disks, &changes.lost_disks);
     }
 
     /// Removes the entries of a deleted timeline.

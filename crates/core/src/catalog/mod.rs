@@ -23,6 +23,7 @@
 //! # Ok::<(), walbroker_core::catalog::CatalogError>(())
 //! ```
 
+mod admission;
 mod batch;
 mod change;
 mod error;
@@ -36,6 +37,7 @@ mod state;
 #[cfg(test)]
 pub(crate) mod tests;
 
+pub use admission::{Admission, AdmissionChange};
 pub use batch::{Batch, BatchError, BatchExtension};
 pub use change::{Change, SHARDS_PER_PAGE_SERVER};
 pub use error::CatalogError;

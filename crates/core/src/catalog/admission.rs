@@ -1,0 +1,174 @@
+//! Which log nodes count toward quorums: exclusions, admissions and declarations of a lost disk.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, CatalogError, NodeState};
+use crate::progress::NodeRole;
+use crate::{Generation, NodeId};
+
+/// A change to the admission of one log node. It is refused unless its `generation` is current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AdmissionChange {
+    /// Supersedes `generation`, under which the node has been silent. `unix_seconds` is the
+    /// author's wall clock.
+    Exclude {
+        generation: Generation,
+        unix_seconds: u64,
+    },
+    /// The node itself ends its exclusion and any declaration of its loss. Its first admission
+    /// shows that its release can be excluded.
+    Admit { generation: Generation },
+    /// The operator accepts that the disk of a draining node will never answer. Peers whose own
+    /// disks show no damage then become verified without it. Only `node remove` may commit this.
+    DeclareDiskLost { generation: Generation },
+}
+
+/// The last exclusion or admission of a log node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    generation: Generation,
+    /// Zero unless `generation` is excluded.
+    exclusion_unix_seconds: u64,
+}
+
+impl Catalog {
+    /// Returns the generation of `node` with its exclusion epoch, as sessions carry it.
+    pub fn get_quorum_generation(&self, node: NodeId) -> Generation {
+        let disk_generation = self.get_node(node).map(|spec| spec.generation);
+        let disk_generation = disk_generation.unwrap_or_default();
+        match self.extension.admissions.get(&node) {
+            None => disk_generation,
+            Some(admission) => admission.generation.follow_disk(disk_generation),
+        }
+    }
+
+    /// Returns since when, by a peer's wall clock, `node` has been excluded without interruption.
+    pub fn get_exclusion_unix_seconds(&self, node: NodeId) -> Option<u64> {
+        let admission = self.extension.admissions.get(&node)?;
+        (self.get_quorum_generation(node).is_excluded() && self.require_node(node).is_ok())
+            .then_some(admission.exclusion_unix_seconds)
+    }
+
+    /// Returns false for a node of version 0.2.0, which would mistake its exclusion for a successor.
+    pub fn is_excludable(&self, node: NodeId) -> bool {
+        self.extension.admissions.contains_key(&node) && self.require_node(node).is_ok()
+    }
+
+    /// Returns whether the operator has declared the current disk of `node` lost.
+    pub fn is_disk_declared_lost(&self, node: NodeId) -> bool {
+        let declared = self.extension.lost_disks.get(&node);
+        (self.get_node(node)).is_some_and(|spec| {
+            spec.state == NodeState::Draining && declared == Some(&spec.generation)
+        })
+    }
+
+    pub(super) fn change_admission(
+        &mut self,
+        node: NodeId,
+        change: AdmissionChange,
+    ) -> Result<(), CatalogError> {
+        let state = self.require_role(node, NodeRole::LogNode)?.state;
+        let current = self.get_quorum_generation(node);
+        // The node may have returned and fallen silent again without reaching the store.
+        let admitted = current.to_admitted();
+        let (generation, exclusion_unix_seconds) = match change {
+            AdmissionChange::Exclude {
+                generation,
+                unix_seconds,
+            } if generation == admitted && self.is_excludable(node) => {
+                (generation.to_excluded(), unix_seconds)
+            }
+            AdmissionChange::Admit { generation } if generation == admitted => {
+                self.extension.lost_disks.remove(&node);
+                (generation, 0)
+            }
+            AdmissionChange::DeclareDiskLost { generation }
+                if generation == current && state == NodeState::Draining =>
+            {
+                (self.extension.lost_disks).insert(node, current.get_disk_generation());
+                return Ok(());
+            }
+            _ => return Err(CatalogError::StaleAdmission(node)),
+        };
+        let admission = Admission {
+            generation,
+            exclusion_unix_seconds,
+        };
+        self.extension.admissions.insert(node, admission);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalog::Change;
+    use crate::catalog::tests::build_catalog;
+
+    const NODE: NodeId = NodeId(0);
+
+    fn apply_change(catalog: &mut Catalog, change: AdmissionChange) -> bool {
+        let change = Change::ChangeAdmission { node: NODE, change };
+        catalog.apply_changes([change]).is_ok()
+    }
+
+    fn exclude_node(catalog: &mut Catalog, generation: Generation) -> bool {
+        let change = AdmissionChange::Exclude {
+            generation,
+            unix_seconds: 7,
+        };
+        apply_change(catalog, change)
+    }
+
+    #[test]
+    fn only_the_current_generation_of_an_admitted_node_is_excluded() {
+        let mut catalog = build_catalog(3, 3, 0, 0);
+        let generation = catalog.get_quorum_generation(NODE);
+        assert!(!exclude_node(&mut catalog, generation));
+        assert!(apply_change(
+            &mut catalog,
+            AdmissionChange::Admit { generation }
+        ));
+        assert!(exclude_node(&mut catalog, generation));
+        assert!(!exclude_node(&mut catalog, generation));
+        assert!(!apply_change(
+            &mut catalog,
+            AdmissionChange::Admit { generation }
+        ));
+        assert_eq!(catalog.get_exclusion_unix_seconds(NODE), Some(7));
+
+        let excluded = catalog.get_quorum_generation(NODE);
+        catalog
+            .apply_changes([Change::AdvanceGeneration(NODE)])
+            .unwrap();
+        assert_eq!(catalog.get_exclusion_unix_seconds(NODE), None);
+        assert!(catalog.get_quorum_generation(NODE) > excluded.to_admitted());
+        assert!(!exclude_node(&mut catalog, excluded.to_admitted()));
+    }
+
+    #[test]
+    fn any_sign_of_life_or_an_activation_ends_a_declaration() {
+        let mut catalog = build_catalog(3, 3, 0, 0);
+        let generation = catalog.get_quorum_generation(NODE);
+        let declaration = AdmissionChange::DeclareDiskLost { generation };
+        let set_state = |state| Change::SetNodeState { node: NODE, state };
+        assert!(!apply_change(&mut catalog, declaration));
+        catalog
+            .apply_changes([set_state(NodeState::Draining)])
+            .unwrap();
+        assert!(apply_change(&mut catalog, declaration));
+        assert!(catalog.is_disk_declared_lost(NODE));
+        for changes in [
+            vec![Change::AdvanceGeneration(NODE)],
+            vec![Change::ChangeAdmission {
+                node: NODE,
+                change: AdmissionChange::Admit { generation },
+            }],
+            vec![set_state(NodeState::Active), set_state(NodeState::Draining)],
+        ] {
+            let mut catalog = catalog.clone();
+            catalog.apply_changes(changes).unwrap();
+            assert!(!catalog.is_disk_declared_lost(NODE));
+        }
+    }
+}
