@@ -3,6 +3,8 @@
 //! Each state machine takes inputs through `handle_*` methods and yields outputs through `poll_*`
 //! methods. The caller supplies the time as an [`Instant`] that never decreases.
 
+pub mod admission;
+
 pub mod broker;
 
 pub mod catalog;
@@ -35,6 +37,8 @@ pub mod protocol;
 
 pub mod retry_budget;
 
+mod rack;
+
 pub mod rules;
 
 pub mod storage;
@@ -46,4 +50,5 @@ pub mod writer;
 pub use history::{LogPosition, TermHistory, TermStart};
 pub use ids::*;
 pub use membership::{Membership, Replacement};
+pub use rack::RackKey;
 pub use time::Instant;

@@ -7,8 +7,8 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use serde::Serialize;
 use walbroker_client::fleet::{FleetClient, FleetProgress, FleetStatus, MoveLimits};
-use walbroker_core::NodeId;
 use walbroker_core::catalog::{Catalog, NodeSpec, NodeState};
+use walbroker_core::{NodeId, RackKey};
 use walbroker_proto::{Transport, TransportSettings};
 use walbroker_remote_store::{CatalogClient, StoreSettings};
 
@@ -163,7 +163,7 @@ impl NodeSelection {
         };
         let nodes: Vec<_> = catalog
             .iter_nodes()
-            .filter(|node| node.rack == rack)
+            .filter(|node| RackKey::new(&node.rack) == RackKey::new(&rack))
             .collect();
         anyhow::ensure!(!nodes.is_empty(), "no node is registered in rack {rack:?}");
         let remaining = nodes.iter().filter(|node| node.state != NodeState::Removed);

@@ -8,7 +8,8 @@ use super::{
 };
 use crate::progress::NodeRole;
 use crate::{
-    Generation, MAX_LSN, Membership, MembershipVersion, NodeId, Replacement, ShardId, TimelineId,
+    Generation, MAX_LSN, Membership, MembershipVersion, NodeId, RackKey, Replacement, ShardId,
+    TimelineId,
 };
 
 /// The mean number of shards per page server: enough to spread a failed server's timelines over
@@ -24,6 +25,12 @@ pub enum Change {
     /// Adds a node or updates its address. A new page server receives new, empty shards while the
     /// fleet has fewer than [`SHARDS_PER_PAGE_SERVER`] for each.
     RegisterNode(NodeRegistration),
+    /// Fails unless the node's entry equals `expected`, so that of two processes that start with
+    /// one id only one registers.
+    RequireNode {
+        node: NodeId,
+        expected: Option<NodeSpec>,
+    },
     /// Issues the node's next generation.
     AdvanceGeneration(NodeId),
     /// Only a node without replicas and shards can be removed.
@@ -106,6 +113,9 @@ impl Catalog {
     fn apply_change(&mut self, change: Change) -> Result<(), CatalogError> {
         match change {
             Change::RegisterNode(registration) => self.register_node(registration),
+            Change::RequireNode { node, expected } => (self.get_node(node) == expected.as_ref())
+                .then_some(())
+                .ok_or(CatalogError::NodeChanged(node)),
             Change::AdvanceGeneration(node) => {
                 self.nodes[&node].generation = self.require_node(node)?.generation.next();
                 Ok(())
@@ -175,7 +185,7 @@ impl Catalog {
         }
         let registered = self.require_role(id, role)?;
         // Another rack could put two replicas of a timeline in one failure domain.
-        if role == NodeRole::LogNode && registered.rack != rack {
+        if role == NodeRole::LogNode && RackKey::new(&registered.rack) != RackKey::new(&rack) {
             return Err(CatalogError::RackChanged {
                 node: id,
                 registered: registered.rack.clone(),
@@ -255,7 +265,9 @@ impl Catalog {
         for member in members {
             self.require_active_node(member, NodeRole::LogNode)?;
         }
-        self.require_distinct_racks(members)?;
+        for (index, &member) in members.iter().enumerate() {
+            self.require_distinct_rack(member, members[..index].iter().copied())?;
+        }
         match spec.consumer {
             ConsumerSpec::Shard(shard) if self.get_shard(shard).is_none() => {
                 Err(CatalogError::UnknownShard(shard))
@@ -290,7 +302,9 @@ impl Catalog {
         self.require_active_node(joining, NodeRole::LogNode)?;
         spec.membership.version = spec.membership.version.next();
         spec.membership.replacement = Some(replacement);
-        self.require_distinct_racks(spec.membership.get_target_members())?;
+        // Version 0.2.0 may have placed the staying members in two spellings of one rack.
+        let members = spec.membership.members.into_iter();
+        self.require_distinct_rack(joining, members.filter(|&member| member != leaving))?;
         self.put_timeline(spec);
         Ok(())
     }
@@ -367,15 +381,17 @@ impl Catalog {
         }
     }
 
-    fn require_distinct_racks(
+    fn require_distinct_rack(
         &self,
-        [first, second, third]: [NodeId; 3],
+        node: NodeId,
+        others: impl Iterator<Item = NodeId>,
     ) -> Result<(), CatalogError> {
-        for nodes in [[first, second], [first, third], [second, third]] {
-            let rack = &self.require_node(nodes[0])?.rack;
-            if *rack == self.require_node(nodes[1])?.rack {
+        let rack = &self.require_node(node)?.rack;
+        let key = RackKey::new(rack);
+        for other in others {
+            if key == RackKey::new(&self.require_node(other)?.rack) {
                 return Err(CatalogError::SharedRack {
-                    nodes,
+                    nodes: [other, node],
                     rack: rack.clone(),
                 });
             }

@@ -14,6 +14,8 @@ pub enum CatalogError {
     UnknownNode(NodeId),
     #[error("node {0} was removed, and its id cannot be used again")]
     RemovedNode(NodeId),
+    #[error("node {0} was changed by another process")]
+    NodeChanged(NodeId),
     #[error("node {node} is {state} and accepts no new replica or shard")]
     InactiveNode { node: NodeId, state: NodeState },
     #[error("node {node} is registered with role {actual:?}, but role {expected:?} is required")]
@@ -23,7 +25,7 @@ pub enum CatalogError {
         actual: NodeRole,
     },
     #[error(
-        "log node {node} is registered in rack {registered:?} and cannot move to rack {requested:?}"
+        "log node {node} is registered in rack {registered:?} and cannot move to rack {requested:?}: check id and rack"
     )]
     RackChanged {
         node: NodeId,

@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 
 use super::ring::{Ring, RingNode};
 use super::{Catalog, CatalogError, TimelineSpec};
-use crate::{NodeId, Replacement, TimelineId};
+use crate::{NodeId, RackKey, Replacement, TimelineId};
 
 /// Rebalancing ends when no move would close a gap of this fraction of the mean replica count.
 const BALANCE_TOLERANCE: f64 = 0.02;
@@ -51,6 +51,7 @@ impl Catalog {
 
     /// Plans moves from fuller to emptier active nodes, under the rules of [`Self::plan_drain`].
     /// Each move reduces the sum of the squared replica counts, so repeated plans come to an end.
+    /// It first separates replicas that share a rack under two spellings, which no move undoes.
     pub fn plan_rebalance(
         &self,
         is_available: impl Fn(NodeId) -> bool,
@@ -59,6 +60,10 @@ impl Catalog {
         let mean_count = 3 * self.get_timeline_count() / planner.active_nodes.len();
         let final_gap = ((mean_count as f64 * BALANCE_TOLERANCE) as usize).max(2);
         let mut specs = self.list_movable_timelines();
+        specs.retain(|spec| {
+            let planned = planner.choose_separating_move(spec);
+            planned.map(|planned| planner.add_move(planned)).is_none()
+        });
         // Wide gaps close first, so that few replicas move to a node that must shed others later.
         let mut min_gap = mean_count.max(final_gap);
         loop {
@@ -127,11 +132,11 @@ impl<'a, F: Fn(NodeId) -> bool> Planner<'a, F> {
         }
         let racks: FxHashMap<_, _> = active_nodes
             .values()
-            .map(|node| (&catalog.nodes[&node.id].rack, node.rack_index))
+            .map(|node| (RackKey::new(&catalog.nodes[&node.id].rack), node.rack_index))
             .collect();
         let rack_indexes = catalog
             .iter_nodes()
-            .filter_map(|node| Some((node.id, *racks.get(&node.rack)?)))
+            .filter_map(|node| Some((node.id, *racks.get(&RackKey::new(&node.rack))?)))
             .collect();
         Ok(Self {
             catalog,
@@ -187,6 +192,19 @@ impl<'a, F: Fn(NodeId) -> bool> Planner<'a, F> {
             replacement: Replacement { leaving, joining },
             staying,
         })
+    }
+
+    /// Returns a move of the fuller of two members that share a rack.
+    fn choose_separating_move(&mut self, spec: &TimelineSpec) -> Option<PlannedMove> {
+        let members = spec.membership.members;
+        let get_rack = |node| self.rack_indexes.get(&node);
+        let mut sharing = Vec::from_iter(members.into_iter().filter(|&node| {
+            get_rack(node).is_some()
+                && (members.iter()).any(|&other| other != node && get_rack(other) == get_rack(node))
+        }));
+        sharing.sort_by_key(|&node| self.get_replica_count(node));
+        (sharing.into_iter().rev())
+            .find_map(|leaving| self.choose_move(spec, leaving, Reach::Neighbourhood))
     }
 
     /// Returns the move between the most different replica counts, if they differ by `min_gap`.

@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 
 use super::{Catalog, CatalogError};
 use crate::progress::NodeRole;
-use crate::{NodeId, TimelineId};
+use crate::{NodeId, RackKey, TimelineId};
 
 /// The window length. With 6 racks it holds 3 nodes of each, and gives a log node 30 peers.
 const NEIGHBOURHOOD_SIZE: usize = 18;
@@ -33,9 +33,12 @@ pub(super) struct Ring {
 impl Ring {
     /// Orders the active log nodes, which must span 3 racks.
     pub(super) fn new(catalog: &Catalog) -> Result<Self, CatalogError> {
-        let mut racks: BTreeMap<&str, Vec<NodeId>> = BTreeMap::new();
+        let mut racks: BTreeMap<RackKey, Vec<NodeId>> = BTreeMap::new();
         for node in catalog.iter_active_nodes(NodeRole::LogNode) {
-            racks.entry(&node.rack).or_default().push(node.id);
+            racks
+                .entry(RackKey::new(&node.rack))
+                .or_default()
+                .push(node.id);
         }
         if racks.len() < 3 {
             return Err(CatalogError::TooFewRacks {

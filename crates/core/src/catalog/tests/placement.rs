@@ -237,3 +237,41 @@ fn drained_rack_spreads_over_the_available_nodes() {
         0.02,
     );
 }
+
+#[test]
+fn stored_spellings_of_one_rack_are_one_failure_domain() {
+    // Version 0.2.0 placed these timelines as if node 3 had a rack of its own.
+    let mut snapshot = build_catalog(4, 4, 1, 40).to_snapshot();
+    snapshot.nodes[3].rack = "Rack_01 ".into();
+    let mut catalog = Catalog::new(snapshot.cluster);
+    catalog.apply_batches(&[snapshot]).unwrap();
+    let count_shared = |catalog: &Catalog| {
+        let timelines = catalog.iter_timelines();
+        timelines
+            .filter(|spec| {
+                [1, 3]
+                    .iter()
+                    .all(|&id| spec.membership.contains(NodeId(id)))
+            })
+            .count()
+    };
+    let shared_count = count_shared(&catalog);
+    assert!(shared_count > 0);
+    let requests = Vec::from_iter((100..200).map(|id| TimelineRequest::new(id.into())));
+    create_timelines(&mut catalog, &requests).unwrap();
+    assert_eq!(count_shared(&catalog), shared_count);
+
+    for planned in catalog.plan_rebalance(|_| true).unwrap() {
+        let (timeline, replacement) = (planned.timeline, planned.replacement);
+        let version = crate::MembershipVersion(2);
+        let changes = [
+            Change::BeginMove {
+                timeline,
+                replacement,
+            },
+            Change::FinishMove { timeline, version },
+        ];
+        catalog.apply_changes(changes).unwrap();
+    }
+    assert_eq!(count_shared(&catalog), 0);
+}

@@ -1,0 +1,319 @@
+//! Whether a starting process may take its node id.
+//!
+//! Generations make any takeover safe for one node. These rules make it rare, because each costs
+//! the node its disk, and two at once can lose data. A process that answers keeps its id, and a
+//! disk that has lost the id to another machine never takes it back by itself.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{Catalog, NodeRegistration, NodeSpec, NodeState};
+use crate::{Generation, NodeId};
+
+/// Who has answered a probe of an address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Occupant {
+    ThisProcess,
+    /// Another process of this cluster.
+    Node(NodeId),
+    /// A server that is no node of this cluster.
+    Foreign,
+    /// Nothing has answered in time.
+    Silent,
+}
+
+/// What a data directory has requested from the catalog.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegistrationHistory {
+    /// The last confirmed address and generation, then each request whose outcome is unknown.
+    pub requests: Vec<(String, Generation)>,
+    /// This directory has met another live process with the id, and has lost. Without this flag, a
+    /// supervisor would retry until that process restarts, and would then displace it.
+    pub is_duplicate: bool,
+}
+
+/// What a log node's data directory says about its id.
+#[derive(Clone, Debug, Default)]
+pub struct DiskState {
+    /// Zero for an empty disk.
+    pub generation: Generation,
+    pub is_verified: bool,
+    pub history: RegistrationHistory,
+}
+
+/// A starting process.
+#[derive(Clone, Debug)]
+pub struct Applicant {
+    pub registration: NodeRegistration,
+    /// The default for a page server.
+    pub disk: DiskState,
+    /// The generation that the operator allows this process to displace.
+    pub replaced_generation: Option<Generation>,
+    /// False if the network cannot route this process to its own advertised address.
+    pub checks_reachability: bool,
+}
+
+/// The results of probing an [`Applicant`]'s addresses.
+#[derive(Clone, Copy, Debug)]
+pub struct Occupants {
+    pub advertised: Occupant,
+    /// At the address that the catalog lists for the id.
+    pub registered: Occupant,
+}
+
+/// Why a process may not take its id.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdmissionError {
+    #[error(
+        "another process serves node {} at {}. If id is mistyped, correct it. If this machine was replaced or cloned, disable its service. To replace that process, start once with --replace-generation {}",
+        .0.id, .0.address, .0.generation
+    )]
+    IdInUse(NodeSpec),
+    #[error(
+        "another machine has registered node {} at {}, and data_directory is not its disk. If id is mistyped, correct it. If this machine was replaced or cloned, disable its service. To replace that machine and discard its disk, start once with --replace-generation {}",
+        .0.id, .0.address, .0.generation
+    )]
+    Superseded(NodeSpec),
+    #[error(
+        "another process has started with this node's id and generation {0}. If this machine was replaced or cloned, disable its service. Otherwise stop that process, correct its id, and start this one with --replace-generation {0}"
+    )]
+    Displaced(Generation),
+    #[error(
+        "advertise is {address}, which is the address of node {node}: set it to this machine's own"
+    )]
+    AddressInUse { address: String, node: NodeId },
+    #[error(
+        "advertise is {0}, where another server answers: set it to this machine's own address and port"
+    )]
+    ForeignServer(String),
+    #[error(
+        "advertise is {0}, which does not reach this process: correct its host and port, or set skip_advertise_check if only other machines can connect to it"
+    )]
+    Unreachable(String),
+    #[error(
+        "the loopback address {address} is unreachable from node {} at {}: set listen and advertise to an address that other machines reach",
+        .other.id, .other.address
+    )]
+    Loopback { address: String, other: NodeSpec },
+}
+
+impl AdmissionError {
+    /// Returns whether the id belongs to another process, so that only an operator can help.
+    pub fn is_id_conflict(&self) -> bool {
+        matches!(
+            self,
+            Self::IdInUse(_) | Self::Superseded(_) | Self::Displaced(_)
+        )
+    }
+}
+
+impl Applicant {
+    /// Returns whether the process continues the registered generation, and so takes no new one.
+    pub fn keeps_generation(&self, registered: Option<&NodeSpec>) -> bool {
+        self.disk.is_verified
+            && self.replaced_generation != Some(self.disk.generation)
+            && registered.is_some_and(|spec| spec.generation <= self.disk.generation)
+    }
+
+    /// Returns whether the process may serve without a probe or a request to the object store.
+    pub fn is_registered(&self, catalog: &Catalog) -> bool {
+        let registered = catalog.get_node(self.registration.id);
+        self.keeps_generation(registered)
+            && !self.disk.history.is_duplicate
+            && registered.is_some_and(|spec| spec.address == self.registration.address)
+    }
+
+    /// Decides whether the process may register. The verdict holds only while the node's entry in
+    /// `catalog` is unchanged: see [`crate::catalog::Change::RequireNode`].
+    pub fn check_admission(
+        &self,
+        catalog: &Catalog,
+        occupants: Occupants,
+    ) -> Result<(), AdmissionError> {
+        let registered = catalog.get_node(self.registration.id);
+        if let Some(spec) = registered
+            && self.replaced_generation != Some(spec.generation)
+        {
+            if occupants.registered == Occupant::Node(spec.id) {
+                return Err(AdmissionError::IdInUse(spec.clone()));
+            }
+            // The fleet connects to whoever has the registered address.
+            let has_address = occupants.registered == Occupant::ThisProcess;
+            if self.disk.history.is_duplicate || (!has_address && self.is_superseded(spec)) {
+                return Err(AdmissionError::Superseded(spec.clone()));
+            }
+        }
+        let is_new = registered.is_none_or(|spec| spec.address != self.registration.address);
+        self.check_address(catalog, occupants.advertised, is_new)
+    }
+
+    fn is_superseded(&self, spec: &NodeSpec) -> bool {
+        let (disk, requests) = (&self.disk, &self.disk.history.requests);
+        let is_current = spec.generation <= disk.generation
+            || requests.contains(&(spec.address.clone(), spec.generation));
+        let is_empty = disk.generation == Generation(0) && requests.is_empty();
+        // A backup of the registered machine's disk, restored at a new address.
+        let is_backup = spec.address != self.registration.address
+            && requests.iter().any(|(address, _)| *address == spec.address);
+        !(is_current || is_empty || is_backup)
+    }
+
+    fn check_address(
+        &self,
+        catalog: &Catalog,
+        occupant: Occupant,
+        is_new: bool,
+    ) -> Result<(), AdmissionError> {
+        let address = self.registration.address.clone();
+        let mut others = catalog
+            .iter_nodes()
+            .filter(|spec| spec.id != self.registration.id && spec.state != NodeState::Removed);
+        match occupant {
+            Occupant::Node(node) => Err(AdmissionError::AddressInUse { address, node }),
+            Occupant::Foreign => Err(AdmissionError::ForeignServer(address)),
+            // A name service outage must not keep a rebooted node down.
+            _ if !is_new => Ok(()),
+            Occupant::Silent => match others.find(|spec| spec.address == address) {
+                Some(&NodeSpec { id: node, .. }) => {
+                    Err(AdmissionError::AddressInUse { address, node })
+                }
+                None if self.checks_reachability => Err(AdmissionError::Unreachable(address)),
+                None => Ok(()),
+            },
+            // The address may be listed for a dead node: each session names its target.
+            Occupant::ThisProcess => match others.find(|spec| !is_loopback(&spec.address)) {
+                Some(other) if self.checks_reachability && is_loopback(&address) => {
+                    let other = other.clone();
+                    Err(AdmissionError::Loopback { address, other })
+                }
+                _ => Ok(()),
+            },
+        }
+    }
+}
+
+fn is_loopback(address: &str) -> bool {
+    match address.parse::<SocketAddr>() {
+        Ok(address) => address.ip().to_canonical().is_loopback(),
+        Err(_) => address.to_ascii_lowercase().starts_with("localhost:"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Occupant::{Foreign, Node, Silent, ThisProcess};
+    use super::*;
+    use crate::catalog::Change;
+    use crate::catalog::tests::build_catalog;
+    use crate::progress::NodeRole;
+
+    const ID: NodeId = NodeId(1);
+    /// Node 1 has this address and generation 3.
+    const REGISTERED: &str = "node-1:1";
+    const OTHER: &str = "other:1";
+
+    fn build_applicant(address: &str, generation: u64, requests: &[(&str, u64)]) -> Applicant {
+        let requests = (requests.iter())
+            .map(|&(address, generation)| (address.to_owned(), Generation(generation)))
+            .collect();
+        Applicant {
+            registration: NodeRegistration {
+                id: ID,
+                role: NodeRole::LogNode,
+                rack: "rack-1".into(),
+                address: address.into(),
+            },
+            disk: DiskState {
+                generation: Generation(generation),
+                is_verified: false,
+                history: RegistrationHistory {
+                    requests,
+                    is_duplicate: false,
+                },
+            },
+            replaced_generation: None,
+            checks_reachability: true,
+        }
+    }
+
+    /// Returns "Admitted" or the name of the error's variant.
+    fn get_verdict(applicant: &Applicant, advertised: Occupant, registered: Occupant) -> String {
+        let mut catalog = build_catalog(3, 3, 1, 0);
+        let changes = vec![Change::AdvanceGeneration(ID); 3];
+        catalog.apply_changes(changes).unwrap();
+        let occupants = Occupants {
+            advertised,
+            registered,
+        };
+        match applicant.check_admission(&catalog, occupants) {
+            Ok(()) => "Admitted".into(),
+            Err(error) => (format!("{error:?}").chars())
+                .take_while(char::is_ascii_alphabetic)
+                .collect(),
+        }
+    }
+
+    #[test]
+    fn only_a_successor_takes_the_id_of_a_silent_node() {
+        for (case, generation, requests, expected) in [
+            ("empty disk", 0, &[][..], "Admitted"),
+            ("address change", 3, &[(REGISTERED, 3)], "Admitted"),
+            ("address change of a 0.2.0 disk", 3, &[], "Admitted"),
+            ("restored backup", 1, &[(REGISTERED, 1)], "Admitted"),
+            ("lost reply", 2, &[("a:1", 2), (REGISTERED, 3)], "Admitted"),
+            ("replaced machine", 2, &[(OTHER, 2)], "Superseded"),
+            (
+                "replaced, with a new address",
+                2,
+                &[("a:1", 2)],
+                "Superseded",
+            ),
+            ("replaced 0.2.0 disk", 2, &[], "Superseded"),
+            ("lost race", 0, &[(OTHER, 3)], "Superseded"),
+        ] {
+            let mut applicant = build_applicant(OTHER, generation, requests);
+            let verdicts = [Silent, Node(ID)].map(|old| get_verdict(&applicant, ThisProcess, old));
+            assert_eq!(verdicts, [expected, "IdInUse"], "{case}");
+            applicant.disk.history.is_duplicate = true;
+            for (generation, expected) in [(2, "Superseded"), (3, "Admitted")] {
+                applicant.replaced_generation = Some(Generation(generation));
+                let verdict = get_verdict(&applicant, ThisProcess, Silent);
+                assert_eq!(verdict, expected, "{case}");
+            }
+        }
+    }
+
+    #[test]
+    fn shared_name_belongs_to_the_machine_that_it_reaches() {
+        for (generation, occupant, expected) in [
+            (2, ThisProcess, "Admitted"),
+            (2, Node(ID), "IdInUse"),
+            (2, Silent, "Superseded"),
+            (3, Silent, "Admitted"),
+        ] {
+            let applicant = build_applicant(REGISTERED, generation, &[(REGISTERED, generation)]);
+            assert_eq!(get_verdict(&applicant, occupant, occupant), expected);
+        }
+    }
+
+    #[test]
+    fn new_address_must_reach_the_process() {
+        for (address, occupant, expected) in [
+            (OTHER, Silent, ["Unreachable", "Admitted"]),
+            (OTHER, Foreign, ["ForeignServer"; 2]),
+            (OTHER, Node(NodeId(2)), ["AddressInUse"; 2]),
+            ("node-2:1", Silent, ["AddressInUse"; 2]),
+            ("node-2:1", ThisProcess, ["Admitted"; 2]),
+            ("localhost:1", ThisProcess, ["Loopback", "Admitted"]),
+            ("[::1]:1", ThisProcess, ["Loopback", "Admitted"]),
+        ] {
+            let mut applicant = build_applicant(address, 0, &[]);
+            let verdicts = [true, false].map(|checks_reachability| {
+                applicant.checks_reachability = checks_reachability;
+                get_verdict(&applicant, occupant, Silent)
+            });
+            assert_eq!(verdicts, expected, "{address}");
+        }
+    }
+}
