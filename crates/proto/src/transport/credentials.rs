@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
 use rustls_pki_types::CertificateDer;
 use rustls_pki_types::pem::PemObject;
-use tonic::transport::{Certificate, ClientTlsConfig, Server, ServerTlsConfig};
+use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Server, ServerTlsConfig};
 
+use super::verifier::NodeVerifier;
 use super::{CONNECT_TIMEOUT, Identity, TransportError};
 
 pub(super) const AUTHORITY_FILE: &str = "ca.pem";
@@ -51,6 +53,20 @@ impl Credentials {
             .identity(self.certified_key.clone())
             .client_ca_root(self.authority.clone())
             .timeout(CONNECT_TIMEOUT)
+    }
+
+    /// Makes `endpoint` accept any log node or page server.
+    pub(super) fn configure_node_tls(
+        &self,
+        endpoint: Endpoint,
+    ) -> Result<Endpoint, tonic::transport::Error> {
+        let verifier = NodeVerifier::new(self.authority.get_ref())
+            .expect("`load` has validated the authority");
+        let config = ClientTlsConfig::new()
+            .identity(self.certified_key.clone())
+            .domain_name("node.walbroker.internal")
+            .timeout(CONNECT_TIMEOUT);
+        endpoint.tls_config_with_verifier(config, Arc::new(verifier))
     }
 
     pub(super) fn build_client_config(&self, server: Identity) -> ClientTlsConfig {

@@ -6,6 +6,7 @@ mod credentials;
 mod identity;
 mod routes;
 mod server;
+mod verifier;
 
 use std::error::Error;
 use std::net::SocketAddr;
@@ -21,7 +22,7 @@ pub use accept::accept_connection;
 pub use authority::{AuthorityError, CertificateAuthority};
 use credentials::Credentials;
 pub use identity::{Identity, ParseIdentityError};
-pub use routes::Routes;
+pub use routes::{GrpcService, Routes};
 
 /// The limit on a TCP handshake, and separately on a TLS handshake.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -128,7 +129,7 @@ impl Transport {
     }
 
     /// Refuses an administrative command that runs with another role's certificate. This prevents
-    /// mistakes only: the object store's permissions are what protects the catalog.
+    /// mistakes only: the nodes and the object store's permissions protect the catalog.
     pub fn require_administrator(&self) -> Result<(), TransportError> {
         match self.get_own_identity() {
             Identity::Admin | Identity::Unrestricted => Ok(()),
@@ -162,7 +163,17 @@ impl Transport {
         Ok(self.build_endpoint(address, server)?.connect_lazy())
     }
 
-    fn build_endpoint(&self, address: &str, server: Identity) -> Result<Endpoint, TransportError> {
+    /// Like [`Self::create_lazy_channel`], but accepts any log node or page server at `address`.
+    pub fn create_node_channel(&self, address: &str) -> Result<Channel, TransportError> {
+        let mut endpoint = self.configure_endpoint(address)?;
+        if let Some(credentials) = &self.credentials {
+            endpoint = (credentials.configure_node_tls(endpoint))
+                .map_err(|_| TransportError::InvalidAddress(address.to_owned()))?;
+        }
+        Ok(endpoint.connect_lazy())
+    }
+
+    fn configure_endpoint(&self, address: &str) -> Result<Endpoint, TransportError> {
         let scheme = if self.credentials.is_some() {
             "https"
         } else {
@@ -179,6 +190,11 @@ impl Transport {
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(MAX_FRAME_BYTES);
+        Ok(endpoint)
+    }
+
+    fn build_endpoint(&self, address: &str, server: Identity) -> Result<Endpoint, TransportError> {
+        let endpoint = self.configure_endpoint(address)?;
         match &self.credentials {
             None => Ok(endpoint),
             Some(credentials) => endpoint

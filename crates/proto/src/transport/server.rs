@@ -72,7 +72,7 @@ impl Transport {
             Some((connection, (listener, closed)))
         });
         let serving = server
-            .add_routes(routes.0)
+            .add_routes(routes.into_services())
             .serve_with_incoming_shutdown(connections, draining.cancelled());
         let timeout = async {
             shutdown.await;

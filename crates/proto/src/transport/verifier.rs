@@ -1,0 +1,72 @@
+//! Authenticates a server of which the client knows only the address.
+
+use std::sync::Arc;
+
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::{DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
+use rustls_pki_types::pem::PemObject;
+use rustls_pki_types::{CertificateDer, ServerName, UnixTime};
+
+use super::Identity;
+
+/// Accepts any log node or page server that the authority has certified.
+#[derive(Debug)]
+pub(super) struct NodeVerifier(Arc<WebPkiServerVerifier>);
+
+impl NodeVerifier {
+    /// Returns `None` if `authority_pem` holds no usable certificate.
+    pub(super) fn new(authority_pem: &[u8]) -> Option<Self> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(authority_pem).flatten());
+        let provider = rustls::crypto::aws_lc_rs::default_provider();
+        WebPkiServerVerifier::builder_with_provider(roots.into(), provider.into())
+            .build()
+            .ok()
+            .map(Self)
+    }
+}
+
+impl ServerCertVerifier for NodeVerifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let name = Identity::from_certificate(certificate)
+            .filter(|identity| matches!(identity, Identity::LogNode(_) | Identity::PageServer(_)))
+            .and_then(|identity| ServerName::try_from(identity.to_dns_name()).ok())
+            .ok_or_else(|| {
+                Error::General("the server is neither a log node nor a page server".to_owned())
+            })?;
+        self.0
+            .verify_server_cert(certificate, intermediates, &name, ocsp_response, now)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.0
+            .verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.0
+            .verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_verify_schemes()
+    }
+}
