@@ -301,6 +301,9 @@ impl Injector<'_> {
                 ..FaultRule::new(StoreFault::Stall)
             },
             FaultKind::StoreLatency { delay } => FaultRule::new(StoreFault::Latency(delay)),
+            FaultKind::StoreBandwidth { bytes_per_second } => {
+                FaultRule::new(StoreFault::Bandwidth(bytes_per_second))
+            }
             FaultKind::StoreRefusal {} => FaultRule::new(StoreFault::Refusal),
             FaultKind::StoreConflict {} => FaultRule::new(StoreFault::Conflict),
             FaultKind::StoreLostReply {} => FaultRule {

@@ -85,6 +85,10 @@ pub enum FaultKind {
         #[serde(with = "humantime_serde")]
         delay: Duration,
     },
+    /// The PUTs of each target share this bandwidth.
+    StoreBandwidth {
+        bytes_per_second: std::num::NonZeroU64,
+    },
     /// The store answers each request with 503.
     StoreRefusal {},
     /// The store answers each conditional create with 409 and stores nothing.
@@ -135,6 +139,7 @@ impl FaultKind {
             Self::StallCheckpoints {} => &[Role::PageServer],
             Self::RivalWriter {} => &[Role::Writer],
             Self::StoreLatency { .. }
+            | Self::StoreBandwidth { .. }
             | Self::StoreRefusal {}
             | Self::StoreConflict {}
             | Self::StoreLostReply {}

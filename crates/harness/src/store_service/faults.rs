@@ -1,5 +1,6 @@
 //! Selects the faults of each request.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -15,6 +16,9 @@ use super::{RequestMethod, RequestRecord};
 pub enum StoreFault {
     /// Delays the request. It takes effect even if the caller has timed out.
     Latency(#[serde(with = "humantime_serde")] Duration),
+    /// Delays the request while its body shares this many bytes per second with the other PUTs of
+    /// its caller.
+    Bandwidth(NonZeroU64),
     /// Like `Latency`, until the fault is removed.
     Stall,
     /// Answers 503 without effect.
@@ -35,7 +39,7 @@ impl StoreFault {
     fn is_applicable(self, method: RequestMethod) -> bool {
         match self {
             Self::Latency(_) | Self::Stall | Self::Refusal | Self::LostReply => true,
-            Self::Conflict | Self::LatePut(_) | Self::IgnoredCondition => {
+            Self::Bandwidth(_) | Self::Conflict | Self::LatePut(_) | Self::IgnoredCondition => {
                 method == RequestMethod::Put
             }
             Self::BrokenBody => matches!(method, RequestMethod::Put | RequestMethod::Get),

@@ -1,9 +1,11 @@
 //! The S3 operations of the store service.
 
+use std::collections::HashMap;
 use std::io;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, stream};
 use hyper::StatusCode;
@@ -18,6 +20,7 @@ use s3s::dto::{
     StreamingBlob,
 };
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+use tokio::time::Instant;
 use walbroker_service::get_monotonic_nanos;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -39,12 +42,16 @@ const MAX_BODY_BYTES: usize = 1 << 30;
 const MAX_PAGE_ENTRIES: i32 = 1000;
 /// Below this size, copying to or from the page cache costs less than a switch of threads.
 const MAX_INLINE_IO_BYTES: u64 = 256 << 10;
+/// The unit in which PUTs take turns on a limited link.
+const LINK_CHUNK_BYTES: u64 = 16 << 10;
 
 pub(super) struct State {
     pub(super) secret_access_key: String,
     pub(super) objects: ObjectTable,
     pub(super) faults: Mutex<FaultTable>,
     pub(super) log: Mutex<RequestLog>,
+    /// When the limited link of each caller becomes idle.
+    link_idle_times: Mutex<HashMap<String, Instant>>,
     latency: StoreLatency,
     latency_random: Mutex<SmallRng>,
 }
@@ -58,6 +65,7 @@ impl State {
             latency: settings.latency,
             latency_random: Mutex::new(SmallRng::seed_from_u64(!settings.seed)),
             log: Mutex::default(),
+            link_idle_times: Mutex::default(),
         }
     }
 }
@@ -93,6 +101,7 @@ impl Exchange {
             self.record.fault = Some(fault);
             match fault {
                 StoreFault::Latency(delay) => tokio::time::sleep(delay).await,
+                StoreFault::Bandwidth(rate) => self.transfer_body(rate).await,
                 StoreFault::Stall => removal.cancelled().await,
                 _ => deciding_fault = deciding_fault.or(Some(fault)),
             }
@@ -102,6 +111,21 @@ impl Exchange {
             Some(StoreFault::Refusal) => Err(build_fault_error(REFUSAL_STATUS)),
             Some(StoreFault::Conflict) => Err(s3_error!(ConditionalRequestConflict)),
             _ => Ok(()),
+        }
+    }
+
+    async fn transfer_body(&self, bytes_per_second: NonZeroU64) {
+        let (mut remaining_bytes, mut time) = (self.record.byte_count, Instant::now());
+        while remaining_bytes > 0 {
+            let byte_count = remaining_bytes.min(LINK_CHUNK_BYTES);
+            remaining_bytes -= byte_count;
+            let duration = Duration::from_nanos(byte_count * 1_000_000_000 / bytes_per_second);
+            // Each chunk follows the planned end of the last, so late timers cost no bandwidth.
+            time = *(self.state.link_idle_times.lock())
+                .entry(self.record.caller.clone())
+                .and_modify(|idle_time| *idle_time = time.max(*idle_time) + duration)
+                .or_insert(time + duration);
+            tokio::time::sleep_until(time).await;
         }
     }
 
