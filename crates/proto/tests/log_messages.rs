@@ -166,6 +166,7 @@ impl Samples {
                 incarnation: self.build_incarnation(),
             }),
             RequestBody::Uploaded(lsn),
+            RequestBody::ResetWitness(lsn),
         ];
         let timeline = self.build_timeline();
         bodies.map(|body| Request { timeline, body }).into()

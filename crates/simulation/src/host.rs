@@ -6,8 +6,8 @@ use rand::RngExt;
 use walbroker_core::{Instant, NodeId};
 
 use crate::process::{
-    BrokerProcess, Environment, Input, LogNodeProcess, OperatorProcess, PageServerProcess, Process,
-    WriterProcess,
+    BrokerProcess, Environment, FaultyClientProcess, Input, LogNodeProcess, OperatorProcess,
+    PageServerProcess, Process, WriterProcess,
 };
 use crate::world::{ProcessId, World};
 
@@ -21,6 +21,10 @@ pub const WRITERS: [NodeId; 2] = [NodeId(21), NodeId(22)];
 pub const BROKERS: [NodeId; 2] = [NodeId(31), NodeId(32)];
 /// The process that finishes replica moves and reads logs back.
 pub const OPERATOR: NodeId = NodeId(41);
+/// Sends false writer requests for the first timeline. Only a scenario starts it.
+pub const FAULTY_WRITER: NodeId = NodeId(51);
+/// Like [`FAULTY_WRITER`], with the identity of the first page server.
+pub const FAULTY_CONSUMER: NodeId = NodeId(52);
 
 /// Two clocks differ by less than the 10% that upload leases tolerate.
 const CLOCK_RATES_PER_MILLE: std::ops::RangeInclusive<u32> = 955..=1045;
@@ -47,6 +51,8 @@ impl Host {
             node if PAGE_SERVERS.contains(&node) => Box::new(PageServerProcess::new(environment)),
             node if WRITERS.contains(&node) => Box::new(WriterProcess::new()),
             node if BROKERS.contains(&node) => Box::new(BrokerProcess::default()),
+            FAULTY_WRITER => Box::new(FaultyClientProcess::new(None)),
+            FAULTY_CONSUMER => Box::new(FaultyClientProcess::new(Some(PAGE_SERVERS[0]))),
             _ => Box::new(OperatorProcess::new()),
         };
         world.schedule_input(Duration::ZERO, id, Input::Tick);

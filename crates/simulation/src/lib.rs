@@ -26,7 +26,9 @@ mod world;
 
 pub use coverage::Coverage;
 pub use faults::{DiskLoss, Fault, Shutdown};
-pub use host::{BROKERS, LOG_NODES, OPERATOR, PAGE_SERVERS, WRITERS};
+pub use host::{
+    BROKERS, FAULTY_CONSUMER, FAULTY_WRITER, LOG_NODES, OPERATOR, PAGE_SERVERS, WRITERS,
+};
 pub use random::{SeedResults, run_seed, run_seeds};
 pub use simulation::{Simulation, SimulationSettings};
 pub use store::StoreFault;

@@ -104,6 +104,21 @@ impl LogReader {
         Ok(self.sample_state(node, timeline).await?.state)
     }
 
+    /// Makes one replica forget that anything above `end_lsn` was called committed. It needs an
+    /// administrator's certificate, and every member's log must end at or below `end_lsn`.
+    pub async fn reset_witness(
+        &self,
+        node: NodeId,
+        timeline: TimelineId,
+        end_lsn: Lsn,
+    ) -> Result<ReplicaState, ReplicaError> {
+        let body = RequestBody::ResetWitness(end_lsn);
+        Ok(self
+            .call_for_state(node, Request { timeline, body })
+            .await?
+            .state)
+    }
+
     /// Asks every replica of each of `specs` for its state, and yields the timelines in order.
     pub fn get_replica_states(
         &self,
@@ -169,6 +184,14 @@ impl LogReader {
             timeline,
             body: RequestBody::GetState,
         };
+        self.call_for_state(node, request).await
+    }
+
+    async fn call_for_state(
+        &self,
+        node: NodeId,
+        request: Request,
+    ) -> Result<StateSample, ReplicaError> {
         let Answer { body, generations } = self.send_call(node, request, 0).await?;
         match body {
             ReplyBody::State(state) => Ok(StateSample {

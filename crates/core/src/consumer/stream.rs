@@ -8,6 +8,9 @@ use crate::progress::Progress;
 use crate::protocol::{Refusal, StreamData};
 use crate::{Instant, Lsn, Membership, MembershipVersion, NodeId, StreamEpoch, Term, TimelineId};
 
+/// A higher counter is false, and would exhaust the counter that all timelines share. It expires.
+const MAX_ADOPTED_COUNTER: u64 = 1 << 63;
+
 /// What the consumer knows of one member.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Replica {
@@ -213,7 +216,7 @@ impl Stream {
                 });
             }
             // An earlier process used the same claim.
-            Refusal::StaleEpoch(epoch) => {
+            Refusal::StaleEpoch(epoch) if epoch.counter < MAX_ADOPTED_COUNTER => {
                 context.epoch_counter = context.epoch_counter.max(epoch.counter);
             }
             Refusal::UnknownTimeline | Refusal::Unverified => {

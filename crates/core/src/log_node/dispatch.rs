@@ -78,7 +78,7 @@ impl LogNode {
             .is_some_and(|closed| matches!(closed.role, SessionRole::Consumer { .. }))
         {
             for replica in self.replicas.values_mut() {
-                replica.close_stream(&mut self.context, session);
+                replica.handle_consumer_exit(&mut self.context, session);
             }
         }
     }
@@ -131,10 +131,16 @@ impl LogNode {
     /// Handles an event of the session that this node has opened with `peer`.
     pub fn handle_link_event(&mut self, now: Instant, peer: NodeId, event: LinkEvent) {
         self.context.now = now;
+        let is_opened = event == LinkEvent::Opened;
         let mut responses = Vec::new();
         self.context
             .writer
             .route_link_event(now, peer, event, |response| responses.push(response));
+        if is_opened {
+            for replica in self.replicas.values_mut() {
+                replica.maintain_election(&mut self.context);
+            }
+        }
         if !responses.is_empty() {
             self.context.peers.track_peer(now, peer).last_response_time = now;
         }
@@ -150,6 +156,9 @@ impl LogNode {
                     self.update_replica(timeline, |replica, context| match body {
                         ReplyBody::Fetched(fetched) => {
                             replica.handle_fetched(context, peer, *fetched)
+                        }
+                        ReplyBody::State(state) => {
+                            replica.handle_peer_state(context, peer, Some(state))
                         }
                         ReplyBody::Lease(reply) => replica.handle_lease_reply(context, peer, reply),
                         ReplyBody::Refused(refused) => {
@@ -234,6 +243,12 @@ fn authorize_request(
             },
             _,
         ) if tenant != replica.spec.tenant => return Err(Refusal::PermissionDenied),
+        // A seal is permanent. Only PostgreSQL's failover needs it without an administrator.
+        (SessionRole::Client { tenant: Some(_) }, _)
+            if is_seal_request(body) && !replica.spec.is_postgres() =>
+        {
+            return Err(Refusal::PermissionDenied);
+        }
         (SessionRole::Peer { node, .. }, _) if !replica.spec.membership.contains(node) => {
             Some(node)
         }
@@ -253,6 +268,15 @@ fn authorize_request(
         )));
     }
     Ok(())
+}
+
+fn is_seal_request(body: &RequestBody) -> bool {
+    let (candidacy, term) = match body {
+        RequestBody::Vote(vote) => (vote.candidacy, vote.term),
+        RequestBody::Elected(elected) => (elected.candidacy, elected.history.get_term()),
+        _ => return false,
+    };
+    candidacy == Candidacy::TailRecovery && term.is_sealed()
 }
 
 fn dispatch_request(
@@ -299,6 +323,10 @@ fn dispatch_request(
         }
         (RequestBody::Uploaded(lsn), SessionRole::Peer { .. }) => {
             replica.learn_uploaded(context, lsn)
+        }
+        (RequestBody::ResetWitness(end_lsn), SessionRole::Client { tenant: None }) => {
+            replica.reset_witness(context, end_lsn);
+            replica.send_state(context, session, ReplyBody::State)
         }
         _ => return Err(Refusal::PermissionDenied),
     }

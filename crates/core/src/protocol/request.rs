@@ -69,6 +69,8 @@ pub enum RequestBody {
     Lease(LeaseRequest),
     /// Tells a peer that every segment below this LSN is stored. It has no reply.
     Uploaded(Lsn),
+    /// An administrator declares that nothing above this LSN was committed. Answered like `GetState`.
+    ResetWitness(Lsn),
 }
 
 /// The stream data that a log node sends on one session before it waits for [`RequestBody::Credit`].
@@ -180,7 +182,7 @@ impl RequestBody {
             Self::Append(append) => RequestTag::Write(append.term),
             Self::Subscribe(subscribe) => RequestTag::Stream(subscribe.epoch),
             Self::Read(read) => RequestTag::Read(read.request_id),
-            Self::GetState => RequestTag::GetState,
+            Self::GetState | Self::ResetWitness(_) => RequestTag::GetState,
             Self::Fetch(_) => RequestTag::Fetch,
             Self::Unsubscribe(_)
             | Self::Credit(_)

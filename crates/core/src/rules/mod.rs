@@ -3,6 +3,7 @@
 
 mod acceptor;
 mod disk_budget;
+mod election;
 mod lease;
 mod reconciliation;
 mod retention;
@@ -13,6 +14,7 @@ pub use disk_budget::{
     compute_quiet_allowance, compute_reconciliation_allowance, compute_retention_allowance,
     compute_uncommitted_allowance, is_within_fair_share,
 };
+pub use election::{confirm_election, find_followed_history, is_promised};
 pub use lease::{HolderStatus, LeaseGrantor};
 pub use reconciliation::{Reconciliation, UnverifiedCause};
 pub use retention::{compute_trim_lsn, select_usable_tails};

@@ -90,12 +90,16 @@ impl Reconciliation {
     /// Returns whether the replica is verified: it has reached the target, and its log covers
     /// everything that the peers had seen committed.
     pub fn is_complete(&self, acceptor: &Acceptor) -> bool {
-        self.has_reached_target(acceptor)
-            && self
-                .answers
-                .iter()
-                .flatten()
-                .all(|answer| answer.witnessed_lsn <= acceptor.end_lsn)
+        self.has_reached_target(acceptor) && self.get_witnessed_lsn() <= acceptor.end_lsn
+    }
+
+    /// Returns the highest LSN that the answers so far call committed.
+    pub fn get_witnessed_lsn(&self) -> Lsn {
+        let answers = self.answers.iter().flatten();
+        answers
+            .map(|answer| answer.witnessed_lsn)
+            .max()
+            .unwrap_or_default()
     }
 
     fn get_answer(&self, peer: NodeId) -> Option<Answer> {

@@ -11,8 +11,11 @@
 use crate::Term;
 use crate::protocol::Refusal;
 
-/// Keeps a faulty client from exhausting the terms of its timeline.
-const MAX_TERM_STEP: u64 = 1 << 32;
+/// Terms below this may rise by [`LARGE_TERM_STEP`].
+const LARGE_STEP_TERM_LIMIT: Term = Term(1 << 61);
+const LARGE_TERM_STEP: u64 = 1 << 32;
+/// At this step, a faulty client needs 2^51 requests to exhaust the terms of its timeline.
+const SMALL_TERM_STEP: u64 = 1 << 10;
 
 impl Term {
     /// The lowest sealed term.
@@ -24,7 +27,7 @@ impl Term {
     }
 }
 
-/// Checks the term of a request to a replica that has promised `promised_term`. `is_recovery` is
+/// Checks the term of a request when some member has promised `promised_term`. `is_recovery` is
 /// true for the election of a tail recovery and for an empty append.
 ///
 /// A writer that does not know of seals stands again above the promised term. `Malformed` is a
@@ -39,9 +42,15 @@ pub fn check_term(promised_term: Term, term: Term, is_recovery: bool) -> Result<
             )));
         }
     };
-    if term.0.saturating_sub(base_term.0) > MAX_TERM_STEP {
-        return Err(Refusal::Malformed(format!(
-            "term {term} is more than {MAX_TERM_STEP} above the promised term {promised_term}"
+    let max_step = match base_term < LARGE_STEP_TERM_LIMIT {
+        true => LARGE_TERM_STEP,
+        false => SMALL_TERM_STEP,
+    };
+    // A correct writer gets here after a faulty one has raised only another member's promise. Its
+    // retry succeeds once this replica knows that promise.
+    if term.0.saturating_sub(base_term.0) > max_step {
+        return Err(Refusal::Unavailable(format!(
+            "term {term} is more than {max_step} above the promised term {promised_term}"
         )));
     }
     Ok(())
@@ -57,6 +66,7 @@ mod tests {
         for (promised_term, term, is_recovery, expected) in [
             (Term(1), Term(2), false, true),
             (Term(1), Term(1 << 40), true, false),
+            (Term(1 << 61), Term((1 << 61) + 2000), false, false),
             (Term(1), sealed, true, true),
             (Term(1), sealed, false, false),
             (Term(1), Term(u64::MAX), true, false),

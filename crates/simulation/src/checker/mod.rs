@@ -33,6 +33,8 @@ pub(crate) struct History {
     publications: FxHashMap<(TimelineId, NodeId), Vec<Progress>>,
     /// The replicas that have lost their disk and have not been verified since.
     pub(crate) lost_replicas: BTreeSet<(TimelineId, NodeId)>,
+    /// The timelines of a faulty client, which can call bytes on a single replica committed.
+    pub(crate) misused_timelines: BTreeSet<TimelineId>,
     /// The timelines for which a scenario has stored a wrong segment.
     pub(crate) corrupted_timelines: BTreeSet<TimelineId>,
 }

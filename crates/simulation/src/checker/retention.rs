@@ -48,6 +48,9 @@ impl World {
 
     /// Checks that two members hold the end of the committed log, counting one whose disk is lost.
     pub(crate) fn check_copies(&self, observer: &str, timeline: TimelineId) {
+        if self.history.misused_timelines.contains(&timeline) {
+            return;
+        }
         let end_lsn = self.get_committed_lsn(timeline);
         let Some(spec) = self
             .catalog

@@ -86,8 +86,10 @@ impl StreamEpochs {
                     timeline,
                     body: ReplyBody::Data(message),
                 } => {
+                    // The epochs of a faulty consumer expire.
                     assert!(
-                        self.0.get(timeline) <= Some(&message.epoch),
+                        self.0.get(timeline) <= Some(&message.epoch)
+                            || world.history.misused_timelines.contains(timeline),
                         "P3: node {node} streams {timeline} under the stale {:?}",
                         message.epoch
                     );

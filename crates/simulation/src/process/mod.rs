@@ -2,6 +2,7 @@
 
 mod broker;
 mod catalog;
+mod faulty_client;
 mod log_node;
 mod operator;
 mod page_server;
@@ -19,6 +20,7 @@ use walbroker_core::log_node::{Action, Completion};
 use walbroker_core::{Instant, TimelineId};
 
 pub(crate) use self::broker::BrokerProcess;
+pub(crate) use self::faulty_client::FaultyClientProcess;
 pub(crate) use self::log_node::LogNodeProcess;
 pub(crate) use self::operator::OperatorProcess;
 pub(crate) use self::page_server::PageServerProcess;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use walbroker_core::catalog::Change;
-use walbroker_core::links::{LinkEvent, Links};
+use walbroker_core::links::Links;
 use walbroker_core::protocol::{Read, ReplyBody, RequestBody, Response};
 use walbroker_core::{Lsn, NodeId};
 
@@ -90,18 +90,9 @@ impl Process for OperatorProcess {
     }
 
     fn handle_input(&mut self, environment: &mut Environment<'_>, input: Input) {
-        let mut responses = Vec::new();
-        let handle_link_event = |node, event| match event {
-            LinkEvent::Responses(batch) => {
-                responses.extend(batch.into_iter().map(|response| (node, response)))
-            }
-            event => self.links.set_open(node, event == LinkEvent::Opened),
-        };
-        if let Input::Packet(socket, packet) = input {
-            self.sessions
-                .handle_packet(environment, socket, packet, handle_link_event);
-        } else {
-            self.sessions.handle_tick(environment, handle_link_event);
+        let is_tick = !matches!(input, Input::Packet(..));
+        let responses = (self.sessions).collect_responses(environment, input, &mut self.links);
+        if is_tick {
             self.send_requests(environment.world);
         }
         for (node, response) in responses {

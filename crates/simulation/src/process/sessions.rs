@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use walbroker_core::links::{LinkCommand, LinkEvent, Links, SessionOptions};
-use walbroker_core::protocol::{Hello, SessionRole};
+use walbroker_core::protocol::{Hello, Response, SessionRole};
 use walbroker_core::{Instant, NodeId};
 
-use super::Environment;
+use super::{Environment, Input};
 use crate::network::{Packet, Socket};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
@@ -82,7 +82,9 @@ impl SessionPool {
                 LinkCommand::Disconnect => _ = self.unused_nodes.insert(node),
                 LinkCommand::Send(requests) => {
                     let socket = connection.socket.filter(|_| connection.is_open);
-                    environment.world.check_requests(&requests);
+                    if environment.id.node != crate::FAULTY_WRITER {
+                        environment.world.check_requests(&requests);
+                    }
                     environment
                         .world
                         .record_lease_requests(environment.id.node, &requests);
@@ -93,6 +95,29 @@ impl SessionPool {
                 }
             }
         }
+    }
+
+    /// Handles a packet or a tick for a process that uses `links` directly.
+    pub(super) fn collect_responses(
+        &mut self,
+        environment: &mut Environment<'_>,
+        input: Input,
+        links: &mut Links,
+    ) -> Vec<(NodeId, Response)> {
+        let mut responses = Vec::new();
+        let handle_event = |node, event| match event {
+            LinkEvent::Responses(batch) => {
+                responses.extend(batch.into_iter().map(|response| (node, response)))
+            }
+            event => links.set_open(node, event == LinkEvent::Opened),
+        };
+        match input {
+            Input::Packet(socket, packet) => {
+                self.handle_packet(environment, socket, packet, handle_event)
+            }
+            _ => self.handle_tick(environment, handle_event),
+        }
+        responses
     }
 
     pub(super) fn handle_tick(

@@ -216,23 +216,32 @@ fn slowed_writers_are_refused_once_offloading_fails() {
 fn fleet_converges_after_each_node_was_sent_a_tail_of_half_its_disk() {
     let mut simulation = start_small_disks(4 * SEGMENT_BYTES);
     let [second, third] = [(); 2].map(|()| simulation.create_timeline(MEMBERS, Lsn(0)));
+    // By its turn, no two replicas can confirm an election with each other.
+    simulation.open_timeline(RIVAL_WRITER, third);
     for (timeline, holder) in [TIMELINE, second, third].into_iter().zip(MEMBERS) {
-        simulation.open_timeline(WRITER, timeline);
+        let writer = if timeline == third {
+            RIVAL_WRITER
+        } else {
+            WRITER
+        };
+        if writer == WRITER {
+            simulation.open_timeline(writer, timeline);
+        }
         simulation.run_seconds(5);
         let peers = MEMBERS.into_iter().filter(|&node| node != holder);
         for to in peers.clone() {
-            simulation.add_fault(Fault::Cut { from: WRITER, to });
+            simulation.add_fault(Fault::Cut { from: writer, to });
             simulation.add_fault(Fault::Cut { from: holder, to });
         }
         for _ in 0..5 {
-            simulation.append_bytes(WRITER, timeline, 450);
+            simulation.append_bytes(writer, timeline, 450);
             simulation.run_for(Duration::from_millis(20));
         }
         // The restarts discard the appends in flight.
-        for node in peers.clone().chain([WRITER]) {
+        for node in peers.clone().chain([writer]) {
             simulation.restart_node(node, Shutdown::Crash);
         }
-        peers.for_each(|to| simulation.remove_fault(Fault::Cut { from: WRITER, to }));
+        peers.for_each(|to| simulation.remove_fault(Fault::Cut { from: writer, to }));
     }
     // An unverified replica must adopt the longest log.
     for node in MEMBERS {

@@ -2,6 +2,7 @@
 
 mod deletion;
 mod disk_pressure;
+mod faulty_clients;
 mod recovery;
 mod scenario;
 mod seeds;

@@ -90,12 +90,19 @@ fn lost_disk_does_not_readmit_a_fenced_writer() {
         simulation.snapshot_disk(lost);
         simulation.stop_node(BROKER, Shutdown::Crash);
         simulation.stop_node(PAGE_SERVER, Shutdown::Crash);
+        // The voters would otherwise pass the promise on while they confirm the election.
+        cut_link(&mut simulation, unfenced, fenced);
+        cut_link(&mut simulation, unfenced, lost);
         cut_link(&mut simulation, RIVAL_WRITER, unfenced);
         simulation.open_timeline(RIVAL_WRITER, TIMELINE);
         simulation.wait_until(5, |simulation| simulation.get_count("writer.Opened") == 2);
         simulation.add_fault(Fault::Pause(RIVAL_WRITER));
         simulation.add_fault(Fault::Isolation(fenced));
         assert!(simulation.lose_disk(lost, loss));
+        simulation.remove_fault(Fault::Cut {
+            from: unfenced,
+            to: lost,
+        });
         simulation.start_node(lost);
         simulation.append_bytes(WRITER, TIMELINE, 100);
         simulation.run_seconds(60);

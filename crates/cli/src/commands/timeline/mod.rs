@@ -3,6 +3,7 @@
 mod blockers;
 mod catalog;
 mod data;
+mod repair;
 mod status;
 mod top;
 mod watch;
@@ -32,6 +33,8 @@ pub(crate) enum Command {
     Delete(catalog::DeleteArguments),
     /// List the timelines that retain or lag the most
     Top(top::Arguments),
+    /// Resume a timeline whose replicas all end below an LSN that was called committed
+    Repair(repair::Arguments),
 }
 
 // The arguments of every command that acts on one timeline.
@@ -54,6 +57,7 @@ pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Status(arguments) => status::print_status(arguments).await,
         Command::Watch(arguments) => watch::watch_timelines(arguments).await,
         Command::Delete(arguments) => catalog::delete_timelines(arguments).await,
+        Command::Repair(arguments) => repair::repair_timeline(arguments).await,
         Command::Top(arguments) => top::print_ranking(arguments).await,
     }
 }

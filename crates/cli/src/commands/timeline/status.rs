@@ -108,7 +108,11 @@ async fn query_replica(
 }
 
 /// Reads the last page for its LSN. That page is almost never written, so the read does no I/O.
-async fn query_applied_lsn(client: &Client, spec: &TimelineSpec, timeout: Duration) -> Option<Lsn> {
+pub(super) async fn query_applied_lsn(
+    client: &Client,
+    spec: &TimelineSpec,
+    timeout: Duration,
+) -> Option<Lsn> {
     let reader = client.create_page_reader();
     Some(
         reader

@@ -139,7 +139,7 @@ impl Replica {
     fn is_deferrable(&self, context: &Context) -> bool {
         self.is_verified()
             && self.backlog.is_none()
-            && self.acceptor.end_lsn < self.witnessed.lsn
+            && self.acceptor.end_lsn < self.get_claimed_commit_lsn()
             && self.get_lag_bytes() < MAX_DEFERRED_LAG_BYTES
             && self.iter_reachable_peers(context).count() >= 2
     }
@@ -211,7 +211,9 @@ impl Replica {
         let Fetched { state, lsn, data } = fetched;
         let before = (self.log_version, self.acceptor.end_lsn);
         context.needs_catalog |= state.membership_version > self.spec.membership.version;
+        self.peer_promised_term = self.peer_promised_term.max(state.promise.term);
         self.learn_peer_progress(context, &state.progress);
+        self.discard_refuted_answers(context, &state);
         if self.accept_donor(context, donor, &state) {
             self.adopt_donor_log(context, &state);
             if lsn <= self.acceptor.end_lsn {
@@ -219,7 +221,7 @@ impl Replica {
                 self.extend_log(context, lsn, data).ok();
             }
             self.close_gap(context);
-            self.learn_commit(
+            self.learn_claimed_commit(
                 state.progress.term,
                 state.progress.commit_lsn.max(state.history.get_base_lsn()),
             );
@@ -244,6 +246,9 @@ impl Replica {
         peer: NodeId,
         refused: &Refused,
     ) {
+        if refused.tag == RequestTag::GetState {
+            self.handle_peer_state(context, peer, None);
+        }
         if refused.tag == RequestTag::Fetch && self.get_fetch_from(peer).is_some() {
             self.finish_attempt(context, false);
         }
@@ -307,6 +312,19 @@ impl Replica {
             acceptor.raise_promises(state.promise.term, state.writer_promise)
         });
         is_accepted
+    }
+
+    /// An answer can include a writer's false claim of a commit. It is refuted once verified peers
+    /// have elected a later term.
+    fn discard_refuted_answers(&mut self, context: &mut Context, state: &ReplicaState) {
+        let is_refuted = self.reconciliation.as_ref().is_some_and(|reconciliation| {
+            reconciliation.get_witnessed_lsn() > state.progress.flush_lsn.max(self.witnessed.lsn)
+                && state.progress.is_verified
+                && state.get_position().last_log_term > reconciliation.get_target().last_log_term
+        });
+        if is_refuted {
+            self.restart_reconciliation(context);
+        }
     }
 
     fn adopt_donor_log(&mut self, context: &mut Context, state: &ReplicaState) {
@@ -398,7 +416,7 @@ impl Replica {
 }
 
 /// A frozen peer keeps its session open for a while, and would occupy the fetch budget.
-fn is_reachable(context: &Context, peer: NodeId) -> bool {
+pub(super) fn is_reachable(context: &Context, peer: NodeId) -> bool {
     context.writer.get_links().is_open(peer)
         && context.now - context.peers.get_state(peer).last_response_time
             < context.settings.lease_duration * 2 / 3

@@ -58,9 +58,14 @@ impl Replica {
         })
     }
 
-    /// Returns whether a writer may add bytes from `lsn`.
-    pub(super) fn is_within_uncommitted_allowance(&self, context: &Context, lsn: Lsn) -> bool {
-        lsn - self.witnessed.lsn
+    /// Returns whether a writer may add bytes from `lsn` while it announces `commit_lsn`.
+    pub(super) fn is_within_uncommitted_allowance(
+        &self,
+        context: &Context,
+        lsn: Lsn,
+        commit_lsn: Lsn,
+    ) -> bool {
+        lsn - self.witnessed.lsn.max(commit_lsn)
             <= compute_uncommitted_allowance(
                 context.uncommitted_bytes,
                 context.disk_usage.budget_bytes,
@@ -97,7 +102,7 @@ impl Replica {
     /// while its next byte is known to be committed.
     fn get_missing_tail_bytes(&self) -> u64 {
         let target_lsn = match &self.reconciliation {
-            _ if self.acceptor.end_lsn < self.witnessed.lsn => return 0,
+            _ if self.acceptor.end_lsn < self.get_claimed_commit_lsn() => return 0,
             Some(reconciliation) => reconciliation.get_target().end_lsn,
             None => self.acceptor.history.get_adopted_lsn(),
         };

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use super::streaming::EpochHolder;
 use super::{Replica, Witness};
 use crate::catalog::TimelineSpec;
 use crate::log_node::Action;
@@ -12,7 +13,7 @@ use crate::log_node::context::Context;
 use crate::log_node::disk_queue::Output;
 use crate::log_node::metadata::{ReplicaMetadata, encode_metadata};
 use crate::progress::LeasePromise;
-use crate::protocol::Refusal;
+use crate::protocol::{Alarm, Refusal};
 use crate::rules::{Acceptor, LeaseGrantor, Reconciliation, UnverifiedCause};
 use crate::storage::{TailId, WriteOperation};
 use crate::{LeaseEpoch, Lsn, Membership, StreamEpoch, TermHistory};
@@ -92,12 +93,15 @@ impl Replica {
             acceptor,
             writer_session: None,
             last_writer_time: context.now,
+            election: None,
+            peer_promised_term: Default::default(),
             gap: None,
             catch_up: None,
             stream_epoch: StreamEpoch {
                 claim: metadata.stream_claim,
                 counter: 0,
             },
+            epoch_holder: EpochHolder::Absent { since: context.now },
             stream: None,
             grantor: LeaseGrantor::new(
                 metadata.lease,
@@ -190,6 +194,7 @@ impl Replica {
         }
         self.end_stream(context, Refusal::UnknownTimeline);
         self.detach_writer(context);
+        self.take_election(context);
         context.replica_count -= 1;
         self.stop_catch_up(context);
         self.release_extents(context, Lsn(u64::MAX));
@@ -197,6 +202,23 @@ impl Replica {
             context,
             Output::Action(Action::UnregisterTimeline(timeline)),
         );
+    }
+
+    /// Forgets that anything above `end_lsn` and this replica's own commits was witnessed.
+    pub(in crate::log_node) fn reset_witness(&mut self, context: &mut Context, end_lsn: Lsn) {
+        self.witnessed.lsn = (self.witnessed.lsn).min(end_lsn.max(self.acceptor.commit_lsn));
+        self.overdue.lsn = self.overdue.lsn.min(self.witnessed.lsn);
+        self.detach_writer(context);
+        self.clear_alarm(Alarm::LogLost);
+        self.save_metadata(context);
+        self.restart_reconciliation(context);
+    }
+
+    /// Discards the peers' answers, which is as safe as a restart of the process.
+    pub(super) fn restart_reconciliation(&mut self, context: &mut Context) {
+        if let Some(reconciliation) = &self.reconciliation {
+            self.start_reconciliation(context, reconciliation.cause);
+        }
     }
 
     fn start_reconciliation(&mut self, context: &mut Context, cause: UnverifiedCause) {

@@ -1,6 +1,7 @@
 //! One timeline on one log node: its state, and its writes to the shared log.
 
 mod catch_up;
+mod confirmation;
 mod disk_budget;
 mod lease;
 mod lifecycle;
@@ -15,9 +16,10 @@ mod upload;
 use bytes::Bytes;
 
 use self::catch_up::CatchUp;
+use self::confirmation::PendingElection;
 pub(super) use self::reads::refuse_read;
 use self::replication::Gap;
-use self::streaming::Stream;
+use self::streaming::{EpochHolder, Stream};
 use self::upload::Backlog;
 use super::chunks::ChunkQueue;
 use super::context::{CacheEntry, Context};
@@ -34,7 +36,7 @@ use crate::{Instant, LeaseEpoch, Lsn, NodeId, StreamEpoch, Term};
 /// The memory that a cached append uses besides its data: queue entries and wire framing.
 const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 160;
 
-/// An elected term and a committed LSN that are known to exist somewhere.
+/// An elected term and a committed LSN that some node has held. A client's claim is no evidence.
 #[derive(Clone, Copy, Debug, Default)]
 struct Witness {
     term: Term,
@@ -76,10 +78,14 @@ pub(super) struct Replica {
     /// The session that receives acknowledgements.
     writer_session: Option<SessionId>,
     last_writer_time: Instant,
+    election: Option<Box<PendingElection>>,
+    /// The highest term that a peer is known to have promised.
+    peer_promised_term: Term,
     gap: Option<Box<Gap>>,
     catch_up: Option<Box<CatchUp>>,
 
     stream_epoch: StreamEpoch,
+    epoch_holder: EpochHolder,
     stream: Option<Stream>,
 
     grantor: LeaseGrantor,
@@ -107,6 +113,7 @@ impl Replica {
     /// Runs the timeouts and retries of the replica.
     pub(super) fn run_maintenance(&mut self, context: &mut Context) {
         self.expire_tail_recovery(context);
+        self.maintain_election(context);
         self.maintain_catch_up(context);
         self.overdue = self.witnessed;
         self.serve_committed(context);

@@ -28,7 +28,15 @@ impl Replica {
         session: SessionId,
         build_reply: impl FnOnce(Box<ReplicaState>) -> ReplyBody,
     ) {
-        let state = ReplicaState {
+        let state = self.build_state(context);
+        self.emit_when_durable(
+            context,
+            Output::Reply(session, self.spec.id, build_reply(Box::new(state))),
+        );
+    }
+
+    pub(super) fn build_state(&self, context: &Context) -> ReplicaState {
+        ReplicaState {
             progress: self.build_progress(),
             membership_version: self.spec.membership.version,
             history: self.acceptor.history.clone(),
@@ -43,11 +51,7 @@ impl Replica {
                 .grantor
                 .get_remaining_millis(context.now)
                 .filter(|_| self.is_verified()),
-        };
-        self.emit_when_durable(
-            context,
-            Output::Reply(session, self.spec.id, build_reply(Box::new(state))),
-        );
+        }
     }
 
     /// Merges a peer's progress. Every merge is by maximum, so its age does not matter.
@@ -90,7 +94,7 @@ impl Replica {
         statistics.lagging_count += u32::from(
             self.is_verified()
                 && self.catch_up.is_some()
-                && self.acceptor.end_lsn < self.witnessed.lsn,
+                && self.acceptor.end_lsn < self.get_claimed_commit_lsn(),
         );
         statistics.retained_bytes += self.get_retained_bytes();
         statistics.uncommitted_bytes += self.acceptor.end_lsn - self.acceptor.commit_lsn;

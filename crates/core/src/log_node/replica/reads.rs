@@ -229,7 +229,11 @@ impl Replica {
                 } else {
                     Bytes::new()
                 };
-                self.send_state(context, read.session, |state| {
+                // A peer with a lost disk must not become verified below the writer's claim, which
+                // may be the only trace of a commit. A later term discards a false claim.
+                let witnessed_lsn = self.get_claimed_commit_lsn();
+                self.send_state(context, read.session, |mut state| {
+                    state.witnessed_lsn = witnessed_lsn;
                     ReplyBody::Fetched(Box::new(Fetched {
                         state: *state,
                         lsn: read.range.start,

@@ -10,8 +10,11 @@ use crate::log_node::disk_queue::Output;
 use crate::protocol::{
     Append, Candidacy, Elected, Flushed, MAX_CHUNK_BYTES, Refusal, ReplyBody, RequestTag, Vote,
 };
-use crate::rules::check_term;
+use crate::rules::{check_term, is_promised};
 use crate::{Lsn, MAX_LSN, MembershipVersion, Term};
+
+/// Each term that writes without announcing a commit adds an entry, and every state carries them all.
+const MAX_HISTORY_LENGTH: usize = 256;
 
 /// Appends that wait while the bytes before them are fetched from a peer. Without them, a replica
 /// could trail a busy timeline indefinitely.
@@ -19,6 +22,8 @@ use crate::{Lsn, MAX_LSN, MembershipVersion, Term};
 pub(super) struct Gap {
     /// The end of the last append. Older chunks may have been dropped to bound memory.
     pub(super) end_lsn: Lsn,
+    /// The highest `commit_lsn` of these appends, which no replica may hold.
+    commit_lsn: Lsn,
     term: Term,
     chunks: ChunkQueue,
 }
@@ -32,6 +37,9 @@ impl Replica {
     ) -> Result<(), Refusal> {
         let is_recovery = vote.candidacy == Candidacy::TailRecovery;
         self.admit_writer(context, vote.membership_version, vote.term, is_recovery)?;
+        if self.defer_rival_vote(session, vote) {
+            return Ok(());
+        }
         self.update_acceptor(context, |acceptor| acceptor.grant_vote(vote))?;
         self.record_election_activity(context, vote.candidacy);
         self.send_state(context, session, ReplyBody::Voted);
@@ -44,27 +52,41 @@ impl Replica {
         session: SessionId,
         elected: &Elected,
     ) -> Result<(), Refusal> {
-        let history = &elected.history;
-        let (version, is_recovery) = (
-            elected.membership_version,
-            elected.candidacy == Candidacy::TailRecovery,
-        );
-        self.admit_writer(context, version, history.get_term(), is_recovery)?;
-        // An elected log contains everything committed in lower terms.
-        let (adopted_lsn, commit_lsn) = (history.get_adopted_lsn(), self.acceptor.commit_lsn);
-        if history.get_term() == Term(0)
-            || (history.get_term() > self.acceptor.history.get_term()
-                && history.get_term() >= self.acceptor.promise.term
-                && adopted_lsn < commit_lsn)
+        let term = elected.history.get_term();
+        self.admit_election(context, elected)?;
+        if term == Term(0) {
+            return Err(Refusal::Malformed("the history is empty".to_owned()));
+        }
+        if let Candidacy::Reopen(open_term) = elected.candidacy
+            && open_term > term
         {
             return Err(Refusal::Malformed(format!(
-                "the history is empty, or its last entry at LSN {adopted_lsn} is below commit_lsn {commit_lsn}"
+                "the writer claims to have opened at term {open_term}, above its term {term}"
             )));
         }
+        let promise = self.acceptor.promise;
+        let is_followed = term == self.acceptor.history.get_term() && is_promised(promise, elected);
+        if term >= promise.term && !is_followed {
+            self.start_confirmation(context, session, elected.clone());
+            return Ok(());
+        }
+        self.follow_election(context, session, elected)
+    }
+
+    /// Handles an announcement whose history is confirmed, or will not be adopted.
+    pub(super) fn follow_election(
+        &mut self,
+        context: &mut Context,
+        session: SessionId,
+        elected: &Elected,
+    ) -> Result<(), Refusal> {
+        self.admit_election(context, elected)?;
         self.update_acceptor(context, |acceptor| acceptor.accept_election(elected))?;
         self.writer_session = Some(session);
         self.record_election_activity(context, elected.candidacy);
-        self.learn_commit(history.get_term(), history.get_base_lsn());
+        let history = &self.acceptor.history;
+        let adopted_lsn = history.get_adopted_lsn();
+        self.learn_claimed_commit(history.get_term(), history.get_base_lsn());
         self.acknowledge_log(context);
         if self.acceptor.end_lsn < adopted_lsn {
             self.request_catch_up(context);
@@ -78,6 +100,9 @@ impl Replica {
         session: SessionId,
         append: Append,
     ) -> Result<(), Refusal> {
+        let Some(append) = self.queue_behind_election(context, session, append)? else {
+            return Ok(());
+        };
         let Append {
             membership_version,
             term,
@@ -87,6 +112,12 @@ impl Replica {
         } = append;
         self.admit_writer(context, membership_version, term, data.is_empty())?;
         self.acceptor.check_append(term)?;
+        if self
+            .writer_session
+            .is_some_and(|announced| announced != session)
+        {
+            return Err(Refusal::NotElected);
+        }
         if data.len() > MAX_CHUNK_BYTES {
             return Err(Refusal::TooLarge {
                 byte_count: data.len() as u64,
@@ -98,6 +129,15 @@ impl Replica {
                 "the append ends at LSN {data_end_lsn}: expected from commit_lsn {commit_lsn} to {MAX_LSN}"
             )));
         }
+        let history = &self.acceptor.history;
+        if history.as_slice().len() > MAX_HISTORY_LENGTH
+            && commit_lsn < history.get_adopted_lsn()
+            && !data.is_empty()
+        {
+            return Err(Refusal::Malformed(format!(
+                "commit_lsn {commit_lsn} leaves more than {MAX_HISTORY_LENGTH} terms uncommitted"
+            )));
+        }
         let end_lsn = self.acceptor.end_lsn;
         // Peers can supply only what is committed, adopted, or was sent to this replica before.
         if lsn > end_lsn && lsn > commit_lsn.max(self.get_announced_lsn()) {
@@ -105,19 +145,35 @@ impl Replica {
         }
         self.attach_writer(context, session);
         let mut result = Ok(());
-        self.witnessed.lsn = self.witnessed.lsn.max(commit_lsn);
-        if data_end_lsn > end_lsn && !self.is_within_uncommitted_allowance(context, lsn) {
+        if data_end_lsn > end_lsn && !self.is_within_uncommitted_allowance(context, lsn, commit_lsn)
+        {
             result = Err(Refusal::Backpressure);
         } else if lsn > end_lsn {
-            self.buffer_append(context, lsn, data);
+            self.buffer_append(context, lsn, commit_lsn, data);
         } else if !data.is_empty() {
             result = self.extend_log(context, lsn, data);
             self.close_gap(context);
             self.acknowledge_log(context);
         }
-        self.learn_commit(term, commit_lsn);
+        self.learn_claimed_commit(term, commit_lsn);
         self.serve_committed(context);
         result
+    }
+
+    /// Believes a client's `commit_lsn` only as far as the log reaches.
+    pub(super) fn learn_claimed_commit(&mut self, term: Term, commit_lsn: Lsn) {
+        self.learn_commit(term, commit_lsn.min(self.acceptor.end_lsn));
+    }
+
+    /// Returns the highest LSN that is witnessed, or that the current term's writer calls committed.
+    pub(super) fn get_claimed_commit_lsn(&self) -> Lsn {
+        (self.gap.as_ref()).map_or(self.witnessed.lsn, |gap| {
+            gap.commit_lsn.max(self.witnessed.lsn)
+        })
+    }
+
+    pub(super) fn get_highest_promised_term(&self) -> Term {
+        self.acceptor.promise.term.max(self.peer_promised_term)
     }
 
     /// Returns the LSN that the log of the current history is known to reach.
@@ -156,6 +212,7 @@ impl Replica {
             // A chunk that the disk budget refuses is fetched later.
             self.extend_log(context, lsn, data).ok();
         }
+        self.learn_claimed_commit(gap.term, gap.commit_lsn);
         self.gap = Some(gap).filter(|gap| gap.end_lsn > self.acceptor.end_lsn);
     }
 
@@ -201,6 +258,16 @@ impl Replica {
         Ok(())
     }
 
+    fn admit_election(&self, context: &mut Context, elected: &Elected) -> Result<(), Refusal> {
+        let (version, term) = (elected.membership_version, elected.history.get_term());
+        self.admit_writer(
+            context,
+            version,
+            term,
+            elected.candidacy == Candidacy::TailRecovery,
+        )
+    }
+
     fn admit_writer(
         &self,
         context: &mut Context,
@@ -210,7 +277,11 @@ impl Replica {
     ) -> Result<(), Refusal> {
         self.check_membership(context, version)?;
         self.require_verified()?;
-        check_term(self.acceptor.promise.term, term, is_recovery)
+        let result = check_term(self.get_highest_promised_term(), term, is_recovery);
+        if matches!(result, Err(Refusal::Unavailable(_))) {
+            self.request_peer_states(context);
+        }
+        result
     }
 
     fn attach_writer(&mut self, context: &Context, session: SessionId) {
@@ -218,11 +289,12 @@ impl Replica {
         self.last_writer_time = context.now;
     }
 
-    fn buffer_append(&mut self, context: &mut Context, lsn: Lsn, data: Bytes) {
+    fn buffer_append(&mut self, context: &mut Context, lsn: Lsn, commit_lsn: Lsn, data: Bytes) {
         let is_new = self.gap.is_none();
         let gap = self.gap.get_or_insert_default();
         gap.term = self.acceptor.history.get_term();
         gap.end_lsn = gap.end_lsn.max(lsn + data.len() as u64);
+        gap.commit_lsn = gap.commit_lsn.max(commit_lsn);
         let other_bytes = context.gap_bytes - gap.chunks.get_byte_count();
         if !data.is_empty() {
             // A slice would keep its whole receive buffer in memory for as long as the gap lasts.

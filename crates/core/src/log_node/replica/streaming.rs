@@ -1,5 +1,7 @@
 //! The stream of committed bytes to the timeline's consumer.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::Replica;
@@ -7,11 +9,22 @@ use crate::log_node::SessionId;
 use crate::log_node::context::Context;
 use crate::log_node::transfers::ReadPurpose;
 use crate::protocol::{Refusal, ReplyBody, RequestTag, STREAM_WINDOW_BYTES, StreamData, Subscribe};
-use crate::{Lsn, StreamEpoch};
+use crate::{Instant, Lsn, StreamEpoch};
 
 /// Larger messages leave half of a session's window to smaller ones, so that timelines that are
 /// catching up cannot delay the live ones on the same session.
 const MAX_LIVE_MESSAGE_BYTES: u64 = 64 << 10;
+
+/// An epoch excludes lower ones for this long after its session has ended. Without a limit, one
+/// subscription with a false claim would exclude the timeline's consumer permanently.
+const EPOCH_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Who subscribed with the replica's `stream_epoch`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum EpochHolder {
+    Session(SessionId),
+    Absent { since: Instant },
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Flow {
@@ -37,7 +50,8 @@ impl Replica {
     ) -> Result<(), Refusal> {
         let Subscribe { epoch, lsn, term } = subscribe;
         self.check_readable(lsn)?;
-        if epoch < self.stream_epoch {
+        let is_expired = matches!(self.epoch_holder, EpochHolder::Absent { since } if context.now - since >= EPOCH_TIMEOUT);
+        if epoch < self.stream_epoch && !is_expired {
             return Err(Refusal::StaleEpoch(self.stream_epoch));
         }
         if context.is_draining {
@@ -57,6 +71,7 @@ impl Replica {
         if std::mem::replace(&mut self.stream_epoch, epoch).claim != epoch.claim {
             self.save_positions(context);
         }
+        self.epoch_holder = EpochHolder::Session(session);
         context.stream_count += u32::from(self.stream.is_none());
         self.stream = Some(Stream {
             session,
@@ -79,7 +94,18 @@ impl Replica {
         }
     }
 
-    pub(in crate::log_node) fn close_stream(&mut self, context: &mut Context, session: SessionId) {
+    pub(in crate::log_node) fn handle_consumer_exit(
+        &mut self,
+        context: &mut Context,
+        session: SessionId,
+    ) {
+        self.close_stream(context, session);
+        if self.epoch_holder == EpochHolder::Session(session) {
+            self.epoch_holder = EpochHolder::Absent { since: context.now };
+        }
+    }
+
+    fn close_stream(&mut self, context: &mut Context, session: SessionId) {
         let closed = self.stream.take_if(|stream| stream.session == session);
         context.stream_count -= u32::from(closed.is_some());
     }

@@ -18,6 +18,8 @@ const MAX_ELECTION_COUNT: usize = 256;
 
 impl Replica {
     pub(in crate::log_node) fn handle_recover(&mut self, context: &mut Context, term: Term) {
+        // A quorum has promised every elected term. The fetch updates what is known of the peers.
+        let term = term.min(self.get_highest_promised_term());
         self.witnessed.term = self.witnessed.term.max(term);
         self.overdue = self.witnessed;
         self.request_catch_up(context);

@@ -72,9 +72,13 @@ macro_rules! convert_structs {
     )*};
 }
 
-/// Converts an enum and a `oneof` whose variants have the same names.
+/// Converts an enum and a `oneof` whose variants have the same names. Each `custom` entry is a
+/// variant of the enum and of the `oneof`, written so that both are a pattern and an expression.
 macro_rules! convert_variants {
-    ($core:ident => $wire:ty { unit: $($unit:ident),*; tuple: $($tuple:ident),* }) => {
+    ($core:ident => $wire:ty {
+        unit: $($unit:ident),*; tuple: $($tuple:ident),*
+        $(; custom: $([$($value:tt)*] = [$($encoded:tt)*]),*)?
+    }) => {
         const _: () = {
             type Wire = $wire;
             convert_with!(
@@ -82,10 +86,12 @@ macro_rules! convert_variants {
                 |value| match value {
                     $(Self::$unit => Wire::$unit(crate::v1::LogEmpty {}),)*
                     $(Self::$tuple(inner) => Wire::$tuple(inner.into_wire()),)*
+                    $($(Self::$($value)* => Wire::$($encoded)*,)*)?
                 },
                 |wire| match wire {
                     $(Wire::$unit(_) => Self::$unit,)*
                     $(Wire::$tuple(inner) => Self::$tuple(Convert::from_wire(inner)?),)*
+                    $($(Wire::$($encoded)* => Self::$($value)*,)*)?
                 }
             );
         };

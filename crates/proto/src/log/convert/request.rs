@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use walbroker_core::Lsn;
 use walbroker_core::protocol::{
     Append, Candidacy, Elected, Fetch, Hello, LeaseRequest, Read, Request, RequestBody,
     SessionRole, Subscribe, Vote,
@@ -24,9 +25,11 @@ convert_structs! {
 
 convert_variants! {
     RequestBody => log_request::Body {
-        unit: GetState;
+        unit: ;
         tuple: Vote, Elected, Append, Subscribe, Unsubscribe, Credit, Recover, Read, Fetch, Lease,
-            Uploaded
+            Uploaded;
+        custom: [GetState] = [GetState(log_request::GetState { reset_witness_lsn: None })],
+            [ResetWitness(Lsn(lsn))] = [GetState(log_request::GetState { reset_witness_lsn: Some(lsn) })]
     }
 }
 

@@ -1,0 +1,268 @@
+//! Holds an `Elected` back until the peers' states confirm it.
+
+use std::time::Duration;
+
+use super::catch_up::is_reachable;
+use super::{CACHE_ENTRY_OVERHEAD_BYTES, Replica};
+use crate::log_node::SessionId;
+use crate::log_node::context::Context;
+use crate::protocol::{
+    Append, Candidacy, Elected, Refusal, ReplicaState, RequestBody, RequestTag, TermPromise, Vote,
+};
+use crate::rules::{confirm_election, find_followed_history};
+use crate::{Instant, NodeId, Term};
+
+/// How long a confirmation by a quorum waits for an objection from the remaining member.
+const LAST_ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
+/// Several rounds of requests, and less than a writer's adoption timeout.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Further votes supersede the announcement at once.
+const MAX_RIVAL_VOTE_COUNT: usize = 8;
+
+#[derive(Debug)]
+enum Answer {
+    /// The peer had not promised the term, and has been asked to.
+    AwaitingPromise,
+    /// The peer is unverified, or has refused.
+    Unusable,
+    State(Box<ReplicaState>),
+}
+
+#[derive(Debug)]
+pub(super) struct PendingElection {
+    session: SessionId,
+    elected: Elected,
+    start_time: Instant,
+    answers: Vec<(NodeId, Answer)>,
+    /// Requests take effect in order, so these wait too. They count towards `Context::gap_bytes`.
+    appends: Vec<Append>,
+    append_bytes: u64,
+    /// Votes for higher terms wait as well. Two opening writers would otherwise keep superseding
+    /// each other's announcements.
+    rival_votes: Vec<(SessionId, Vote)>,
+}
+
+impl PendingElection {
+    fn get_term(&self) -> Term {
+        self.elected.history.get_term()
+    }
+
+    fn find_answer(&self, peer: NodeId) -> Option<&Answer> {
+        (self.answers.iter()).find_map(|(node, answer)| (*node == peer).then_some(answer))
+    }
+
+    /// Returns a vote that promises the term and, unlike the client's own, fences no writer.
+    fn build_vote(&self) -> Vote {
+        Vote {
+            membership_version: self.elected.membership_version,
+            term: self.get_term(),
+            writer: self.elected.writer,
+            candidacy: Candidacy::TailRecovery,
+        }
+    }
+}
+
+impl Replica {
+    /// Starts to confirm `elected`, whose term is at least the promised one.
+    pub(super) fn start_confirmation(
+        &mut self,
+        context: &mut Context,
+        session: SessionId,
+        elected: Elected,
+    ) {
+        let mut pending = Box::new(PendingElection {
+            session,
+            elected,
+            start_time: context.now,
+            answers: Vec::new(),
+            appends: Vec::new(),
+            append_bytes: 0,
+            rival_votes: Vec::new(),
+        });
+        match self.take_election(context) {
+            Some(previous) if previous.elected == pending.elected => {
+                pending.start_time = previous.start_time;
+                pending.answers = previous.answers;
+                pending.rival_votes = previous.rival_votes;
+            }
+            Some(previous) => {
+                self.resume_votes(context, previous.rival_votes);
+                let tag = RequestTag::Write(previous.elected.history.get_term());
+                context.send_refusal(previous.session, self.spec.id, tag, Refusal::NotElected);
+            }
+            None => {}
+        }
+        // If the term is promised to another candidate, the peers can still form a quorum.
+        self.update_acceptor(context, |acceptor| {
+            acceptor.grant_vote(&pending.build_vote()).ok()
+        });
+        self.election = Some(pending);
+        self.request_peer_states(context);
+    }
+
+    /// Queues `append` behind the announcement of its term, or else returns it.
+    pub(super) fn queue_behind_election(
+        &mut self,
+        context: &mut Context,
+        session: SessionId,
+        append: Append,
+    ) -> Result<Option<Append>, Refusal> {
+        let Some(pending) = (self.election.as_mut())
+            .filter(|pending| pending.session == session && pending.get_term() == append.term)
+        else {
+            return Ok(Some(append));
+        };
+        let byte_count = append.data.len() as u64 + CACHE_ENTRY_OVERHEAD_BYTES;
+        if context.gap_bytes + byte_count > context.settings.transfer_bytes {
+            return Err(Refusal::Backpressure);
+        }
+        context.gap_bytes += byte_count;
+        pending.append_bytes += byte_count;
+        pending.appends.push(append);
+        Ok(None)
+    }
+
+    /// Returns whether `vote` waits for the outcome of a pending election.
+    pub(super) fn defer_rival_vote(&mut self, session: SessionId, vote: &Vote) -> bool {
+        let pending = self.election.as_mut().filter(|pending| {
+            vote.term > pending.get_term() && pending.rival_votes.len() < MAX_RIVAL_VOTE_COUNT
+        });
+        pending.is_some_and(|pending| {
+            pending.rival_votes.push((session, *vote));
+            true
+        })
+    }
+
+    fn resume_votes(&mut self, context: &mut Context, votes: Vec<(SessionId, Vote)>) {
+        for (session, vote) in votes {
+            if let Err(refusal) = self.handle_vote(context, session, &vote) {
+                context.send_refusal(session, self.spec.id, RequestTag::Write(vote.term), refusal);
+            }
+        }
+    }
+
+    pub(super) fn take_election(&mut self, context: &mut Context) -> Option<Box<PendingElection>> {
+        let pending = self.election.take()?;
+        context.gap_bytes -= pending.append_bytes;
+        Some(pending)
+    }
+
+    pub(super) fn request_peer_states(&self, context: &mut Context) {
+        for peer in self.spec.membership.iter_peers(context.node) {
+            (context.writer.links_mut()).send_request(peer, self.spec.id, RequestBody::GetState);
+        }
+    }
+
+    /// Handles a peer's answer to `GetState`, or with `None` its refusal.
+    pub(in crate::log_node) fn handle_peer_state(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        state: Option<Box<ReplicaState>>,
+    ) {
+        if !self.spec.membership.contains(peer) {
+            return;
+        }
+        if let Some(state) = &state {
+            self.peer_promised_term = self.peer_promised_term.max(state.promise.term);
+            self.learn_peer_progress(context, &state.progress);
+        }
+        let Some(pending) = &mut self.election else {
+            return;
+        };
+        let answer = match state.filter(|state| state.progress.is_verified) {
+            None => Answer::Unusable,
+            Some(state) if state.promise.term >= pending.get_term() => Answer::State(state),
+            Some(_) if matches!(pending.find_answer(peer), Some(Answer::AwaitingPromise)) => {
+                return;
+            }
+            Some(_) => {
+                for body in [
+                    RequestBody::Vote(pending.build_vote()),
+                    RequestBody::GetState,
+                ] {
+                    (context.writer.links_mut()).send_request(peer, self.spec.id, body);
+                }
+                Answer::AwaitingPromise
+            }
+        };
+        pending.answers.retain(|(node, _)| *node != peer);
+        pending.answers.push((peer, answer));
+        self.review_election(context);
+    }
+
+    /// Runs the timeouts of a pending election, and repeats its requests.
+    pub(in crate::log_node) fn maintain_election(&mut self, context: &mut Context) {
+        self.review_election(context);
+        if let Some(pending) = &mut self.election {
+            (pending.answers).retain(|(_, answer)| !matches!(answer, Answer::AwaitingPromise));
+            self.request_peer_states(context);
+        }
+    }
+
+    fn review_election(&mut self, context: &mut Context) {
+        let Some(pending) = &self.election else {
+            return;
+        };
+        let (membership, term) = (self.spec.membership, pending.get_term());
+        let (claimed, age) = (&pending.elected, context.now - pending.start_time);
+        let own_state = self.build_state(context);
+        let peer_states = (pending.answers.iter()).filter_map(|(node, answer)| match answer {
+            Answer::State(state) => Some((*node, &**state)),
+            _ => None,
+        });
+        let states: Vec<_> = peer_states.chain([(context.node, &own_state)]).collect();
+        let is_answer_due = |peer| {
+            matches!(
+                pending.find_answer(peer),
+                None | Some(Answer::AwaitingPromise)
+            ) && is_reachable(context, peer)
+        };
+        let may_confirm = age >= LAST_ANSWER_TIMEOUT
+            || !membership.iter_peers(context.node).any(is_answer_due)
+            || find_followed_history(claimed, &states).is_some();
+        let history = confirm_election(&membership, claimed, &states).filter(|_| may_confirm);
+        let is_superseded =
+            self.acceptor.promise.term > term || (may_confirm && self.peer_promised_term > term);
+        if history.is_none() && !is_superseded && age < CONFIRMATION_TIMEOUT {
+            return;
+        }
+        let has_quorum = membership.has_quorum(|node| states.iter().any(|entry| entry.0 == node));
+        let Some(pending) = self.take_election(context) else {
+            return;
+        };
+        let (session, timeline) = (pending.session, self.spec.id);
+        let mut rival_votes = pending.rival_votes;
+        let result = match history {
+            Some(history) => {
+                let elected = Elected {
+                    history,
+                    ..pending.elected
+                };
+                self.follow_election(context, session, &elected)
+            }
+            // A correct writer gets here if a voter's log has changed since its vote. It stands
+            // again only after a higher promise.
+            None if has_quorum || is_superseded => {
+                self.resume_votes(context, std::mem::take(&mut rival_votes));
+                self.update_acceptor(context, |acceptor| {
+                    acceptor.raise_promises(term.next(), TermPromise::default())
+                });
+                self.acceptor.check_append(term)
+            }
+            None => Err(Refusal::Unavailable(format!(
+                "no quorum of verified replicas has confirmed the election of term {term}"
+            ))),
+        };
+        let refusals: Vec<_> = match result {
+            Err(refusal) => vec![refusal],
+            Ok(()) => (pending.appends.into_iter())
+                .filter_map(|append| self.handle_append(context, session, append).err())
+                .collect(),
+        };
+        for refusal in refusals {
+            context.send_refusal(session, timeline, RequestTag::Write(term), refusal);
+        }
+        self.resume_votes(context, rival_votes);
+    }
+}
