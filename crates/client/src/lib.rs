@@ -11,6 +11,7 @@ mod page_reader;
 pub mod progress;
 mod reader;
 mod sessions;
+mod store_guard;
 mod turn_pacer;
 mod writer;
 
@@ -22,5 +23,6 @@ pub use pacer::Pacer;
 pub use page_reader::{Page, PageReadError, PageReader};
 pub use reader::{LogReader, ReplicaStates};
 pub use sessions::{LinkError, SessionOptions, SessionPool};
+pub use store_guard::{StoreGuard, WitnessService};
 pub use turn_pacer::TurnPacer;
 pub use writer::{BatchWriter, LogWriter, MAX_APPEND_BYTES, TimelineWriter, WriterOptions};

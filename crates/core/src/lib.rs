@@ -42,6 +42,7 @@ mod rack;
 pub mod rules;
 
 pub mod storage;
+pub mod store_identity;
 
 mod time;
 

@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use thiserror::Error;
 use walbroker_core::catalog::{BatchError, CatalogError};
-use walbroker_core::{CatalogVersion, ClusterId};
+use walbroker_core::{CatalogVersion, ClusterId, NodeId};
+
+const WRONG_STORE_REMEDY: &str = "It is another store, an outdated copy, or restored from a backup. \
+    Check --store and --store-endpoint, or see \"Recover from a restored bucket\" in docs/operations.md";
 
 /// Why a request to the object store failed. A write that failed with [`Self::Request`] or
 /// [`Self::Timeout`] may have taken effect, or may still take effect.
@@ -55,13 +58,22 @@ pub enum StoreError {
     )]
     NotInitialized { store: String },
     #[error(
-        "the object store {store} lacks version {version} of the catalog of cluster {cluster}, which this node has cached"
+        "the object store {store} lacks version {version} of the catalog of cluster {cluster} as this node has applied it. {WRONG_STORE_REMEDY}"
     )]
     WrongStore {
         store: String,
         cluster: ClusterId,
         version: CatalogVersion,
     },
+    #[error(
+        "the object store {store} lacks objects that node {node} has written to it. {WRONG_STORE_REMEDY}"
+    )]
+    LostWrites { store: String, node: NodeId },
+    #[error(
+        "log nodes {witnesses:?} do not see what this node writes to the object store {store}, so they use another copy of it. \
+         Give this node their --store and --store-endpoint. To change the store, see \"Move to another bucket\" in docs/operations.md"
+    )]
+    SeparateStore { store: String, witnesses: Vec<u32> },
     #[error("other processes committed to the catalog first in each of {attempt_count} attempts")]
     Contention { attempt_count: u32 },
     #[error("cannot access {}: {cause}", path.display())]
@@ -82,6 +94,14 @@ impl StoreError {
                 | Self::Suspended { .. }
                 | Self::Conflict { .. }
                 | Self::Contention { .. }
+        )
+    }
+
+    /// Returns whether the store is not the one that the process or its peers have used so far.
+    pub fn is_wrong_store(&self) -> bool {
+        matches!(
+            self,
+            Self::WrongStore { .. } | Self::LostWrites { .. } | Self::SeparateStore { .. }
         )
     }
 

@@ -26,7 +26,9 @@ mod directory;
 mod envelope;
 mod error;
 mod garbage;
+mod history_file;
 pub mod keys;
+mod marks;
 mod pending_uploads;
 mod probes;
 mod retry;
@@ -38,8 +40,11 @@ mod tails;
 
 pub use catalog::{
     CatalogClient, MAX_CHANGES_PER_COMMIT, decode_batch, encode_batch, initialize_cluster,
+    read_cached_catalog, write_cached_catalog,
 };
 pub use error::StoreError;
+pub use history_file::HistoryFile;
+pub use marks::{Confirmations, Mark};
 pub use retry::retry_transient;
 pub use settings::{StoreCredentials, StoreSettings};
 pub use store::{CreateOutcome, RemoteStore, StoredObject};

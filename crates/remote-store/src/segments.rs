@@ -44,7 +44,9 @@ impl RemoteStore {
     ) -> Result<CreateOutcome, StoreError> {
         let pending_uploads = self.get_pending_uploads();
         pending_uploads.extend_deadline(timeline, self.get_max_write_duration(data.len() as u64));
-        (self.create_segment(timeline, index, data).await)
+        (self
+            .confirm_write(self.create_segment(timeline, index, data))
+            .await)
             .inspect_err(|_| pending_uploads.extend_deadline(timeline, MAX_PUT_DELAY))
     }
 

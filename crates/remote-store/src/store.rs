@@ -5,16 +5,18 @@ mod budget;
 use std::error::Error;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{FutureExt, TryStreamExt};
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
 use object_store::{Attributes, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions};
+use parking_lot::Mutex;
 use tokio::sync::OnceCell;
+use walbroker_core::catalog::CatalogPosition;
 use walbroker_core::retry_budget::TRIAL_INTERVAL;
 use walbroker_core::{CatalogVersion, ClusterId};
 
@@ -25,7 +27,7 @@ use crate::blocking::run_blocking;
 use crate::directory::list_files;
 use crate::keys::PROBES_PREFIX;
 use crate::pending_uploads::PendingUploads;
-use crate::{StoreError, StoreSettings};
+use crate::{Confirmations, StoreError, StoreSettings};
 
 /// The body size that doubles a request's timeout.
 const TIMEOUT_UNIT_BYTES: f64 = (16 << 20) as f64;
@@ -75,9 +77,9 @@ struct Shared {
     /// `None` for S3.
     directory: Option<PathBuf>,
     timeout: Duration,
-    expected_catalog: OnceLock<(ClusterId, CatalogVersion)>,
-    /// Set once the store has proved to hold `expected_catalog`.
-    is_cluster_confirmed: AtomicBool,
+    /// The positions that the store has not yet proved to hold.
+    expected_positions: Mutex<Vec<CatalogPosition>>,
+    confirmations: Confirmations,
     /// Set once the store has passed the checks that precede the first conditional create.
     validation: OnceCell<()>,
     pending_uploads: PendingUploads,
@@ -120,8 +122,8 @@ impl RemoteStore {
             location,
             directory,
             timeout,
-            expected_catalog: OnceLock::new(),
-            is_cluster_confirmed: AtomicBool::new(false),
+            expected_positions: Mutex::default(),
+            confirmations: Confirmations::default(),
             validation: OnceCell::new(),
             pending_uploads: PendingUploads::default(),
         };
@@ -158,22 +160,39 @@ impl RemoteStore {
         &self.shared.pending_uploads
     }
 
-    /// Refuses writes, deletions and reads of the log until the store proves to hold this catalog
-    /// version. Ids can repeat between clusters, so a node that started from its cache with a wrong
-    /// `store` setting would otherwise treat another cluster's objects as its own.
-    pub(crate) fn expect_catalog(&self, cluster: ClusterId, version: CatalogVersion) {
-        self.shared
-            .expected_catalog
-            .get_or_init(|| (cluster, version));
+    /// Returns the link between this handle's writes and the task that confirms the store.
+    pub fn get_confirmations(&self) -> &Confirmations {
+        &self.shared.confirmations
     }
 
-    /// Enforces [`Self::expect_catalog`]. It needs no write access.
+    /// Refuses writes, deletions and reads of the log and the chain until the store proves to hold
+    /// `position`. Ids repeat between clusters and between forks of one, so a node with a wrong
+    /// `store` setting would otherwise treat foreign objects as its own.
+    pub fn expect_position(&self, position: CatalogPosition) {
+        self.shared.expected_positions.lock().push(position);
+    }
+
+    /// Does [`Self::expect_position`] for any history of `cluster`.
+    pub(crate) fn expect_catalog(&self, cluster: ClusterId, version: CatalogVersion) {
+        self.expect_position(CatalogPosition {
+            cluster,
+            version,
+            batch_id: None,
+        });
+    }
+
+    /// Enforces [`Self::expect_position`]. It needs no write access.
     pub(crate) async fn confirm_cluster(&self) -> Result<(), StoreError> {
-        if let Some(&(cluster, version)) = self.shared.expected_catalog.get()
-            && !self.shared.is_cluster_confirmed.load(Relaxed)
-        {
-            self.check_catalog_version(cluster, version).await?;
-            self.shared.is_cluster_confirmed.store(true, Relaxed);
+        let positions = self.shared.expected_positions.lock().clone();
+        if !positions.is_empty() {
+            try_join_all(
+                positions
+                    .iter()
+                    .map(|&position| self.check_catalog_position(position)),
+            )
+            .await?;
+            (self.shared.expected_positions.lock())
+                .retain(|position| !positions.contains(position));
         }
         Ok(())
     }

@@ -72,7 +72,7 @@ impl RemoteStore {
     /// Stores a tail object. After an error, the call may be repeated with the same `data`.
     pub async fn put_tail(&self, node: NodeId, id: TailId, data: Bytes) -> Result<(), StoreError> {
         let encoded = run_blocking(move || encode_blocks(&format_tail_key(node, id), &data)).await;
-        self.create_object(&format_tail_key(node, id), encoded)
+        self.confirm_write(self.create_object(&format_tail_key(node, id), encoded))
             .await
             .map(drop)
     }

@@ -24,6 +24,23 @@ pub enum CatalogScope {
     Timeline(TimelineId),
 }
 
+/// One version of one history. A chain that has it holds every earlier version of that history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogPosition {
+    pub cluster: ClusterId,
+    pub version: CatalogVersion,
+    /// `None` if version 0.2.0 recorded the position.
+    pub batch_id: Option<BatchId>,
+}
+
+impl CatalogPosition {
+    /// Returns whether `batch` is the chain's batch at this position.
+    pub fn matches_batch(&self, batch: &super::Batch) -> bool {
+        (batch.cluster, batch.version) == (self.cluster, self.version)
+            && self.batch_id.is_none_or(|id| batch.id == Some(id))
+    }
+}
+
 /// The catalog's content at one version. A clone shares the timelines with its original.
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
@@ -95,6 +112,15 @@ impl Catalog {
     /// [`ExtensionChanges`]: super::ExtensionChanges
     pub fn get_batch_id(&self) -> Option<BatchId> {
         self.batch_id
+    }
+
+    /// Returns the catalog's version and history.
+    pub fn get_position(&self) -> CatalogPosition {
+        CatalogPosition {
+            cluster: self.cluster,
+            version: self.version,
+            batch_id: self.batch_id,
+        }
     }
 
     /// Returns which timelines the catalog holds.

@@ -9,6 +9,9 @@ use crate::progress::NodeRole;
 
 impl LogNode {
     /// Creates, updates and deletes replicas to match `catalog`.
+    ///
+    /// The driver passes only catalogs of a chain that has [`super::read_catalog_position`]. Such a
+    /// chain has created every replica, so it lacks one only through a deletion or a move.
     pub fn handle_catalog(&mut self, now: Instant, catalog: &Catalog) {
         let context = &mut self.context;
         context.now = now;
@@ -37,6 +40,7 @@ impl LogNode {
     fn apply_timelines(&mut self, catalog: &Catalog) {
         let (context, node) = (&mut self.context, self.identity.node);
         self.catalog_version = catalog.get_version();
+        self.catalog_batch_id = catalog.get_batch_id();
         let mut assigned_count = 0;
         for spec in catalog
             .iter_timelines()

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::TimelineSpec;
 use crate::progress::LeasePromise;
 use crate::rules::{Acceptor, UnverifiedCause};
-use crate::storage::TailId;
-use crate::{CatalogVersion, Generation, Lsn, NodeId};
+use crate::storage::{StoredState, TailId};
+use crate::{BatchId, CatalogVersion, Generation, Lsn, NodeId};
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -29,6 +29,19 @@ pub(super) struct NodeMetadata {
     /// The replicas reflect this version, so an older catalog must not remove any.
     pub(super) catalog_version: CatalogVersion,
     pub(super) generations: Vec<(NodeId, Generation)>,
+    /// The id of batch `catalog_version`. Version 0.2.0 ends before this field.
+    pub(super) catalog_batch_id: Option<BatchId>,
+}
+
+impl NodeMetadata {
+    pub(super) fn from_state(stored: &StoredState) -> Result<Self, MetadataError> {
+        // The zero bytes decode as `None` or empty for each field that an earlier release lacks.
+        let decode = |bytes: &Bytes| decode_metadata(&[bytes, &[0; 8][..]].concat());
+        stored
+            .node_metadata
+            .as_ref()
+            .map_or(Ok(Self::default()), decode)
+    }
 }
 
 /// The log bytes of `range` are at `offset` in a tail object.

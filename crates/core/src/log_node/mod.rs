@@ -14,6 +14,7 @@ mod recovery;
 mod replica;
 mod sessions;
 mod settings;
+mod stored_history;
 mod sweep;
 mod tail_table;
 mod transfers;
@@ -33,6 +34,7 @@ use self::offload::Offloader;
 pub use self::recovery::{DiskVerification, NodeIdentity, Startup};
 use self::replica::Replica;
 pub use self::settings::{LogNodeSettings, SettingsError};
+pub use self::stored_history::{StoredReplica, list_stored_replicas, read_catalog_position};
 use self::sweep::Sweep;
 use crate::catalog::ConsumerSpec;
 use crate::links::Links;
@@ -40,7 +42,7 @@ use crate::prefetch::{prefetch_object, prefetch_values};
 use crate::progress::Report;
 use crate::protocol::Response;
 use crate::storage::WriteOperation;
-use crate::{CatalogVersion, Instant, NodeId, TimelineId};
+use crate::{BatchId, CatalogVersion, Instant, NodeId, TimelineId};
 
 /// How often the driver calls [`LogNode::handle_tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -64,6 +66,7 @@ pub struct LogNode {
     context: Context,
     replicas: IndexMap<TimelineId, Replica, FxBuildHasher>,
     catalog_version: CatalogVersion,
+    catalog_batch_id: Option<BatchId>,
     /// Reports of page servers that the known catalog does not list as the timeline's consumer.
     deferred_reports: FxHashMap<(TimelineId, NodeId), Report>,
     /// When each page server lost a shard. It streams on until its successor has claimed the shard.
@@ -84,6 +87,7 @@ impl LogNode {
             let metadata = encode_metadata(&NodeMetadata {
                 catalog_version: self.catalog_version,
                 generations,
+                catalog_batch_id: self.catalog_batch_id,
             });
             context
                 .disk

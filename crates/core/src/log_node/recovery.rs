@@ -59,12 +59,7 @@ impl LogNode {
             generation,
             boot_count,
         } = identity.incarnation;
-        let metadata: NodeMetadata = stored
-            .node_metadata
-            .as_deref()
-            .map(decode_metadata)
-            .transpose()?
-            .unwrap_or_default();
+        let metadata = NodeMetadata::from_state(&stored)?;
         // Tail recovery takes its writer ids from this sequence, so each process needs its own.
         // The node id must be part of the input: as a seed, it can cancel a small change of the input.
         let process_key = [identity.node.0.into(), generation.0, boot_count].map(u64::to_le_bytes);
@@ -74,6 +69,7 @@ impl LogNode {
             context: Context::new(settings, identity, now, disk_usage, first_id),
             replicas: Default::default(),
             catalog_version: metadata.catalog_version,
+            catalog_batch_id: metadata.catalog_batch_id,
             deferred_reports: Default::default(),
             former_owners: Default::default(),
             sweep: Sweep::new(now),

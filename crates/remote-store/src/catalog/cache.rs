@@ -129,7 +129,7 @@ impl CatalogCache {
 }
 
 /// Atomically gives `path` the durable `content`. The caller syncs the directory if necessary.
-pub(super) fn replace_file(path: &Path, content: &[u8]) -> io::Result<File> {
+pub(crate) fn replace_file(path: &Path, content: &[u8]) -> io::Result<File> {
     path.parent().map_or(Ok(()), fs::create_dir_all)?;
     let temporary_path = path.with_extension("tmp");
     let mut file = File::create(&temporary_path)?;

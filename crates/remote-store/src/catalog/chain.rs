@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use walbroker_core::catalog::{Batch, BatchError, Catalog, CatalogScope};
+use walbroker_core::catalog::{Batch, BatchError, Catalog, CatalogPosition, CatalogScope};
 use walbroker_core::{CatalogVersion, ClusterId};
 
 use crate::blocking::run_blocking;
@@ -83,8 +83,24 @@ impl RemoteStore {
         cluster: ClusterId,
         version: CatalogVersion,
     ) -> Result<(), StoreError> {
+        self.check_catalog_position(CatalogPosition {
+            cluster,
+            version,
+            batch_id: None,
+        })
+        .await
+    }
+
+    /// Fails with [`StoreError::WrongStore`] unless the chain has `position`.
+    pub async fn check_catalog_position(
+        &self,
+        position: CatalogPosition,
+    ) -> Result<(), StoreError> {
+        let CatalogPosition {
+            cluster, version, ..
+        } = position;
         match self.read_batch(format_batch_key(version)).await? {
-            Some(batch) if batch.cluster == cluster => Ok(()),
+            Some(batch) if position.matches_batch(&batch) => Ok(()),
             _ => Err(StoreError::WrongStore {
                 store: self.get_location().to_owned(),
                 cluster,
@@ -148,6 +164,7 @@ impl RemoteStore {
         &self,
         version: CatalogVersion,
     ) -> Result<Vec<Batch>, StoreError> {
+        self.confirm_cluster().await?;
         let mut batches = Vec::new();
         loop {
             let first = version.0 + 1 + batches.len() as u64;

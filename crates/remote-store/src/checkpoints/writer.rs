@@ -123,6 +123,7 @@ impl ShardWriter {
         checkpoint: &Checkpoint,
         catalog_version: CatalogVersion,
     ) -> Result<ShardView, CheckpointError> {
+        let confirmation = self.store.get_confirmations().request_confirmation();
         let mut chain_end = self.chain_end.lock().await;
         let positions = checkpoint
             .timelines
@@ -143,6 +144,8 @@ impl ShardWriter {
         }
         let mut runs = chain_end.view.runs.clone();
         runs.push(self.finish_run(builder).await?);
+        // In a restored store the manifest would leave a gap, and refer to runs that are missing.
+        confirmation.await;
         chain_end.claimant.catalog_version =
             catalog_version.max(chain_end.claimant.catalog_version);
         self.commit_runs(&mut chain_end, runs).await
@@ -162,12 +165,14 @@ impl ShardWriter {
         let Some(start) = plan_compaction(&view.compute_run_sizes(), is_purge_due) else {
             return Ok(None);
         };
+        let confirmation = self.store.get_confirmations().request_confirmation();
         let mut builder = RunBuilder::new(self.shard, id, start == 0, view.iter_positions());
         let mut merger = RunMerger::new(&self.store, self.shard, &view.runs[start..]);
         while let Some((page, deltas)) = merger.read_page().await? {
             self.write_page(&mut builder, page, deltas).await?;
         }
         let merged = self.finish_run(builder).await?;
+        confirmation.await;
 
         // Checkpoints only append, so the inputs are still at the same indexes.
         let mut chain_end = self.chain_end.lock().await;
@@ -197,6 +202,10 @@ impl ShardWriter {
             .await?;
         let mut keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
         keys.retain(|key| RunId::parse_part_key(key).is_some_and(is_unused));
+        if !keys.is_empty() {
+            // The last manifest of a restored store may refer to these runs.
+            self.store.get_confirmations().request_confirmation().await;
+        }
         Ok(self.store.delete_objects(keys).await?)
     }
 

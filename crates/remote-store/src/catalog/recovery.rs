@@ -1,0 +1,69 @@
+//! Extends a chain that was restored from a backup.
+
+use std::path::PathBuf;
+
+use walbroker_core::catalog::{Catalog, CatalogPosition, CatalogScope};
+
+use super::cache::CatalogCache;
+use super::chain::encode_batch;
+use crate::blocking::run_blocking;
+use crate::{RemoteStore, StoreError};
+
+/// Reads a node's catalog cache without a store. Returns `None` if it is absent or damaged.
+pub async fn read_cached_catalog(directory: PathBuf, scope: CatalogScope) -> Option<Catalog> {
+    run_blocking(move || CatalogCache::new(directory, scope).load_catalog()).await
+}
+
+/// Replaces a node's catalog cache by the part of `catalog` that lies in `scope`.
+pub async fn write_cached_catalog(
+    directory: PathBuf,
+    scope: CatalogScope,
+    catalog: Catalog,
+) -> Result<(), StoreError> {
+    run_blocking(move || {
+        CatalogCache::new(directory, scope)
+            .store_catalog(&catalog.restrict_scope(scope), &Catalog::default())
+    })
+    .await
+}
+
+impl RemoteStore {
+    /// Adds to the chain what `known` has beyond it, and returns the result. Empty batches then
+    /// raise the chain's version above that of `known`, because nodes and manifests ignore a
+    /// catalog below the version that they have recorded. The call may be repeated, and may run on
+    /// many nodes at once.
+    pub async fn recover_catalog(&self, known: &Catalog) -> Result<Catalog, StoreError> {
+        // Checks the cluster id before anything is written.
+        let version = walbroker_core::CatalogVersion(1);
+        self.expect_position(CatalogPosition {
+            version,
+            batch_id: None,
+            ..known.get_position()
+        });
+        let mut catalog = self.load_catalog(CatalogScope::All).await?;
+        let (known, mut is_merged) = (known.clone(), false);
+        loop {
+            let mut batch = if is_merged {
+                catalog.plan_batch([])?
+            } else {
+                catalog.plan_recovery(&known)
+            };
+            if batch.is_empty() && catalog.get_version() > known.get_version() {
+                self.write_snapshot().await?;
+                return Ok(catalog);
+            }
+            batch.id = Some(rand::random::<u128>().into());
+            let batches = if self
+                .append_batch(batch.version, encode_batch(&batch))
+                .await?
+            {
+                is_merged = true;
+                vec![batch]
+            } else {
+                is_merged = false;
+                self.read_batches_after(catalog.get_version()).await?
+            };
+            catalog = self.advance_catalog(&catalog, batches).await?;
+        }
+    }
+}

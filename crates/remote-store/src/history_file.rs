@@ -1,0 +1,99 @@
+//! What a log node's disk records about its store, beside the catalog position in its log.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use walbroker_core::catalog::CatalogPosition;
+
+use crate::StoreError;
+use crate::blocking::run_blocking;
+use crate::catalog::replace_file;
+use crate::directory::sync_ancestors;
+use crate::envelope::Envelope;
+
+const ENVELOPE: Envelope = Envelope {
+    magic: *b"WBSH",
+    version: 1,
+};
+const FILE_NAME: &str = "store-history";
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Record {
+    mark_sequence: u64,
+    recovered_position: Option<CatalogPosition>,
+}
+
+/// The file `store-history` in a data directory.
+#[derive(Debug)]
+pub struct HistoryFile {
+    path: PathBuf,
+    record: Record,
+}
+
+impl HistoryFile {
+    /// Reads the file. A damaged one counts as absent, like any other part of a damaged disk.
+    pub fn open(data_directory: &Path) -> Result<Self, StoreError> {
+        let path = data_directory.join(FILE_NAME);
+        let record = match std::fs::read(&path) {
+            Ok(content) => match ENVELOPE.decode_value(FILE_NAME, &content) {
+                Err(error @ StoreError::Corrupt { .. }) => {
+                    tracing::warn!(%error, "ignoring the store's last mark");
+                    Record::default()
+                }
+                result => result?,
+            },
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Record::default(),
+            Err(cause) => return Err(StoreError::Io { path, cause }),
+        };
+        Ok(Self { path, record })
+    }
+
+    /// Returns the sequence number of a mark that the node has seen stored, or 0.
+    pub fn get_mark_sequence(&self) -> u64 {
+        self.record.mark_sequence
+    }
+
+    /// Returns the end of the chain after the last recovery of the store from this disk. It
+    /// replaces any lower position in the log.
+    pub fn get_recovered_position(&self) -> Option<CatalogPosition> {
+        self.record.recovered_position
+    }
+
+    /// A power loss may leave an earlier value.
+    pub async fn save_mark_sequence(&mut self, mark_sequence: u64) -> Result<(), StoreError> {
+        self.save_record(Record {
+            mark_sequence,
+            ..self.record
+        })
+        .await
+    }
+
+    /// Durably ties the disk to the recovered store, which has none of the node's earlier marks.
+    pub async fn save_recovery(&mut self, position: CatalogPosition) -> Result<(), StoreError> {
+        self.save_record(Record {
+            mark_sequence: 0,
+            recovered_position: Some(position),
+        })
+        .await?;
+        let path = self.path.clone();
+        run_blocking(move || {
+            let result = path.parent().map_or(Ok(()), sync_ancestors);
+            result.map_err(|cause| StoreError::Io { path, cause })
+        })
+        .await
+    }
+
+    async fn save_record(&mut self, record: Record) -> Result<(), StoreError> {
+        if record != self.record {
+            let path = self.path.clone();
+            run_blocking(move || {
+                replace_file(&path, &ENVELOPE.encode_value(&record))
+                    .map_err(|cause| StoreError::Io { path, cause })
+            })
+            .await?;
+            self.record = record;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,138 @@
+//! Marks: small objects by which a node shows which store it writes to, and notices that the store
+//! has lost writes. See [`walbroker_core::store_identity::judge_store`].
+//!
+//! Each mark has a key of its own, so that a PUT which lands late cannot look like a lost write.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::Bytes;
+use object_store::PutOptions;
+use tokio::sync::{Notify, watch};
+use walbroker_core::NodeId;
+use walbroker_core::store_identity::plan_mark;
+
+use crate::keys::MARKS_PREFIX;
+use crate::{RemoteStore, StoreError};
+
+/// A node deletes its older marks in groups of this size, and keeps as many.
+const RETAINED_MARK_COUNT: usize = 4;
+
+/// Names one mark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mark {
+    pub node: NodeId,
+    pub sequence: u64,
+    pub nonce: u64,
+}
+
+impl Mark {
+    fn format_key(self) -> String {
+        let prefix = format_mark_prefix(self.node);
+        format!("{prefix}{:020}-{:016x}", self.sequence, self.nonce)
+    }
+}
+
+fn format_mark_prefix(node: NodeId) -> String {
+    format!("{MARKS_PREFIX}{node}/")
+}
+
+fn parse_sequence(key: &str) -> Option<u64> {
+    key.rsplit_once('/')?.1.split_once('-')?.0.parse().ok()
+}
+
+/// Connects the writes of a process to the task that has its marks witnessed.
+#[derive(Debug, Default)]
+pub struct Confirmations {
+    is_required: AtomicBool,
+    request: Notify,
+    confirmation: watch::Sender<()>,
+}
+
+impl Confirmations {
+    /// Makes every later segment, tail object and checkpoint wait for [`Self::confirm_store`].
+    pub fn require_confirmation(&self) {
+        self.is_required.store(true, Relaxed);
+    }
+
+    /// Returns when a write has asked for a confirmation.
+    pub async fn wait_for_request(&self) {
+        self.request.notified().await;
+    }
+
+    /// Releases the writes that have begun.
+    pub fn confirm_store(&self) {
+        self.confirmation.send_replace(());
+    }
+
+    /// Requests a confirmation at once. The future completes with the next one.
+    pub(crate) fn request_confirmation(&self) -> impl Future<Output = ()> + use<> {
+        let is_required = self.is_required.load(Relaxed);
+        let mut receiver = self.confirmation.subscribe();
+        self.request.notify_one();
+        async move {
+            if is_required {
+                _ = receiver.changed().await;
+            }
+        }
+    }
+}
+
+impl RemoteStore {
+    /// Stores the next mark of `node`. Fails with [`StoreError::LostWrites`], and writes nothing, if
+    /// the store has no mark at or above `confirmed_sequence`.
+    pub async fn write_mark(
+        &self,
+        node: NodeId,
+        confirmed_sequence: u64,
+    ) -> Result<Mark, StoreError> {
+        self.confirm_cluster().await?;
+        let objects = self.list_objects(&format_mark_prefix(node)).await?;
+        let mut keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
+        let sequences = keys.iter().filter_map(|key| parse_sequence(key));
+        let sequence =
+            plan_mark(confirmed_sequence, sequences.max().unwrap_or(0)).ok_or_else(|| {
+                StoreError::LostWrites {
+                    store: self.get_location().to_owned(),
+                    node,
+                }
+            })?;
+        let mark = Mark {
+            node,
+            sequence,
+            nonce: rand::random(),
+        };
+        let key = mark.format_key();
+        self.send_put(&key, Bytes::from_static(b"mark"), PutOptions::default())
+            .await?;
+        self.sync_directory_entries(&key).await?;
+        if keys.len() >= 2 * RETAINED_MARK_COUNT {
+            keys.truncate(keys.len() - RETAINED_MARK_COUNT);
+            let store = self.clone();
+            // The next mark repeats a deletion that fails.
+            tokio::spawn(async move { store.delete_objects(keys).await });
+        }
+        Ok(mark)
+    }
+
+    /// Returns whether the store holds `mark`.
+    pub async fn has_mark(&self, mark: Mark) -> Result<bool, StoreError> {
+        match self.read_part(&mark.format_key(), None).await {
+            Err(StoreError::NotFound { .. }) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
+    /// Runs `write` while the store is being confirmed, and succeeds only after both.
+    pub(crate) async fn confirm_write<T>(
+        &self,
+        write: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, StoreError> {
+        let confirmation = self.get_confirmations().request_confirmation();
+        let value = write.await?;
+        let confirmation = async {
+            confirmation.await;
+            Ok(value)
+        };
+        self.await_request(MARKS_PREFIX, 0, confirmation).await
+    }
+}
