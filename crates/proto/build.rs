@@ -7,13 +7,14 @@ use std::{env, fs};
 use prost::Message;
 
 /// Large and rare variants, boxed to keep the frequent messages small.
-const BOXED_FIELDS: [&str; 6] = [
+const BOXED_FIELDS: [&str; 7] = [
     ".walbroker.v1.LogRequest.body.elected",
     ".walbroker.v1.LogRequest.body.fetch",
     ".walbroker.v1.LogResponse.body.voted",
     ".walbroker.v1.LogResponse.body.state",
     ".walbroker.v1.LogResponse.body.fetched",
     ".walbroker.v1.LogResponse.body.refused",
+    ".walbroker.v1.LogResponse.Generations.peer_status",
 ];
 
 /// Messages, with their nested ones, that the command line and the live page print as JSON.

@@ -91,6 +91,8 @@ mod tests {
             is_streaming: false,
             is_writer_active: false,
             grant_remaining_millis: None,
+            exclusion: None,
+            takeover: None,
             alarm: None,
         };
         let generations = Arc::new([1, 2, 3].map(|node| (NodeId(node), Generation(1))).into());

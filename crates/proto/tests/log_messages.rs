@@ -9,6 +9,7 @@ use proptest::test_runner::RngSeed;
 use prost::Message;
 use walbroker_core::progress::{Incarnation, LeasePromise, NodeLoad, Progress};
 use walbroker_core::protocol::*;
+use walbroker_core::rules::Exclusion;
 use walbroker_core::*;
 use walbroker_proto::log::{BatchItem, Convert, MAX_MESSAGE_BYTES, MalformedMessage, take_batch};
 use walbroker_proto::v1;
@@ -77,6 +78,16 @@ impl Samples {
             is_streaming: self.get_flag(3),
             is_writer_active: self.get_flag(4),
             grant_remaining_millis: self.get_flag(3).then_some(counter as u32),
+            exclusion: self.get_flag(1).then_some(Exclusion {
+                node: NodeId(node as u32),
+                generation: Generation(claim),
+                partner: NodeId(epoch as u32),
+            }),
+            takeover: self.get_flag(0).then_some(Exclusion {
+                node: NodeId(epoch as u32),
+                generation: Generation(counter),
+                partner: NodeId(node as u32),
+            }),
             alarm: [Some(Alarm::LogLost), Some(Alarm::SegmentMismatch), None][(node % 3) as usize],
         }
     }
@@ -320,6 +331,11 @@ impl Samples {
                         .map(|number| (NodeId(number as u32), Generation(number)))
                         .into(),
                 ),
+                Response::PeerStatus(Box::new(PeerStatus {
+                    stored_generation: Generation(self.numbers[0]),
+                    responsive_nodes: self.numbers.map(|number| NodeId(number as u32)).into(),
+                    silent_nodes: vec![NodeId(self.numbers[1] as u32)],
+                })),
                 Response::Heartbeat(Heartbeat {
                     load,
                     is_draining: self.get_flag(0),

@@ -47,7 +47,7 @@ impl Session {
                 let own_entry = generations.get(&node).map(|&generation| (node, generation));
                 generations.extend(entries.into_iter().chain(own_entry));
             }
-            Response::Heartbeat(_) => {}
+            Response::Heartbeat(_) | Response::PeerStatus(_) => {}
             Response::Reply { timeline, body } => self.handle_reply(timeline, body),
         }
     }

@@ -142,7 +142,7 @@ impl Consumer {
                 self.prefetch_streams(responses.iter().filter_map(Response::get_timeline));
                 for response in responses {
                     match response {
-                        Response::Generations(_) => {}
+                        Response::Generations(_) | Response::PeerStatus(_) => {}
                         Response::Heartbeat(heartbeat) => {
                             needs_review |= self.handle_heartbeat(node, &heartbeat)
                         }

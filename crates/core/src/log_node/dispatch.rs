@@ -147,6 +147,7 @@ impl LogNode {
         for response in responses {
             match response {
                 Response::Generations(raised) => self.context.announce_generations(raised),
+                Response::PeerStatus(_) => {}
                 Response::Heartbeat(heartbeat) => self
                     .context
                     .peers

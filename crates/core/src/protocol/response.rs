@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Alarm, Refusal, RequestTag};
 use crate::progress::{Incarnation, LeasePromise, NodeLoad, Progress};
+use crate::rules::Exclusion;
 use crate::{
     Generation, LogPosition, Lsn, MembershipVersion, NodeId, StreamEpoch, Term, TermHistory,
     TimelineId, WriterId,
@@ -18,6 +19,8 @@ pub enum Response {
     Generations(Vec<(NodeId, Generation)>),
     /// Sent on an idle session and at least once a second, while the disk accepts writes.
     Heartbeat(Heartbeat),
+    /// Sent to other log nodes about once a second. Version 0.2.0 sends none.
+    PeerStatus(Box<PeerStatus>),
     Reply {
         timeline: TimelineId,
         body: ReplyBody,
@@ -44,6 +47,15 @@ pub struct Heartbeat {
     pub incarnation: Option<Incarnation>,
     /// The node has restarted and may lack recent appends, so other sources are preferable.
     pub is_recovering: bool,
+}
+
+/// What a log node tells a peer, so that they agree on whom to exclude and to admit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct PeerStatus {
+    /// The receiver's generation on the sender's disk.
+    pub stored_generation: Generation,
+    pub responsive_nodes: Vec<NodeId>,
+    pub silent_nodes: Vec<NodeId>,
 }
 
 /// A message from one replica.
@@ -101,6 +113,10 @@ pub struct ReplicaState {
     pub alarm: Option<Alarm>,
     /// When every upload lease that the replica has granted will have expired. `None` if unknown.
     pub grant_remaining_millis: Option<u32>,
+    /// The member with which the replica forms no more quorums.
+    pub exclusion: Option<Exclusion>,
+    /// The last exclusion for which the replica has taken over its partner's promises and log.
+    pub takeover: Option<Exclusion>,
 }
 
 impl ReplicaState {

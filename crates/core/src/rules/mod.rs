@@ -4,7 +4,9 @@
 mod acceptor;
 mod disk_budget;
 mod election;
+mod exclusion;
 mod lease;
+mod readmission;
 mod reconciliation;
 mod retention;
 mod seal;
@@ -15,7 +17,9 @@ pub use disk_budget::{
     compute_uncommitted_allowance, is_within_fair_share,
 };
 pub use election::{confirm_election, find_followed_history, is_promised};
+pub use exclusion::{Exclusion, Takeover};
 pub use lease::{HolderStatus, LeaseGrantor};
+pub use readmission::Readmission;
 pub use reconciliation::{Reconciliation, UnverifiedCause};
 pub use retention::{compute_trim_lsn, select_usable_tails};
 pub use seal::check_term;

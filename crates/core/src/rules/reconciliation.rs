@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Acceptor;
+use super::{Acceptor, Exclusion};
 use crate::protocol::ReplicaState;
 use crate::{LogPosition, Lsn, Membership, NodeId};
 
@@ -13,6 +13,8 @@ pub enum UnverifiedCause {
     DiskUnverified,
     /// The replica is joining, and has promised nothing at this membership version.
     Joining,
+    /// Like `DiskUnverified`, but the disk shows no damage: it is intact unless it is an old copy.
+    Rebooted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -34,6 +36,8 @@ pub struct Reconciliation {
     node: NodeId,
     membership: Membership,
     answers: [Option<Answer>; Membership::MAX_NODE_COUNT],
+    /// The one peer whose answer is not needed.
+    excused: Option<NodeId>,
 }
 
 impl Reconciliation {
@@ -44,6 +48,47 @@ impl Reconciliation {
             node,
             membership,
             answers: Default::default(),
+            excused: None,
+        }
+    }
+
+    /// Returns the cause after a start without the marker. `stored` is the reconciliation that the
+    /// disk holds, whose doubt a reboot does not remove.
+    pub fn select_boot_cause(stored: Option<&Self>, is_damaged: bool) -> UnverifiedCause {
+        if is_damaged || stored.is_some_and(|stored| stored.cause != UnverifiedCause::Rebooted) {
+            UnverifiedCause::DiskUnverified
+        } else {
+            UnverifiedCause::Rebooted
+        }
+    }
+
+    /// Does without the excluded member if `state` shows that the partner has taken over from this
+    /// replica. `exclusion` comes from generations that include the catalog at this node's start,
+    /// so every later generation of the excluded node knows that this disk was replaced.
+    ///
+    /// The partner need not be verified. At most one disk is lost: if it is the partner's, this
+    /// replica lacks nothing.
+    pub fn record_takeover(&mut self, exclusion: Exclusion, peer: NodeId, state: &ReplicaState) {
+        if self.excused != Some(exclusion.node)
+            && peer == exclusion.partner
+            && state.takeover == Some(exclusion.to_partner_view(self.node))
+            && state.membership_version >= self.membership.version
+            && let Some(index) = self.membership.find_index(peer)
+        {
+            self.excused = Some(exclusion.node);
+            // An earlier answer may predate the takeover.
+            if let Some(answer) = &mut self.answers[index] {
+                answer.position = state.get_position();
+            }
+        }
+    }
+
+    /// Does without `peer`, whose disk the operator has declared lost, unless this replica's own
+    /// disk is known to be damaged. That is safe whatever `peer` does, provided that this disk is
+    /// no old copy.
+    pub fn excuse_lost_member(&mut self, peer: NodeId) {
+        if self.cause == UnverifiedCause::Rebooted {
+            self.excused.get_or_insert(peer);
         }
     }
 
@@ -123,7 +168,7 @@ impl Reconciliation {
         if self
             .membership
             .iter_nodes()
-            .all(|peer| peer == self.node || self.has_answer(peer))
+            .all(|peer| peer == self.node || Some(peer) == self.excused || self.has_answer(peer))
         {
             return true;
         }

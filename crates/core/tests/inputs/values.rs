@@ -6,6 +6,7 @@ use walbroker_core::broker::{Registration, Reporter};
 use walbroker_core::log_node::UploadOutcome;
 use walbroker_core::progress::*;
 use walbroker_core::protocol::*;
+use walbroker_core::rules::Exclusion;
 use walbroker_core::*;
 
 /// The unread bytes. An exhausted input yields zeros.
@@ -127,8 +128,9 @@ generate_structs! {
     Report { timeline, node, role, progress }
     ReplicaState {
         progress, membership_version, history, promise, writer_promise, witnessed_lsn, stream_epoch,
-        is_streaming, is_writer_active, alarm, grant_remaining_millis
+        is_streaming, is_writer_active, alarm, grant_remaining_millis, exclusion, takeover
     }
+    Exclusion { node, generation, partner }
     Flushed { membership_version, term, flush_lsn }
     Fetched { state, lsn, data }
     LeaseReply { request_id, is_granted, promise, uploaded_lsn }

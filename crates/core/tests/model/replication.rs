@@ -181,6 +181,8 @@ impl Replica {
             is_streaming: false,
             is_writer_active: false,
             grant_remaining_millis: None,
+            exclusion: None,
+            takeover: None,
             alarm: None,
         }
     }

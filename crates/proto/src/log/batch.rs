@@ -19,7 +19,7 @@ const TARGET_BATCH_BYTES: usize = 128 << 10;
 
 // Upper bounds on the encoded fixed-size fields of each kind of item.
 const ITEM_BYTES: usize = 96;
-const LARGE_ITEM_BYTES: usize = 320;
+const LARGE_ITEM_BYTES: usize = 376;
 const ENTRY_BYTES: usize = 24;
 
 /// A [`Request`] or a [`Response`].
@@ -95,6 +95,10 @@ impl BatchItem for Response {
     fn get_size_bound(&self) -> usize {
         match self {
             Self::Generations(entries) => ITEM_BYTES + entries.len() * ENTRY_BYTES,
+            Self::PeerStatus(status) => {
+                ITEM_BYTES
+                    + (status.responsive_nodes.len() + status.silent_nodes.len()) * ENTRY_BYTES
+            }
             Self::Heartbeat(_) => ITEM_BYTES,
             Self::Reply { body, .. } => get_reply_bytes(body),
         }

@@ -47,6 +47,8 @@ impl Replica {
             is_streaming: self.is_streaming(),
             is_writer_active: self.get_writer_absence(context).is_none(),
             alarm: self.alarm,
+            exclusion: None,
+            takeover: None,
             grant_remaining_millis: self
                 .grantor
                 .get_remaining_millis(context.now)

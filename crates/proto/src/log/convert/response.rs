@@ -2,9 +2,10 @@
 
 use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{
-    Alarm, Fetched, Flushed, Heartbeat, LeaseReply, ReadReply, ReplicaState, ReplyBody, Response,
-    StreamData,
+    Alarm, Fetched, Flushed, Heartbeat, LeaseReply, PeerStatus, ReadReply, ReplicaState, ReplyBody,
+    Response, StreamData,
 };
+use walbroker_core::rules::Exclusion;
 
 use super::{Convert, MalformedMessage};
 use crate::v1::log_response::{self, Body};
@@ -12,6 +13,8 @@ use crate::v1::{self, log_replica_state};
 
 convert_structs! {
     Heartbeat => log_response::Heartbeat { load, is_draining, incarnation, is_recovering }
+    PeerStatus => log_response::PeerStatus { stored_generation, responsive_nodes, silent_nodes }
+    Exclusion => v1::LogExclusion { node, generation, partner }
     Flushed => log_response::Flushed { term, flush_lsn, membership_version }
     StreamData => log_response::Data { epoch, term, lsn, commit_lsn, data }
     ReadReply => log_response::Read { request_id, commit_lsn, data }
@@ -22,7 +25,8 @@ convert_structs! {
     }
     ReplicaState => v1::LogReplicaState {
         progress, membership_version, history, promise, writer_promise, witnessed_lsn,
-        stream_epoch, is_streaming, is_writer_active, alarm, grant_remaining_millis
+        stream_epoch, is_streaming, is_writer_active, alarm, grant_remaining_millis, exclusion,
+        takeover
     }
 }
 
@@ -53,11 +57,18 @@ impl Convert<v1::LogResponse> for Response {
     fn into_wire(self) -> v1::LogResponse {
         let (timeline, body) = match self {
             Self::Generations(entries) => {
-                let entries = entries.into_wire();
-                (
-                    None,
-                    Body::Generations(log_response::Generations { entries }),
-                )
+                let generations = log_response::Generations {
+                    entries: entries.into_wire(),
+                    peer_status: None,
+                };
+                (None, Body::Generations(generations))
+            }
+            Self::PeerStatus(status) => {
+                let generations = log_response::Generations {
+                    entries: Vec::new(),
+                    peer_status: Some(status.into_wire()),
+                };
+                (None, Body::Generations(generations))
             }
             Self::Heartbeat(heartbeat) => (None, Body::Heartbeat(heartbeat.into_wire())),
             Self::Reply { timeline, body } => (timeline.into_wire(), encode_reply(body)),
@@ -75,7 +86,10 @@ impl Convert<v1::LogResponse> for Response {
             .ok_or(MalformedMessage::Missing("response body"))?
         {
             Body::Generations(inner) => {
-                return Vec::from_wire(inner.entries).map(Self::Generations);
+                return match inner.peer_status {
+                    Some(status) => Convert::from_wire(status).map(Self::PeerStatus),
+                    None => Vec::from_wire(inner.entries).map(Self::Generations),
+                };
             }
             Body::Heartbeat(inner) => return Heartbeat::from_wire(inner).map(Self::Heartbeat),
             Body::Voted(inner) => ReplyBody::Voted(Convert::from_wire(inner)?),
