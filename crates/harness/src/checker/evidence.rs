@@ -65,8 +65,8 @@ pub(super) struct ManifestCommit {
 pub(super) struct TimelineEvidence {
     /// Every node that held a replica at some time.
     pub(super) replicas: Vec<NodeId>,
-    /// Every node that owned the timeline's shard at some time.
-    pub(super) page_servers: Vec<NodeId>,
+    /// In order of time.
+    pub(super) placements: Vec<TimelinePlacement>,
     pub(super) writer_index: u32,
     pub(super) creation_time: Option<Micros>,
     pub(super) deletion_time: Option<Micros>,
@@ -75,6 +75,8 @@ pub(super) struct TimelineEvidence {
     /// Periods throughout which a record was due and not acknowledged.
     pub(super) commit_waits: Vec<Range<Micros>>,
     pub(super) reads: Vec<(Micros, Read)>,
+    /// Page reads that started with the acknowledgement of their `min_lsn`.
+    pub(super) probes: Vec<(Micros, Read)>,
     /// The streams of one claim are in the order in which they were applied.
     pub(super) streams: Vec<Stream>,
     pub(super) checkpoints: Vec<Checkpoint>,
@@ -87,6 +89,25 @@ pub(super) struct TimelineEvidence {
     pub(super) alarms: Vec<(NodeId, String)>,
     pub(super) final_replicas: Vec<(NodeId, Option<Progress>)>,
     pub(super) final_segments: Vec<(SegmentIndex, Option<u32>)>,
+}
+
+impl TimelineEvidence {
+    /// Returns the placement in effect at `time`. The first one also covers the time before it.
+    pub(super) fn get_placement(&self, time: Micros) -> Option<&TimelinePlacement> {
+        let count = self
+            .placements
+            .partition_point(|placement| placement.time <= time);
+        self.placements.get(count.saturating_sub(1))
+    }
+}
+
+/// The nodes of a timeline from `time` on.
+#[derive(Clone, Debug)]
+pub(super) struct TimelinePlacement {
+    pub(super) time: Micros,
+    pub(super) replicas: Vec<NodeId>,
+    /// Every page server that readers may ask.
+    pub(super) page_servers: Vec<NodeId>,
 }
 
 /// One writer's opening of a timeline.
@@ -110,6 +131,7 @@ pub(super) struct Acknowledgement {
 #[derive(Clone, Debug)]
 pub(super) struct Stream {
     pub(super) time: Micros,
+    pub(super) page_server: NodeId,
     pub(super) source: NodeId,
     pub(super) term: Term,
     pub(super) epoch: StreamEpoch,

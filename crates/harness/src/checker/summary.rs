@@ -1,12 +1,15 @@
 //! Turns the tally of a run into its report.
 
+use std::ops::Range;
+
 use super::evidence::Evidence;
 use super::resources::{build_resource_report, compute_ratio};
-use super::tally::{Count, Delay, Tally};
+use super::tally::{ClassTally, Count, Delay, Tally};
 use super::windows::Windows;
 use crate::history::{Micros, RunEvent, StoreUsage};
 use crate::report::{
-    ClientReport, DeliverySeries, RecoveryReport, Report, SegmentReport, SeriesPoint, StreamReport,
+    ClassReport, ClientReport, DeliverySeries, RecoveryReport, Report, SegmentReport, SeriesPoint,
+    StreamReport, build_class_values,
 };
 use crate::scenario::{FaultKind, Role};
 
@@ -28,7 +31,33 @@ pub(super) fn build_report(
         segments: build_segment_report(evidence, tally, store_usage),
         recovery: build_recovery_report(evidence, windows),
         resources: build_resource_report(evidence, windows, tally),
+        classes: build_class_values(&evidence.plan.scenario, |class_index, phase_index| {
+            let class = tally.classes.get(&(class_index, phase_index));
+            build_class_report(
+                class.unwrap_or(&ClassTally::default()),
+                &windows.phases[phase_index],
+            )
+        }),
     }
+}
+
+fn build_class_report(class: &ClassTally, phase: &Range<Micros>) -> ClassReport {
+    let seconds = (phase.end - phase.start) as f64 / 1e6;
+    ClassReport {
+        goodput_per_second: compute_ratio(class.record_count as f64, seconds),
+        goodput_mib_per_second: compute_ratio(
+            class.byte_count as f64 / f64::from(1 << 20),
+            seconds,
+        ),
+        records_rejected: class.rejected_count,
+        commit_p50_ms: class.commit_latencies.get_quantile_ms(0.5),
+        commit_p99_ms: class.commit_latencies.get_quantile_ms(0.99),
+        delivery_p99_ms: class.delivery_delays.get_quantile_ms(0.99),
+    }
+}
+
+fn compute_delay_ratio(numerator: Option<f64>, denominator: Option<f64>) -> Option<f64> {
+    compute_ratio(numerator?, denominator?)
 }
 
 fn build_client_report(evidence: &Evidence, Tally { counts, delays, .. }: &Tally) -> ClientReport {
@@ -43,6 +72,10 @@ fn build_client_report(evidence: &Evidence, Tally { counts, delays, .. }: &Tally
         commit_in_faults_p50_ms: delays[Delay::CommitInFaults].get_quantile_ms(0.5),
         commit_in_faults_p99_ms: delays[Delay::CommitInFaults].get_quantile_ms(0.99),
         commit_in_faults_max_ms: delays[Delay::CommitInFaults].get_quantile_ms(1.0),
+        commit_in_faults_p99_ratio: compute_delay_ratio(
+            delays[Delay::CommitInFaults].get_quantile_ms(0.99),
+            delays[Delay::Commit].get_quantile_ms(0.99),
+        ),
         idle_first_record_p99_ms: delays[Delay::IdleFirstRecord].get_quantile_ms(0.99),
         log_reads: counts[Count::LogReads],
         page_reads: counts[Count::PageReads],
@@ -81,6 +114,8 @@ fn build_stream_report(evidence: &Evidence, windows: &Windows, tally: &Tally) ->
                 stream_counts.iter().sum::<u64>() as f64,
             )
         });
+    let get_p99 = |delay: Delay| delays[delay].get_quantile_ms(0.99);
+    let get_calm_p99 = |delay| get_p99(delay).filter(|_| counts[Count::MissingCalmPeriods] == 0);
     StreamReport {
         delivery_p50_ms: delays[Delay::Delivery].get_quantile_ms(0.5),
         delivery_p99_ms: delays[Delay::Delivery].get_quantile_ms(0.99),
@@ -89,6 +124,19 @@ fn build_stream_report(evidence: &Evidence, windows: &Windows, tally: &Tally) ->
         failover_stall_p99_ms: delays[Delay::FailoverStall].get_quantile_ms(0.99),
         failover_stall_max_ms: delays[Delay::FailoverStall].get_quantile_ms(1.0),
         failover_timelines: delays[Delay::FailoverStall].get_sample_count(),
+        calm_stall_p99_ms: get_calm_p99(Delay::CalmStall),
+        failover_to_calm_stall_ratio: compute_delay_ratio(
+            get_p99(Delay::FailoverStall),
+            get_calm_p99(Delay::CalmStall),
+        ),
+        read_stall_p99_ms: get_p99(Delay::ReadStall),
+        read_stall_max_ms: delays[Delay::ReadStall].get_quantile_ms(1.0),
+        read_stall_timelines: delays[Delay::ReadStall].get_sample_count(),
+        calm_read_stall_p99_ms: get_calm_p99(Delay::CalmReadStall),
+        read_to_failover_stall_ratio: compute_delay_ratio(
+            get_p99(Delay::ReadStall),
+            get_p99(Delay::FailoverStall),
+        ),
         source_load_ratio: load_ratios.reduce(f64::max),
         source_changes: counts[Count::SourceChanges],
         source_changes_outside_faults: counts[Count::SourceChangesOutsideFaults],

@@ -31,6 +31,7 @@ pub(super) enum Count {
     StreamedDuringFaults,
     UploadedDuringFaults,
     TrimmedDuringFaults,
+    MissingCalmPeriods,
 }
 
 /// A measured delay.
@@ -42,6 +43,9 @@ pub(super) enum Delay {
     DeliveryInFaults,
     IdleFirstRecord,
     FailoverStall,
+    CalmStall,
+    ReadStall,
+    CalmReadStall,
     UploadLag,
     TrimLag,
     LogRead,
@@ -79,11 +83,33 @@ impl Distribution {
     }
 }
 
+/// The measurements of one class in one phase of the load.
+#[derive(Clone, Debug, Default)]
+pub(super) struct ClassTally {
+    pub(super) record_count: u64,
+    pub(super) byte_count: u64,
+    pub(super) rejected_count: u64,
+    pub(super) commit_latencies: Distribution,
+    pub(super) delivery_delays: Distribution,
+}
+
+impl ClassTally {
+    fn merge_from(&mut self, other: &Self) {
+        self.record_count += other.record_count;
+        self.byte_count += other.byte_count;
+        self.rejected_count += other.rejected_count;
+        self.commit_latencies.merge_from(&other.commit_latencies);
+        self.delivery_delays.merge_from(&other.delivery_delays);
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Tally {
     pub(super) violations: Violations,
     pub(super) counts: enum_map::EnumMap<Count, u64>,
     pub(super) delays: enum_map::EnumMap<Delay, Distribution>,
+    /// By the indexes of the class and of the phase.
+    pub(super) classes: BTreeMap<(usize, usize), ClassTally>,
     /// Delivery delays by the interval of the load in which the record was acknowledged.
     pub(super) delivery_series: BTreeMap<u64, Distribution>,
     /// The streams of each surviving log node just before a fault is healed, by fault index.
@@ -106,6 +132,9 @@ impl Tally {
                 .entry(interval)
                 .or_default()
                 .merge_from(distribution);
+        }
+        for (&key, class) in &other.classes {
+            self.classes.entry(key).or_default().merge_from(class);
         }
         for (key, count) in other.stream_counts {
             *self.stream_counts.entry(key).or_default() += count;

@@ -2,16 +2,48 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use walbroker_core::NodeId;
 
 use super::evidence::Evidence;
 use crate::history::{Micros, RunEvent, to_micros};
+use crate::report::list_phases;
 use crate::scenario::{FaultKind, ProcessId, Role};
 
 /// The number of times at which disk use is compared with the untrimmed bytes.
 pub(super) const MAX_DISK_SAMPLES: usize = 32;
+
+/// The default `store_timeout`. A store that answers sooner works, however slowly.
+const STORE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A link with less delay in each direction works. An election and an append then take under 10 s.
+const MAX_LINK_DELAY: Duration = Duration::from_secs(1);
+
+/// One end of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Endpoint {
+    Node(NodeId),
+    /// A broker or a writer, which has no node id.
+    Process(ProcessId),
+}
+
+impl Endpoint {
+    pub(super) fn from_writer(index: u32) -> Self {
+        Self::Process(ProcessId {
+            role: Role::Writer,
+            index,
+        })
+    }
+}
+
+/// What a node needs from the object store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum StoreAccess {
+    Read,
+    Write,
+}
 
 /// One occurrence of a fault. Its times are in ascending order.
 #[derive(Clone, Debug)]
@@ -19,6 +51,8 @@ pub(super) struct FaultWindow {
     pub(super) kind: FaultKind,
     pub(super) processes: Vec<ProcessId>,
     pub(super) nodes: Vec<NodeId>,
+    /// If not empty, the fault affects only the links to these.
+    peers: Vec<Endpoint>,
     pub(super) start: Micros,
     pub(super) heal_time: Micros,
     pub(super) serving_time: Micros,
@@ -39,8 +73,17 @@ impl FaultWindow {
             .filter_map(|process| evidence.nodes.get(process))
             .copied()
             .collect();
+        let peers = match &kind {
+            FaultKind::Cut { peers, .. } => evidence.plan.scenario.resolve_targets(peers),
+            _ => Vec::new(),
+        };
+        let peers = peers.into_iter().map(|process| {
+            let node = evidence.nodes.get(&process);
+            node.map_or(Endpoint::Process(process), |&node| Endpoint::Node(node))
+        });
         let Range { start, end } = period;
         Self {
+            peers: peers.collect(),
             kind,
             processes,
             nodes,
@@ -58,6 +101,42 @@ impl FaultWindow {
 
     pub(super) fn has_any_node(&self, nodes: &[NodeId]) -> bool {
         nodes.iter().any(|node| self.nodes.contains(node))
+    }
+
+    pub(super) fn has_target(&self, endpoint: Endpoint) -> bool {
+        match endpoint {
+            Endpoint::Node(node) => self.nodes.contains(&node),
+            Endpoint::Process(process) => self.processes.contains(&process),
+        }
+    }
+
+    /// Returns whether the two ends cannot work together during the outage. A session needs both
+    /// directions, and a cap on bandwidth may be below the load.
+    pub(super) fn blocks_link(&self, left: Endpoint, right: Endpoint) -> bool {
+        let is_blocking = match self.kind {
+            FaultKind::SlowLink { delay, bandwidth } => {
+                bandwidth.is_some() || delay >= MAX_LINK_DELAY
+            }
+            _ => self.kind.is_process_fault(),
+        };
+        let is_affected = |target, peer| {
+            self.has_target(target) && (self.peers.is_empty() || self.peers.contains(&peer))
+        };
+        is_blocking && (is_affected(left, right) || is_affected(right, left))
+    }
+
+    /// Returns whether the store requests of `node` fail or hang during the outage.
+    pub(super) fn blocks_store(&self, node: NodeId, access: StoreAccess) -> bool {
+        self.nodes.contains(&node)
+            && match self.kind {
+                FaultKind::StoreRefusal {} | FaultKind::StoreBrokenBody {} => true,
+                FaultKind::StoreLatency { delay } => delay >= STORE_TIMEOUT,
+                FaultKind::StoreConflict {}
+                | FaultKind::StoreLostReply {}
+                | FaultKind::StoreLatePut { .. }
+                | FaultKind::StallCheckpoints {} => access == StoreAccess::Write,
+                _ => false,
+            }
     }
 
     /// Returns whether the fault stops or slows the streams of log nodes.
@@ -83,6 +162,8 @@ pub(super) struct Windows {
     pub(super) load: Range<Micros>,
     /// The load after its warmup.
     pub(super) measured: Range<Micros>,
+    /// The periods for which each class is reported.
+    pub(super) phases: Vec<Range<Micros>>,
     /// In order of `start`.
     pub(super) faults: Vec<FaultWindow>,
     /// The times of evenly spread resource samples during the load.
@@ -122,6 +203,9 @@ impl Windows {
         let disk_sample_times = sample_times.into_iter().step_by(step).collect();
         Ok(Self {
             load: start..end,
+            phases: (list_phases(scenario).into_iter())
+                .map(|(_, phase)| start + to_micros(phase.start)..start + to_micros(phase.end))
+                .collect(),
             measured: start + to_micros(scenario.warmup)..end,
             faults,
             disk_sample_times,
@@ -227,23 +311,4 @@ pub(super) fn iter_uncovered(
         *time = cover.end.max(*time);
         Some(length)
     })
-}
-
-/// Returns the periods in which `faults` affect at least two of `replicas`.
-pub(super) fn find_quorum_outages<'a>(
-    faults: impl Iterator<Item = &'a FaultWindow>,
-    replicas: &[NodeId],
-) -> Vec<Range<Micros>> {
-    let mut outages = Vec::new();
-    for fault in faults {
-        let nodes = replicas.iter().filter(|node| fault.nodes.contains(node));
-        outages.extend(nodes.map(|node| (node, fault.get_outage())));
-    }
-    let pairs = outages
-        .iter()
-        .flat_map(|left| outages.iter().map(move |right| (left, right)));
-    pairs
-        .filter(|(left, right)| left.0 < right.0)
-        .map(|((_, left), (_, right))| left.start.max(right.start)..left.end.min(right.end))
-        .collect()
 }

@@ -48,6 +48,8 @@ pub enum Observation {
     Unacknowledged {
         latency: Micros,
     },
+    /// A page read that started with the acknowledgement of its `min_lsn`.
+    Probe(Read),
 }
 
 /// Records that were offered and not acknowledged.
@@ -95,5 +97,13 @@ pub enum ReadResult {
         lsn: Lsn,
         checksum: u32,
     },
+    /// A log read failed.
     Failed(String),
+    PageFailed(String),
+    /// A log read succeeded with fewer or more bytes than it must return.
+    WrongLength {
+        lsn: Lsn,
+        byte_count: u64,
+        requested_byte_count: u64,
+    },
 }

@@ -168,7 +168,12 @@ impl<'a> Appender<'a> {
             return;
         };
         self.offered_count += 1;
-        let mut record = Vec::with_capacity((record_end - state.end_lsn) as usize);
+        let byte_count = (record_end - state.end_lsn) as usize;
+        // An overloaded writer must not spend its time on records that it cannot append.
+        if !self.writer.has_capacity(timeline.id, byte_count) {
+            return self.record_failure(now, timeline, 1, FailureCause::Overflow);
+        }
+        let mut record = Vec::with_capacity(byte_count);
         for frame in generator.iter_frames(state.end_lsn..record_end) {
             frame.encode_into(&mut self.page, &mut record);
         }
@@ -185,7 +190,6 @@ impl<'a> Appender<'a> {
                 self.outstanding_count += 1;
                 return;
             }
-            Err(ClientError::BufferFull(_)) => FailureCause::Overflow,
             Err(ClientError::Refused {
                 refusal: Refusal::RetentionExceeded { .. },
                 ..

@@ -3,6 +3,7 @@
 mod appender;
 mod arrivals;
 mod plan;
+mod probes;
 mod process;
 mod reads;
 mod records;
@@ -11,6 +12,6 @@ pub(crate) use plan::{CHURN_STEP, mix_seed};
 pub use plan::{Plan, TimelineIndex, TimelinePlan};
 pub(crate) use process::{ControlDirectory, sleep_until};
 pub use process::{WriterProcessSettings, run_writer};
-pub(crate) use reads::{Readers, describe_bytes};
+pub(crate) use reads::{Readers, describe_bytes, describe_range};
 pub(crate) use records::{Frame, RecordGenerator};
 pub use records::{MAX_RECORD_BYTES, MIN_RECORD_BYTES};

@@ -17,6 +17,7 @@ use walbroker_core::{Lsn, TimelineId};
 
 use super::appender::Appender;
 use super::arrivals::Arrivals;
+use super::probes::Probes;
 use super::{Plan, Readers, TimelineIndex, mix_seed};
 use crate::history::{HistoryWriter, Manifest, Micros, Observation, Read, get_time, to_micros};
 
@@ -82,6 +83,7 @@ struct WriterProcess<'a> {
     last_active_timeline: Option<TimelineIndex>,
     /// Each yields its end time and its timeline.
     reads: JoinSet<(Micros, TimelineIndex, Read)>,
+    probes: Probes,
 }
 
 /// Offers one writer's share of the load, and returns when all of it is acknowledged.
@@ -117,6 +119,7 @@ pub async fn run_writer(settings: WriterProcessSettings) -> Result<()> {
         random: Xoshiro256PlusPlus::seed_from_u64(seed),
         last_active_timeline: None,
         reads: JoinSet::new(),
+        probes: Probes::default(),
     };
     process.open_timelines();
     let control = ControlDirectory(&evidence_directory);
@@ -185,6 +188,12 @@ impl WriterProcess<'_> {
             .and_then(|&(id, _)| self.plan.find_timeline(id));
         self.last_active_timeline = last_timeline.map(|timeline| timeline.index);
         for (id, event) in events {
+            if let WriterEvent::Committed { commit_lsn, .. } = event
+                && let Some(timeline) = self.plan.find_timeline(id)
+            {
+                self.probes
+                    .handle_commit(now, &self.readers, timeline, commit_lsn);
+            }
             self.appender.handle_event(now, id, event);
         }
     }
@@ -204,10 +213,12 @@ impl WriterProcess<'_> {
         let read_rate = (scenario.load.log_read_rate + scenario.load.page_read_rate)
             / f64::from(scenario.load.writers);
         let count_reads = |time: Micros| (time.min(end_time) as f64 * read_rate / 1e6) as usize;
+        self.probes = Probes::new(self.plan, &self.timelines);
         let mut ticks = tokio::time::interval(scenario.load.tick);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         while tick_time < end_time
-            || (tick_time < deadline && !(self.appender.is_idle() && self.reads.is_empty()))
+            || (tick_time < deadline
+                && !(self.appender.is_idle() && self.reads.is_empty() && self.probes.is_idle()))
         {
             tokio::select! {
                 _ = ticks.tick() => {
@@ -244,7 +255,7 @@ impl WriterProcess<'_> {
                 .history
                 .record_observation(time, index, Observation::Read(read));
         }
-        Ok(())
+        self.probes.record_results(&mut self.appender.history)
     }
 
     /// Half of the reads ask for the latest commit. The others reach quiet timelines and old bytes.

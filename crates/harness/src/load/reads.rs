@@ -30,7 +30,7 @@ impl Readers {
 
     pub(crate) async fn read_range(&self, timeline: TimelineId, range: Range<Lsn>) -> ReadResult {
         match self.log.read_range(timeline, range.clone()).await {
-            Ok(data) => describe_bytes(range.start, &data),
+            Ok(data) => describe_range(range, &data),
             Err(error) => ReadResult::Failed(error.to_string()),
         }
     }
@@ -52,7 +52,21 @@ impl Readers {
                 lsn: page.lsn,
                 checksum: compute_checksum(&page.data),
             },
-            Err(error) => ReadResult::Failed(error.to_string()),
+            Err(error) => ReadResult::PageFailed(error.to_string()),
+        }
+    }
+}
+
+/// Describes `data`, which must fill `range`.
+pub(crate) fn describe_range(range: Range<Lsn>, data: &[u8]) -> ReadResult {
+    let (byte_count, requested_byte_count) = (data.len() as u64, range.end - range.start);
+    if byte_count == requested_byte_count {
+        describe_bytes(range.start, data)
+    } else {
+        ReadResult::WrongLength {
+            lsn: range.start,
+            byte_count,
+            requested_byte_count,
         }
     }
 }

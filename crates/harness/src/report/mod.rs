@@ -1,9 +1,14 @@
 //! The measurements of a run.
 
+mod classes;
 mod series;
+
+use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+pub use classes::ClassReport;
+pub(crate) use classes::{build_class_values, list_phases};
 pub use series::{DeliverySeries, SeriesPoint};
 
 /// A flat JSON object. A metric that the run did not measure is `null`.
@@ -29,6 +34,9 @@ pub struct Report {
     pub recovery: RecoveryReport,
     #[serde(flatten)]
     pub resources: ResourceReport,
+    /// The fields of a [`ClassReport`] for each class and phase of the load.
+    #[serde(flatten)]
+    pub classes: BTreeMap<String, serde_json::Value>,
 }
 
 /// What writers and readers observed.
@@ -47,6 +55,8 @@ pub struct ClientReport {
     pub commit_in_faults_p50_ms: Option<f64>,
     pub commit_in_faults_p99_ms: Option<f64>,
     pub commit_in_faults_max_ms: Option<f64>,
+    /// `commit_in_faults_p99_ms` over `commit_p99_ms`.
+    pub commit_in_faults_p99_ratio: Option<f64>,
     /// From when a record of an idle timeline was due until it was applied, the election included.
     pub idle_first_record_p99_ms: Option<f64>,
     pub log_reads: u64,
@@ -64,10 +74,20 @@ pub struct StreamReport {
     pub delivery_in_faults_p99_ms: Option<f64>,
     /// The worst delivery delay, inside or outside faults.
     pub worst_stall_ms: Option<f64>,
-    /// Over the timelines whose source a fault affected, each with its worst delivery delay.
+    /// Over the timelines whose source or page server had a fault, each with its worst delivery delay.
     pub failover_stall_p99_ms: Option<f64>,
     pub failover_stall_max_ms: Option<f64>,
     pub failover_timelines: u64,
+    /// The same statistic over the same timelines, in an equally long period before any fault.
+    pub calm_stall_p99_ms: Option<f64>,
+    pub failover_to_calm_stall_ratio: Option<f64>,
+    /// Over the probed ones of these timelines, each with its slowest `get_page` at an LSN that had
+    /// just been acknowledged.
+    pub read_stall_p99_ms: Option<f64>,
+    pub read_stall_max_ms: Option<f64>,
+    pub read_stall_timelines: u64,
+    pub calm_read_stall_p99_ms: Option<f64>,
+    pub read_to_failover_stall_ratio: Option<f64>,
     /// Streams on the busiest surviving log node over the survivors' mean, at the worst fault.
     pub source_load_ratio: Option<f64>,
     pub source_changes: u64,
@@ -135,9 +155,13 @@ pub struct ResourceReport {
 impl Report {
     /// Returns each key with its value.
     pub fn to_values(&self) -> serde_json::Map<String, serde_json::Value> {
-        match serde_json::to_value(self) {
-            Ok(serde_json::Value::Object(values)) => values,
-            _ => unreachable!("a report serializes to a JSON object"),
-        }
+        convert_to_values(self)
+    }
+}
+
+fn convert_to_values(report: &impl Serialize) -> serde_json::Map<String, serde_json::Value> {
+    match serde_json::to_value(report) {
+        Ok(serde_json::Value::Object(values)) => values,
+        _ => unreachable!("a report serializes to a JSON object"),
     }
 }

@@ -25,7 +25,9 @@ use crate::checker::is_converged;
 use crate::history::{
     HistoryWriter, Micros, Observation, Read, ReadResult, StoreUsage, compute_checksum, get_time,
 };
-use crate::load::{Plan, Readers, TimelineIndex, TimelinePlan, describe_bytes, mix_seed};
+use crate::load::{
+    Plan, Readers, TimelineIndex, TimelinePlan, describe_bytes, describe_range, mix_seed,
+};
 
 const MAX_TASK_COUNT: usize = 8;
 const STATE_CONCURRENCY: usize = 2048;
@@ -287,7 +289,7 @@ impl ReadBack {
                 .readers
                 .read_page(timeline.id, page_number, end_lsn)
                 .await;
-            let has_failed = matches!(result, ReadResult::Failed(_));
+            let has_failed = matches!(result, ReadResult::PageFailed(_));
             self.record_read(index, result);
             if has_failed {
                 break;
@@ -328,6 +330,12 @@ impl ReadBack {
                     self.record_read(timeline.index, describe_bytes(lsn, &reply.data));
                     lsn = lsn + reply.data.len() as u64;
                     continue;
+                }
+                Ok(reply) if lsn < reply.commit_lsn => {
+                    return self.record_read(
+                        timeline.index,
+                        describe_range(lsn..lsn + max_bytes, &reply.data),
+                    );
                 }
                 Ok(reply) => ReplicaError::Uncommitted {
                     commit_lsn: reply.commit_lsn,

@@ -11,7 +11,7 @@ use walbroker_core::SegmentSize;
 use super::schedule::draw_every_kind;
 use super::{Fault, FaultKind, RandomFaults, Scenario, TimelineClass};
 use crate::load::{MAX_RECORD_BYTES, MIN_RECORD_BYTES};
-use crate::report::Report;
+use crate::report::{ClassReport, Report, build_class_values};
 
 const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
 const MAX_TIMELINE_COUNT: u64 = 20_000_000;
@@ -273,7 +273,11 @@ impl Scenario {
                 );
             }
         }
-        let keys = Report::default().to_values();
+        let report = Report {
+            classes: build_class_values(self, |_, _| ClassReport::default()),
+            ..Report::default()
+        };
+        let keys = report.to_values();
         match self.expect.keys().find(|key| !keys.contains_key(*key)) {
             Some(key) => Err(anyhow!("expect.{key} is not a report key")),
             None => Ok(()),

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use walbroker_core::NodeId;
 
 use super::{Loader, Source};
-use crate::checker::evidence::{Acknowledgement, Opening};
+use crate::checker::evidence::{Acknowledgement, Opening, TimelinePlacement};
 use crate::history::{Entry, Observation, RunEvent, read_history};
 
 impl Loader<'_> {
@@ -21,7 +21,11 @@ impl Loader<'_> {
                         let mut timeline = self.lock_timeline(placement.timeline)?;
                         timeline.creation_time.get_or_insert(time);
                         add_nodes(&mut timeline.replicas, &placement.replicas);
-                        add_nodes(&mut timeline.page_servers, placement.page_server.as_slice());
+                        timeline.placements.push(TimelinePlacement {
+                            time,
+                            replicas: placement.replicas,
+                            page_servers: Vec::from_iter(placement.page_server),
+                        });
                     }
                 }
                 RunEvent::TimelinesDeleted(indexes) => {
@@ -80,6 +84,7 @@ impl Loader<'_> {
                             timeline.append_failures.push((time, failure))
                         }
                         Observation::Read(read) => timeline.reads.push((time, read)),
+                        Observation::Probe(read) => timeline.probes.push((time, read)),
                         Observation::FinalReplica { node, progress } => timeline
                             .final_replicas
                             .push((node, progress.map(|progress| *progress))),

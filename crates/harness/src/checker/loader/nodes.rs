@@ -151,6 +151,7 @@ fn parse_manifest_key(key: &str) -> Option<(ShardId, u64)> {
 /// Extends the latest stream of the range's claim, or starts a new stream if anything differs.
 fn add_range(timeline: &mut TimelineEvidence, time: Micros, range: AppliedRange) {
     let AppliedRange {
+        node,
         source,
         term,
         epoch,
@@ -168,7 +169,7 @@ fn add_range(timeline: &mut TimelineEvidence, time: Micros, range: AppliedRange)
     match timeline
         .streams
         .iter_mut()
-        .rfind(|stream| stream.epoch.claim == epoch.claim)
+        .rfind(|stream| (stream.page_server, stream.epoch.claim) == (node, epoch.claim))
     {
         Some(stream)
             if (stream.source, stream.term, stream.epoch, stream.end_lsn)
@@ -179,6 +180,7 @@ fn add_range(timeline: &mut TimelineEvidence, time: Micros, range: AppliedRange)
         }
         _ => timeline.streams.push(Stream {
             time,
+            page_server: node,
             source,
             term,
             epoch,

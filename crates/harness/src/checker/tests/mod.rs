@@ -2,6 +2,7 @@
 
 mod fixture;
 mod metrics;
+mod outages;
 mod violations;
 
 use std::ops::Range;
@@ -9,8 +10,9 @@ use std::ops::Range;
 use self::fixture::{SECOND, START_TIME, write_evidence};
 use super::evidence::Evidence;
 use super::loader::load_evidence;
+use super::{ViolationKind, check_evidence};
 use crate::history::{Micros, RunEvent};
-use crate::scenario::{FaultKind, Target};
+use crate::scenario::{Direction, FaultKind, Target};
 
 const SCENARIO_TEXT: &str = r#"
     duration = "60s"
@@ -21,6 +23,18 @@ fn create_evidence() -> Evidence {
     let directory = tempfile::tempdir().unwrap();
     write_evidence(directory.path(), SCENARIO_TEXT);
     load_evidence(directory.path(), &[]).unwrap()
+}
+
+#[track_caller]
+fn expect_violations(expected: &[ViolationKind], modify: impl FnOnce(&mut Evidence)) {
+    let mut evidence = create_evidence();
+    modify(&mut evidence);
+    let violations = check_evidence(evidence).unwrap().violations;
+    assert_eq!(
+        violations.iter_kinds().collect::<Vec<_>>(),
+        expected,
+        "{violations}"
+    );
 }
 
 /// Returns the time `seconds` after the start of the load.
@@ -45,6 +59,13 @@ fn add_fault(evidence: &mut Evidence, kind: FaultKind, target: &str, seconds: Ra
         ),
         (get_time_at(seconds.end), RunEvent::FaultHealed { id }),
     ]);
+}
+
+fn create_cut(peers: &str) -> FaultKind {
+    FaultKind::Cut {
+        direction: Direction::Both,
+        peers: vec![peers.to_owned().try_into().unwrap()],
+    }
 }
 
 /// Makes the first timeline's page server apply nothing during `seconds`.

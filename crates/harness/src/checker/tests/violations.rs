@@ -3,31 +3,17 @@
 use walbroker_core::{LeaseEpoch, Lsn, NodeId, SegmentIndex, ShardId, Term};
 
 use super::fixture::SECOND;
-use super::{add_fault, create_evidence, get_time_at, stall_delivery};
+use super::{add_fault, expect_violations, get_time_at, stall_delivery};
 use crate::checker::ViolationKind::{self, *};
-use crate::checker::check_evidence;
-use crate::checker::evidence::{
-    Chunk, Evidence, LeaseUse, ManifestCommit, SegmentPut, TimelineEvidence,
-};
+use crate::checker::evidence::{Chunk, LeaseUse, ManifestCommit, SegmentPut, TimelineEvidence};
 use crate::history::{AppendFailure, FailureCause, Read, ReadResult, ResourceSample, RunEvent};
+use crate::load::describe_range;
 use crate::scenario::{Bounds, FaultKind, ProcessId, Role};
 
 const LOG_NODE: ProcessId = ProcessId {
     role: Role::LogNode,
     index: 0,
 };
-
-#[track_caller]
-fn expect_violations(expected: &[ViolationKind], modify: impl FnOnce(&mut Evidence)) {
-    let mut evidence = create_evidence();
-    modify(&mut evidence);
-    let violations = check_evidence(evidence).unwrap().violations;
-    assert_eq!(
-        violations.iter_kinds().collect::<Vec<_>>(),
-        expected,
-        "{violations}"
-    );
-}
 
 #[track_caller]
 fn expect_timeline_violations(
@@ -139,16 +125,15 @@ fn wrong_and_stale_pages_are_detected() {
 }
 
 #[test]
-fn reads_may_fail_only_during_a_fault_of_their_nodes() {
-    for (expected, target) in [(&[][..], "log-node:1"), (&[Unreadable], "broker:0")] {
-        expect_violations(expected, |evidence| {
-            add_fault(evidence, FaultKind::Kill {}, target, 19..25);
-            add_read(
-                &mut evidence.timelines[0],
-                ReadResult::Failed("timeout".into()),
-            );
-        });
-    }
+fn short_read_without_an_error_is_detected() {
+    // No bytes are a correct prefix of every range.
+    expect_timeline_violations(&[WrongBytes], |timeline| {
+        add_read(timeline, describe_range(Lsn(0)..Lsn(200), &[]))
+    });
+}
+
+#[test]
+fn incomplete_read_back_is_detected() {
     expect_timeline_violations(&[Unreadable], |timeline| timeline.reads.clear());
 }
 

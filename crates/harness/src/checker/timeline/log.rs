@@ -8,9 +8,8 @@ use walbroker_core::{Lsn, SegmentSize};
 use super::TimelineCheck;
 use crate::checker::ViolationKind::*;
 use crate::checker::tally::{Count, Delay};
-use crate::history::{FailureCause, Micros, ReadResult};
+use crate::history::{Micros, ReadResult};
 use crate::load::RecordGenerator;
-use crate::scenario::{ProcessId, Role};
 
 /// Returns whether a replica has committed, uploaded, checkpointed and trimmed all that it can.
 pub(crate) fn is_converged(progress: &Progress, end_lsn: Lsn, segment_size: SegmentSize) -> bool {
@@ -44,7 +43,7 @@ impl TimelineCheck<'_> {
                         ),
                     );
                 }
-                self.measure_commit(record.due_time..record.time);
+                self.measure_commit(record.due_time..record.time, record.end_lsn - lsn);
                 lsn = record.end_lsn;
             }
             self.tally.counts[Count::AcknowledgedRecords] += opening.acknowledgements.len() as u64;
@@ -69,10 +68,18 @@ impl TimelineCheck<'_> {
             .filter(|_| replicas.len() >= 3 && self.evidence.deletion_time.is_none())
     }
 
-    fn measure_commit(&mut self, period: Range<Micros>) {
+    fn measure_commit(&mut self, period: Range<Micros>, byte_count: u64) {
+        if let Some(tally) = self.get_class_tally(period.start) {
+            tally.commit_latencies.add_sample(period.end - period.start);
+        }
+        if let Some(tally) = self.get_class_tally(period.end) {
+            tally.record_count += 1;
+            tally.byte_count += byte_count;
+        }
         let class = self.run.plan.get_class(self.plan);
-        // The wait of an idle timeline includes an election, and that of a refused one is intended.
-        if self.windows.measured.contains(&period.start) && !class.idle && !class.allow_refusal {
+        // The wait of an idle timeline includes an election, and that of a throttled one is intended.
+        let is_throttled = class.allow_refusal || class.allow_overflow;
+        if self.windows.measured.contains(&period.start) && !class.idle && !is_throttled {
             let delay = if self.windows.overlaps_fault(&period) {
                 Delay::CommitInFaults
             } else {
@@ -82,57 +89,11 @@ impl TimelineCheck<'_> {
         }
     }
 
-    pub(super) fn check_append_failures(&mut self) {
-        let allow_refusal = self.run.plan.get_class(self.plan).allow_refusal;
-        let failures = &self.evidence.append_failures;
-        let was_refused = failures
-            .iter()
-            .any(|(_, failure)| failure.cause == FailureCause::Refused);
-        for (time, failure) in failures {
-            if self.is_deleted_at(*time) {
-                continue;
-            }
-            let (count, is_allowed) = match failure.cause {
-                FailureCause::Abandoned => continue,
-                FailureCause::Refused => (Count::RefusedRecords, allow_refusal),
-                // A retention limit first slows a timeline, which fills its writer's buffer.
-                FailureCause::Overflow if allow_refusal && was_refused => {
-                    (Count::RefusedRecords, true)
-                }
-                FailureCause::Overflow => (
-                    Count::FailedRecords,
-                    self.windows.overlaps_fault(&(*time..*time)),
-                ),
-                FailureCause::Fenced => (Count::FailedRecords, self.has_writer_fault(&(0..*time))),
-                FailureCause::Error(_) => (Count::FailedRecords, false),
-            };
-            self.tally.counts[count] += failure.record_count;
-            if !is_allowed {
-                let time = self.windows.format_time(*time);
-                self.add_violation(AppendFailed, format_args!("{failure:?} at {time}"));
-            }
-        }
-    }
-
-    fn is_deleted_at(&self, time: Micros) -> bool {
-        self.evidence
-            .deletion_time
-            .is_some_and(|deletion_time| deletion_time <= time)
-    }
-
-    fn has_writer_fault(&self, period: &Range<Micros>) -> bool {
-        let writer = ProcessId {
-            role: Role::Writer,
-            index: self.evidence.writer_index,
-        };
-        self.windows
-            .iter_overlapping(period)
-            .any(|fault| fault.processes.contains(&writer))
-    }
-
     pub(super) fn check_reads(&mut self) {
         let mut pages = Vec::new();
-        for (time, read) in &self.evidence.reads {
+        let reads = self.evidence.reads.iter().map(|entry| (entry, false));
+        let probes = self.evidence.probes.iter().map(|entry| (entry, true));
+        for ((time, read), is_probe) in reads.chain(probes) {
             let period = time.saturating_sub(read.latency)..*time;
             let (count, delay) = match read.result {
                 ReadResult::Log {
@@ -162,13 +123,22 @@ impl TimelineCheck<'_> {
                     pages.push((page_number, lsn, checksum));
                     (Count::PageReads, Delay::PageRead)
                 }
-                ReadResult::Failed(ref error) => {
-                    self.check_failed_read(period, read.is_final, error);
+                ReadResult::WrongLength {
+                    lsn,
+                    byte_count,
+                    requested_byte_count,
+                } => {
+                    self.add_violation(WrongBytes, format_args!("a read of {requested_byte_count} bytes at LSN {lsn} returned {byte_count} and no error"));
+                    continue;
+                }
+                ReadResult::Failed(ref error) | ReadResult::PageFailed(ref error) => {
+                    self.check_failed_read(period, read, error);
                     continue;
                 }
             };
             self.tally.counts[count] += 1;
             if !read.is_final
+                && !is_probe
                 && self.windows.measured.contains(&period.start)
                 && !self.windows.overlaps_fault(&period)
             {
@@ -192,21 +162,6 @@ impl TimelineCheck<'_> {
                     );
                 }
             }
-        }
-    }
-
-    fn check_failed_read(&mut self, period: Range<Micros>, is_final: bool, error: &str) {
-        if self.is_deleted_at(period.end) {
-            return;
-        }
-        self.tally.counts[Count::FailedReads] += 1;
-        let has_node_fault = self.windows.iter_overlapping(&period).any(|fault| {
-            fault.has_any_node(&self.evidence.replicas)
-                || fault.has_any_node(&self.evidence.page_servers)
-        });
-        if is_final || !(has_node_fault || self.has_writer_fault(&period)) {
-            let time = self.windows.format_time(period.end);
-            self.add_violation(Unreadable, format_args!("a read failed at {time}: {error}"));
         }
     }
 

@@ -1,8 +1,11 @@
 //! The rules that concern one timeline.
 
 mod commits;
+mod failures;
 mod leases;
 mod log;
+mod outages;
+mod stalls;
 mod streams;
 mod trims;
 mod uploads;
@@ -15,8 +18,9 @@ pub(crate) use self::log::is_converged;
 use super::ViolationKind;
 use super::evidence::{Evidence, TimelineEvidence};
 use super::model::LogModel;
-use super::tally::Tally;
+use super::tally::{ClassTally, Tally};
 use super::windows::Windows;
+use crate::history::Micros;
 use crate::load::TimelinePlan;
 
 /// The state of checking one timeline.
@@ -38,6 +42,7 @@ pub(super) fn check_timeline(
     tally: &mut Tally,
 ) {
     evidence.openings.sort_by_key(|opening| opening.term);
+    evidence.append_failures.sort_by_key(|(time, _)| *time);
     evidence.streams.sort_by_key(|stream| stream.epoch.claim);
     evidence
         .checkpoints
@@ -68,6 +73,7 @@ pub(super) fn check_timeline(
     check.check_reads();
     check.check_final_state();
     check.check_streams();
+    check.measure_streams();
     let store_times = check.check_uploads();
     check.check_leases(&store_times);
     check.check_trims(&store_times);
@@ -109,6 +115,21 @@ fn find_final_lsn(evidence: &TimelineEvidence) -> Lsn {
 }
 
 impl TimelineCheck<'_> {
+    /// Returns the tally of the timeline's class, if `time` lies in a phase of the load.
+    fn get_class_tally(&mut self, time: Micros) -> Option<&mut ClassTally> {
+        let phase_index = self
+            .windows
+            .phases
+            .iter()
+            .position(|phase| phase.contains(&time))?;
+        Some(
+            self.tally
+                .classes
+                .entry((self.plan.class_index, phase_index))
+                .or_default(),
+        )
+    }
+
     fn add_violation(&mut self, kind: ViolationKind, description: fmt::Arguments<'_>) {
         self.tally.violations.add_violation(
             kind,

@@ -1,18 +1,16 @@
 //! Streaming: page servers apply the committed log in order, from a current source, without delay.
 
-use std::ops::Range;
-
-use walbroker_core::{Lsn, NodeId};
+use walbroker_core::Lsn;
 
 use super::TimelineCheck;
 use crate::checker::ViolationKind::*;
-use crate::checker::evidence::{Acknowledgement, Stream};
-use crate::checker::tally::{Count, Delay};
-use crate::checker::windows::{find_quorum_outages, iter_uncovered};
+use crate::checker::evidence::{Acknowledgement, Stream, TimelineEvidence};
+use crate::checker::tally::Count;
+use crate::checker::windows::iter_uncovered;
 use crate::history::Micros;
 
 /// The promised time in which a stream resumes after its source fails.
-const MAX_STALL: Micros = 10_000_000;
+pub(super) const MAX_STALL: Micros = 10_000_000;
 
 impl TimelineCheck<'_> {
     pub(super) fn check_streams(&mut self) {
@@ -33,7 +31,6 @@ impl TimelineCheck<'_> {
         }
         applied.sort();
         self.check_delivery(&applied);
-        self.count_surviving_sources();
     }
 
     fn check_claim_start(&mut self, stream: &Stream) {
@@ -121,78 +118,30 @@ impl TimelineCheck<'_> {
         }
     }
 
-    /// Matches each acknowledged record with the first time at which any page server applied it.
     fn check_delivery(&mut self, applied: &[(Micros, Lsn)]) {
-        let source_losses: Vec<_> = (self.windows.faults.iter())
-            .filter(|fault| {
-                fault.is_source_loss()
-                    && self
-                        .get_source(fault.start)
-                        .is_some_and(|source| fault.nodes.contains(&source))
-            })
-            .collect();
-        let mut worst_stall = None;
-        let mut applied = applied.iter().peekable();
-        for record in self
-            .evidence
-            .openings
-            .iter()
-            .flat_map(|opening| &opening.acknowledgements)
-        {
-            while applied
-                .next_if(|(_, end_lsn)| *end_lsn < record.end_lsn)
-                .is_some()
-            {}
-            let Some(&&(applied_time, _)) = applied.peek() else {
-                match self.evidence.deletion_time {
-                    Some(deletion_time) => self.check_stall(record, deletion_time),
-                    None => self.add_violation(
-                        LateDelivery,
-                        format_args!(
-                            "the record that ends at LSN {} was never applied",
-                            record.end_lsn
-                        ),
+        for (record, time) in iter_deliveries(self.evidence, applied) {
+            match time.or(self.evidence.deletion_time) {
+                Some(end_time) => self.check_stall(record, end_time),
+                None => self.add_violation(
+                    LateDelivery,
+                    format_args!(
+                        "the record that ends at LSN {} was never applied",
+                        record.end_lsn
                     ),
-                }
-                break;
-            };
-            let period = record.time..applied_time.max(record.time);
-            if source_losses
-                .iter()
-                .any(|fault| fault.start <= period.end && period.start < fault.end)
-            {
-                worst_stall = worst_stall.max(Some(period.end - period.start));
+                ),
             }
-            self.check_stall(record, period.end);
-            self.measure_delivery(record, period);
-        }
-        if let Some(stall) = worst_stall {
-            self.tally.delays[Delay::FailoverStall].add_sample(stall);
+            if time.is_none() {
+                break;
+            }
         }
     }
 
-    /// The limit applies while the page server and two replicas work. With fewer replicas, the
-    /// record may be on none that can be reached.
     fn check_stall(&mut self, record: &Acknowledgement, end_time: Micros) {
-        if end_time <= record.time + MAX_STALL {
-            return;
-        }
-        let faults = &self.windows.faults;
-        let mut outages = find_quorum_outages(
-            faults.iter().filter(|fault| fault.kind.is_process_fault()),
-            &self.evidence.replicas,
-        );
-        let page_server_faults = faults
-            .iter()
-            .filter(|fault| fault.has_any_node(&self.evidence.page_servers));
-        // A page server needs the store only to claim its shards again.
-        if page_server_faults
-            .clone()
-            .any(|fault| fault.kind.is_process_fault() && fault.start < end_time)
+        let wait = record.time..end_time;
+        if record.time + MAX_STALL < end_time
+            && iter_uncovered(wait.clone(), self.find_delivery_outages(&wait))
+                .any(|stall| stall > MAX_STALL)
         {
-            outages.extend(page_server_faults.map(|fault| fault.get_outage()));
-        }
-        if iter_uncovered(record.time..end_time, outages).any(|stall| stall > MAX_STALL) {
             let [start, end] = [record.time, end_time].map(|time| self.windows.format_time(time));
             self.add_violation(
                 LateDelivery,
@@ -203,53 +152,27 @@ impl TimelineCheck<'_> {
             );
         }
     }
+}
 
-    fn measure_delivery(&mut self, record: &Acknowledgement, period: Range<Micros>) {
-        if !self.windows.measured.contains(&record.due_time) {
-            return;
-        }
-        let delay = period.end - period.start;
-        let interval = (record.time - self.windows.load.start) / self.windows.get_series_interval();
-        self.tally
-            .delivery_series
-            .entry(interval)
-            .or_default()
-            .add_sample(delay);
-        if self.windows.overlaps_fault(&(record.due_time..period.end)) {
-            self.tally.delays[Delay::DeliveryInFaults].add_sample(delay);
-            self.tally.counts[Count::StreamedDuringFaults] += u64::from(
-                self.windows
-                    .overlaps_active_fault(&(record.due_time..period.end)),
-            );
-        } else {
-            self.tally.delays[Delay::Delivery].add_sample(delay);
-            if self.run.plan.get_class(self.plan).idle {
-                self.tally.delays[Delay::IdleFirstRecord].add_sample(period.end - record.due_time);
-            }
-        }
-    }
-
-    fn get_source(&self, time: Micros) -> Option<NodeId> {
-        self.evidence
-            .streams
-            .iter()
-            .rfind(|stream| stream.time <= time)
-            .map(|stream| stream.source)
-    }
-
-    fn count_surviving_sources(&mut self) {
-        for (index, fault) in self.windows.faults.iter().enumerate() {
-            if fault.is_source_loss()
-                && self
-                    .evidence
-                    .deletion_time
-                    .is_none_or(|time| fault.heal_time < time)
-                && let Some(source) = self
-                    .get_source(fault.heal_time)
-                    .filter(|source| !fault.nodes.contains(source))
-            {
-                *self.tally.stream_counts.entry((index, source)).or_default() += 1;
-            }
-        }
-    }
+/// Matches each acknowledged record with the first time in `applied` that covers it, which is at
+/// least that of its acknowledgement. `applied` has the end of each chunk, in order of time.
+pub(super) fn iter_deliveries<'a>(
+    evidence: &'a TimelineEvidence,
+    applied: &[(Micros, Lsn)],
+) -> impl Iterator<Item = (&'a Acknowledgement, Option<Micros>)> {
+    let mut applied = applied.iter().peekable();
+    let records = evidence
+        .openings
+        .iter()
+        .flat_map(|opening| &opening.acknowledgements);
+    records.map(move |record| {
+        while applied
+            .next_if(|(_, end_lsn)| *end_lsn < record.end_lsn)
+            .is_some()
+        {}
+        (
+            record,
+            applied.peek().map(|(time, _)| record.time.max(*time)),
+        )
+    })
 }

@@ -1,13 +1,14 @@
 //! Upload: each complete segment is stored in time, with one content.
 
+use std::ops::Range;
+
 use walbroker_core::{Lsn, SegmentIndex};
 
 use super::TimelineCheck;
 use crate::checker::ViolationKind::*;
 use crate::checker::tally::{Count, Delay};
-use crate::checker::windows::{find_quorum_outages, iter_uncovered};
+use crate::checker::windows::iter_uncovered;
 use crate::history::Micros;
-use crate::scenario::Role;
 
 /// The promised time from a segment's last commit until it is stored.
 const MAX_UPLOAD_LAG: Micros = 30_000_000;
@@ -35,9 +36,7 @@ impl TimelineCheck<'_> {
         self.check_puts();
         self.check_final_segments(segment_count);
         for (index, store_time) in store_times.iter().enumerate() {
-            if let Some(store_time) = store_time {
-                self.check_upload_lag(index, *store_time);
-            }
+            self.check_upload_lag(index, *store_time);
         }
         store_times
     }
@@ -115,30 +114,28 @@ impl TimelineCheck<'_> {
         }
     }
 
-    /// The limit applies while the broker, the store and two replicas work.
-    fn check_upload_lag(&mut self, index: usize, store_time: Micros) {
-        self.tally.counts[Count::StoredSegments] += 1;
-        let Some(commit_time) = self.model.get_commit_time(self.get_segment_end(index)) else {
+    fn measure_upload(&mut self, period: &Range<Micros>) {
+        self.tally.delays[Delay::UploadLag].add_sample(period.end.saturating_sub(period.start));
+        self.tally.counts[Count::UploadedDuringFaults] +=
+            u64::from(self.windows.overlaps_active_fault(period));
+    }
+
+    /// A segment waits until it is stored or its timeline is deleted.
+    fn check_upload_lag(&mut self, index: usize, store_time: Option<Micros>) {
+        self.tally.counts[Count::StoredSegments] += u64::from(store_time.is_some());
+        let commit_time = self.model.get_commit_time(self.get_segment_end(index));
+        let end_time = store_time.or(self.evidence.deletion_time);
+        let (Some(commit_time), Some(end_time)) = (commit_time, end_time) else {
             return;
         };
-        let lag = store_time.saturating_sub(commit_time);
-        self.tally.delays[Delay::UploadLag].add_sample(lag);
-        self.tally.counts[Count::UploadedDuringFaults] += u64::from(
-            self.windows
-                .overlaps_active_fault(&(commit_time..store_time)),
-        );
-        if lag <= MAX_UPLOAD_LAG {
-            return;
+        let period = commit_time..end_time;
+        if store_time.is_some() {
+            self.measure_upload(&period);
         }
-        let faults = self.windows.faults.iter();
-        let mut outages = find_quorum_outages(faults.clone(), &self.evidence.replicas);
-        outages.extend(
-            faults
-                .filter(|fault| fault.has_role(Role::Broker))
-                .map(|fault| fault.get_outage()),
-        );
-        if iter_uncovered(commit_time..store_time, outages).any(|wait| wait > MAX_UPLOAD_LAG) {
-            let [start, end] = [commit_time, store_time].map(|time| self.windows.format_time(time));
+        if commit_time + MAX_UPLOAD_LAG < end_time
+            && iter_uncovered(period, self.find_upload_outages()).any(|wait| wait > MAX_UPLOAD_LAG)
+        {
+            let [start, end] = [commit_time, end_time].map(|time| self.windows.format_time(time));
             self.add_violation(
                 LateUpload,
                 format_args!("segment {index} waited from {start} until {end}"),

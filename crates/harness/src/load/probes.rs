@@ -1,0 +1,76 @@
+//! Reads a page at each LSN that has just been acknowledged, on a sample of the timelines.
+
+use anyhow::Result;
+use rustc_hash::FxHashMap;
+use tokio::task::JoinSet;
+use walbroker_core::Lsn;
+
+use super::{Plan, Readers, TimelineIndex, TimelinePlan, mix_seed};
+use crate::history::{HistoryWriter, Micros, Observation, Read, get_time};
+
+/// The shortest time between two probes of a timeline, which bounds the load of a busy one.
+const MIN_PROBE_INTERVAL: Micros = 50_000;
+
+/// The probes of one writer process. A timeline has at most one in progress.
+#[derive(Default)]
+pub(super) struct Probes {
+    /// When each sampled timeline may start its next probe.
+    next_times: FxHashMap<TimelineIndex, Micros>,
+    /// Each yields its end time and its timeline.
+    reads: JoinSet<(Micros, TimelineIndex, Read)>,
+}
+
+impl Probes {
+    /// Samples `timelines` by hash, because their index correlates with their placement.
+    pub(super) fn new(plan: &Plan, timelines: &[TimelineIndex]) -> Self {
+        let sample = timelines.iter().filter(|&&index| {
+            mix_seed(!plan.scenario.seed, index.into()) % (plan.timelines.len() as u64)
+                < plan.scenario.probed_timelines.into()
+        });
+        Self {
+            next_times: sample.map(|&index| (index, 0)).collect(),
+            reads: JoinSet::new(),
+        }
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.reads.is_empty()
+    }
+
+    pub(super) fn handle_commit(
+        &mut self,
+        now: Micros,
+        readers: &Readers,
+        timeline: &TimelinePlan,
+        commit_lsn: Lsn,
+    ) {
+        let (id, index) = (timeline.id, timeline.index);
+        let Some(next_time) = self.next_times.get_mut(&index).filter(|time| **time <= now) else {
+            return;
+        };
+        *next_time = Micros::MAX;
+        let readers = readers.clone();
+        self.reads.spawn(async move {
+            let result = readers.read_page(id, 0, commit_lsn).await;
+            let end_time = get_time();
+            (
+                end_time,
+                index,
+                Read {
+                    latency: end_time - now,
+                    is_final: false,
+                    result,
+                },
+            )
+        });
+    }
+
+    pub(super) fn record_results(&mut self, history: &mut HistoryWriter) -> Result<()> {
+        while let Some((time, index, read)) = self.reads.try_join_next().transpose()? {
+            self.next_times
+                .insert(index, time - read.latency + MIN_PROBE_INTERVAL);
+            history.record_observation(time, index, Observation::Probe(read));
+        }
+        Ok(())
+    }
+}
