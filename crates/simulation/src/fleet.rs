@@ -98,6 +98,11 @@ impl Simulation {
         self.send_input(writer, Input::Open(timeline));
     }
 
+    /// Makes `writer` start to seal the timeline.
+    pub fn seal_timeline(&mut self, writer: NodeId, timeline: TimelineId) {
+        self.send_input(writer, Input::Seal(timeline));
+    }
+
     /// Makes `writer` append random bytes, if it has opened the timeline.
     pub fn append_bytes(&mut self, writer: NodeId, timeline: TimelineId, byte_count: u64) {
         self.send_input(writer, Input::Append(timeline, byte_count));

@@ -4,6 +4,7 @@ mod convergence;
 mod promises;
 mod reports;
 mod retention;
+mod seals;
 mod streaming;
 mod uploads;
 
@@ -23,6 +24,7 @@ pub(crate) struct History {
     /// Indexed by LSN: each byte that anyone has treated as committed. `None` for a byte whose
     /// commit is known but whose value has not been observed.
     committed_logs: FxHashMap<TimelineId, Vec<Option<u8>>>,
+    sealed_lsns: FxHashMap<TimelineId, Lsn>,
     /// The winner of each term, and the end of the log that it adopted.
     elections: FxHashMap<(TimelineId, Term), (WriterId, Lsn)>,
     lease_holders: FxHashMap<TimelineId, BTreeMap<LeaseEpoch, NodeId>>,

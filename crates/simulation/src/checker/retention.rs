@@ -28,6 +28,7 @@ impl World {
         lsn: Lsn,
         data: &[u8],
     ) {
+        self.check_seal(observer, timeline, lsn + data.len() as u64);
         let log = self.history.committed_logs.entry(timeline).or_default();
         let end_index = lsn.0 as usize + data.len();
         let is_extension = end_index > log.len();

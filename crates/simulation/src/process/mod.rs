@@ -42,6 +42,7 @@ pub(crate) enum Input {
     Completion(Completion),
     Drain,
     Open(TimelineId),
+    Seal(TimelineId),
     /// A writer appends this many random bytes.
     Append(TimelineId, u64),
 }

@@ -21,7 +21,9 @@ enum Opening {
     /// `committed_lsn` was committed before the opening began.
     Electing {
         committed_lsn: Lsn,
+        was_sealed: bool,
     },
+    Sealing,
     Open {
         uncommitted: LogExtent,
     },
@@ -53,7 +55,7 @@ impl WriterProcess {
         self.openings
             .get(&timeline)
             .is_some_and(|opening| match opening {
-                Opening::Electing { .. } => true,
+                Opening::Electing { .. } | Opening::Sealing => true,
                 Opening::Open { uncommitted } => !uncommitted.data.is_empty(),
             })
     }
@@ -71,8 +73,18 @@ impl WriterProcess {
                 timeline,
                 Opening::Electing {
                     committed_lsn: world.get_committed_lsn(timeline),
+                    was_sealed: world.is_sealed(timeline),
                 },
             );
+        }
+    }
+
+    fn seal_timeline(&mut self, environment: &mut Environment<'_>, timeline: TimelineId) {
+        let world = &mut *environment.world;
+        if let Some(spec) = world.catalog.get_timeline(timeline) {
+            self.writer
+                .seal_timeline(environment.now, spec, WriterId(world.rng.random()));
+            self.openings.insert(timeline, Opening::Sealing);
         }
     }
 
@@ -128,7 +140,30 @@ impl WriterProcess {
             environment.id.node
         ));
         match (event, self.openings.get_mut(&timeline)) {
-            (&WriterEvent::Opened { end_lsn, .. }, Some(Opening::Electing { committed_lsn })) => {
+            (&WriterEvent::Opened { end_lsn, .. }, Some(Opening::Sealing)) => {
+                self.openings.remove(&timeline);
+                self.writer.close_timeline(timeline);
+                world.record_seal(timeline, end_lsn);
+                world.coverage.count_path("writer.Sealed");
+            }
+            (
+                WriterEvent::Failed(WriterError::Sealed),
+                Some(Opening::Electing { .. } | Opening::Open { .. }),
+            ) => {
+                self.openings.remove(&timeline);
+                world.coverage.count_path("writer.RefusedBySeal");
+            }
+            (
+                &WriterEvent::Opened { end_lsn, .. },
+                Some(Opening::Electing {
+                    committed_lsn,
+                    was_sealed,
+                }),
+            ) => {
+                assert!(
+                    !*was_sealed,
+                    "seal: a writer opened {timeline} after its seal"
+                );
                 assert!(
                     end_lsn >= *committed_lsn,
                     "P1: a writer opened {timeline} at {end_lsn}, below the commit at {committed_lsn}"
@@ -194,6 +229,7 @@ impl Process for WriterProcess {
                     .handle_packet(environment, socket, packet, handle_link_event)
             }
             Input::Open(timeline) => self.open_timeline(environment, timeline),
+            Input::Seal(timeline) => self.seal_timeline(environment, timeline),
             Input::Append(timeline, byte_count) => {
                 self.append_bytes(environment, timeline, byte_count)
             }

@@ -32,6 +32,7 @@ pub(super) const OPERATIONS: &[fn(&mut RandomRun)] = &[
     RandomRun::change_membership,
     RandomRun::move_shard,
     RandomRun::replace_timeline,
+    RandomRun::seal_timeline,
 ];
 
 /// What ends a fault.
@@ -232,6 +233,18 @@ impl RandomRun {
         for writer in WRITERS {
             if self.rng.random() {
                 self.simulation.open_timeline(writer, timeline);
+            }
+        }
+    }
+
+    /// A sealed timeline takes no more load, so most draws only repeat an earlier seal.
+    fn seal_timeline(&mut self) {
+        let timeline = self.draw_timeline();
+        if self.simulation.world.is_sealed(timeline) || self.rng.random_ratio(1, 4) {
+            for writer in WRITERS {
+                if self.rng.random() {
+                    self.simulation.seal_timeline(writer, timeline);
+                }
             }
         }
     }

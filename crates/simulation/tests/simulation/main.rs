@@ -5,6 +5,7 @@ mod disk_pressure;
 mod faulty_clients;
 mod recovery;
 mod scenario;
+mod seals;
 mod seeds;
 mod streaming;
 mod trimming;

@@ -39,6 +39,8 @@ const REQUIRED_PATHS: &[&str] = &[
     "store.write_after_failure",
     "writer.Blocked",
     "writer.Fenced",
+    "writer.RefusedBySeal",
+    "writer.Sealed",
 ];
 
 /// Seeds beyond the fixed set that have failed. `journal/simulation.md` gives the causes.
