@@ -8,6 +8,7 @@ mod runtime;
 
 use std::process::ExitCode;
 
+use walbroker_core::admission::AdmissionError;
 use walbroker_service::{SettingsError, load_settings};
 
 use crate::commands::find_restore_exit_code;
@@ -20,7 +21,12 @@ struct Arguments {
     command: commands::Command,
 }
 
+/// The node's id belongs to another process, so a supervisor need not restart it.
+const ID_CONFLICT_EXIT_CODE: u8 = 3;
+
 fn main() -> ExitCode {
+    // Logs, pages, keys and evidence are private, whatever the caller's umask.
+    rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
     if walbroker_harness::cluster::bind_to_supervisor().is_err() {
         eprintln!("error: the supervising process has exited");
         return ExitCode::FAILURE;
@@ -39,6 +45,9 @@ fn main() -> ExitCode {
         Err(error) if error.is::<output::OutputClosed>() => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
+            if (error.downcast_ref()).is_some_and(AdmissionError::is_id_conflict) {
+                return ExitCode::from(ID_CONFLICT_EXIT_CODE);
+            }
             find_restore_exit_code(&error).unwrap_or(ExitCode::FAILURE)
         }
     }

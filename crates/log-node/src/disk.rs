@@ -1,5 +1,7 @@
 //! The thread that writes batches to the log store.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
@@ -8,6 +10,8 @@ use walbroker_core::log_node::DiskUsage;
 use walbroker_core::storage::WriteOperation;
 use walbroker_log_store::{LogReader, LogStore, StoreError};
 
+/// A node whose write lasts this long yields its id to a replacement, as a silent one does.
+const HANG_TIMEOUT: Duration = Duration::from_secs(10);
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How soon a node without writes learns of corruption that a read or the scrubber has found.
 const FAILURE_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -15,6 +19,9 @@ const FAILURE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Writes one batch at a time.
 pub(crate) struct Disk {
     pub(crate) reader: LogReader,
+    /// Set while a write has lasted for [`HANG_TIMEOUT`].
+    pub(crate) stall_flag: Arc<AtomicBool>,
+    last_write_time: Instant,
     budget_bytes: u64,
     batches: SyncSender<Vec<WriteOperation>>,
     results: mpsc::Receiver<Result<(), StoreError>>,
@@ -34,13 +41,21 @@ impl Disk {
         });
         Self {
             reader,
+            stall_flag: Arc::default(),
+            last_write_time: Instant::now(),
             budget_bytes,
             batches,
             results,
         }
     }
 
-    pub(crate) fn start_write(&self, operations: Vec<WriteOperation>) {
+    pub(crate) fn publish_stall(&self, is_writing: bool) {
+        let is_stalled = is_writing && self.last_write_time.elapsed() >= HANG_TIMEOUT;
+        self.stall_flag.store(is_stalled, Relaxed);
+    }
+
+    pub(crate) fn start_write(&mut self, operations: Vec<WriteOperation>) {
+        self.last_write_time = Instant::now();
         self.batches
             .try_send(operations)
             .expect("the previous write has succeeded");

@@ -1,6 +1,7 @@
 //! Feeds inputs to the state machine and carries out its outputs.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
@@ -9,6 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Interval, MissedTickBehavior};
 use walbroker_client::progress::{Participant, ProgressClient, Reporter};
 use walbroker_client::{Clock, SessionPool, TurnPacer};
+use walbroker_core::admission::AdmissionError;
 use walbroker_core::catalog::Catalog;
 use walbroker_core::log_node::{
     Action, Completion, Event, LogNode, NodeIdentity, SessionId, TICK_INTERVAL,
@@ -108,6 +110,10 @@ impl<'a> EventLoop<'a> {
         })
     }
 
+    pub(crate) fn set_stall_flag(&mut self, flag: Arc<AtomicBool>) {
+        self.disk.stall_flag = flag;
+    }
+
     pub(crate) async fn run_until_drained(&mut self) -> anyhow::Result<()> {
         while !(self.context.shutdown.is_cancelled() && self.advance_drain()) {
             self.flush_outputs()?;
@@ -166,6 +172,7 @@ impl<'a> EventLoop<'a> {
                 self.node.handle_catalog(self.clock.now(), &catalog);
             }
             _ = self.ticks.tick() => {
+                self.disk.publish_stall(self.node.is_writing());
                 self.node.handle_tick(self.clock.now(), self.disk.get_usage());
                 self.metrics.record_statistics(&self.node.get_statistics(), &self.disk.reader.get_usage());
             }
@@ -271,9 +278,7 @@ impl<'a> EventLoop<'a> {
                 self.metrics.count_event(&event);
                 self.context.event_log.record_event(&event);
             }
-            Action::Exit(generation) => anyhow::bail!(
-                "another process has started this node's id with generation {generation}"
-            ),
+            Action::Exit(generation) => return Err(AdmissionError::Displaced(generation).into()),
         }
         Ok(())
     }

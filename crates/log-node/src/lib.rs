@@ -1,25 +1,33 @@
 //! The log node process: connects [`walbroker_core::log_node`] to sockets, the disk, the object
 //! store and timers.
 
+mod directories;
 mod disk;
 mod event_loop;
 mod memory;
 mod metrics;
+mod registration_file;
 mod settings;
 mod startup;
 mod tasks;
 
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use tokio_util::task::AbortOnDropHandle;
+use walbroker_core::admission::AdmissionError;
+use walbroker_core::progress::NodeRole;
 use walbroker_log_store::StoreError;
 use walbroker_proto::log::create_log_service;
-use walbroker_service::ServiceContext;
+use walbroker_service::{NodeServer, ServiceContext, check_memory_limit};
 
 use crate::event_loop::EventLoop;
 use crate::metrics::Metrics;
+use crate::registration_file::RegistrationFile;
 pub use crate::settings::LogNodeSettings;
 
+/// What a node of the reference fleet may use. Bulk appends need more.
+const MIN_MEMORY: ByteSize = ByteSize::mib(256);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// Each attempt to start on a full, unverified disk commits a generation to the catalog.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -30,6 +38,8 @@ pub async fn run_log_node(
     context: ServiceContext,
 ) -> anyhow::Result<()> {
     settings.to_core_settings().validate_timeouts()?;
+    check_memory_limit(MIN_MEMORY, "a log node")?;
+    directories::prepare_directories(&settings)?;
     let metrics = Metrics::new(&mut context.metrics.lock());
     let _memory_task = AbortOnDropHandle::new(tokio::spawn(memory::release_free_memory()));
     let mut retry_delay = MIN_RETRY_DELAY;
@@ -49,6 +59,13 @@ pub async fn run_log_node(
                 }
                 retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
             }
+            Err(error) if matches!(error.downcast_ref(), Some(AdmissionError::Displaced(_))) => {
+                let file = RegistrationFile::new(&settings.data_directory, settings.fleet.id);
+                let mut history = file.load_history()?;
+                history.is_duplicate = true;
+                file.save_history(&history)?;
+                return Err(error);
+            }
             result => return result,
         }
     }
@@ -63,17 +80,33 @@ async fn run_incarnation(
         .transport
         .bind_listener(settings.node.listen)
         .await?;
-    let address = settings
-        .fleet
-        .get_advertised_address(listener.local_addr()?)?;
-    let Some(recovered) = context
-        .shutdown
-        .run_until_cancelled(startup::recover_node(settings, address))
-        .await
-    else {
+    let registration =
+        (settings.fleet).build_registration(NodeRole::LogNode, listener.local_addr()?)?;
+    let starting = async {
+        let catalog = startup::open_catalog(settings).await?;
+        let (transport, cluster) = (
+            context.transport.clone(),
+            catalog.get_catalog().get_cluster_id(),
+        );
+        let mut server = NodeServer::start(
+            transport,
+            listener,
+            cluster,
+            registration,
+            Default::default(),
+        );
+        match startup::recover_node(settings, &server, catalog).await {
+            Ok(recovered) => Ok((server, recovered)),
+            Err(error) => {
+                server.abort_serving().await;
+                Err(error)
+            }
+        }
+    };
+    let Some(started) = context.shutdown.run_until_cancelled(starting).await else {
         return Ok(());
     };
-    let recovered = recovered?;
+    let (mut server, recovered) = started?;
     let garbage_collector = recovered.catalog.run_garbage_collector();
     let _garbage_task = AbortOnDropHandle::new(tokio::spawn(garbage_collector));
     let service = create_log_service(context.transport.clone());
@@ -85,20 +118,15 @@ async fn run_incarnation(
         service.client_events,
         service.node_events,
     )?;
+    event_loop.set_stall_flag(server.get_stall_flag());
+    server.set_routes(service.routes);
     context.readiness.set_ready(true);
-    let transport = context.transport.clone();
-    let mut server = tokio::task::JoinSet::new();
-    server.spawn(async move {
-        transport
-            .serve_routes(listener, service.routes, std::future::pending())
-            .await
-    });
     let result = tokio::select! {
         biased;
         result = event_loop.run_until_drained() => result,
-        Some(result) = server.join_next() => Ok(result??),
+        result = server.wait_for_failure() => result,
     };
     // The next incarnation binds the same address.
-    server.shutdown().await;
+    server.abort_serving().await;
     result
 }

@@ -25,6 +25,9 @@ pub struct LogNodeSettings {
     /// Directory on tmpfs whose marker proves after a restart that the disk is current
     #[arg(long, value_name = "DIRECTORY")]
     pub runtime_directory: PathBuf,
+    /// Accepts a data directory on tmpfs, where a power loss erases acknowledged data
+    #[arg(long)]
+    pub allow_volatile_data: bool,
     /// Limit on the size of the log, at least 32MiB [default: the file system's free space]
     #[arg(long, value_name = "SIZE", value_parser = parse_disk_budget)]
     pub disk_budget: Option<ByteSize>,

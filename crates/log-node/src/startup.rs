@@ -5,14 +5,18 @@ use std::sync::Arc;
 use anyhow::Context;
 use tokio::task::spawn_blocking;
 use walbroker_client::Clock;
-use walbroker_core::catalog::{CatalogScope, NodeRegistration};
+use walbroker_core::admission::DiskState;
+use walbroker_core::catalog::CatalogScope;
 use walbroker_core::log_node::{DiskVerification, LogNode, NodeIdentity, Startup};
-use walbroker_core::progress::NodeRole;
-use walbroker_log_store::{LogStore, LogStoreSettings, OsFileSystem, Verification, read_identity};
+use walbroker_log_store::{
+    LogStore, LogStoreSettings, OsFileSystem, Verification, invalidate_marker, read_identity,
+};
 use walbroker_remote_store::{CatalogClient, RemoteStore, retry_transient};
+use walbroker_service::NodeServer;
 
 use crate::LogNodeSettings;
 use crate::disk::{Disk, measure_usage};
+use crate::registration_file::RegistrationFile;
 
 pub(crate) struct RecoveredNode {
     pub(crate) node: LogNode,
@@ -25,10 +29,10 @@ pub(crate) struct RecoveredNode {
 /// Restores the node. A verified restart sends no request to the object store.
 pub(crate) async fn recover_node(
     settings: &LogNodeSettings,
-    address: String,
+    server: &NodeServer,
+    catalog: CatalogClient,
 ) -> anyhow::Result<RecoveredNode> {
     let (id, data_directory) = (settings.fleet.id, &settings.data_directory);
-    let catalog = open_catalog(settings).await?;
     let (cluster, budget_bytes) = (
         catalog.get_catalog().get_cluster_id(),
         settings.get_disk_budget_bytes(),
@@ -41,29 +45,51 @@ pub(crate) async fn recover_node(
         disk_budget_bytes: budget_bytes,
         file_system: Arc::new(OsFileSystem),
     };
-    let (mut store, recovery) = spawn_blocking(|| LogStore::open(store_settings)).await??;
+    let open_store = async || {
+        let store_settings = store_settings.clone();
+        anyhow::Ok(spawn_blocking(|| LogStore::open(store_settings)).await??)
+    };
+    let (mut store, mut recovery) = open_store().await?;
+    let file = RegistrationFile::new(data_directory, id);
+    let disk = DiskState {
+        generation: store.get_incarnation().generation,
+        is_verified: recovery.verification == Verification::Verified,
+        history: file.load_history()?,
+    };
+    let new_generation = server
+        .register_node(&catalog, &settings.fleet, disk, |history| {
+            file.save_history(history)
+        })
+        .await?;
+    if new_generation.is_some() && recovery.verification == Verification::Verified {
+        // The marker knows nothing of what another disk has promised under this id.
+        drop(store);
+        invalidate_marker(&store_settings)?;
+        (store, recovery) = open_store().await?;
+    }
 
     let mut identity = NodeIdentity {
         cluster,
         node: id,
         incarnation: store.get_incarnation(),
     };
-    let registration = NodeRegistration {
-        id,
-        role: NodeRole::LogNode,
-        rack: settings.fleet.rack.clone(),
-        address,
-    };
-    let verification = register_node(
-        &catalog,
-        registration,
-        &recovery.verification,
-        &mut identity,
-    )
-    .await?;
+    let mut verification = DiskVerification::Verified;
+    if let Verification::Unverified(reason) = &recovery.verification {
+        tracing::info!(%reason, "taking a new disk generation");
+        identity.incarnation.generation = new_generation.expect("the disk is unverified");
+        let stored_tails = retry_transient(|| catalog.get_store().list_tails(id)).await?;
+        verification = DiskVerification::Unverified { stored_tails };
+    }
 
     let clock = Clock::start();
     let disk_usage = measure_usage(&store.create_reader(), budget_bytes);
+    if settings.disk_budget.is_some() && disk_usage.budget_bytes < budget_bytes {
+        tracing::warn!(
+            disk_budget = budget_bytes,
+            available_bytes = disk_usage.budget_bytes,
+            "the file system has less space than disk_budget, and limits the log instead"
+        );
+    }
     let startup = Startup {
         identity,
         stored: recovery.state,
@@ -99,7 +125,7 @@ pub(crate) async fn recover_node(
     })
 }
 
-async fn open_catalog(settings: &LogNodeSettings) -> anyhow::Result<CatalogClient> {
+pub(crate) async fn open_catalog(settings: &LogNodeSettings) -> anyhow::Result<CatalogClient> {
     let (id, data_directory) = (settings.fleet.id, &settings.data_directory);
     // Checked first, so that the catalog cache of another node is never overwritten.
     if let Some(owner) = read_identity(data_directory)?.filter(|owner| owner.node != id) {
@@ -109,6 +135,7 @@ async fn open_catalog(settings: &LogNodeSettings) -> anyhow::Result<CatalogClien
         );
     }
     let remote = RemoteStore::open(&settings.store)?;
+    remote.restrict_access()?;
     let cache_directory = data_directory.join("catalog");
     Ok(retry_transient(|| {
         CatalogClient::open(
@@ -118,22 +145,4 @@ async fn open_catalog(settings: &LogNodeSettings) -> anyhow::Result<CatalogClien
         )
     })
     .await?)
-}
-
-/// Gives `identity` a new generation unless the disk is verified.
-async fn register_node(
-    catalog: &CatalogClient,
-    registration: NodeRegistration,
-    verification: &Verification,
-    identity: &mut NodeIdentity,
-) -> anyhow::Result<DiskVerification> {
-    let Verification::Unverified(reason) = verification else {
-        retry_transient(|| catalog.register_node(registration.clone())).await?;
-        return Ok(DiskVerification::Verified);
-    };
-    tracing::info!(%reason, "taking a new disk generation");
-    identity.incarnation.generation =
-        retry_transient(|| catalog.register_generation(registration.clone())).await?;
-    let stored_tails = retry_transient(|| catalog.get_store().list_tails(identity.node)).await?;
-    Ok(DiskVerification::Unverified { stored_tails })
 }

@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
+use bytesize::ByteSize;
 use tokio::runtime::{Handle, Runtime};
 use walbroker_client::progress::Reporter;
 use walbroker_client::{LogConsumer, TurnPacer};
-use walbroker_core::Generation;
-use walbroker_core::catalog::{CatalogScope, NodeRegistration};
+use walbroker_core::admission::{AdmissionError, DiskState};
+use walbroker_core::catalog::CatalogScope;
 use walbroker_core::page::Replay;
 use walbroker_core::progress::{Incarnation, NodeRole};
 use walbroker_proto::Routes;
 use walbroker_proto::v1::pages_server::PagesServer;
-use walbroker_remote_store::{CatalogClient, RemoteStore, StoreError, retry_transient};
-use walbroker_service::ServiceContext;
+use walbroker_remote_store::{CatalogClient, RemoteStore, make_path_private, retry_transient};
+use walbroker_service::{NodeServer, ServiceContext, check_memory_limit};
 
 use crate::PageServerSettings;
 use crate::applied_log::AppliedLog;
@@ -22,6 +23,9 @@ use crate::shared::Shared;
 
 /// Two, so that a read or a probe need not wait for a step of a compaction.
 const BACKGROUND_THREAD_COUNT: usize = 2;
+
+/// The memory beside `memory_limit` and `cache_size`: the catalog, sessions and checkpoint buffers.
+const BASE_MEMORY: ByteSize = ByteSize::mib(64);
 
 /// A runtime that may be dropped inside another runtime.
 struct BackgroundRuntime(Option<Runtime>);
@@ -55,31 +59,52 @@ pub async fn run_page_server(
     let replay = Replay::new(settings.to_replay_settings()?);
     let consumer_settings = settings.consumer.to_settings();
     consumer_settings.validate_timeouts()?;
+    check_memory_limit(
+        ByteSize(
+            [settings.memory_limit, settings.cache_size]
+                .iter()
+                .fold(BASE_MEMORY.0, |sum, size| sum.saturating_add(size.0)),
+        ),
+        "a page server with this memory_limit and cache_size",
+    )?;
     let store = RemoteStore::open(&settings.store)?;
+    store.restrict_access()?;
     let (node, role, rack) = (
         settings.fleet.id,
         NodeRole::PageServer,
         settings.fleet.rack.clone(),
     );
+    (settings.applied_log.as_deref()).map_or(Ok(()), make_path_private)?;
     let applied_log = AppliedLog::open(settings.applied_log.as_deref(), node)?;
     let transport = context.transport.clone();
     let listener = transport.bind_listener(settings.node.listen).await?;
-    let address = settings
-        .fleet
-        .get_advertised_address(listener.local_addr()?)?;
+    let registration = (settings.fleet).build_registration(role, listener.local_addr()?)?;
+    let address = registration.address.clone();
 
     let (_runtime, background) = BackgroundRuntime::start()?;
-    let registration = NodeRegistration {
-        id: node,
-        role,
-        rack: rack.clone(),
-        address: address.clone(),
+    let opening = background.spawn(async move {
+        retry_transient(|| CatalogClient::open(store.clone(), CatalogScope::All, None)).await
+    });
+    let starting = async {
+        let catalog = opening.await??;
+        let cluster = catalog.get_catalog().get_cluster_id();
+        let server = NodeServer::start(
+            transport.clone(),
+            listener,
+            cluster,
+            registration,
+            Default::default(),
+        );
+        let generation = server
+            .register_node(&catalog, &settings.fleet, DiskState::default(), |_| Ok(()))
+            .await?
+            .expect("a node without a disk takes a generation at each start");
+        anyhow::Ok((catalog, server, generation))
     };
-    let registering = background.spawn(register_server(store, registration));
-    let Some(registered) = context.shutdown.run_until_cancelled(registering).await else {
+    let Some(started) = context.shutdown.run_until_cancelled(starting).await else {
         return Ok(());
     };
-    let (catalog, generation) = registered??;
+    let (catalog, mut server, generation) = started?;
     tracing::info!(%node, %generation, address, "page server started");
 
     // Each start has a generation of its own, so no boot count is needed.
@@ -101,27 +126,29 @@ pub async fn run_page_server(
         reporter,
         consumer_settings,
     )?;
-    let shared = Arc::new(Shared::new(node, generation, context, catalog, background));
+    let shared = Arc::new(Shared::new(
+        node,
+        generation,
+        context.clone(),
+        catalog.clone(),
+        background,
+    ));
     let (service, commands) = PageService::new(shared.clone(), settings.cache_size.as_u64());
-    let routes = Routes::new(PagesServer::new(service));
-    let mut result = Ok(());
-    let event_loop = async {
-        result = Server::new(shared, replay, consumer, applied_log)
-            .run_event_loop(commands, TurnPacer::new(settings.fleet.batch_interval))
-            .await;
+    server.set_routes(Routes::new(PagesServer::new(service)));
+    let event_loop = Server::new(shared, replay, consumer, applied_log)
+        .run_event_loop(commands, TurnPacer::new(settings.fleet.batch_interval));
+    let result = tokio::select! {
+        result = event_loop => result,
+        result = server.wait_for_failure() => result,
     };
-    transport.serve_routes(listener, routes, event_loop).await?;
-    result
-}
-
-async fn register_server(
-    store: RemoteStore,
-    registration: NodeRegistration,
-) -> Result<(CatalogClient, Generation), StoreError> {
-    retry_transient(|| async {
-        let catalog = CatalogClient::open(store.clone(), CatalogScope::All, None).await?;
-        let generation = catalog.register_generation(registration.clone()).await?;
-        Ok((catalog, generation))
-    })
-    .await
+    context.readiness.set_ready(false);
+    server.stop_serving().await?;
+    match catalog.get_catalog().get_node(node) {
+        Some(spec) if spec.generation > generation => {
+            let waiting = server.wait_for_successor(&catalog);
+            context.shutdown.run_until_cancelled(waiting).await;
+            Err(AdmissionError::Displaced(spec.generation).into())
+        }
+        _ => result,
+    }
 }

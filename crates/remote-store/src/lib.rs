@@ -30,6 +30,7 @@ mod history_file;
 pub mod keys;
 mod marks;
 mod pending_uploads;
+mod permissions;
 mod probes;
 mod retry;
 mod segments;
@@ -45,6 +46,7 @@ pub use catalog::{
 pub use error::StoreError;
 pub use history_file::HistoryFile;
 pub use marks::{Confirmations, Mark};
+pub use permissions::{make_directory_private, make_path_private};
 pub use retry::retry_transient;
 pub use settings::{StoreCredentials, StoreSettings};
 pub use store::{CreateOutcome, RemoteStore, StoredObject};

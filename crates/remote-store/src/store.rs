@@ -27,6 +27,7 @@ use crate::blocking::run_blocking;
 use crate::directory::list_files;
 use crate::keys::PROBES_PREFIX;
 use crate::pending_uploads::PendingUploads;
+use crate::permissions::put_file;
 use crate::{Confirmations, StoreError, StoreSettings};
 
 /// The body size that doubles a request's timeout.
@@ -308,6 +309,10 @@ impl RemoteStore {
             .filter(|_| byte_count > MAX_SMALL_BODY_BYTES)
             .unwrap_or(&self.shared.backend);
         let timeout = self.get_request_timeout(byte_count) * timeout_factor;
+        if let Some(directory) = self.shared.directory.clone() {
+            let request = put_file(directory, key.to_owned(), data, options.mode);
+            return await_with_timeout(key, timeout, request).await;
+        }
         match await_with_timeout(key, timeout, backend.put_opts(&path, data.into(), options)).await
         {
             Err(StoreError::NotFound { .. }) => Err(StoreError::InvalidSettings(format!(

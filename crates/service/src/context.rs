@@ -63,10 +63,12 @@ impl ServiceContext {
     /// Installs logging and signal handlers, opens the event log and serves the HTTP endpoints.
     pub async fn start(settings: &NodeSettings) -> anyhow::Result<Self> {
         initialize_logging(settings.log_format, settings.log_level.clone());
+        crate::check_file_limit(0)?;
         let mut context = Self::new(Transport::new(&settings.transport)?);
         context.shutdown = listen_for_shutdown()?;
         if let Some(path) = &settings.event_log {
-            context.event_log = EventLog::open(path)
+            context.event_log = walbroker_remote_store::make_path_private(path)
+                .and_then(|()| EventLog::open(path))
                 .with_context(|| format!("cannot open event_log {}", path.display()))?;
         }
         if let Some(address) = settings.metrics_listen {

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use tracing_subscriber::filter::Targets;
 use walbroker_core::NodeId;
+use walbroker_core::catalog::NodeRegistration;
 use walbroker_core::log_node::TICK_INTERVAL;
+use walbroker_core::progress::NodeRole;
 use walbroker_proto::TransportSettings;
 
 use crate::LogFormat;
@@ -43,22 +45,58 @@ pub struct FleetSettings {
     #[arg(long)]
     pub id: NodeId,
     /// Failure domain of this node
-    #[arg(long)]
+    #[arg(long, value_parser = parse_rack)]
     pub rack: String,
     /// Address at which other processes reach this node [default: the listen address]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_advertised_address)]
     pub advertise: Option<String>,
+    /// Registers a new address even if the node cannot connect to it itself, as behind some NATs
+    #[arg(long)]
+    pub skip_advertise_check: bool,
+    /// Takes the id from the process or disk that has this generation, which a refusal names
+    #[arg(long, value_name = "GENERATION")]
+    pub replace_generation: Option<u64>,
     /// Address of a broker; repeat it for a standby
     #[arg(
         long = "broker",
         value_name = "HOST:PORT",
         value_delimiter = ',',
+        value_parser = parse_address,
         required = true
     )]
     pub brokers: Vec<String>,
     /// Longest time for which a node with thousands of active timelines delays work to batch it
     #[arg(long, value_name = "DURATION", default_value = "2ms", value_parser = parse_batch_interval)]
     pub batch_interval: Duration,
+}
+
+fn parse_rack(text: &str) -> anyhow::Result<String> {
+    anyhow::ensure!(!text.trim().is_empty(), "expected the name of a rack");
+    Ok(text.trim().to_owned())
+}
+
+fn parse_address(text: &str) -> anyhow::Result<String> {
+    let address = text.trim();
+    let is_name = |host: &str| {
+        !host.is_empty()
+            && (host.bytes()).all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
+    };
+    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
+        port.parse::<std::num::NonZeroU16>().is_ok()
+            && (is_name(host) || address.parse::<SocketAddr>().is_ok())
+    });
+    anyhow::ensure!(is_valid, "expected HOST:PORT, with a port from 1 to 65535");
+    Ok(address.to_owned())
+}
+
+fn parse_advertised_address(text: &str) -> anyhow::Result<String> {
+    let address = parse_address(text)?;
+    let is_wildcard = |address: SocketAddr| address.ip().to_canonical().is_unspecified();
+    anyhow::ensure!(
+        !address.parse().is_ok_and(is_wildcard),
+        "other machines cannot connect to a wildcard address"
+    );
+    Ok(address)
 }
 
 fn parse_batch_interval(text: &str) -> anyhow::Result<Duration> {
@@ -71,14 +109,34 @@ fn parse_batch_interval(text: &str) -> anyhow::Result<Duration> {
 }
 
 impl FleetSettings {
-    /// Returns the address to register in the catalog for a listener bound to `local_address`.
-    pub fn get_advertised_address(&self, local_address: SocketAddr) -> anyhow::Result<String> {
-        match &self.advertise {
-            Some(address) => Ok(address.clone()),
+    /// Returns the catalog entry of a node whose listener is bound to `local_address`.
+    pub fn build_registration(
+        &self,
+        role: NodeRole,
+        local_address: SocketAddr,
+    ) -> anyhow::Result<NodeRegistration> {
+        let address = match &self.advertise {
+            Some(address) => address.clone(),
             None if local_address.ip().is_unspecified() => anyhow::bail!(
                 "advertise is required, because listen is the wildcard address {local_address}"
             ),
-            None => Ok(local_address.to_string()),
+            None => local_address.to_string(),
+        };
+        for (index, broker) in self.brokers.iter().enumerate() {
+            anyhow::ensure!(
+                *broker != address,
+                "broker is {broker}, which is this node's own address"
+            );
+            anyhow::ensure!(
+                !self.brokers[..index].contains(broker),
+                "broker lists {broker} twice"
+            );
         }
+        Ok(NodeRegistration {
+            id: self.id,
+            role,
+            rack: self.rack.clone(),
+            address,
+        })
     }
 }

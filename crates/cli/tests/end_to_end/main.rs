@@ -17,6 +17,7 @@ mod environment;
 mod fleet_changes;
 mod log_bench;
 mod main_job;
+mod node_identity;
 mod scenarios;
 pub mod support;
 

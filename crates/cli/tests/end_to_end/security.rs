@@ -481,7 +481,8 @@ async fn read_access_to_the_store_allows_writing_but_no_catalog_change() {
         set_mode(path, 0o755);
     }
     set_mode(directory.to_owned(), 0o755);
-    set_mode(store.join("catalog/batches"), 0o555);
+    cluster.share_store();
+    set_mode(store.join("catalog/batches"), 0o550);
     let build_unprivileged_command = |arguments: &[&str]| {
         let mut command = Command::new(directory.join("walbroker"));
         command
@@ -506,7 +507,7 @@ async fn read_access_to_the_store_allows_writing_but_no_catalog_change() {
         "ermission denied",
     )
     .await;
-    set_mode(store.join("catalog/batches"), 0o755);
+    set_mode(store.join("catalog/batches"), 0o750);
     assert_eq!(
         cluster.run_command(&["timeline", "read", &timeline]).await,
         "record"

@@ -76,6 +76,20 @@ impl TestCluster {
         self.directory.path()
     }
 
+    /// Lets the group that a test uses instead of root read the directory store.
+    pub fn share_store(&self) {
+        if rustix::process::geteuid().is_root() {
+            let store = self.get_settings().directory.join("store");
+            for (program, argument) in [("chgrp", "65534"), ("chmod", "g+rX,o-rwx")] {
+                // It fails for a staging file that a running node removes.
+                _ = Command::new(program)
+                    .args(["-R", argument])
+                    .arg(&store)
+                    .status();
+            }
+        }
+    }
+
     /// Connects as the administrator.
     pub async fn connect_client(&self) -> Client {
         self.connect_administrator(TIMEOUT).await.unwrap()

@@ -18,6 +18,7 @@ pub(super) const KEY_FILE: &str = "key.pem";
 /// Has no `Debug` implementation, because it holds a private key.
 pub(super) struct Credentials {
     pub(super) identity: Identity,
+    chain: Vec<CertificateDer<'static>>,
     authority: Certificate,
     certified_key: tonic::transport::Identity,
 }
@@ -35,6 +36,9 @@ impl Credentials {
             .ok_or_else(|| TransportError::NoIdentity(directory.join(CERTIFICATE_FILE)))?;
         let credentials = Self {
             identity,
+            chain: CertificateDer::pem_slice_iter(&certificate)
+                .flatten()
+                .collect(),
             authority: Certificate::from_pem(read_file(AUTHORITY_FILE)?),
             certified_key: tonic::transport::Identity::from_pem(certificate, read_file(KEY_FILE)?),
         };
@@ -53,6 +57,13 @@ impl Credentials {
             .identity(self.certified_key.clone())
             .client_ca_root(self.authority.clone())
             .timeout(CONNECT_TIMEOUT)
+    }
+
+    /// Verifies this process's certificate as a client would, which covers its validity period.
+    pub(super) fn verify_certificate(&self) -> Result<(), rustls::Error> {
+        let verifier = NodeVerifier::new(self.authority.get_ref())
+            .expect("`load` has validated the authority");
+        verifier.verify_chain(&self.chain, self.identity)
     }
 
     /// Makes `endpoint` accept any log node or page server.

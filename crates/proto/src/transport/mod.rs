@@ -22,7 +22,7 @@ pub use accept::accept_connection;
 pub use authority::{AuthorityError, CertificateAuthority};
 use credentials::Credentials;
 pub use identity::{Identity, ParseIdentityError};
-pub use routes::{GrpcService, Routes};
+pub use routes::{DeferredRoutes, GrpcService, Routes};
 
 /// The limit on a TCP handshake, and separately on a TLS handshake.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -63,6 +63,10 @@ pub enum TransportError {
         directory: PathBuf,
         source: tonic::transport::Error,
     },
+    #[error(
+        "clients would reject cert.pem in tls_directory: it must be valid now and be issued by ca.pem"
+    )]
+    InvalidCertificate(#[source] rustls::Error),
     #[error("invalid address {0:?}: expected HOST:PORT")]
     InvalidAddress(String),
     #[error("cannot connect to {server} at {address}")]
@@ -119,11 +123,15 @@ impl Transport {
             .map_or(Identity::Unrestricted, |credentials| credentials.identity)
     }
 
-    /// Refuses to start a node with another identity's certificate. No client would accept it, yet
+    /// Refuses to start a node with an invalid or foreign certificate. No client would accept it, yet
     /// its registration would displace the node that has its id.
     pub fn require_identity(&self, expected: Identity) -> Result<(), TransportError> {
         match self.get_own_identity() {
-            actual if actual == expected || actual == Identity::Unrestricted => Ok(()),
+            actual if actual == expected || actual == Identity::Unrestricted => {
+                (self.credentials.as_deref())
+                    .map_or(Ok(()), Credentials::verify_certificate)
+                    .map_err(TransportError::InvalidCertificate)
+            }
             actual => Err(TransportError::WrongIdentity { expected, actual }),
         }
     }

@@ -2,10 +2,12 @@
 
 use std::convert::Infallible;
 
+use tokio::sync::watch;
 use tonic::body::Body;
 use tonic::codegen::Service;
 use tonic::codegen::http::{Request, Response};
 use tonic::server::NamedService;
+use tonic::service::AxumBody;
 use tonic_reflection::pb::{v1, v1alpha};
 use tonic_reflection::server::Builder;
 
@@ -16,6 +18,23 @@ const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors
 pub struct Routes {
     services: tonic::service::Routes,
     names: Vec<&'static str>,
+    /// Health checks and reflection come with the [`DeferredRoutes`].
+    is_deferred: bool,
+}
+
+/// Completes the result of [`Routes::defer_remaining_services`].
+#[derive(Debug)]
+pub struct DeferredRoutes {
+    sender: watch::Sender<Option<tonic::service::Routes>>,
+    early_names: Vec<&'static str>,
+}
+
+impl DeferredRoutes {
+    /// Passes the waiting requests, and all later ones, to `routes`.
+    pub fn set_routes(&self, mut routes: Routes) {
+        routes.names.extend(&self.early_names);
+        self.sender.send_replace(Some(routes.into_services()));
+    }
 }
 
 /// A generated gRPC server.
@@ -51,7 +70,42 @@ impl Routes {
         self
     }
 
+    /// Makes every request that these services do not match wait for further routes.
+    pub fn defer_remaining_services(self) -> (Self, DeferredRoutes) {
+        let (sender, receiver) = watch::channel(None::<tonic::service::Routes>);
+        let forward_request = move |request: Request<AxumBody>| {
+            let mut receiver = receiver.clone();
+            async move {
+                let routes = receiver
+                    .wait_for(Option::is_some)
+                    .await
+                    .map(|routes| routes.clone());
+                match routes {
+                    Ok(Some(mut routes)) => routes.call(request).await,
+                    _ => Ok(tonic::Status::unavailable("the node has stopped").into_http()),
+                }
+            }
+        };
+        let router = self.services.into_axum_router().fallback(forward_request);
+        let routes = Self {
+            services: router.into(),
+            names: Vec::new(),
+            is_deferred: true,
+        };
+        let early_names = self.names;
+        (
+            routes,
+            DeferredRoutes {
+                sender,
+                early_names,
+            },
+        )
+    }
+
     pub(super) fn into_services(self) -> tonic::service::Routes {
+        if self.is_deferred {
+            return self.services;
+        }
         const INVARIANT: &str = "the build script writes valid descriptors";
         let configure_reflection = || {
             (self.names.iter())

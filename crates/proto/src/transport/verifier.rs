@@ -25,6 +25,19 @@ impl NodeVerifier {
             .ok()
             .map(Self)
     }
+
+    /// Verifies that `chain`, which is not empty, certifies a server of any role as `identity`.
+    pub(super) fn verify_chain(
+        &self,
+        chain: &[CertificateDer<'_>],
+        identity: Identity,
+    ) -> Result<(), Error> {
+        let name = ServerName::try_from(identity.to_dns_name()).expect("an identity is a DNS name");
+        (self
+            .0
+            .verify_server_cert(&chain[0], &chain[1..], &name, &[], UnixTime::now()))
+        .map(drop)
+    }
 }
 
 impl ServerCertVerifier for NodeVerifier {

@@ -93,10 +93,13 @@ pub(super) fn format_file_name(segment_index: u64) -> String {
 
 impl Fixture {
     pub(super) async fn start() -> Self {
-        let mut cluster =
-            TestCluster::start(|settings| (settings.page_server_count, settings.store) = (0, None))
-                .await;
+        let mut cluster = TestCluster::create(|settings| {
+            (settings.page_server_count, settings.store) = (0, None)
+        })
+        .await;
         // The server's user runs the binary and reads the store.
+        cluster.share_store();
+        cluster.start_nodes().await.unwrap();
         fs::set_permissions(cluster.get_directory(), Permissions::from_mode(0o755)).unwrap();
         read_output(Command::new("cp").arg(BINARY).arg(cluster.get_directory()))
             .await
