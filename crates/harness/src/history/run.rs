@@ -8,7 +8,7 @@ use walbroker_core::NodeId;
 
 use super::Micros;
 use crate::load::{Plan, TimelineIndex};
-use crate::scenario::{FaultKind, ProcessId, Scenario};
+use crate::scenario::{FaultKind, ProcessId, Scenario, build_writer_text};
 
 const MANIFEST_FILE: &str = "manifest.json";
 
@@ -29,6 +29,15 @@ pub struct Manifest {
     pub writer_indexes: Vec<u32>,
 }
 
+/// The stored form of a [`Manifest`].
+#[derive(Serialize, Deserialize)]
+struct ManifestFile {
+    #[serde(flatten)]
+    manifest: Manifest,
+    /// Present if `scenario_text` is reduced for the writer processes of another release.
+    full_scenario_text: Option<String>,
+}
+
 impl Manifest {
     /// The version of the evidence directory's format.
     pub const VERSION: u32 = 1;
@@ -38,22 +47,37 @@ impl Manifest {
         let path = evidence_directory.join(MANIFEST_FILE);
         let text =
             std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let manifest: Self =
-            serde_json::from_slice(&text).with_context(|| format!("invalid {}", path.display()))?;
+        let ManifestFile {
+            mut manifest,
+            full_scenario_text,
+        } = serde_json::from_slice(&text).with_context(|| format!("invalid {}", path.display()))?;
         ensure!(
             manifest.version == Self::VERSION,
             "{} has the unsupported version {}",
             path.display(),
             manifest.version
         );
+        manifest.scenario_text = full_scenario_text.unwrap_or(manifest.scenario_text);
         Ok(manifest)
     }
 
     /// Writes the manifest into `evidence_directory`.
     pub fn write_file(&self, evidence_directory: &Path) -> Result<()> {
+        let mut file = ManifestFile {
+            manifest: self.clone(),
+            full_scenario_text: None,
+        };
+        if Scenario::parse_text(&self.scenario_text)?
+            .fleet
+            .writer_binary
+            .is_some()
+        {
+            file.manifest.scenario_text = build_writer_text(&self.scenario_text)?;
+            file.full_scenario_text = Some(self.scenario_text.clone());
+        }
         Ok(std::fs::write(
             evidence_directory.join(MANIFEST_FILE),
-            serde_json::to_vec(self)?,
+            serde_json::to_vec(&file)?,
         )?)
     }
 

@@ -57,14 +57,17 @@ impl Coordinator {
             "{} already holds a run",
             evidence_directory.display()
         );
+        let plan = Arc::new(manifest.build_plan()?);
+        let writer_binary = plan.scenario.fleet.writer_binary.clone();
+        let writer_binary = writer_binary.as_ref().unwrap_or(&run.binary);
         Ok(Self {
-            plan: Arc::new(manifest.build_plan()?),
+            plan,
             client: Client::connect(&ClientSettings {
                 timeout: PROBE_TIMEOUT,
                 ..settings.clone()
             })
             .await?,
-            writers: RefCell::new(Writers::new(&run.binary, evidence_directory, settings)),
+            writers: RefCell::new(Writers::new(writer_binary, evidence_directory, settings)),
             churned_replicas: RefCell::default(),
             manifest,
             evidence_directory: evidence_directory.to_owned(),

@@ -7,6 +7,7 @@ use anyhow::Result;
 use tokio::time::sleep;
 use walbroker_remote_store::keys::CHECKPOINTS_PREFIX;
 
+use super::fleet::build_launcher;
 use super::injector::Injector;
 use super::links::Links;
 use crate::cluster::{ChildProcess, Signal};
@@ -231,9 +232,10 @@ impl Injector<'_> {
                 .start_writer(process.index)
                 .map(drop),
             _ => {
-                if self.coordinator.plan.scenario.fleet.upgrade_on_restart {
+                let fleet = &self.coordinator.plan.scenario.fleet;
+                if fleet.upgrade_on_restart {
                     let binary = self.fleet.cluster.borrow().get_settings().binary.clone();
-                    self.fleet.get_node_mut(process).launcher = vec![binary.into()];
+                    self.fleet.get_node_mut(process).launcher = build_launcher(fleet, &binary);
                 }
                 self.fleet.get_node_mut(process).start_process()
             }

@@ -1,6 +1,7 @@
 //! The nodes of a scenario, as processes on this machine.
 
 use std::cell::{RefCell, RefMut};
+use std::ffi::OsString;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -84,9 +85,7 @@ impl LocalFleet {
         .await?;
         for node in cluster.iter_nodes_mut() {
             node.store = get_store_settings(&node.name.to_string());
-            if let Some(path) = &node_binary {
-                node.launcher = vec![path.into()];
-            }
+            node.launcher = build_launcher(fleet, node_binary.as_deref().unwrap_or(binary));
             if let NodeName::PageServer(_) = node.name {
                 let path = evidence_directory.join(format!("{}.applied", node.name));
                 node.arguments.extend(["--applied-log".into(), path.into()]);
@@ -197,6 +196,12 @@ impl LocalFleet {
             .map(|(process, pid, usage, directory)| build_sample(process, pid, usage, directory));
         tokio::task::spawn_blocking(|| samples.collect()).await?
     }
+}
+
+/// Returns the program and arguments that run `binary` as a node of `fleet`.
+pub(super) fn build_launcher(fleet: &Fleet, binary: &Path) -> Vec<OsString> {
+    let wrapper = (fleet.node_cpus.iter()).flat_map(|cpus| ["taskset", "--cpu-list", cpus]);
+    wrapper.map(OsString::from).chain([binary.into()]).collect()
 }
 
 fn build_sample(

@@ -86,6 +86,10 @@ pub struct Fleet {
     pub node_binary: Option<PathBuf>,
     /// Whether a node that a fault has stopped starts with the run's executable instead.
     pub upgrade_on_restart: bool,
+    /// The executable of the writer processes, if it is not that of the run.
+    pub writer_binary: Option<PathBuf>,
+    /// The CPUs to which `taskset` confines the nodes, so that the writers can overload them.
+    pub node_cpus: Option<String>,
     /// Further keys of the log nodes' configuration file.
     pub log_node_settings: toml::Table,
     pub page_server_settings: toml::Table,
@@ -108,6 +112,8 @@ impl Default for Fleet {
             store_latency: StoreLatency::default(),
             node_binary: None,
             upgrade_on_restart: false,
+            writer_binary: None,
+            node_cpus: None,
             log_node_settings: toml::Table::new(),
             page_server_settings: toml::Table::new(),
             broker_settings: toml::Table::new(),

@@ -8,6 +8,7 @@ mod schedule;
 mod target;
 #[cfg(test)]
 mod tests;
+mod writer_text;
 
 pub use change::{ChangeKind, FleetChange};
 pub use fault::{Direction, Fault, FaultKind, RandomFaults};
@@ -17,3 +18,4 @@ pub use format::{
 pub use parse::{apply_overrides, read_scenario_file};
 pub use schedule::ScheduledFault;
 pub use target::{ProcessId, Role, Target};
+pub(crate) use writer_text::build_writer_text;

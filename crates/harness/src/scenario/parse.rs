@@ -155,6 +155,10 @@ impl Scenario {
             !fleet.upgrade_on_restart || fleet.node_binary.is_some(),
             "fleet.upgrade_on_restart needs fleet.node_binary"
         );
+        ensure!(
+            fleet.writer_binary.is_none() || self.probed_timelines == 0,
+            "fleet.writer_binary excludes probed_timelines: set it to 0"
+        );
         Ok(())
     }
 
