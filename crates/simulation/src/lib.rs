@@ -16,6 +16,7 @@ mod disk;
 mod faults;
 mod fleet;
 mod host;
+mod machines;
 mod network;
 mod process;
 mod random;
@@ -29,6 +30,7 @@ pub use faults::{DiskLoss, Fault, Shutdown};
 pub use host::{
     BROKERS, FAULTY_CONSUMER, FAULTY_WRITER, LOG_NODES, OPERATOR, PAGE_SERVERS, WRITERS,
 };
+pub use machines::ReplacedMachine;
 pub use random::{SeedResults, run_seed, run_seeds};
 pub use simulation::{Simulation, SimulationSettings};
 pub use store::StoreFault;

@@ -9,7 +9,8 @@ use walbroker_core::{Lsn, NodeId, Replacement, TimelineId};
 
 use super::RandomRun;
 use crate::{
-    BROKERS, DiskLoss, Fault, LOG_NODES, PAGE_SERVERS, SEGMENT_BYTES, Shutdown, StoreFault, WRITERS,
+    BROKERS, DiskLoss, Fault, LOG_NODES, PAGE_SERVERS, ReplacedMachine, SEGMENT_BYTES, Shutdown,
+    StoreFault, WRITERS,
 };
 
 const MAX_LIVE_TIMELINE_COUNT: usize = 4;
@@ -23,6 +24,7 @@ pub(super) const OPERATIONS: &[fn(&mut RandomRun)] = &[
     RandomRun::cut_fleet_power,
     RandomRun::drain_node,
     RandomRun::lose_disk,
+    RandomRun::replace_machine,
     RandomRun::stall_disk,
     RandomRun::impair_node,
     RandomRun::cut_links,
@@ -36,12 +38,14 @@ pub(super) const OPERATIONS: &[fn(&mut RandomRun)] = &[
 ];
 
 /// What ends a fault.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) enum Repair {
     Remove(Fault),
     Start(NodeId),
     /// Ends a draining process and starts it again.
     Restart(NodeId),
+    /// One of the starts by which a replaced machine tries to return.
+    StartReplaced(ReplacedMachine),
 }
 
 impl RandomRun {
@@ -58,6 +62,9 @@ impl RandomRun {
             match self.repairs.remove(index).1 {
                 Repair::Remove(fault) => self.simulation.remove_fault(fault),
                 Repair::Start(node) => self.simulation.start_node(node),
+                Repair::StartReplaced(machine) => self
+                    .simulation
+                    .restart_replaced_machine(&machine, self.rng.random()),
                 Repair::Restart(node) => {
                     if self.simulation.is_drained(node) {
                         self.simulation.world.coverage.count_path("fault.drained");
@@ -181,6 +188,15 @@ impl RandomRun {
         }
         if self.simulation.lose_disk(node, loss) {
             self.schedule_repair(Repair::Start(node));
+        }
+    }
+
+    fn replace_machine(&mut self) {
+        let node = self.draw_log_node();
+        if let Some(machine) = self.simulation.replace_machine(node) {
+            for _ in 0..8 {
+                self.schedule_repair(Repair::StartReplaced(machine.clone()));
+            }
         }
     }
 

@@ -37,6 +37,8 @@ const REQUIRED_PATHS: &[&str] = &[
     "store.duplicate_upload",
     "store.fenced_checkpoint",
     "store.write_after_failure",
+    "superseded_start.Node",
+    "superseded_start.Silent",
     "writer.Blocked",
     "writer.Fenced",
     "writer.RefusedBySeal",
