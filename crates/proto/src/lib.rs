@@ -2,6 +2,8 @@
 
 pub mod broker;
 
+pub mod catalog;
+
 mod common;
 
 pub mod log;

@@ -76,6 +76,12 @@ pub enum StoreError {
     SeparateStore { store: String, witnesses: Vec<u32> },
     #[error("other processes committed to the catalog first in each of {attempt_count} attempts")]
     Contention { attempt_count: u32 },
+    /// A change may or may not be applied.
+    #[error("the catalog is unavailable: {0}")]
+    CatalogUnavailable(String),
+    /// A node's text of a [`CatalogError`], of a limit or of a missing permission.
+    #[error("{0}")]
+    CatalogRefusal(String),
     #[error("cannot access {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
     #[error(transparent)]
@@ -94,6 +100,7 @@ impl StoreError {
                 | Self::Suspended { .. }
                 | Self::Conflict { .. }
                 | Self::Contention { .. }
+                | Self::CatalogUnavailable(_)
         )
     }
 

@@ -40,8 +40,9 @@ mod tail_deletion;
 mod tails;
 
 pub use catalog::{
-    CatalogClient, MAX_CHANGES_PER_COMMIT, decode_batch, encode_batch, initialize_cluster,
-    read_cached_catalog, write_cached_catalog,
+    CatalogClient, CatalogCommitters, CatalogFollower, CatalogNodes, CatalogQuery, CommitOutcome,
+    MAX_CHANGES_PER_COMMIT, decode_batch, encode_batch, initialize_cluster, read_cached_catalog,
+    write_cached_catalog,
 };
 pub use error::StoreError;
 pub use history_file::HistoryFile;

@@ -98,7 +98,7 @@ impl Catalog {
         changes.iter().filter(is_valid).cloned().collect()
     }
 
-    fn build_next_version(
+    pub(super) fn build_next_version(
         &self,
         changes: impl IntoIterator<Item = Change>,
     ) -> Result<Self, CatalogError> {

@@ -51,6 +51,27 @@ impl ExtensionState {
     pub(super) fn remove_timeline(&mut self, timeline: TimelineId) {
         self.links.remove(&timeline);
     }
+
+    /// Copies the maps that any tenant may see.
+    pub(super) fn copy_fleet(&mut self, source: &Self) {
+        *self = Self {
+            links: std::mem::take(&mut self.links),
+            admissions: source.admissions.clone(),
+            lost_disks: source.lost_disks.clone(),
+        };
+    }
+
+    /// Copies the entries of one timeline.
+    pub(super) fn copy_timeline(&mut self, source: &Self, timeline: TimelineId) {
+        let link = source.links.get(&timeline).copied();
+        apply_map_changes(&mut self.links, &vec![(timeline, link)]);
+    }
+
+    /// Returns the timelines whose entries differ from `previous`.
+    pub(super) fn list_changed_timelines(&self, previous: &Self) -> Vec<TimelineId> {
+        let changes = compute_map_changes(&previous.links, &self.links);
+        changes.into_iter().map(|(timeline, _)| timeline).collect()
+    }
 }
 
 fn compute_map_changes<K: Ord + Clone, V: Clone + PartialEq>(

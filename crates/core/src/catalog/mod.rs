@@ -31,12 +31,15 @@ mod extension;
 mod links;
 mod moves;
 mod placement;
+mod proposal;
 mod recovery;
+mod relay;
 mod ring;
 mod specs;
 mod state;
 #[cfg(test)]
 pub(crate) mod tests;
+mod view;
 
 pub use admission::{Admission, AdmissionChange};
 pub use batch::{Batch, BatchError, BatchExtension};
@@ -46,5 +49,8 @@ pub use extension::{ExtensionChanges, MapChanges};
 pub use links::{MAX_POSTGRES_TIMELINE, TimelineLink};
 pub use moves::PlannedMove;
 pub use placement::TimelineRequest;
+pub use proposal::{Decision, MAX_CHANGES_PER_COMMIT, Proposal};
+pub use relay::RELAY_RING_COUNT;
 pub use specs::*;
 pub use state::{Catalog, CatalogPosition, CatalogScope};
+pub use view::CatalogView;

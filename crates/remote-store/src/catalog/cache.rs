@@ -63,6 +63,11 @@ impl CatalogCache {
             .ok()
     }
 
+    /// Deletes the file of `scope`, which this cache supersedes.
+    pub(super) fn remove_other_scope(&self, scope: CatalogScope) {
+        _ = fs::remove_file(Self::new(self.directory.clone(), scope).path);
+    }
+
     fn decode_records(&self, mut content: &[u8]) -> Result<Catalog, StoreError> {
         let name = self.path.display().to_string();
         let mut batches = Vec::new();
@@ -105,6 +110,7 @@ impl CatalogCache {
     fn write_catalog(&mut self, catalog: &Catalog, previous: &Catalog) -> io::Result<()> {
         if let Some(appender) = &mut self.appender
             && previous.get_batch_id().is_some()
+            && previous.get_scope() == self.scope
         {
             let record = encode_record(&catalog.compute_batch(previous));
             if let Some(remaining_bytes) = appender.remaining_bytes.checked_sub(record.len()) {

@@ -168,7 +168,7 @@ impl RemoteStore {
         let mut batches = Vec::new();
         loop {
             let first = version.0 + 1 + batches.len() as u64;
-            let window = (batches.len() as u64).clamp(1, MAX_PARALLEL_READS);
+            let window = (batches.len() as u64).pow(2).clamp(1, MAX_PARALLEL_READS);
             let reads = (first..first + window)
                 .map(|version| self.read_batch(format_batch_key(CatalogVersion(version))));
             for batch in try_join_all(reads).await? {
@@ -206,9 +206,12 @@ impl RemoteStore {
         Ok(None)
     }
 
-    /// Stores the current catalog as a snapshot, and deletes superseded snapshots.
-    pub(super) async fn write_snapshot(&self) -> Result<(), StoreError> {
-        let catalog = self.load_catalog(CatalogScope::All).await?;
+    /// Stores `catalog`, or a later version, as a snapshot, and deletes superseded snapshots.
+    pub(super) async fn write_snapshot(&self, catalog: &Catalog) -> Result<(), StoreError> {
+        let catalog = match catalog.get_scope() {
+            CatalogScope::All => catalog.clone(),
+            _ => self.load_catalog(CatalogScope::All).await?,
+        };
         let key = format_snapshot_key(catalog.get_version());
         let encoded = run_blocking(move || encode_batch(&catalog.to_snapshot())).await;
         self.create_object(&key, encoded).await?;

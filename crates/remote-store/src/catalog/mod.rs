@@ -3,11 +3,18 @@
 mod cache;
 mod chain;
 mod client;
+mod committer;
+mod follower;
 mod operations;
+mod recent;
 mod recovery;
+mod remote;
 mod sweep_queue;
 
 pub(crate) use cache::replace_file;
 pub use chain::{decode_batch, encode_batch, initialize_cluster};
-pub use client::{CatalogClient, MAX_CHANGES_PER_COMMIT};
+pub use client::CatalogClient;
+pub use follower::CatalogFollower;
 pub use recovery::{read_cached_catalog, write_cached_catalog};
+pub use remote::{CatalogCommitters, CatalogNodes, CatalogQuery, CommitOutcome};
+pub use walbroker_core::catalog::MAX_CHANGES_PER_COMMIT;

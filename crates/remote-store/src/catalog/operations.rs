@@ -1,6 +1,8 @@
 //! The common commits.
 
-use walbroker_core::catalog::{Change, NodeRegistration, NodeState, TimelineRequest, TimelineSpec};
+use walbroker_core::catalog::{
+    Change, NodeRegistration, NodeState, Proposal, TimelineRequest, TimelineSpec,
+};
 use walbroker_core::{Generation, NodeId, ShardId, TimelineId};
 
 use super::CatalogClient;
@@ -14,7 +16,7 @@ impl CatalogClient {
         if self.get_catalog().plan_batch(changes.clone())?.is_empty() {
             return Ok(());
         }
-        self.commit_changes(|_| Ok(changes.clone())).await.map(drop)
+        self.commit_unconditionally(changes).await.map(drop)
     }
 
     /// Returns a generation of `node` that is above all earlier ones and that no other call returns.
@@ -36,20 +38,13 @@ impl CatalogClient {
         node: NodeId,
         registration: Option<Change>,
     ) -> Result<Generation, StoreError> {
-        let mut previous = Generation(0);
-        self.commit_changes(|catalog| {
-            previous = catalog
-                .get_node(node)
-                .map(|spec| spec.generation)
-                .unwrap_or_default();
-            Ok(registration
-                .iter()
-                .cloned()
-                .chain([Change::AdvanceGeneration(node)])
-                .collect())
-        })
-        .await?;
-        Ok(previous.next())
+        let changes = registration
+            .into_iter()
+            .chain([Change::AdvanceGeneration(node)]);
+        let batch = self.commit_unconditionally(changes.collect()).await?;
+        let mut specs = batch.iter().flat_map(|batch| &batch.nodes);
+        let spec = specs.find(|spec| spec.id == node);
+        Ok(spec.expect("the batch changes the node").generation)
     }
 
     /// Sets the state of all of `nodes` or none.
@@ -62,7 +57,7 @@ impl CatalogClient {
             .iter()
             .map(|&node| Change::SetNodeState { node, state })
             .collect();
-        self.commit_changes(|_| Ok(changes.clone())).await.map(drop)
+        self.commit_unconditionally(changes).await.map(drop)
     }
 
     /// Places and creates all of `requests` or none, and returns their specs in the same order.
@@ -70,26 +65,22 @@ impl CatalogClient {
         &self,
         requests: &[TimelineRequest],
     ) -> Result<Vec<TimelineSpec>, StoreError> {
-        let mut specs = Vec::new();
-        self.commit_changes(|catalog| {
-            specs = catalog.place_timelines(requests)?;
-            Ok(specs.iter().copied().map(Change::CreateTimeline).collect())
-        })
-        .await?;
-        Ok(specs)
+        let proposal = Proposal {
+            // A late copy of a refused proposal must not succeed once the fleet has changed.
+            is_conditional: true,
+            creations: requests.to_vec(),
+            ..Proposal::default()
+        };
+        let batch = self.commit_proposal(&proposal).await?;
+        Ok(proposal.find_created_timelines(&batch.unwrap_or_default()))
     }
 
     /// Deletes all of `timelines` or none. The nodes then free their disk space and objects.
     pub async fn delete_timelines(&self, timelines: &[TimelineId]) -> Result<(), StoreError> {
-        self.commit_changes(|_| {
-            Ok(timelines
-                .iter()
-                .copied()
-                .map(Change::DeleteTimeline)
-                .collect())
-        })
-        .await
-        .map(drop)
+        let changes = timelines.iter().copied().map(Change::DeleteTimeline);
+        self.commit_unconditionally(changes.collect())
+            .await
+            .map(drop)
     }
 
     /// Gives each shard to the page server beside it, whoever owns it now.
@@ -98,6 +89,6 @@ impl CatalogClient {
             .iter()
             .map(|&(shard, owner)| Change::AssignShard { shard, owner })
             .collect();
-        self.commit_changes(|_| Ok(changes.clone())).await.map(drop)
+        self.commit_unconditionally(changes).await.map(drop)
     }
 }

@@ -9,20 +9,28 @@ use super::chain::encode_batch;
 use crate::blocking::run_blocking;
 use crate::{RemoteStore, StoreError};
 
-/// Reads a node's catalog cache without a store. Returns `None` if it is absent or damaged.
+/// Reads a node's catalog cache without a store. Returns `None` if it is absent or damaged. A log
+/// node of version 0.2.0 caches only `scope`.
 pub async fn read_cached_catalog(directory: PathBuf, scope: CatalogScope) -> Option<Catalog> {
-    run_blocking(move || CatalogCache::new(directory, scope).load_catalog()).await
+    let load_catalog = move |scope| CatalogCache::new(directory.clone(), scope).load_catalog();
+    run_blocking(move || {
+        [CatalogScope::All, scope]
+            .into_iter()
+            .find_map(load_catalog)
+    })
+    .await
 }
 
-/// Replaces a node's catalog cache by the part of `catalog` that lies in `scope`.
+/// Replaces a node's catalog cache of every timeline, or of `scope`, by `catalog`.
 pub async fn write_cached_catalog(
     directory: PathBuf,
     scope: CatalogScope,
     catalog: Catalog,
 ) -> Result<(), StoreError> {
     run_blocking(move || {
-        CatalogCache::new(directory, scope)
-            .store_catalog(&catalog.restrict_scope(scope), &Catalog::default())
+        let mut cache = CatalogCache::new(directory, CatalogScope::All);
+        cache.remove_other_scope(scope);
+        cache.store_catalog(&catalog, &Catalog::default())
     })
     .await
 }
@@ -49,7 +57,7 @@ impl RemoteStore {
                 catalog.plan_recovery(&known)
             };
             if batch.is_empty() && catalog.get_version() > known.get_version() {
-                self.write_snapshot().await?;
+                self.write_snapshot(&catalog).await?;
                 return Ok(catalog);
             }
             batch.id = Some(rand::random::<u128>().into());

@@ -1,0 +1,195 @@
+//! Combines independent requests into one batch, and applies each request at most once.
+
+use rustc_hash::FxHashSet;
+
+use super::{Batch, Catalog, CatalogError, Change, TimelineRequest, TimelineSpec};
+use crate::{CatalogVersion, NodeId, TimelineId};
+
+/// The limit on the changes of one commit. Every node holds a whole batch in memory to apply it.
+pub const MAX_CHANGES_PER_COMMIT: usize = 1_000_000;
+
+/// An atomic request to change the catalog. Any process may commit it, and several may try.
+///
+/// It conflicts if a node or timeline that it changes has changed after `base_version`. So a late
+/// copy, as from a node that was frozen, cannot undo what its author did after getting an answer.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Proposal {
+    /// The batch that applies the proposal lists it.
+    pub id: u128,
+    /// A version from before the first attempt, so that only later batches can list `id`.
+    pub base_version: CatalogVersion,
+    /// Whether it also conflicts with every other change after `base_version`, except those to
+    /// other timelines, which are too frequent to wait for a pause in them.
+    pub is_conditional: bool,
+    /// Placed by the committer, and applied before `changes`.
+    pub creations: Vec<TimelineRequest>,
+    pub changes: Vec<Change>,
+}
+
+impl Proposal {
+    /// Returns what counts toward [`MAX_CHANGES_PER_COMMIT`].
+    pub fn get_change_count(&self) -> usize {
+        self.creations.len() + self.changes.len()
+    }
+
+    /// Returns the result of `creations`, in order, from the batch that applies the proposal.
+    pub fn find_created_timelines(&self, batch: &Batch) -> Vec<TimelineSpec> {
+        let specs = &batch.timelines;
+        (self.creations.iter())
+            .filter_map(|request| specs.binary_search_by_key(&request.id, |spec| spec.id).ok())
+            .map(|index| specs[index])
+            .collect()
+    }
+}
+
+/// The fate of a proposal. It holds once the planned batch is stored or, if that batch is empty,
+/// once the store has confirmed that the catalog is the latest.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Decision {
+    /// The batch of this version applies it: the planned batch or an earlier one. No other proposal
+    /// of that batch changes the same node or timeline.
+    Applied(CatalogVersion),
+    /// It has no effect.
+    Unchanged,
+    Conflict,
+    Refused(CatalogError),
+    /// It needs a later batch.
+    Deferred,
+}
+
+/// The entries that some batches change.
+#[derive(Default)]
+struct Footprint {
+    nodes: FxHashSet<NodeId>,
+    timelines: FxHashSet<TimelineId>,
+    has_fleet_change: bool,
+}
+
+impl Footprint {
+    fn add_batch(&mut self, batch: &Batch) {
+        self.nodes.extend(batch.nodes.iter().map(|node| node.id));
+        self.timelines.extend(iter_timelines(batch));
+        self.has_fleet_change |= !(batch.nodes.is_empty()
+            && batch.shards.is_empty()
+            && batch.extension.changes == Default::default());
+    }
+
+    fn overlaps_batch(&self, batch: &Batch) -> bool {
+        batch.nodes.iter().any(|node| self.nodes.contains(&node.id))
+            || iter_timelines(batch).any(|timeline| self.timelines.contains(&timeline))
+    }
+}
+
+fn iter_timelines(batch: &Batch) -> impl Iterator<Item = TimelineId> {
+    let changed = batch.timelines.iter().map(|spec| spec.id);
+    changed.chain(batch.removed_timelines.iter().copied())
+}
+
+/// The next batch, while proposals are added to it.
+struct Group<'a> {
+    history: &'a [Batch],
+    /// Has the version of the base until the group is complete.
+    catalog: Catalog,
+    footprint: Footprint,
+    proposals: Vec<u128>,
+    change_count: usize,
+}
+
+impl Catalog {
+    /// Returns the next batch and a decision for each proposal. `history` holds every batch up to
+    /// this version that follows the `base_version` of some proposal.
+    pub fn plan_group(&self, proposals: &[&Proposal], history: &[Batch]) -> (Batch, Vec<Decision>) {
+        let mut group = Group {
+            history,
+            catalog: self.clone(),
+            footprint: Footprint::default(),
+            proposals: Vec::new(),
+            change_count: 0,
+        };
+        // Preparing a placement costs far more than placing one timeline.
+        let requests: Vec<_> = (proposals.iter())
+            .flat_map(|proposal| proposal.creations.iter().copied())
+            .collect();
+        let specs = self.place_requests(&requests).unwrap_or_default();
+        let mut specs = specs.into_iter();
+        let decide = |proposal: &&Proposal| {
+            let specs = specs.by_ref().take(proposal.creations.len()).collect();
+            group.add_proposal(proposal, specs)
+        };
+        let decisions = proposals.iter().map(decide).collect();
+        group.catalog.version = self.version.next();
+        let mut batch = group.catalog.compute_batch(self);
+        batch.extension.request_ids = group.proposals;
+        (batch, decisions)
+    }
+
+    fn place_requests(
+        &self,
+        requests: &[TimelineRequest],
+    ) -> Result<Vec<TimelineSpec>, CatalogError> {
+        match requests {
+            [] => Ok(Vec::new()),
+            _ => self.place_timelines(requests),
+        }
+    }
+}
+
+impl Group<'_> {
+    fn add_proposal(&mut self, proposal: &Proposal, specs: Vec<TimelineSpec>) -> Decision {
+        let version = self.catalog.version;
+        let later_batches =
+            (self.history.iter()).filter(|batch| batch.version > proposal.base_version);
+        let lists_proposal = |batch: &&Batch| batch.extension.request_ids.contains(&proposal.id);
+        if let Some(batch) = later_batches.clone().find(lists_proposal) {
+            return Decision::Applied(batch.version);
+        }
+        if self.proposals.contains(&proposal.id) {
+            return Decision::Applied(version.next());
+        }
+        let change_count = self.change_count + proposal.get_change_count();
+        if self.change_count > 0 && change_count > MAX_CHANGES_PER_COMMIT {
+            return Decision::Deferred;
+        }
+        let mut earlier = Footprint::default();
+        later_batches.for_each(|batch| earlier.add_batch(batch));
+        if proposal.is_conditional && (earlier.has_fleet_change || self.footprint.has_fleet_change)
+        {
+            return Decision::Conflict;
+        }
+        let mut next = match self.apply_proposal(proposal, specs) {
+            Ok(next) => next,
+            Err(error) => return Decision::Refused(error),
+        };
+        let effect = next.compute_batch(&self.catalog);
+        if earlier.overlaps_batch(&effect) || self.footprint.overlaps_batch(&effect) {
+            return Decision::Conflict;
+        }
+        if effect.is_empty() {
+            return Decision::Unchanged;
+        }
+        self.footprint.add_batch(&effect);
+        self.proposals.push(proposal.id);
+        next.version = version;
+        (self.catalog, self.change_count) = (next, change_count);
+        Decision::Applied(version.next())
+    }
+
+    fn apply_proposal(
+        &self,
+        proposal: &Proposal,
+        specs: Vec<TimelineSpec>,
+    ) -> Result<Catalog, CatalogError> {
+        let apply_specs = |specs: Vec<TimelineSpec>| {
+            let creations = specs.into_iter().map(Change::CreateTimeline);
+            self.catalog
+                .build_next_version(creations.chain(proposal.changes.iter().cloned()))
+        };
+        // Another proposal may have made the shared placement fail, or have outdated it.
+        if specs.len() == proposal.creations.len()
+            && let Ok(next) = apply_specs(specs)
+        {
+            return Ok(next);
+        }
+        apply_specs(self.catalog.place_requests(&proposal.creations)?)
+    }
+}

@@ -1,0 +1,66 @@
+//! What a [`super::CatalogClient`] needs from the nodes. The `walbroker-client` crate implements it.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use walbroker_core::catalog::{Batch, Catalog, Proposal};
+use walbroker_core::{CatalogVersion, TimelineId};
+
+use crate::StoreError;
+
+/// The result of a valid [`Proposal`].
+#[derive(Clone, Debug)]
+pub enum CommitOutcome {
+    /// This batch of the chain applies it, possibly with other proposals.
+    Applied(Arc<Batch>),
+    /// It has no effect on this version, which was the latest.
+    Unchanged(CatalogVersion),
+    /// Its condition fails at this version.
+    Conflict(CatalogVersion),
+}
+
+impl CommitOutcome {
+    /// Returns the first version that reflects the outcome.
+    pub fn get_version(&self) -> CatalogVersion {
+        match self {
+            Self::Applied(batch) => batch.version,
+            Self::Unchanged(version) | Self::Conflict(version) => *version,
+        }
+    }
+}
+
+/// The nodes that commit on behalf of a process that also has the store.
+pub trait CatalogCommitters: Send + Sync {
+    /// Asks each committer of `catalog` at most once. After `None`, the caller commits by itself,
+    /// which also yields the exact error of an invalid proposal.
+    fn forward_proposal<'a>(
+        &'a self,
+        catalog: &'a Catalog,
+        proposal: &'a Proposal,
+    ) -> BoxFuture<'a, Option<CommitOutcome>>;
+}
+
+/// What a client without the store waits for.
+#[derive(Clone, Debug, Default)]
+pub struct CatalogQuery {
+    /// Timelines to follow from now on.
+    pub timelines: Vec<TimelineId>,
+    /// Whether to follow every timeline that the client may see.
+    pub has_all_timelines: bool,
+    pub min_version: CatalogVersion,
+    /// Whether the catalog must include every change committed before the query.
+    pub needs_latest: bool,
+}
+
+/// The nodes, for a client without the store.
+pub trait CatalogNodes: Send + Sync {
+    /// Queues `query` at once, and completes when the published catalog answers it. A timeline that
+    /// the catalog then lacks did not exist at the call.
+    fn send_query(&self, query: CatalogQuery) -> BoxFuture<'static, Result<(), StoreError>>;
+
+    /// Tries the nodes until one returns an outcome.
+    fn submit_proposal<'a>(
+        &'a self,
+        proposal: &'a Proposal,
+    ) -> BoxFuture<'a, Result<CommitOutcome, StoreError>>;
+}
