@@ -33,29 +33,52 @@ pub enum StoreVerdict {
     Separate,
 }
 
-/// Judges the store of a process from the `replies` of those witnesses that answered.
+/// What a process knows about its store before a mark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Attachment {
+    /// It has had a [`StoreVerdict::Shared`].
+    Attached,
+    /// A log node whose disk records no other store settings than its current ones.
+    Restarted,
+    /// A log node that was last attached with other store settings.
+    Relocated,
+    /// A page server.
+    Diskless,
+}
+
+/// Judges the store of a process from the `replies` of those of `witness_count` witnesses that
+/// answered.
 ///
 /// Attached processes outvote any number of others, so that nodes which restart on a copy cannot
-/// take the fleet with them. If none is attached, as after a full stop, the majority decides. An
-/// attached process stays so without an answer, because uploads must not depend on the store access
-/// of other nodes.
-pub fn judge_store(is_attached: bool, replies: &[WitnessReply]) -> StoreVerdict {
+/// take the fleet with them. If none is attached, as after a full stop, the majority of the answers
+/// decides, but a change of settings needs every witness. An attached process stays so without an
+/// answer, because uploads must not depend on the store access of other nodes.
+pub fn judge_store(
+    attachment: Attachment,
+    witness_count: usize,
+    replies: &[WitnessReply],
+) -> StoreVerdict {
+    use Attachment::*;
+    use StoreVerdict::*;
     if replies.iter().any(|reply| reply.is_conclusive()) {
-        return StoreVerdict::Shared;
+        return Shared;
     }
     let denial_count = replies.iter().filter(|reply| !reply.has_mark).count();
     let attached_count = replies.iter().filter(|reply| reply.is_attached).count();
-    match (is_attached, attached_count) {
-        (true, 0) => StoreVerdict::Shared,
+    match (attachment, attached_count) {
+        (Attached, 0) => Shared,
         // Either process may be the one whose store has changed.
-        (true, 1) => StoreVerdict::Undecided,
-        (_, 1..) => StoreVerdict::Separate,
-        (false, 0) if replies.is_empty() => StoreVerdict::Undecided,
-        (false, 0) => match (replies.len() + 1).cmp(&(2 * denial_count)) {
-            Ordering::Greater => StoreVerdict::Shared,
-            Ordering::Equal => StoreVerdict::Undecided,
-            Ordering::Less => StoreVerdict::Separate,
+        (Attached, 1) => Undecided,
+        (_, 1..) => Separate,
+        (Relocated, 0) if denial_count > 0 => Separate,
+        (Relocated, 0) if replies.len() == witness_count => Shared,
+        (Restarted, 0) if !replies.is_empty() => match (replies.len() + 1).cmp(&(2 * denial_count))
+        {
+            Ordering::Greater => Shared,
+            Ordering::Equal => Undecided,
+            Ordering::Less => Separate,
         },
+        (Restarted | Relocated | Diskless, 0) => Undecided,
     }
 }
 
@@ -67,38 +90,52 @@ pub fn plan_mark(confirmed_sequence: u64, stored_sequence: u64) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use super::Attachment::*;
     use super::StoreVerdict::*;
     use super::*;
 
+    const PRESENT: WitnessReply = WitnessReply {
+        has_mark: true,
+        is_attached: false,
+    };
+    const ABSENT: WitnessReply = WitnessReply {
+        has_mark: false,
+        is_attached: false,
+    };
+    const CONFIRMATION: WitnessReply = WitnessReply {
+        is_attached: true,
+        ..PRESENT
+    };
+    const VETO: WitnessReply = WitnessReply {
+        is_attached: true,
+        ..ABSENT
+    };
+
     #[test]
     fn attached_witnesses_outvote_restarted_ones() {
-        // Each reply is (has_mark, is_attached).
-        let cases: [(bool, &[(bool, bool)], _); 10] = [
-            (false, &[], Undecided),
-            (false, &[(true, false)], Shared),
-            (false, &[(false, false)], Undecided),
-            (false, &[(true, false), (false, false)], Shared),
-            (false, &[(false, false), (false, false)], Separate),
-            (
-                false,
-                &[(true, false), (true, false), (false, true)],
-                Separate,
-            ),
-            (true, &[(false, false), (false, false)], Shared),
-            (true, &[(false, true)], Undecided),
-            (true, &[(false, true), (true, true)], Shared),
-            (true, &[(false, true), (false, true)], Separate),
+        let cases: &[(_, &[_], _)] = &[
+            (Restarted, &[], Undecided),
+            (Restarted, &[PRESENT], Shared),
+            (Restarted, &[ABSENT], Undecided),
+            (Restarted, &[PRESENT, ABSENT], Shared),
+            (Restarted, &[ABSENT, ABSENT], Separate),
+            (Restarted, &[PRESENT, VETO], Separate),
+            (Relocated, &[PRESENT], Undecided),
+            (Relocated, &[PRESENT, PRESENT], Shared),
+            (Relocated, &[PRESENT, ABSENT], Separate),
+            (Relocated, &[CONFIRMATION], Shared),
+            (Diskless, &[PRESENT, PRESENT], Undecided),
+            (Diskless, &[PRESENT, VETO], Separate),
+            (Attached, &[ABSENT, ABSENT], Shared),
+            (Attached, &[VETO], Undecided),
+            (Attached, &[VETO, CONFIRMATION], Shared),
+            (Attached, &[VETO, VETO], Separate),
         ];
-        for (is_attached, replies, expected) in cases {
-            let replies = replies.iter().map(|&(has_mark, is_attached)| WitnessReply {
-                has_mark,
-                is_attached,
-            });
-            let replies: Vec<_> = replies.collect();
+        for &(attachment, replies, expected) in cases {
             assert_eq!(
-                judge_store(is_attached, &replies),
+                judge_store(attachment, 2, replies),
                 expected,
-                "{is_attached} {replies:?}"
+                "{attachment:?} {replies:?}"
             );
         }
     }

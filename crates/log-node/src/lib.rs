@@ -9,22 +9,27 @@ mod metrics;
 mod registration_file;
 mod settings;
 mod startup;
+mod store_recovery;
 mod tasks;
 
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use tokio_util::task::AbortOnDropHandle;
+use walbroker_client::StoreGuard;
 use walbroker_core::admission::AdmissionError;
 use walbroker_core::progress::NodeRole;
 use walbroker_log_store::StoreError;
+use walbroker_proto::Routes;
 use walbroker_proto::log::create_log_service;
+use walbroker_remote_store::HistoryFile;
 use walbroker_service::{NodeServer, ServiceContext, check_memory_limit};
 
 use crate::event_loop::EventLoop;
 use crate::metrics::Metrics;
 use crate::registration_file::RegistrationFile;
 pub use crate::settings::LogNodeSettings;
+pub use crate::store_recovery::{StoreRecovery, recover_store};
 
 /// What a node of the reference fleet may use. Bulk appends need more.
 const MIN_MEMORY: ByteSize = ByteSize::mib(256);
@@ -83,20 +88,20 @@ async fn run_incarnation(
     let registration =
         (settings.fleet).build_registration(NodeRole::LogNode, listener.local_addr()?)?;
     let starting = async {
-        let catalog = startup::open_catalog(settings).await?;
-        let (transport, cluster) = (
-            context.transport.clone(),
+        let history = HistoryFile::open(&settings.data_directory, &settings.store)?;
+        let inputs = startup::open_inputs(settings, &history).await?;
+        let (transport, catalog) = (context.transport.clone(), inputs.catalog.clone());
+        let (cluster, address) = (
             catalog.get_catalog().get_cluster_id(),
+            registration.address.clone(),
         );
-        let mut server = NodeServer::start(
-            transport,
-            listener,
-            cluster,
-            registration,
-            Default::default(),
-        );
-        match startup::recover_node(settings, &server, catalog).await {
-            Ok(recovered) => Ok((server, recovered)),
+        let mut guard =
+            StoreGuard::new(settings.fleet.id, transport.clone(), catalog, Some(history));
+        let early_routes = Routes::new(guard.create_service());
+        let mut server =
+            NodeServer::start(transport, listener, cluster, registration, early_routes);
+        match startup::recover_node(settings, &server, &address, inputs, &mut guard).await {
+            Ok(recovered) => Ok((server, guard, recovered)),
             Err(error) => {
                 server.abort_serving().await;
                 Err(error)
@@ -106,7 +111,14 @@ async fn run_incarnation(
     let Some(started) = context.shutdown.run_until_cancelled(starting).await else {
         return Ok(());
     };
-    let (mut server, recovered) = started?;
+    let (mut server, guard, recovered) = started?;
+    let shutdown = context.shutdown.clone();
+    let guard_task = AbortOnDropHandle::new(tokio::spawn(async move {
+        let Err(error) = guard.run_checks().await;
+        // Draining saves each commit position, up to which `--recover-store` uploads.
+        shutdown.cancel();
+        error
+    }));
     let garbage_collector = recovered.catalog.run_garbage_collector();
     let _garbage_task = AbortOnDropHandle::new(tokio::spawn(garbage_collector));
     let service = create_log_service(context.transport.clone());
@@ -128,5 +140,8 @@ async fn run_incarnation(
     };
     // The next incarnation binds the same address.
     server.abort_serving().await;
+    if guard_task.is_finished() {
+        return Err(guard_task.await?.into());
+    }
     result
 }

@@ -49,6 +49,10 @@ pub struct LogNodeSettings {
     /// How long one write may take before the node releases its streams and leases
     #[arg(long, value_name = "DURATION", default_value_t = CoreSettings::default().disk_stall_timeout.into())]
     pub disk_stall_timeout: Duration,
+    /// Add this stopped node's catalog and segments to a store that was restored from a backup,
+    /// list what is missing, and exit
+    #[arg(long)]
+    pub recover_store: bool,
 }
 
 impl LogNodeSettings {

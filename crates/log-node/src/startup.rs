@@ -1,17 +1,22 @@
 //! Opening the disk and the catalog, and taking a generation if the disk may be old.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
 use tokio::task::spawn_blocking;
-use walbroker_client::Clock;
+use walbroker_client::{Clock, StoreGuard};
+use walbroker_core::ClusterId;
 use walbroker_core::admission::DiskState;
 use walbroker_core::catalog::CatalogScope;
-use walbroker_core::log_node::{DiskVerification, LogNode, NodeIdentity, Startup};
-use walbroker_log_store::{
-    LogStore, LogStoreSettings, OsFileSystem, Verification, invalidate_marker, read_identity,
+use walbroker_core::log_node::{
+    DiskVerification, LogNode, NodeIdentity, Startup, read_catalog_position,
 };
-use walbroker_remote_store::{CatalogClient, RemoteStore, retry_transient};
+use walbroker_log_store::{
+    LogStore, LogStoreSettings, OsFileSystem, Recovery, Verification, invalidate_marker,
+    read_identity,
+};
+use walbroker_remote_store::{CatalogClient, HistoryFile, RemoteStore, retry_transient};
 use walbroker_service::NodeServer;
 
 use crate::LogNodeSettings;
@@ -26,30 +31,49 @@ pub(crate) struct RecoveredNode {
     pub(crate) catalog: CatalogClient,
 }
 
+pub(crate) struct OpenedDisk {
+    pub(crate) cluster: ClusterId,
+    pub(crate) store: LogStore,
+    pub(crate) recovery: Recovery,
+}
+
+pub(crate) struct StartupInputs {
+    /// Its history includes the version that `disk` reflects.
+    pub(crate) catalog: CatalogClient,
+    /// `None` if the data directory holds no log.
+    disk: Option<OpenedDisk>,
+    /// True on the first start after `--recover-store`.
+    is_store_recovered: bool,
+}
+
 /// Restores the node. A verified restart sends no request to the object store.
 pub(crate) async fn recover_node(
     settings: &LogNodeSettings,
     server: &NodeServer,
-    catalog: CatalogClient,
+    address: &str,
+    inputs: StartupInputs,
+    guard: &mut StoreGuard,
 ) -> anyhow::Result<RecoveredNode> {
+    let catalog = inputs.catalog;
     let (id, data_directory) = (settings.fleet.id, &settings.data_directory);
     let (cluster, budget_bytes) = (
         catalog.get_catalog().get_cluster_id(),
         settings.get_disk_budget_bytes(),
     );
-    let store_settings = LogStoreSettings {
-        data_directory: data_directory.clone(),
-        runtime_directory: settings.runtime_directory.clone(),
-        cluster,
-        node: id,
-        disk_budget_bytes: budget_bytes,
-        file_system: Arc::new(OsFileSystem),
+    let OpenedDisk {
+        mut store,
+        mut recovery,
+        ..
+    } = match inputs.disk {
+        Some(disk) => disk,
+        None => open_disk(settings, cluster).await?,
     };
-    let open_store = async || {
-        let store_settings = store_settings.clone();
-        anyhow::Ok(spawn_blocking(|| LogStore::open(store_settings)).await??)
-    };
-    let (mut store, mut recovery) = open_store().await?;
+    let registered_address = (catalog.get_catalog().get_node(id)).map(|spec| spec.address.clone());
+    if recovery.verification != Verification::Verified
+        || registered_address.as_deref() != Some(address)
+    {
+        guard.check_before_commit().await?;
+    }
     let file = RegistrationFile::new(data_directory, id);
     let disk = DiskState {
         generation: store.get_incarnation().generation,
@@ -64,8 +88,12 @@ pub(crate) async fn recover_node(
     if new_generation.is_some() && recovery.verification == Verification::Verified {
         // The marker knows nothing of what another disk has promised under this id.
         drop(store);
-        invalidate_marker(&store_settings)?;
-        (store, recovery) = open_store().await?;
+        invalidate_marker(&build_store_settings(settings, cluster))?;
+        OpenedDisk {
+            store,
+            recovery,
+            ..
+        } = open_disk(settings, cluster).await?;
     }
 
     let mut identity = NodeIdentity {
@@ -96,7 +124,12 @@ pub(crate) async fn recover_node(
         verification,
         disk_usage,
     };
-    let mut node = LogNode::recover(
+    let recover = if inputs.is_store_recovered {
+        LogNode::recover_after_restore
+    } else {
+        LogNode::recover
+    };
+    let mut node = recover(
         clock.now(),
         settings.to_core_settings(),
         startup,
@@ -125,24 +158,86 @@ pub(crate) async fn recover_node(
     })
 }
 
-pub(crate) async fn open_catalog(settings: &LogNodeSettings) -> anyhow::Result<CatalogClient> {
-    let (id, data_directory) = (settings.fleet.id, &settings.data_directory);
-    // Checked first, so that the catalog cache of another node is never overwritten.
-    if let Some(owner) = read_identity(data_directory)?.filter(|owner| owner.node != id) {
-        anyhow::bail!(
-            "data_directory {} belongs to {owner}, not to node {id}",
-            data_directory.display()
-        );
-    }
+/// Opens the disk first, so that no catalog of another history is ever applied or cached.
+pub(crate) async fn open_inputs(
+    settings: &LogNodeSettings,
+    history: &HistoryFile,
+) -> anyhow::Result<StartupInputs> {
+    let disk = open_existing_disk(settings).await?;
     let remote = RemoteStore::open(&settings.store)?;
     remote.restrict_access()?;
-    let cache_directory = data_directory.join("catalog");
-    Ok(retry_transient(|| {
+    let applied = (disk.as_ref()).map_or(Ok(None), |disk| {
+        read_catalog_position(disk.cluster, &disk.recovery.state)
+    })?;
+    let recovered = (history.get_recovered_position())
+        .filter(|recovered| applied.is_none_or(|applied| applied.version < recovered.version));
+    if let Some(position) = recovered.or(applied) {
+        remote.expect_position(position);
+    }
+    let catalog = retry_transient(|| {
         CatalogClient::open(
             remote.clone(),
-            CatalogScope::Node(id),
-            Some(cache_directory.clone()),
+            get_catalog_scope(settings),
+            Some(get_cache_directory(settings)),
         )
     })
-    .await?)
+    .await?;
+    let cluster = catalog.get_catalog().get_cluster_id();
+    if let Some(disk) = disk.as_ref().filter(|disk| disk.cluster != cluster) {
+        anyhow::bail!(
+            "data_directory {} belongs to cluster {}, not to cluster {cluster}",
+            settings.data_directory.display(),
+            disk.cluster
+        );
+    }
+    Ok(StartupInputs {
+        catalog,
+        disk,
+        is_store_recovered: recovered.is_some(),
+    })
+}
+
+pub(crate) fn get_catalog_scope(settings: &LogNodeSettings) -> CatalogScope {
+    CatalogScope::Node(settings.fleet.id)
+}
+
+pub(crate) fn get_cache_directory(settings: &LogNodeSettings) -> PathBuf {
+    settings.data_directory.join("catalog")
+}
+
+/// Returns `None` if the data directory holds no log.
+pub(crate) async fn open_existing_disk(
+    settings: &LogNodeSettings,
+) -> anyhow::Result<Option<OpenedDisk>> {
+    let (id, data_directory) = (settings.fleet.id, &settings.data_directory);
+    let Some(owner) = read_identity(data_directory)? else {
+        return Ok(None);
+    };
+    anyhow::ensure!(
+        owner.node == id,
+        "data_directory {} belongs to {owner}, not to node {id}",
+        data_directory.display()
+    );
+    open_disk(settings, owner.cluster).await.map(Some)
+}
+
+async fn open_disk(settings: &LogNodeSettings, cluster: ClusterId) -> anyhow::Result<OpenedDisk> {
+    let store_settings = build_store_settings(settings, cluster);
+    let (store, recovery) = spawn_blocking(|| LogStore::open(store_settings)).await??;
+    Ok(OpenedDisk {
+        cluster,
+        store,
+        recovery,
+    })
+}
+
+fn build_store_settings(settings: &LogNodeSettings, cluster: ClusterId) -> LogStoreSettings {
+    LogStoreSettings {
+        data_directory: settings.data_directory.clone(),
+        runtime_directory: settings.runtime_directory.clone(),
+        cluster,
+        node: settings.fleet.id,
+        disk_budget_bytes: settings.get_disk_budget_bytes(),
+        file_system: Arc::new(OsFileSystem),
+    }
 }

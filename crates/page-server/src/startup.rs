@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use bytesize::ByteSize;
 use tokio::runtime::{Handle, Runtime};
+use tokio_util::task::AbortOnDropHandle;
 use walbroker_client::progress::Reporter;
-use walbroker_client::{LogConsumer, TurnPacer};
+use walbroker_client::{LogConsumer, StoreGuard, TurnPacer};
 use walbroker_core::admission::{AdmissionError, DiskState};
 use walbroker_core::catalog::CatalogScope;
 use walbroker_core::page::Replay;
@@ -95,16 +96,19 @@ pub async fn run_page_server(
             registration,
             Default::default(),
         );
+        let mut guard = StoreGuard::new(node, transport.clone(), catalog.clone(), None);
+        guard.check_before_commit().await?;
         let generation = server
             .register_node(&catalog, &settings.fleet, DiskState::default(), |_| Ok(()))
             .await?
             .expect("a node without a disk takes a generation at each start");
-        anyhow::Ok((catalog, server, generation))
+        anyhow::Ok((catalog, server, guard, generation))
     };
     let Some(started) = context.shutdown.run_until_cancelled(starting).await else {
         return Ok(());
     };
-    let (catalog, mut server, generation) = started?;
+    let (catalog, mut server, guard, generation) = started?;
+    let guard_task = AbortOnDropHandle::new(background.spawn(guard.run_checks()));
     tracing::info!(%node, %generation, address, "page server started");
 
     // Each start has a generation of its own, so no boot count is needed.
@@ -140,6 +144,7 @@ pub async fn run_page_server(
     let result = tokio::select! {
         result = event_loop => result,
         result = server.wait_for_failure() => result,
+        result = guard_task => Err(result?.unwrap_err().into()),
     };
     context.readiness.set_ready(false);
     server.stop_serving().await?;

@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use walbroker_core::catalog::CatalogPosition;
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::StoreError;
 use crate::blocking::run_blocking;
 use crate::catalog::replace_file;
 use crate::directory::sync_ancestors;
 use crate::envelope::Envelope;
+use crate::{StoreError, StoreSettings};
 
 const ENVELOPE: Envelope = Envelope {
     magic: *b"WBSH",
@@ -21,6 +22,8 @@ const FILE_NAME: &str = "store-history";
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Record {
     mark_sequence: u64,
+    /// A hash of the store settings with which the node wrote that mark.
+    settings_hash: Option<u64>,
     recovered_position: Option<CatalogPosition>,
 }
 
@@ -29,11 +32,12 @@ struct Record {
 pub struct HistoryFile {
     path: PathBuf,
     record: Record,
+    settings_hash: u64,
 }
 
 impl HistoryFile {
     /// Reads the file. A damaged one counts as absent, like any other part of a damaged disk.
-    pub fn open(data_directory: &Path) -> Result<Self, StoreError> {
+    pub fn open(data_directory: &Path, settings: &StoreSettings) -> Result<Self, StoreError> {
         let path = data_directory.join(FILE_NAME);
         let record = match std::fs::read(&path) {
             Ok(content) => match ENVELOPE.decode_value(FILE_NAME, &content) {
@@ -46,7 +50,18 @@ impl HistoryFile {
             Err(cause) if cause.kind() == ErrorKind::NotFound => Record::default(),
             Err(cause) => return Err(StoreError::Io { path, cause }),
         };
-        Ok(Self { path, record })
+        let names = [&settings.store, &settings.store_endpoint]
+            .map(|name| name.as_deref().unwrap_or_default());
+        Ok(Self {
+            path,
+            record,
+            settings_hash: xxh3_64(names.join("\n").as_bytes()),
+        })
+    }
+
+    /// Returns whether the node last confirmed its store under another location or endpoint.
+    pub fn has_other_settings(&self) -> bool {
+        (self.record.settings_hash).is_some_and(|hash| hash != self.settings_hash)
     }
 
     /// Returns the sequence number of a mark that the node has seen stored, or 0.
@@ -64,6 +79,7 @@ impl HistoryFile {
     pub async fn save_mark_sequence(&mut self, mark_sequence: u64) -> Result<(), StoreError> {
         self.save_record(Record {
             mark_sequence,
+            settings_hash: Some(self.settings_hash),
             ..self.record
         })
         .await
@@ -73,6 +89,7 @@ impl HistoryFile {
     pub async fn save_recovery(&mut self, position: CatalogPosition) -> Result<(), StoreError> {
         self.save_record(Record {
             mark_sequence: 0,
+            settings_hash: Some(self.settings_hash),
             recovered_position: Some(position),
         })
         .await?;

@@ -11,6 +11,7 @@ mod page;
 mod postgres;
 mod scenario;
 mod status;
+mod store_recovery;
 mod timeline;
 
 use walbroker_broker::{BrokerSettings, run_broker};
@@ -83,6 +84,9 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Broker(settings) => run_node(settings.node.clone(), Identity::Broker, |context| {
             run_broker(*settings, context)
         }),
+        Command::LogNode(settings) if settings.recover_store => {
+            run_client(store_recovery::run_command(*settings))
+        }
         Command::LogNode(settings) => run_node(
             settings.node.clone(),
             Identity::LogNode(settings.fleet.id),

@@ -19,6 +19,7 @@ mod log_bench;
 mod main_job;
 mod node_identity;
 mod scenarios;
+mod store_history;
 pub mod support;
 
 mod log_client;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 use walbroker_core::NodeId;
 use walbroker_core::catalog::CatalogPosition;
-use walbroker_core::store_identity::{StoreVerdict, judge_store};
+use walbroker_core::store_identity::{Attachment, StoreVerdict, judge_store};
 use walbroker_proto::Transport;
 use walbroker_proto::v1::store_witness_server::StoreWitnessServer;
 use walbroker_remote_store::{CatalogClient, HistoryFile, StoreError};
@@ -147,7 +147,7 @@ impl StoreGuard {
         self.checked_position = Some(position);
         let witness_timeout = witness_timeout + start_time.elapsed();
         // Without another log node, nobody trims on this node's word.
-        let Some(replies) = self
+        let Some((witness_count, replies)) = self
             .witnesses
             .collect_replies(&catalog, mark, witness_timeout)
             .await
@@ -155,7 +155,13 @@ impl StoreGuard {
             return Ok(true);
         };
         let (nodes, replies): (Vec<_>, Vec<_>) = replies.into_iter().unzip();
-        match judge_store(self.is_attached.load(Relaxed), &replies) {
+        let attachment = match &self.file {
+            _ if self.is_attached.load(Relaxed) => Attachment::Attached,
+            Some(file) if file.has_other_settings() => Attachment::Relocated,
+            Some(_) => Attachment::Restarted,
+            None => Attachment::Diskless,
+        };
+        match judge_store(attachment, witness_count, &replies) {
             StoreVerdict::Shared => {
                 self.is_attached.store(true, Relaxed);
                 self.confirmed_sequence = mark.sequence;
@@ -174,6 +180,7 @@ impl StoreGuard {
     async fn save_sequence(&mut self) {
         // An older sequence number is still a valid lower bound, so a full disk stops nothing.
         if let Some(file) = &mut self.file
+            && self.is_attached.load(Relaxed)
             && let Err(error) = file.save_mark_sequence(self.confirmed_sequence).await
         {
             tracing::warn!(%error, "cannot record the store's last mark");

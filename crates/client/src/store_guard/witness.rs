@@ -88,13 +88,14 @@ impl Witnesses {
         }
     }
 
-    /// Returns the replies that arrive within `timeout`, or `None` if there is no other log node.
+    /// Returns the number of witnesses and the replies that arrive within `timeout`, or `None` if
+    /// there is no other log node.
     pub(super) async fn collect_replies(
         &mut self,
         catalog: &Catalog,
         mark: Mark,
         timeout: Duration,
-    ) -> Option<Vec<(NodeId, WitnessReply)>> {
+    ) -> Option<(usize, Vec<(NodeId, WitnessReply)>)> {
         let mut nodes: Vec<_> = (catalog.iter_nodes())
             .filter(|spec| {
                 spec.role == NodeRole::LogNode
@@ -107,6 +108,7 @@ impl Witnesses {
         }
         nodes.sort_by_key(|spec| TimelineId::from(u128::from(self.seed)).hash_with_node(spec.id));
         nodes.truncate(WITNESS_COUNT);
+        let witness_count = nodes.len();
         self.clients
             .retain(|(node, _), _| nodes.iter().any(|spec| spec.id == *node));
         let request = FindMarkRequest {
@@ -123,7 +125,7 @@ impl Witnesses {
             })
             .collect();
         let mut results = std::pin::pin!(calls.take_until(tokio::time::sleep(timeout)));
-        let mut replies = Vec::new();
+        let (mut replies, mut earlier_release) = (Vec::new(), None);
         while let Some((node, result)) = results.next().await {
             let reply = match result.map(Response::into_inner) {
                 Ok(FindMarkResponse {
@@ -133,20 +135,28 @@ impl Witnesses {
                     has_mark,
                     is_attached,
                 },
-                // Version 0.2.0 cannot tell, and must not stop the uploads during an upgrade.
-                Err(status) if status.code() == Code::Unimplemented => WitnessReply {
-                    has_mark: true,
-                    is_attached: false,
-                },
-                Err(_) => continue,
+                Err(status) => {
+                    if status.code() == Code::Unimplemented {
+                        earlier_release = Some(node);
+                    }
+                    continue;
+                }
             };
             replies.push((node, reply));
             if reply.is_conclusive() {
-                return Some(replies);
+                return Some((witness_count, replies));
             }
         }
         self.seed = rand::random();
-        Some(replies)
+        // Version 0.2.0 cannot answer, and must not stop the uploads during an upgrade.
+        if replies.iter().all(|(_, reply)| !reply.is_attached) {
+            let reply = WitnessReply {
+                has_mark: true,
+                is_attached: true,
+            };
+            replies.extend(earlier_release.map(|node| (node, reply)));
+        }
+        Some((witness_count, replies))
     }
 
     fn get_client(&mut self, spec: &NodeSpec) -> Option<StoreWitnessClient<Channel>> {

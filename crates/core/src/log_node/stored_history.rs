@@ -1,5 +1,6 @@
 //! What a disk says about the object store that it was used with.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::metadata::{NodeMetadata, ReplicaMetadata, decode_metadata, encode_metadata};
@@ -31,6 +32,20 @@ pub struct StoredReplica {
     /// The LSNs of each offloaded extent, its object, and its offset there. The extents are
     /// contiguous and end at the start of `committed_range`.
     pub extents: Vec<(Range<Lsn>, TailId, u64)>,
+}
+
+impl StoredReplica {
+    /// Returns the parts of `range` that the replica has discarded, other than its extents in `tails`.
+    pub fn find_gaps(&self, range: Range<Lsn>, tails: &BTreeSet<TailId>) -> Vec<Range<Lsn>> {
+        let first_lsn =
+            (self.extents.first()).map_or(self.committed_range.start, |(extent, ..)| extent.start);
+        let lost_extents = (self.extents.iter()).filter(|(_, tail, _)| !tails.contains(tail));
+        std::iter::once(self.spec.start_lsn..first_lsn)
+            .chain(lost_extents.map(|(extent, ..)| extent.clone()))
+            .map(|gap| gap.start.max(range.start)..gap.end.min(range.end))
+            .filter(|gap| !gap.is_empty())
+            .collect()
+    }
 }
 
 /// Describes the replicas on a disk.

@@ -1,0 +1,334 @@
+//! Copies of the store, a store that is restored from a backup, and the procedures for both.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use walbroker_client::Client;
+use walbroker_core::page::Record;
+use walbroker_core::{Lsn, NodeId, TimelineId};
+use walbroker_harness::cluster::{FIRST_PAGE_SERVER_ID, NodeName};
+use walbroker_harness::faults::disk::{restore_directory, snapshot_directory};
+use walbroker_remote_store::StoreSettings;
+
+use crate::support::{TestCluster, create_timelines, expect_failure, expect_success, wait_until};
+
+const SEGMENT_BYTES: u64 = 16 << 10;
+const LOG_NODES: [NodeName; 3] = [
+    NodeName::LogNode(NodeId(1)),
+    NodeName::LogNode(NodeId(2)),
+    NodeName::LogNode(NodeId(3)),
+];
+const PAGE_SERVER: NodeName = NodeName::PageServer(NodeId(FIRST_PAGE_SERVER_ID));
+const SEPARATE_STORE_MESSAGE: &str = "Move to another bucket";
+const RESTORED_STORE_MESSAGE: &str = "Recover from a restored bucket";
+
+struct Log {
+    timeline: TimelineId,
+    content: Vec<u8>,
+}
+
+impl Log {
+    async fn create(client: &Client) -> Self {
+        let timeline = create_timelines(client, 1, SEGMENT_BYTES).await[0].id;
+        Self {
+            timeline,
+            content: Vec::new(),
+        }
+    }
+
+    /// Appends records until the log has more than `segment_count` complete segments' bytes.
+    async fn extend_to(&mut self, client: &Client, segment_count: u64) {
+        let start = self.content.len();
+        while self.content.len() as u64 <= segment_count * SEGMENT_BYTES {
+            let data = &rand::random::<[u8; 32]>();
+            Record::Filler { data }
+                .encode_into(&mut self.content)
+                .unwrap();
+        }
+        let writer = client.open_writer(self.timeline).await.unwrap();
+        writer.append(self.content[start..].to_vec()).await.unwrap();
+    }
+
+    /// Waits until every replica has trimmed, or else uploaded, all complete segments.
+    async fn wait_for_segments(&self, client: &Client, is_trimmed: bool) {
+        let lsn = Lsn(self.content.len() as u64 / SEGMENT_BYTES * SEGMENT_BYTES);
+        for node in LOG_NODES.map(|name| name.get_node_id().unwrap()) {
+            wait_until("the segments are stored", async || {
+                let state = client
+                    .get_reader()
+                    .get_replica_state(node, self.timeline)
+                    .await;
+                state.is_ok_and(|state| {
+                    lsn == if is_trimmed {
+                        state.progress.start_lsn
+                    } else {
+                        state.progress.uploaded_lsn
+                    }
+                })
+            })
+            .await;
+        }
+    }
+
+    async fn verify_content(&self, client: &Client, start: u64) {
+        let reader = client.get_reader();
+        let end_lsn = reader.get_commit_lsn(self.timeline).await.unwrap();
+        let content = reader.read_range(self.timeline, Lsn(start)..end_lsn).await;
+        assert!(content.unwrap() == self.content[start as usize..]);
+    }
+}
+
+async fn start_cluster() -> (TestCluster, Client, PathBuf) {
+    let cluster = TestCluster::start(|settings| {
+        settings.store = None;
+        settings
+            .page_server_arguments
+            .push("--checkpoint-interval=200ms".into());
+    })
+    .await;
+    let client = cluster.connect_client().await;
+    let store = cluster.get_store_settings().store.unwrap().into();
+    (cluster, client, store)
+}
+
+/// Copies a directory that nodes may be changing.
+async fn copy_store(cluster: &TestCluster, store: &Path, name: &str) -> PathBuf {
+    let copy = cluster.get_directory().join(name);
+    wait_until("a copy succeeds", async || {
+        _ = std::fs::remove_dir_all(&copy);
+        snapshot_directory(store, &copy).is_ok()
+    })
+    .await;
+    copy
+}
+
+/// Starts the nodes unless they run, and expects each to exit with `message`.
+async fn expect_exits(cluster: &mut TestCluster, names: &[NodeName], message: &str) {
+    for &name in names {
+        let node = cluster.get_node_mut(name);
+        if node.get_pid().is_none() {
+            node.start_process().unwrap();
+        }
+    }
+    for &name in names {
+        let mut log_tail = None;
+        wait_until("the node exits", async || {
+            log_tail = cluster
+                .get_node_mut(name)
+                .check_process()
+                .err()
+                .map(|exit| exit.log_tail);
+            log_tail.is_some()
+        })
+        .await;
+        let log_tail = log_tail.unwrap();
+        assert!(
+            log_tail.lines().last().unwrap().contains(message),
+            "{log_tail}"
+        );
+    }
+}
+
+fn set_store(cluster: &mut TestCluster, names: &[NodeName], store: &Path) {
+    for &name in names {
+        cluster.get_node_mut(name).store = StoreSettings::from_directory(store);
+    }
+}
+
+async fn recover_store(cluster: &TestCluster, name: NodeName) -> String {
+    let mut command = cluster.get_node(name).build_command();
+    command.arg("--recover-store");
+    String::from_utf8(expect_success(command, b"").await).unwrap()
+}
+
+#[tokio::test]
+async fn nodes_on_a_copy_exit_and_the_original_keeps_every_byte() {
+    let (mut cluster, client, store) = start_cluster().await;
+    let mut log = Log::create(&client).await;
+    // Two of three log nodes, of which one has rebooted, and the page server.
+    let names = [LOG_NODES[0], LOG_NODES[1], PAGE_SERVER];
+    log.extend_to(&client, 1).await;
+    log.wait_for_segments(&client, true).await;
+    for name in names {
+        cluster.stop_node(name).await.unwrap();
+    }
+    std::fs::remove_dir_all(&cluster.get_node(names[1]).runtime_directory).unwrap();
+    let copy = copy_store(&cluster, &store, "copy").await;
+    set_store(&mut cluster, &names, &copy);
+    expect_exits(&mut cluster, &names, SEPARATE_STORE_MESSAGE).await;
+
+    set_store(&mut cluster, &names, &store);
+    for name in names {
+        cluster.start_node(name).await.unwrap();
+    }
+    log.extend_to(&client, 3).await;
+    log.wait_for_segments(&client, true).await;
+    log.verify_content(&client, 0).await;
+}
+
+#[tokio::test]
+async fn node_whose_store_is_swapped_for_a_current_copy_exits() {
+    let (mut cluster, client, store) = start_cluster().await;
+    // A store resolves symbolic links when it opens, so the node's own path is a real directory
+    // with a link to each prefix.
+    let links = cluster.get_directory().join("links");
+    let link_prefixes = |target: &Path| {
+        for prefix in ["catalog", "marks", "probes", "segments"] {
+            std::fs::create_dir_all(target.join(prefix)).unwrap();
+            std::os::unix::fs::symlink(target.join(prefix), links.join("next")).unwrap();
+            std::fs::rename(links.join("next"), links.join(prefix)).unwrap();
+        }
+    };
+    std::fs::create_dir(&links).unwrap();
+    link_prefixes(&store);
+    let mut log = Log::create(&client).await;
+    let uploader = NodeName::LogNode(
+        client
+            .find_timeline(log.timeline)
+            .await
+            .unwrap()
+            .first_uploader,
+    );
+    cluster.stop_node(uploader).await.unwrap();
+    set_store(&mut cluster, &[uploader], &links);
+    cluster.start_node(uploader).await.unwrap();
+    log.extend_to(&client, 1).await;
+    log.wait_for_segments(&client, true).await;
+
+    cluster.get_node_mut(uploader).pause_process().unwrap();
+    link_prefixes(&copy_store(&cluster, &store, "copy").await);
+    cluster.get_node_mut(uploader).resume_process().unwrap();
+    log.extend_to(&client, 3).await;
+    wait_until("the node exits", async || {
+        cluster.get_node_mut(uploader).check_process().is_err()
+    })
+    .await;
+    set_store(&mut cluster, &[uploader], &store);
+    cluster.start_node(uploader).await.unwrap();
+    log.wait_for_segments(&client, true).await;
+    log.verify_content(&client, 0).await;
+}
+
+#[tokio::test]
+async fn stopped_cluster_moves_to_a_complete_copy_only() {
+    let (mut cluster, client, store) = start_cluster().await;
+    let mut log = Log::create(&client).await;
+    // No catalog change follows this copy.
+    let outdated = copy_store(&cluster, &store, "outdated").await;
+    log.extend_to(&client, 2).await;
+    log.wait_for_segments(&client, true).await;
+    for name in LOG_NODES {
+        wait_for_next_mark(&store, name).await;
+    }
+    cluster.stop_nodes().await.unwrap();
+    set_store(&mut cluster, &LOG_NODES, &outdated);
+    expect_exits(&mut cluster, &LOG_NODES, RESTORED_STORE_MESSAGE).await;
+
+    let copy = copy_store(&cluster, &store, "copy").await;
+    std::fs::remove_dir_all(&store).unwrap();
+    set_store(
+        &mut cluster,
+        &[&LOG_NODES[..], &[PAGE_SERVER]].concat(),
+        &copy,
+    );
+    cluster.start_nodes().await.unwrap();
+    let settings = walbroker_client::ClientSettings {
+        timeout: crate::support::TIMEOUT,
+        ..walbroker_client::ClientSettings::new(StoreSettings::from_directory(&copy))
+    };
+    let client = Client::connect(&settings).await.unwrap();
+    log.extend_to(&client, 4).await;
+    log.wait_for_segments(&client, true).await;
+    log.verify_content(&client, 0).await;
+}
+
+/// Waits until the node has recorded a mark that it began after the call.
+async fn wait_for_next_mark(store: &Path, name: NodeName) {
+    let directory = store.join(format!("marks/{}", name.get_node_id().unwrap()));
+    let find_last = || {
+        std::fs::read_dir(&directory)
+            .unwrap()
+            .map(|entry| entry.unwrap().file_name())
+            .max()
+    };
+    let last = find_last();
+    wait_until("the node writes a mark", async || find_last() > last).await;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+}
+
+#[tokio::test]
+async fn restored_store_stops_the_nodes_and_is_recovered_from_their_disks() {
+    let (mut cluster, client, store) = start_cluster().await;
+    let (mut trimmed, deleted) = (Log::create(&client).await, Log::create(&client).await);
+    trimmed.extend_to(&client, 1).await;
+    trimmed.wait_for_segments(&client, true).await;
+    let backup = copy_store(&cluster, &store, "backup").await;
+
+    trimmed.extend_to(&client, 3).await;
+    trimmed.wait_for_segments(&client, true).await;
+    // A new claim, which the restored manifest chain does not reach.
+    cluster.stop_node(PAGE_SERVER).await.unwrap();
+    cluster.start_node(PAGE_SERVER).await.unwrap();
+    trimmed.extend_to(&client, 4).await;
+    trimmed.wait_for_segments(&client, true).await;
+    cluster.stop_node(PAGE_SERVER).await.unwrap();
+    let administrator = client.get_catalog_client();
+    administrator
+        .delete_timelines(&[deleted.timeline])
+        .await
+        .unwrap();
+    // Without a checkpoint, the disks keep these uploaded segments.
+    let mut retained = Log::create(&client).await;
+    retained.extend_to(&client, 2).await;
+    retained.wait_for_segments(&client, false).await;
+    drop(client);
+
+    std::fs::rename(&store, cluster.get_directory().join("lost")).unwrap();
+    std::fs::rename(&backup, &store).unwrap();
+    expect_exits(&mut cluster, &LOG_NODES, RESTORED_STORE_MESSAGE).await;
+    cluster.stop_nodes().await.unwrap();
+
+    // A fork that is as long as the lost history is refused too, even without the cache.
+    let fork = copy_store(&cluster, &store, "fork").await;
+    for _ in 0..20 {
+        let arguments = ["timeline", "create", "--store", fork.to_str().unwrap()];
+        cluster.run_command(&arguments).await;
+    }
+    let data_directory = cluster.get_node(LOG_NODES[0]).data_directory.clone();
+    let saved_cache = copy_store(&cluster, &data_directory.join("catalog"), "cache").await;
+    std::fs::remove_dir_all(data_directory.join("catalog")).unwrap();
+    set_store(&mut cluster, &LOG_NODES[..1], &fork);
+    expect_failure(
+        cluster.get_node(LOG_NODES[0]).build_command(),
+        "as this node has applied it",
+    )
+    .await;
+    set_store(&mut cluster, &LOG_NODES[..1], &store);
+    std::fs::create_dir_all(data_directory.join("catalog")).unwrap();
+    restore_directory(&saved_cache, &data_directory.join("catalog")).unwrap();
+
+    for name in LOG_NODES {
+        let report = recover_store(&cluster, name).await;
+        let rows: Vec<_> = (report.lines().skip(3))
+            .map(|line| Vec::from_iter(line.split_whitespace()).join(" "))
+            .collect();
+        assert_eq!(
+            rows,
+            [format!(
+                "{} {SEGMENT_BYTES} {}",
+                trimmed.timeline,
+                4 * SEGMENT_BYTES
+            )],
+            "{report}"
+        );
+    }
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    retained.extend_to(&client, 3).await;
+    retained.wait_for_segments(&client, true).await;
+    retained.verify_content(&client, 0).await;
+    trimmed.verify_content(&client, 4 * SEGMENT_BYTES).await;
+    let timeline = trimmed.timeline.to_string();
+    let read = cluster.build_command(&["timeline", "read", &timeline, "--timeout", "1s"]);
+    expect_failure(read, "does not exist").await;
+}
