@@ -1,4 +1,4 @@
-//! A physical replication connection: framing, authentication and simple queries.
+//! A connection to PostgreSQL: framing, authentication and simple queries.
 //!
 //! `tokio-postgres` has neither the `replication` startup parameter nor the copy-both mode, so this
 //! module uses the message and SCRAM code beneath it.
@@ -111,7 +111,22 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub(crate) async fn open(settings: &PrimarySettings) -> Result<Self, PostgresError> {
+    /// Opens a connection for the commands of physical replication.
+    pub(crate) async fn open_replication(
+        settings: &PrimarySettings,
+    ) -> Result<Self, PostgresError> {
+        Self::open(settings, ("replication", "true")).await
+    }
+
+    /// Opens a connection for SQL.
+    pub(crate) async fn open_session(
+        settings: &PrimarySettings,
+        database: &str,
+    ) -> Result<Self, PostgresError> {
+        Self::open(settings, ("database", database)).await
+    }
+
+    async fn open(settings: &PrimarySettings, mode: (&str, &str)) -> Result<Self, PostgresError> {
         let socket = tokio::time::timeout(SILENCE_TIMEOUT, settings.open_socket()).await;
         let (read_half, write_half) = tokio::io::split(socket.map_err(io::Error::from)??);
         let mut connection = Self {
@@ -127,7 +142,7 @@ impl Connection {
         let parameters = [
             ("user", settings.pg_user.as_str()),
             ("application_name", &settings.pg_application_name),
-            ("replication", "true"),
+            mode,
         ];
         connection
             .writer
@@ -182,6 +197,18 @@ impl Connection {
             Frame::CopyBothResponse => Ok(()),
             Frame::Message(_) => Err(build_protocol_error("CopyBothResponse")),
         }
+    }
+
+    /// Leaves copy-both mode, also after the server has ended it or reported an error.
+    pub(crate) async fn end_copy(&mut self) -> Result<(), PostgresError> {
+        self.writer
+            .send_message(|buffer| {
+                frontend::copy_done(buffer);
+                Ok(())
+            })
+            .await?;
+        while !matches!(self.reader.read_message().await?, Message::ReadyForQuery(_)) {}
+        Ok(())
     }
 
     async fn exchange_scram(&mut self, password: &str) -> Result<(), PostgresError> {

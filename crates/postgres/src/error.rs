@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use walbroker_client::ClientError;
-use walbroker_core::{Lsn, SegmentSizeError, TimelineId};
+use walbroker_core::catalog::MAX_POSTGRES_TIMELINE;
+use walbroker_core::{Lsn, SegmentSizeError, TenantId, TimelineId};
 
 use crate::{WalSource, format_lsn};
 
@@ -18,6 +19,10 @@ pub enum PostgresError {
     Connection(io::Error),
     #[error("PostgreSQL reports: {message} (SQLSTATE {code})")]
     Server { code: String, message: String },
+    #[error("the primary ended replication")]
+    StreamEnded,
+    #[error("no WAL was committed for {0:?}")]
+    Stalled(Duration),
     #[error("unexpected response from PostgreSQL: {0}")]
     Protocol(String),
     #[error("cannot authenticate to PostgreSQL: {0}")]
@@ -37,8 +42,55 @@ pub enum PostgresError {
         timeline: TimelineId,
         actual: WalSource,
     },
-    #[error("the primary's WAL has diverged from the timeline at or before LSN {}", format_lsn(*.0))]
+    #[error("the server's WAL has diverged from the timeline at or before LSN {}", format_lsn(*.0))]
     Diverged(Lsn),
+    #[error("the server has removed its WAL at LSN {}, which the timeline needs; run `walbroker postgres init --independent` on the primary, and take a new base backup", format_lsn(*.0))]
+    WalRemoved(Lsn),
+    #[error(
+        "the server has no replication slot walbroker_{0}, so it is not the primary of that timeline"
+    )]
+    MissingSlot(TimelineId),
+    #[error("WAL file {name} belongs to timeline {timeline}, which is deleted or was never linked")]
+    MissingTimeline { name: String, timeline: TimelineId },
+    #[error("PostgreSQL timeline {0} is above the limit of {MAX_POSTGRES_TIMELINE}")]
+    TimelineNumber(u32),
+    #[error(
+        "the server may have been promoted from any of {candidate_count} timelines, such as {example} of tenant {tenant}: set --predecessor and --tenant, or --independent for a clone"
+    )]
+    AmbiguousPredecessor {
+        candidate_count: usize,
+        example: TimelineId,
+        tenant: TenantId,
+    },
+    #[error("the server was not promoted from timeline {0}")]
+    NotDescendant(TimelineId),
+    #[error(
+        "timeline {0} is not sealed, so its primary can still confirm commits: run `walbroker postgres fence {0}` if this server replaces it, or set --independent for a clone"
+    )]
+    NotSealed(TimelineId),
+    #[error(
+        "timeline {timeline} was succeeded by timeline {newest}: fail over from that one; `walbroker postgres init --branch` abandons its commits"
+    )]
+    Superseded {
+        timeline: TimelineId,
+        newest: TimelineId,
+    },
+    #[error(
+        "the server's PostgreSQL timeline number belongs to timeline {0}, which is deleted, superseded or from another promoted server: recover this server again, or run `walbroker postgres init --independent`"
+    )]
+    NumberInUse(TimelineId),
+    #[error("the server was promoted at LSN {}, but timeline {timeline} has confirmed WAL up to LSN {}: recover a server to the end, or abandon that WAL with `walbroker postgres init --branch`", format_lsn(*switch_lsn), format_lsn(*end_lsn))]
+    EarlyPromotion {
+        timeline: TimelineId,
+        switch_lsn: Lsn,
+        end_lsn: Lsn,
+    },
+    #[error("cannot fail over to this standby: {0}")]
+    UnfitStandby(&'static str),
+    #[error("the timeline is sealed at LSN {}, but the standby's replay stands at LSN {}, so it was not promoted: check its log and restore_command, and repeat the failover", format_lsn(*end_lsn), format_lsn(*replay_lsn))]
+    ReplayStalled { replay_lsn: Lsn, end_lsn: Lsn },
+    #[error("the standby is still in recovery {0:?} after pg_promote: repeat the failover")]
+    PromotionPending(Duration),
     #[error("invalid WAL file name {0:?}")]
     InvalidFileName(String),
     #[error("WAL file {name} precedes the timeline's start at LSN {}: take the base backup after `walbroker postgres init`", format_lsn(*start_lsn))]
@@ -50,10 +102,15 @@ pub enum PostgresError {
 }
 
 impl PostgresError {
+    /// Returns whether the server lacks a WAL segment or history file.
+    pub(crate) fn is_missing_file(&self) -> bool {
+        matches!(self, Self::Server { code, .. } if code == "58P01")
+    }
+
     /// Returns whether a later attempt may succeed without an operator's action.
     pub fn is_transient(&self) -> bool {
         match self {
-            Self::Connection(_) => true,
+            Self::Connection(_) | Self::StreamEnded | Self::Stalled(_) => true,
             // Connection exception, insufficient resources, operator intervention, slot in use.
             Self::Server { code, .. } => ["08", "53", "57", "55006"]
                 .iter()

@@ -3,13 +3,13 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use walbroker_client::{Client, TimelineWriter};
-use walbroker_core::catalog::TimelineSpec;
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::connection::{Connection, MessageReader, MessageWriter};
-use crate::replication::SlotUse;
+use crate::replication::{SlotState, SlotUse};
+use crate::server::Server;
 use crate::{PostgresError, PrimarySettings, format_lsn};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -17,8 +17,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The longest interval between status updates. It must be below `wal_sender_timeout`.
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
-/// How much of the timeline's end each connection receives again, to compare it with the primary's.
-const OVERLAP_BYTES: u64 = 64 << 10;
+/// After this long without a commit, ingestion disconnects until its WAL is committed. A primary
+/// that shuts down waits for every connected standby to confirm all WAL.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Streams the primary's WAL into `timeline`, and confirms only what a quorum has committed.
 ///
@@ -29,39 +30,34 @@ pub async fn ingest_wal(
     primary: PrimarySettings,
     timeline: TimelineId,
 ) -> Result<Infallible, PostgresError> {
-    let spec = client.find_timeline(timeline).await?;
+    client.find_timeline(timeline).await?;
     let mut ingester = Ingester {
         client,
         primary,
-        spec,
+        timeline,
         writer: None,
     };
     loop {
         let Err(error) = ingester.run_connection().await;
-        wait_before_retry(error).await?;
+        if !error.is_transient() {
+            return Err(error);
+        }
+        tracing::warn!(%error, "WAL ingestion is paused");
+        tokio::time::sleep(RETRY_DELAY).await;
     }
-}
-
-async fn wait_before_retry(error: PostgresError) -> Result<(), PostgresError> {
-    if !error.is_transient() {
-        return Err(error);
-    }
-    tracing::warn!(%error, "WAL ingestion is paused");
-    tokio::time::sleep(RETRY_DELAY).await;
-    Ok(())
 }
 
 struct Ingester {
     client: Client,
     primary: PrimarySettings,
-    spec: TimelineSpec,
-    /// Opened once: opening it again would undo a fence.
+    timeline: TimelineId,
+    /// Opened once: opening it again would fence the process that has replaced this one.
     writer: Option<TimelineWriter>,
 }
 
 impl Ingester {
     async fn run_connection(&mut self) -> Result<Infallible, PostgresError> {
-        let timeline = self.spec.id;
+        let timeline = self.timeline;
         if self.writer.is_none() {
             // A trial comes first, so that the wrong primary fences no healthy writer.
             let end_lsn = self.client.get_reader().get_commit_lsn(timeline).await?;
@@ -71,12 +67,15 @@ impl Ingester {
         let writer = self.writer.as_ref().expect("the writer was just opened");
         // An empty append finds the end, whatever became of the previous connection's last append.
         let end_lsn = writer.append(Bytes::new()).await?;
-        let (mut connection, first_data) = self.start_stream(end_lsn, SlotUse::Acquire).await?;
+        let (mut connection, first_data) = self
+            .start_stream(end_lsn, SlotUse::Acquire(timeline))
+            .await?;
         tracing::info!(%timeline, lsn = format_lsn(end_lsn), "streaming WAL");
         tokio::select! {
-            result = append_wal(&mut connection.reader, writer, first_data) => result,
+            biased;
             result = confirm_commits(&mut connection.writer, writer) => result,
-            result = report_stalls(writer) => result,
+            result = append_wal(&mut connection.reader, writer, first_data) => result,
+            result = detect_stall(writer) => result,
         }
     }
 
@@ -87,48 +86,28 @@ impl Ingester {
         end_lsn: Lsn,
         slot_use: SlotUse,
     ) -> Result<(Connection, Bytes), PostgresError> {
-        let timeline = self.spec.id;
-        let mut connection = Connection::open(&self.primary).await?;
-        let (source, flush_lsn) = connection.identify_system().await?;
-        source.check_timeline(timeline)?;
-        if flush_lsn < end_lsn {
-            return Err(PostgresError::Diverged(flush_lsn));
-        }
-        // The slot retains no earlier segment.
-        let segment_lsn = self.spec.segment_size.round_down(end_lsn);
-        let overlap_lsn = segment_lsn.max(Lsn(end_lsn.0.saturating_sub(OVERLAP_BYTES)));
-        let overlap = self
-            .client
-            .get_reader()
-            .read_range(timeline, overlap_lsn..end_lsn)
+        let timeline = self.timeline;
+        let mut server = Server::connect(&self.primary).await?;
+        server.source.check_timeline(timeline)?;
+        // A primary that was restored from a disk snapshot keeps its identity. Its slot is from that
+        // snapshot too, and only confirmations move it, so any divergence lies above `restart_lsn`.
+        let (start_lsn, removable_lsn) = match server.connection.read_slot(timeline).await? {
+            SlotState::Missing => return Err(PostgresError::MissingSlot(timeline)),
+            SlotState::Reserved(restart_lsn) if restart_lsn <= end_lsn => (restart_lsn, end_lsn),
+            // No confirmation from this timeline has moved the slot, so only the WAL is evidence.
+            _ => (Lsn(end_lsn.0.saturating_sub(1)), Lsn(0)),
+        };
+        let first_data = server
+            .verify_wal(
+                &self.client,
+                timeline,
+                start_lsn..end_lsn,
+                removable_lsn,
+                slot_use,
+            )
             .await?;
-        connection
-            .start_replication(timeline, overlap_lsn, slot_use)
-            .await?;
-        let first_data = verify_overlap(&mut connection.reader, overlap_lsn, overlap).await?;
-        Ok((connection, first_data))
+        Ok((server.connection, first_data))
     }
-}
-
-/// Returns the received bytes that follow `expected`. A primary that was restored from a disk
-/// snapshot keeps its identity, and only its bytes show that it has written other WAL since.
-async fn verify_overlap(
-    reader: &mut MessageReader,
-    mut lsn: Lsn,
-    mut expected: Bytes,
-) -> Result<Bytes, PostgresError> {
-    let mut data = Bytes::new();
-    while !expected.is_empty() {
-        data = reader.read_wal(lsn).await?;
-        let byte_count = data.len().min(expected.len());
-        lsn = lsn + byte_count as u64;
-        if data[..byte_count] != expected[..byte_count] {
-            return Err(PostgresError::Diverged(lsn));
-        }
-        data.advance(byte_count);
-        expected.advance(byte_count);
-    }
-    Ok(data)
 }
 
 async fn append_wal(
@@ -137,19 +116,19 @@ async fn append_wal(
     mut data: Bytes,
 ) -> Result<Infallible, PostgresError> {
     loop {
-        match writer.submit_data(data.clone()).await {
-            Ok(end_lsn) => data = reader.read_wal(end_lsn).await?,
-            Err(error) => wait_before_retry(error.into()).await?,
-        }
+        data = reader.read_wal(writer.submit_data(data).await?).await?;
     }
 }
 
-/// Logs why commits stall. The primary's clients then wait, so no append would fail by itself.
-async fn report_stalls(writer: &TimelineWriter) -> Result<Infallible, PostgresError> {
+/// Fails once commits stall. The primary's clients then wait, so no append would fail by itself.
+async fn detect_stall(writer: &TimelineWriter) -> Result<Infallible, PostgresError> {
     loop {
         tokio::time::sleep(STATUS_INTERVAL).await;
-        if let Err(error) = writer.append(Bytes::new()).await {
-            wait_before_retry(error.into()).await?;
+        let commit_lsn = writer.get_commit_lsn();
+        match tokio::time::timeout(STALL_TIMEOUT, writer.append(Bytes::new())).await {
+            Ok(result) => _ = result?,
+            Err(_) if writer.get_commit_lsn() > commit_lsn => {}
+            Err(_) => return Err(PostgresError::Stalled(STALL_TIMEOUT)),
         }
     }
 }

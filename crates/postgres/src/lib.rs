@@ -1,23 +1,30 @@
 //! Stores the write-ahead log of an unmodified PostgreSQL in a timeline, at the same LSNs.
 //!
 //! [`create_timeline`] prepares a primary, [`ingest_wal`] acts as its synchronous standby,
-//! [`read_wal_file`] serves its `restore_command`, and [`report_restart_point`] lets the log nodes
-//! trim what a real standby has checkpointed.
+//! [`read_wal_file`] serves its `restore_command`, [`fail_over`] promotes a real standby, and
+//! [`report_restart_point`] publishes what that standby has checkpointed.
 
 mod connection;
 mod error;
+mod failover;
+mod history;
 mod ingest;
+mod lineage;
 mod names;
+mod promotion;
+mod records;
 mod replication;
 mod restore;
+mod server;
 mod setup;
 mod socket;
 mod standby;
 
 pub use error::PostgresError;
+pub use failover::fail_over;
 pub use ingest::ingest_wal;
 pub use names::{WalFileName, WalSource, format_lsn};
-pub use restore::{check_data_directory, read_wal_file};
-pub use setup::create_timeline;
+pub use restore::read_wal_file;
+pub use setup::{TimelineSettings, create_timeline};
 pub use socket::PrimarySettings;
 pub use standby::report_restart_point;

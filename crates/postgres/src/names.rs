@@ -20,8 +20,9 @@ impl WalSource {
     pub(crate) fn generate_timeline_id(self) -> TimelineId {
         TimelineId {
             high: self.system_id,
-            low: u64::from(self.postgres_timeline) << 32 | u64::from(rand::random::<u32>()),
+            low: rand::random(),
         }
+        .with_postgres_timeline(self.postgres_timeline)
     }
 
     pub(crate) fn check_timeline(self, timeline: TimelineId) -> Result<(), PostgresError> {
@@ -39,7 +40,7 @@ impl From<TimelineId> for WalSource {
     fn from(timeline: TimelineId) -> Self {
         Self {
             system_id: timeline.high,
-            postgres_timeline: (timeline.low >> 32) as u32,
+            postgres_timeline: timeline.get_postgres_timeline(),
         }
     }
 }
@@ -83,14 +84,19 @@ impl WalFileName {
             _ => Err(PostgresError::InvalidFileName(name.to_owned())),
         }
     }
+}
 
-    pub(crate) fn check_timeline(self, timeline: TimelineId) -> Result<(), PostgresError> {
-        WalSource {
-            postgres_timeline: self.postgres_timeline,
-            ..timeline.into()
-        }
-        .check_timeline(timeline)
-    }
+/// Returns the PostgreSQL timeline with which the name of a segment or history file starts.
+pub(crate) fn parse_timeline_number(name: &str) -> Result<u32, PostgresError> {
+    let digits = name.get(..8).filter(|digits| !digits.starts_with('+'));
+    let number = digits.and_then(|digits| u32::from_str_radix(digits, 16).ok());
+    number.ok_or_else(|| PostgresError::InvalidFileName(name.to_owned()))
+}
+
+pub(crate) fn parse_history_name(name: &str) -> Option<u32> {
+    parse_timeline_number(name)
+        .ok()
+        .filter(|_| &name[8..] == ".history")
 }
 
 /// Formats `lsn` as PostgreSQL does, such as `1/6B3F4A8`.

@@ -9,6 +9,7 @@ use postgres_protocol::message::frontend::CopyData;
 use walbroker_core::{Lsn, SegmentSize, TimelineId};
 
 use crate::connection::{Connection, MessageReader, MessageWriter, build_protocol_error};
+use crate::history::History;
 use crate::names::{format_slot_name, parse_lsn};
 use crate::{PostgresError, WalSource, format_lsn};
 
@@ -18,11 +19,21 @@ const POSTGRES_EPOCH: Duration = Duration::from_secs(946_684_800);
 /// The start LSN, the server's end LSN and its clock.
 const WAL_HEADER_BYTES: usize = 24;
 
-/// Whether a stream uses the timeline's slot, which admits one stream at a time.
+/// Whether a stream uses a timeline's slot, which admits one stream at a time.
 #[derive(Clone, Copy)]
 pub(crate) enum SlotUse {
-    Acquire,
+    Acquire(TimelineId),
     Skip,
+}
+
+/// What a timeline's slot retains.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SlotState {
+    Missing,
+    /// As after exceeding `max_slot_wal_keep_size`.
+    Unreserved,
+    /// The slot's `restart_lsn`.
+    Reserved(Lsn),
 }
 
 impl Connection {
@@ -52,6 +63,45 @@ impl Connection {
         byte_count.try_into().map_err(PostgresError::SegmentSize)
     }
 
+    /// Returns the ancestors of the server's timeline `number`.
+    pub(crate) async fn read_history(&mut self, number: u32) -> Result<History, PostgresError> {
+        if number == 1 {
+            return Ok(History::default());
+        }
+        let row = match self.query_row(&format!("TIMELINE_HISTORY {number}")).await {
+            Err(error) if error.is_missing_file() => {
+                // A base backup without WAL omits the file. ReadyForQuery follows the error.
+                self.reader.read_message().await?;
+                return Ok(History::default());
+            }
+            result => result?,
+        };
+        let history = row.get(1).and_then(|content| History::parse(content));
+        history.ok_or_else(|| PostgresError::Protocol(format!("TIMELINE_HISTORY returned {row:?}")))
+    }
+
+    pub(crate) async fn read_slot(
+        &mut self,
+        timeline: TimelineId,
+    ) -> Result<SlotState, PostgresError> {
+        let command = format!("READ_REPLICATION_SLOT {}", format_slot_name(timeline));
+        match &self.query_row(&command).await?[..] {
+            [slot_type, restart_lsn, ..] if !slot_type.is_empty() => {
+                Ok(parse_lsn(restart_lsn).map_or(SlotState::Unreserved, SlotState::Reserved))
+            }
+            _ => Ok(SlotState::Missing),
+        }
+    }
+
+    /// Makes the server keep its WAL from its last checkpoint on, while this connection lasts.
+    pub(crate) async fn create_temporary_slot(&mut self) -> Result<(), PostgresError> {
+        let suffix: u32 = rand::random();
+        let command = format!(
+            "CREATE_REPLICATION_SLOT walbroker_{suffix:08x} TEMPORARY PHYSICAL RESERVE_WAL"
+        );
+        self.query_row(&command).await.map(drop)
+    }
+
     /// Makes the primary keep its WAL from now on, until the timeline has committed it.
     pub(crate) async fn create_slot(&mut self, timeline: TimelineId) -> Result<(), PostgresError> {
         let command = format!(
@@ -62,21 +112,21 @@ impl Connection {
     }
 
     pub(crate) async fn drop_slot(&mut self, timeline: TimelineId) -> Result<(), PostgresError> {
-        let command = format!("DROP_REPLICATION_SLOT {}", format_slot_name(timeline));
+        let command = format!("DROP_REPLICATION_SLOT {} WAIT", format_slot_name(timeline));
         self.query_row(&command).await.map(drop)
     }
 
     pub(crate) async fn start_replication(
         &mut self,
-        timeline: TimelineId,
+        number: u32,
         lsn: Lsn,
         slot_use: SlotUse,
     ) -> Result<(), PostgresError> {
         let slot_clause = match slot_use {
-            SlotUse::Acquire => format!("SLOT {}", format_slot_name(timeline)),
+            SlotUse::Acquire(timeline) => format!("SLOT {}", format_slot_name(timeline)),
             SlotUse::Skip => String::new(),
         };
-        let (lsn, number) = (format_lsn(lsn), WalSource::from(timeline).postgres_timeline);
+        let lsn = format_lsn(lsn);
         self.start_copy(&format!(
             "START_REPLICATION {slot_clause} PHYSICAL {lsn} TIMELINE {number}"
         ))
@@ -89,7 +139,7 @@ impl MessageReader {
     pub(crate) async fn read_wal(&mut self, expected_lsn: Lsn) -> Result<Bytes, PostgresError> {
         loop {
             let Message::CopyData(body) = self.read_message().await? else {
-                return Err(io::Error::other("the primary ended replication").into());
+                return Err(PostgresError::StreamEnded);
             };
             if let Some(data) = parse_wal_message(body.into_bytes(), expected_lsn)? {
                 return Ok(data);

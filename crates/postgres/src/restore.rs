@@ -1,29 +1,58 @@
 //! Serves PostgreSQL's `restore_command`.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use walbroker_client::Client;
-use walbroker_core::TimelineId;
+use walbroker_client::{Client, ClientError};
+use walbroker_core::catalog::{CatalogError, TimelineSpec};
+use walbroker_core::{Lsn, TimelineId};
 use walbroker_remote_store::StoreError;
 
+use crate::lineage::{Entry, Lineage, look_up_timeline};
+use crate::names::{parse_history_name, parse_timeline_number};
 use crate::{PostgresError, WalFileName, WalSource};
 
-/// Returns the WAL file `name`, with zeros after the committed bytes if it is incomplete.
+const LINK_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Returns the segment or history file `name` from the lineage of `timeline`, for the server in
+/// `data_directory`. It waits up to `timeout` for a segment's timeline to be linked.
 ///
-/// PostgreSQL ends recovery at a missing file. So for a segment of this timeline, `None` is
-/// returned only if a quorum shows that none of it was acknowledged. Any other outcome is an error.
+/// PostgreSQL ends recovery at a missing file. So `None` is returned only if the catalog or a quorum
+/// shows that none of the file was acknowledged. Any other outcome is an error.
 pub async fn read_wal_file(
     client: &Client,
     timeline: TimelineId,
     name: &str,
+    data_directory: &Path,
+    timeout: Duration,
 ) -> Result<Option<Bytes>, PostgresError> {
-    let spec = client.find_timeline(timeline).await?;
-    // A timeline holds one PostgreSQL timeline, so there is no later history to follow.
-    if name.ends_with(".history") {
-        return Ok(None);
+    check_data_directory(data_directory, timeline)?;
+    // A deleted timeline still names its lineage.
+    if let Entry::Unknown = look_up_timeline(client, timeline).await? {
+        return Err(ClientError::from(CatalogError::UnknownTimeline(timeline)).into());
     }
+    if let Some(number) = parse_history_name(name) {
+        return read_history_file(client, timeline.with_postgres_timeline(number)).await;
+    }
+    let owner = timeline.with_postgres_timeline(parse_timeline_number(name)?);
+    let start_time = Instant::now();
+    let spec = loop {
+        match look_up_timeline(client, owner).await? {
+            Entry::Live(spec) => break spec,
+            // A standby that streams from a promoted server learns of the promotion first.
+            Entry::Unknown if owner > timeline && start_time.elapsed() < timeout => {
+                tokio::time::sleep(LINK_POLL_INTERVAL).await
+            }
+            _ => {
+                return check_superseded(client, timeline, owner, name)
+                    .await
+                    .map(|()| None);
+            }
+        }
+    };
     let file = WalFileName::parse(name, spec.segment_size)?;
     let range = spec.segment_size.get_range(file.segment);
     if range.start < spec.start_lsn {
@@ -32,47 +61,158 @@ pub async fn read_wal_file(
             start_lsn: spec.start_lsn,
         });
     }
-    // After a miss, PostgreSQL asks for the same segment on each of its ancestor timelines.
-    if file.postgres_timeline < WalSource::from(timeline).postgres_timeline {
+    let prefix = read_segment_prefix(client, &spec, range).await?;
+    if prefix.is_empty() {
         return Ok(None);
     }
-    file.check_timeline(timeline)?;
+    let local_path = data_directory.join("pg_wal").join(name);
+    complete_segment(prefix, spec.segment_size.to_bytes() as usize, &local_path).map(Some)
+}
 
+async fn read_history_file(
+    client: &Client,
+    timeline: TimelineId,
+) -> Result<Option<Bytes>, PostgresError> {
+    // PostgreSQL's search for the latest timeline ends at the first missing file. With this one it
+    // continues, and refuses to recover into the deleted timeline.
+    if let Entry::Deleted = look_up_timeline(client, timeline).await? {
+        return Ok(Some(format!("# timeline {timeline} is deleted\n").into()));
+    }
+    let mut lineage = Lineage::default();
+    lineage.load_ancestors(client, timeline).await?;
+    let content = lineage.build_history(timeline).to_string();
+    Ok((!content.is_empty()).then(|| content.into()))
+}
+
+/// Checks that a later timeline holds the segment `name` of `owner`, which is not live. After a
+/// miss, PostgreSQL asks for the same segment on each ancestor timeline.
+async fn check_superseded(
+    client: &Client,
+    timeline: TimelineId,
+    owner: TimelineId,
+    name: &str,
+) -> Result<(), PostgresError> {
+    let mut lineage = Lineage::default();
+    lineage.load_ancestors(client, timeline).await?;
+    lineage.load_later(client, timeline).await?;
+    for spec in lineage.iter_specs().filter(|spec| spec.id > owner) {
+        let file = WalFileName::parse(name, spec.segment_size)?;
+        // The oldest entry of a history is where its live part begins.
+        let (oldest_number, first_lsn) = (lineage.build_history(spec.id).0.first().copied())
+            .unwrap_or((spec.id.get_postgres_timeline(), spec.start_lsn));
+        if file.postgres_timeline <= oldest_number
+            && spec.segment_size.get_index(first_lsn) <= file.segment
+        {
+            return Ok(());
+        }
+    }
+    Err(PostgresError::MissingTimeline {
+        name: name.to_owned(),
+        timeline: owner,
+    })
+}
+
+/// Returns the longest known prefix of the segment at `range`.
+///
+/// A new timeline lacks the bytes before its switch LSN until they are ingested. A sealed one lacks
+/// what a standby received beyond the quorum before its promotion. Their relatives supply both.
+async fn read_segment_prefix(
+    client: &Client,
+    spec: &TimelineSpec,
+    range: Range<Lsn>,
+) -> Result<Bytes, PostgresError> {
+    let mut prefix = read_committed(client, spec, range.clone()).await?;
+    if range.start + prefix.len() as u64 == range.end {
+        return Ok(prefix);
+    }
+    let mut lineage = Lineage::default();
+    lineage.load_ancestors(client, spec.id).await?;
+    lineage.load_later(client, spec.id).await?;
+    for relative in lineage
+        .iter_specs()
+        .filter(|relative| relative.start_lsn <= range.start)
+    {
+        let end_lsn = lineage
+            .find_shared_lsn(spec.id, relative.id)
+            .unwrap_or_default()
+            .min(range.end);
+        if end_lsn > range.start + prefix.len() as u64 {
+            let data = read_committed(client, relative, range.start..end_lsn).await?;
+            prefix = std::cmp::max_by_key(prefix, data, Bytes::len);
+        }
+    }
+    Ok(prefix)
+}
+
+/// Returns the committed prefix of `range`, which lies in one segment.
+async fn read_committed(
+    client: &Client,
+    spec: &TimelineSpec,
+    range: Range<Lsn>,
+) -> Result<Bytes, PostgresError> {
     let store = client.get_catalog_client().get_store();
     match store
-        .read_segment_range(timeline, spec.segment_size, range.clone())
+        .read_segment_range(spec.id, spec.segment_size, range.clone())
         .await
     {
-        Ok(segment) => return Ok(Some(segment)),
+        Ok(data) => return Ok(data),
         Err(StoreError::NotFound { .. }) => {}
-        Err(error) => tracing::warn!(%error, name, "reading the WAL file from the replicas"),
+        Err(error) => tracing::warn!(%error, "reading the WAL file from the replicas"),
     }
-    let commit_lsn = client.get_reader().get_commit_lsn(timeline).await?;
-    if commit_lsn <= range.start {
-        return Ok(None);
+    let reader = client.get_reader();
+    let end_lsn = reader
+        .get_commit_lsn(spec.id)
+        .await?
+        .clamp(range.start, range.end);
+    Ok(reader.read_range(spec.id, range.start..end_lsn).await?)
+}
+
+/// Extends `prefix` to a whole segment. PostgreSQL replaces its own file at `local_path` with the
+/// result, and may have replayed more of it than a quorum holds, so that file is kept if it has the
+/// same prefix.
+fn complete_segment(
+    prefix: Bytes,
+    segment_bytes: usize,
+    local_path: &Path,
+) -> Result<Bytes, PostgresError> {
+    if prefix.len() == segment_bytes {
+        return Ok(prefix);
     }
-    let committed = range.start..range.end.min(commit_lsn);
-    let mut segment = Vec::from(client.get_reader().read_range(timeline, committed).await?);
-    segment.resize(spec.segment_size.to_bytes() as usize, 0);
-    Ok(Some(segment.into()))
+    let local = read_optional_file(local_path)?.unwrap_or_default();
+    let mut segment = if local.starts_with(&prefix) {
+        local
+    } else {
+        prefix.into()
+    };
+    segment.resize(segment_bytes, 0);
+    Ok(segment.into())
 }
 
 /// Fails if `directory` is the data directory of another database system than that of `timeline`.
 /// PostgreSQL would take that timeline's files for the end of its own log.
-pub fn check_data_directory(directory: &Path, timeline: TimelineId) -> Result<(), PostgresError> {
+fn check_data_directory(directory: &Path, timeline: TimelineId) -> Result<(), PostgresError> {
     let path = directory.join("global/pg_control");
-    let read_system_id = || {
-        let content = std::fs::read(&path)?;
-        let first_field = content.first_chunk().ok_or(io::ErrorKind::UnexpectedEof)?;
-        io::Result::Ok(u64::from_ne_bytes(*first_field))
+    let Some(content) = read_optional_file(&path)? else {
+        return Ok(());
     };
-    match read_system_id() {
-        Ok(system_id) => WalSource {
-            system_id,
-            ..timeline.into()
-        }
-        .check_timeline(timeline),
-        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
-        Err(cause) => Err(PostgresError::ReadFile { path, cause }),
+    let cause = io::ErrorKind::UnexpectedEof.into();
+    let first_field = content
+        .first_chunk()
+        .ok_or(PostgresError::ReadFile { path, cause })?;
+    WalSource {
+        system_id: u64::from_ne_bytes(*first_field),
+        ..timeline.into()
+    }
+    .check_timeline(timeline)
+}
+
+fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>, PostgresError> {
+    match std::fs::read(path) {
+        Ok(content) => Ok(Some(content)),
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(cause) => Err(PostgresError::ReadFile {
+            path: path.to_owned(),
+            cause,
+        }),
     }
 }

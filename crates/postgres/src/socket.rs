@@ -1,17 +1,18 @@
 //! Opens the byte stream to a primary: a Unix socket, TCP or TLS.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::pin::Pin;
 
 use bytes::BytesMut;
+use openssl::error::ErrorStack;
+use openssl::ssl::{Ssl, SslConnector, SslMethod, SslVersion};
+use openssl::x509::store::X509StoreBuilder;
+use openssl::x509::verify::X509VerifyFlags;
+use openssl::x509::{X509, X509VerifyResult};
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
-use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::crypto::aws_lc_rs;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+use tokio_openssl::SslStream;
 
 use crate::PostgresError;
 
@@ -22,10 +23,10 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 /// How to reach a primary. No field holds the password, so that `ps` and logs cannot show it.
 #[derive(Clone, Debug, clap::Args)]
 pub struct PrimarySettings {
-    /// Host name or IP address of the primary, or the absolute path of its socket directory
+    /// Host name or IP address of the server, or the absolute path of its socket directory
     #[arg(long, value_name = "HOST", default_value = "127.0.0.1")]
     pub pg_host: String,
-    /// Port of the primary
+    /// Port of the server
     #[arg(long, value_name = "PORT", default_value_t = 5432)]
     pub pg_port: u16,
     /// Role with the REPLICATION attribute
@@ -37,7 +38,7 @@ pub struct PrimarySettings {
     /// Requires TLS, and a certificate for the host from an authority in this PEM file
     #[arg(long, value_name = "FILE")]
     pub pg_root_certificate: Option<PathBuf>,
-    /// Allows an unencrypted connection to a primary beyond loopback
+    /// Allows an unencrypted connection to a server beyond loopback
     #[arg(long)]
     pub pg_allow_plaintext: bool,
     /// The name that synchronous_standby_names refers to
@@ -90,35 +91,37 @@ async fn start_tls(
     host: &str,
     authorities: &str,
 ) -> Result<Box<dyn Socket>, PostgresError> {
-    let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_slice_iter(authorities.as_bytes()) {
-        roots
-            .add(certificate.map_err(build_tls_error)?)
-            .map_err(build_tls_error)?;
-    }
-    let config = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
-        .with_safe_default_protocol_versions()
-        .map_err(build_tls_error)?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    let server_name = ServerName::try_from(host.to_owned()).map_err(build_tls_error)?;
-
+    let session = configure_tls(host, authorities).map_err(build_tls_error)?;
     let mut request = BytesMut::new();
     frontend::ssl_request(&mut request);
     stream.write_all(&request).await?;
     if stream.read_u8().await? != b'S' {
         return Err(build_tls_error("the server does not accept TLS"));
     }
-    match TlsConnector::from(Arc::new(config))
-        .connect(server_name, stream)
-        .await
-    {
-        Ok(stream) => Ok(Box::new(stream)),
-        Err(error) if error.kind() == std::io::ErrorKind::InvalidData => {
-            Err(build_tls_error(error))
-        }
-        Err(error) => Err(error.into()),
+    let mut stream = SslStream::new(session, stream).map_err(build_tls_error)?;
+    let Err(error) = Pin::new(&mut stream).connect().await else {
+        return Ok(Box::new(stream));
+    };
+    Err(match (stream.ssl().verify_result(), error.ssl_error()) {
+        (X509VerifyResult::OK, None) => std::io::Error::other(error).into(),
+        (X509VerifyResult::OK, Some(cause)) => build_tls_error(cause),
+        (cause, _) => build_tls_error(format!("invalid peer certificate: {cause}")),
+    })
+}
+
+/// Uses OpenSSL, as libpq does. PostgreSQL's manual creates certificates that rustls rejects: they
+/// name the host only in the common name, and are of version 1 or are their own authority.
+fn configure_tls(host: &str, authorities: &str) -> Result<Ssl, ErrorStack> {
+    let mut roots = X509StoreBuilder::new()?;
+    roots.set_flags(X509VerifyFlags::PARTIAL_CHAIN)?;
+    for certificate in X509::stack_from_pem(authorities.as_bytes())? {
+        roots.add_cert(certificate)?;
     }
+    let mut connector = SslConnector::builder(SslMethod::tls_client())?;
+    connector.set_min_proto_version(Some(SslVersion::TLS1_2))?;
+    // This replaces the system's authorities.
+    connector.set_cert_store(roots.build());
+    connector.build().configure()?.into_ssl(host)
 }
 
 fn build_tls_error(cause: impl ToString) -> PostgresError {

@@ -9,10 +9,11 @@ use walbroker_core::catalog::ConsumerSpec;
 use walbroker_core::progress::{Incarnation, NodeRole, Progress};
 use walbroker_core::{Lsn, TimelineId};
 
+use crate::names::parse_timeline_number;
 use crate::{PostgresError, WalFileName};
 
-/// Reports the start of `restart_file` as the timeline's `page_durable_lsn`, and returns it once a
-/// quorum of replicas has received it.
+/// Reports the start of `restart_file` as the `page_durable_lsn` of its timeline in the lineage of
+/// `timeline`, and returns it once a quorum of replicas has received it.
 ///
 /// `restart_file` is the `%r` of `archive_cleanup_command`: the first WAL file that the standby
 /// needs after a crash.
@@ -23,12 +24,12 @@ pub async fn report_restart_point(
     restart_file: &str,
     timeout: Duration,
 ) -> Result<Lsn, PostgresError> {
+    let timeline = timeline.with_postgres_timeline(parse_timeline_number(restart_file)?);
     let spec = client.find_timeline(timeline).await?;
     let ConsumerSpec::External(node) = spec.consumer else {
         return Err(PostgresError::NotExternal(timeline));
     };
     let file = WalFileName::parse(restart_file, spec.segment_size)?;
-    file.check_timeline(timeline)?;
     let lsn = spec.segment_size.get_range(file.segment).start;
 
     let participant = Participant {

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use backon::{ConstantBuilder, Retryable};
 use walbroker_client::{Client, ClientError, ClientSettings};
-use walbroker_core::{NodeId, TenantId, TimelineId};
-use walbroker_postgres::{PrimarySettings, format_lsn};
+use walbroker_core::TimelineId;
+use walbroker_postgres::{PrimarySettings, TimelineSettings, format_lsn};
 use walbroker_service::{LogFormat, initialize_logging, listen_for_shutdown};
 
 use crate::brokers::BrokerAddresses;
@@ -23,6 +23,8 @@ const CONNECT_RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Create a timeline and a replication slot for a primary, and print the timeline's id
+    ///
+    /// The timeline of a promoted server is linked to its predecessor, which must be fenced.
     Init(InitArguments),
     /// Act as the primary's synchronous standby, and write its WAL into the timeline
     Ingest(IngestArguments),
@@ -33,18 +35,16 @@ pub(crate) enum Command {
     RestoreWal(RestoreArguments),
     /// Report a standby's restart point as durable, as archive_cleanup_command
     ReportDurable(ReportArguments),
-    /// Stop a running ingest from confirming further commits, and print the end of the log
+    /// Seal a timeline permanently, so that its primary confirms no further commit, and print its end
     Fence(FenceArguments),
+    /// Seal a timeline, promote a standby once it has replayed all of it, and print the new timeline's id
+    Failover(FailoverArguments),
 }
 
 #[derive(clap::Args)]
 pub(crate) struct InitArguments {
-    /// Node id under which the standby reports; no log node or page server may have it
-    #[arg(long, value_name = "ID")]
-    consumer: NodeId,
-    /// Owner of the timeline
-    #[arg(long, value_name = "ID", default_value = "0")]
-    tenant: TenantId,
+    #[command(flatten)]
+    timeline: TimelineSettings,
     #[command(flatten)]
     primary: PrimarySettings,
     #[command(flatten)]
@@ -100,16 +100,41 @@ pub(crate) struct FenceArguments {
     output: OutputArguments,
 }
 
+#[derive(clap::Args)]
+pub(crate) struct FailoverArguments {
+    /// The timeline of the primary to replace
+    timeline: TimelineId,
+    #[command(flatten)]
+    standby: PrimarySettings,
+    /// Database in which the role calls pg_promote
+    #[arg(long, value_name = "NAME", default_value = "postgres")]
+    pg_database: String,
+    #[command(flatten)]
+    client: ClientSettings,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("the log has no file {0}")]
 struct MissingFile(String);
 
-/// Returns the exit code for `error` if this process is `restore-wal`. It inspects the raw
+/// Returns whether PostgreSQL runs this process as its `restore_command`. It inspects the raw
 /// arguments, because a usage error must not look like the end of the log either.
-pub(crate) fn find_restore_exit_code(error: &anyhow::Error) -> Option<ExitCode> {
+fn is_restore_command() -> bool {
+    // `%p` identifies the caller even if the subcommand is misspelled.
+    let has_output_path = std::env::args_os().any(|argument| {
+        let path = Path::new(&argument);
+        path.ends_with("pg_wal/RECOVERYXLOG") || path.ends_with("pg_wal/RECOVERYHISTORY")
+    });
     let has_argument = |expected| std::env::args_os().any(|argument| argument == expected);
-    let is_fatal = has_argument("restore-wal") && !error.is::<MissingFile>();
-    is_fatal.then_some(FATAL_RESTORE_CODE.into())
+    let asks_for_help = ["help", "--help", "-h"].into_iter().any(has_argument);
+    has_output_path || (has_argument("restore-wal") && !asks_for_help)
+}
+
+/// Returns the exit code for `error` if this process is a `restore_command`.
+pub(crate) fn find_restore_exit_code(error: &anyhow::Error) -> Option<ExitCode> {
+    (is_restore_command() && !error.is::<MissingFile>()).then_some(FATAL_RESTORE_CODE.into())
 }
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
@@ -122,24 +147,40 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::RestoreWal(arguments) => run_client(restore_wal(arguments)),
         Command::ReportDurable(arguments) => run_client(report_durable(arguments)),
         Command::Fence(arguments) => run_client(fence_timeline(arguments)),
+        Command::Failover(arguments) => run_client(fail_over(arguments)),
     }
 }
 
 async fn create_timeline(arguments: InitArguments) -> anyhow::Result<()> {
     let InitArguments {
-        consumer,
-        tenant,
+        timeline,
         primary,
         client,
         output,
     } = arguments;
     let client = Client::connect(&client).await?;
-    let spec = walbroker_postgres::create_timeline(&client, &primary, tenant, consumer).await?;
+    let spec = walbroker_postgres::create_timeline(&client, &primary, &timeline).await?;
     output.print_value(&spec, |spec| spec.id.to_string())
 }
 
+async fn fail_over(arguments: FailoverArguments) -> anyhow::Result<()> {
+    let FailoverArguments {
+        timeline,
+        standby,
+        pg_database,
+        client: settings,
+        output,
+    } = arguments;
+    let client = Client::connect(&settings).await?;
+    let result =
+        walbroker_postgres::fail_over(&client, &standby, &pg_database, timeline, settings.timeout)
+            .await;
+    client.close().await;
+    output.print_value(&result?, |spec| spec.id.to_string())
+}
+
 async fn ingest_wal(arguments: IngestArguments) -> anyhow::Result<()> {
-    let client = connect_with_retries(&arguments.client, arguments.timeline).await?;
+    let client = connect_with_retries(&arguments.client, Some(arguments.timeline)).await?;
     // The main future runs only after all ready tasks. As a task, ingestion confirms a commit to the
     // primary before the writer's task announces it to three log nodes.
     let ingestion = tokio::spawn(walbroker_postgres::ingest_wal(
@@ -158,12 +199,25 @@ async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
         timeline,
         file_name,
         output_path,
-        client,
+        client: settings,
     } = arguments;
+    // An unwinding panic would exit with 101, which PostgreSQL takes for a missing file.
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        std::process::exit(FATAL_RESTORE_CODE.into());
+    }));
+    let client = connect_with_retries(&settings, None).await?;
     // PostgreSQL runs the command in its data directory.
-    walbroker_postgres::check_data_directory(Path::new("."), timeline)?;
-    let client = connect_with_retries(&client, timeline).await?;
-    let content = walbroker_postgres::read_wal_file(&client, timeline, &file_name).await?;
+    let data_directory = Path::new(".");
+    let content = walbroker_postgres::read_wal_file(
+        &client,
+        timeline,
+        &file_name,
+        data_directory,
+        settings.timeout,
+    )
+    .await?;
     std::fs::write(&output_path, content.ok_or(MissingFile(file_name))?)
         .with_context(|| format!("cannot write {}", output_path.display()))
 }
@@ -175,7 +229,7 @@ async fn report_durable(arguments: ReportArguments) -> anyhow::Result<()> {
         brokers: BrokerAddresses { brokers },
         client: settings,
     } = arguments;
-    let client = connect_with_retries(&settings, timeline).await?;
+    let client = connect_with_retries(&settings, None).await?;
     walbroker_postgres::report_restart_point(
         &client,
         &brokers,
@@ -188,11 +242,16 @@ async fn report_durable(arguments: ReportArguments) -> anyhow::Result<()> {
 }
 
 async fn fence_timeline(arguments: FenceArguments) -> anyhow::Result<()> {
-    let client = connect_with_retries(&arguments.client, arguments.timeline).await?;
-    let end_lsn = client
-        .open_writer(arguments.timeline)
-        .await?
-        .get_commit_lsn();
+    let client = connect_with_retries(&arguments.client, Some(arguments.timeline)).await?;
+    anyhow::ensure!(
+        client
+            .find_timeline(arguments.timeline)
+            .await?
+            .is_postgres(),
+        "timeline {} was not created by `walbroker postgres init`, and a fence is permanent",
+        arguments.timeline
+    );
+    let end_lsn = client.seal_timeline(arguments.timeline).await?;
     client.close().await;
     let summary = serde_json::json!({ "end_lsn": end_lsn });
     arguments
@@ -201,12 +260,17 @@ async fn fence_timeline(arguments: FenceArguments) -> anyhow::Result<()> {
 }
 
 /// Extends `--timeout` to an outage of the object store, which would otherwise stop a standby.
+/// Without `only_timeline`, the client reaches every timeline of a lineage.
 async fn connect_with_retries(
     settings: &ClientSettings,
-    timeline: TimelineId,
+    only_timeline: Option<TimelineId>,
 ) -> Result<Client, ClientError> {
     let start_time = Instant::now();
-    (|| Client::connect_to_timeline(settings, timeline))
+    let connect_client = async || match only_timeline {
+        Some(timeline) => Client::connect_to_timeline(settings, timeline).await,
+        None => Client::connect(settings).await,
+    };
+    (|| connect_client())
         .retry(
             ConstantBuilder::new()
                 .with_delay(CONNECT_RETRY_DELAY)

@@ -1,0 +1,100 @@
+//! The timelines that promotions have linked, as far as a client can look them up by id.
+
+use std::collections::BTreeMap;
+use std::iter::successors;
+
+use walbroker_client::{Client, ClientError};
+use walbroker_core::catalog::{CatalogError, TimelineLink, TimelineSpec};
+use walbroker_core::{Lsn, TimelineId};
+
+use crate::history::History;
+
+/// What the catalog knows of an id.
+pub(crate) enum Entry {
+    Live(TimelineSpec),
+    Deleted,
+    Unknown,
+}
+
+pub(crate) async fn look_up_timeline(
+    client: &Client,
+    timeline: TimelineId,
+) -> Result<Entry, ClientError> {
+    match client.find_timeline(timeline).await {
+        Ok(spec) => Ok(Entry::Live(spec)),
+        Err(ClientError::Catalog(CatalogError::DeletedTimeline(_))) => Ok(Entry::Deleted),
+        Err(ClientError::Catalog(CatalogError::UnknownTimeline(_))) => Ok(Entry::Unknown),
+        Err(error) => Err(error),
+    }
+}
+
+/// Live timelines of one lineage, each with its link.
+#[derive(Default)]
+pub(crate) struct Lineage(BTreeMap<TimelineId, (TimelineSpec, Option<TimelineLink>)>);
+
+impl Lineage {
+    /// Adds `timeline` and its ancestors, up to the first that is not live.
+    pub(crate) async fn load_ancestors(
+        &mut self,
+        client: &Client,
+        timeline: TimelineId,
+    ) -> Result<(), ClientError> {
+        let mut next = Some(timeline);
+        while let Some(timeline) = next.filter(|timeline| !self.0.contains_key(timeline))
+            && let Entry::Live(spec) = look_up_timeline(client, timeline).await?
+        {
+            next = self.add_member(client, spec).map(|link| link.predecessor);
+        }
+        Ok(())
+    }
+
+    /// Adds every live timeline after `timeline`. A lineage has no unknown number between two others.
+    pub(crate) async fn load_later(
+        &mut self,
+        client: &Client,
+        timeline: TimelineId,
+    ) -> Result<(), ClientError> {
+        for number in (timeline.get_postgres_timeline()..u32::MAX).map(|number| number + 1) {
+            match look_up_timeline(client, timeline.with_postgres_timeline(number)).await? {
+                Entry::Live(spec) => _ = self.add_member(client, spec),
+                Entry::Deleted => {}
+                Entry::Unknown => break,
+            }
+        }
+        Ok(())
+    }
+
+    fn add_member(&mut self, client: &Client, spec: TimelineSpec) -> Option<TimelineLink> {
+        let link = client.get_catalog_client().get_catalog().get_link(spec.id);
+        self.0.insert(spec.id, (spec, link));
+        link
+    }
+
+    /// Iterates in the order of PostgreSQL's timeline numbers.
+    pub(crate) fn iter_specs(&self) -> impl DoubleEndedIterator<Item = &TimelineSpec> {
+        self.0.values().map(|member| &member.0)
+    }
+
+    /// Iterates from the link of `timeline` to the oldest.
+    fn iter_links(&self, timeline: TimelineId) -> impl Iterator<Item = TimelineLink> {
+        let find_link = |timeline| self.0.get(&timeline)?.1;
+        successors(find_link(timeline), move |link| find_link(link.predecessor))
+    }
+
+    pub(crate) fn build_history(&self, timeline: TimelineId) -> History {
+        let build_entry =
+            |link: TimelineLink| (link.predecessor.get_postgres_timeline(), link.switch_lsn);
+        let mut entries = Vec::from_iter(self.iter_links(timeline).map(build_entry));
+        entries.reverse();
+        History(entries)
+    }
+
+    /// Returns the LSN below which two timelines have the same WAL, if one descends from the other.
+    pub(crate) fn find_shared_lsn(&self, first: TimelineId, second: TimelineId) -> Option<Lsn> {
+        let mut shared_lsn = Lsn(u64::MAX);
+        self.iter_links(first.max(second)).find_map(|link| {
+            shared_lsn = shared_lsn.min(link.switch_lsn);
+            (link.predecessor == first.min(second)).then_some(shared_lsn)
+        })
+    }
+}
