@@ -15,7 +15,7 @@ use procfs::process::Process;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use walbroker_core::storage::WriteOperation;
-use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
+use walbroker_core::{Lsn, NodeId, TimelineId};
 use walbroker_log_store::{
     FileSystem, LogReader, LogStore, LogStoreSettings, OsFileSystem, Verification,
 };
@@ -198,7 +198,7 @@ fn open_store(arguments: &Arguments, directory: &Path, node: NodeId) -> Result<L
         file_system: Arc::new(OsFileSystem),
     })?;
     if recovery.verification != Verification::Verified {
-        store.begin_generation(Generation(1), Vec::new())?;
+        store.begin_generation(store.get_incarnation().generation.next(), Vec::new())?;
     }
     Ok(store)
 }
@@ -273,5 +273,11 @@ fn main() -> Result<()> {
         workloads[0].verify_reads(&store.create_reader())? >> 20
     );
     println!("read_ms {}", start_time.elapsed().as_millis());
+
+    drop(store);
+    std::fs::remove_dir_all(directory.join("runtime"))?;
+    let start_time = Instant::now();
+    let _store = open_store(arguments, directory, NodeId(0))?;
+    println!("reboot_ms {}", start_time.elapsed().as_millis());
     Ok(())
 }

@@ -5,18 +5,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
 
-use crate::StoreError;
 use crate::block::{BLOCK_SIZE, FileId, PAYLOAD_SIZE};
 use crate::index::{Index, Relocation, Selection};
 use crate::manifest::{Boot, MANIFEST_NAME, append_manifest, encode_envelope};
 use crate::policy::{Activity, MergePlan, plan_merge, plan_reclamation};
-use crate::run_writer::{RunTarget, write_run};
+use crate::run_writer::{RunTarget, write_replacements, write_run};
 use crate::scrubber::Scrubber;
 use crate::shared::Shared;
 use crate::timeline::Location;
+use crate::{DamagedRange, StoreError};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The time without a batch after which the store is [`Activity::Idle`].
@@ -63,8 +64,10 @@ impl Compactor {
 
     /// Does a bounded amount of the work that is due. Returns false if there was none.
     pub(crate) fn run_step(&mut self, activity: Activity) -> Result<bool, StoreError> {
-        self.execute_due_work(activity)
-            .inspect_err(|error| self.shared.record_failure(error))
+        match self.execute_due_work(activity) {
+            Err(error) if self.shared.state.lock().defer_corruption(&error) => Ok(true),
+            result => result.inspect_err(|error| self.shared.record_failure(error)),
+        }
     }
 
     fn execute_due_work(&mut self, activity: Activity) -> Result<bool, StoreError> {
@@ -76,6 +79,15 @@ impl Compactor {
         limits.pressure_bytes = limits.pressure_bytes.min(space_bytes / 3);
         let state = self.shared.state.lock();
         state.check_failure()?;
+        if state.is_awaiting_repair() {
+            // A checkpoint without inputs reads no file.
+            let is_due = state.get_backlog_percent(&self.shared.limits) >= 100;
+            drop(state);
+            return match is_due {
+                true => self.write_checkpoint(&FxHashSet::default()).map(|()| true),
+                false => Ok(false),
+            };
+        }
         let reclamation = plan_reclamation(&state.index, &limits, activity);
         let is_due = reclamation.is_due || state.get_backlog_percent(&self.shared.limits) >= 100;
         let extent_count: u64 = state
@@ -156,6 +168,18 @@ impl Compactor {
         self.release_files(obsolete_files)
     }
 
+    /// Points the index at a new run with these bytes. The next checkpoint makes that durable.
+    pub(crate) fn store_replacements(
+        &self,
+        replacements: impl Iterator<Item = (DamagedRange, Bytes)>,
+    ) -> Result<(), StoreError> {
+        self.shared.state.lock().index.begin_relocation();
+        let run = self.allocate_run();
+        let relocation = write_replacements(&self.shared, replacements, run, &self.next_number)?;
+        self.shared.state.lock().index.apply_relocation(&relocation);
+        Ok(())
+    }
+
     fn take_snapshot(&self) -> Index {
         let index = &mut self.shared.state.lock().index;
         index.buffer.seal_chunk();
@@ -217,7 +241,7 @@ impl Compactor {
         self.next_number.replace(self.next_number.get() + 1)
     }
 
-    /// Leaves no output file behind if the disk is full.
+    /// Leaves no output file behind if the disk is full or an input is corrupt.
     fn copy_extents(
         &self,
         selections: &[Selection],
@@ -231,7 +255,7 @@ impl Compactor {
             is_paced: self.is_paced,
         };
         let result = write_run(&self.shared, selections, target, &self.next_number);
-        if let Err(StoreError::DiskFull { .. }) = result {
+        if let Err(StoreError::DiskFull { .. } | StoreError::Corrupt(_)) = result {
             let directory = &self.shared.directory;
             let mut outputs = directory
                 .list_files()
@@ -244,9 +268,12 @@ impl Compactor {
 }
 
 /// The body of the background thread. It returns when the store closes or fails.
-pub(crate) fn run_compaction(shared: &Shared, compactor: &Mutex<Compactor>) {
+pub(crate) fn run_compaction(
+    shared: &Shared,
+    compactor: &Mutex<Compactor>,
+    mut scrubber: Scrubber,
+) {
     let (mut sequence, mut batch_time) = (0, Instant::now());
-    let mut scrubber = Scrubber::new();
     while !shared.is_closing.load(Relaxed) {
         let current_sequence = shared.state.lock().index.cursor.sequence;
         if current_sequence != sequence {
@@ -273,6 +300,7 @@ pub(crate) fn run_compaction(shared: &Shared, compactor: &Mutex<Compactor>) {
             Err(error @ StoreError::DiskFull { .. }) => {
                 tracing::warn!(%error, "compaction will be retried")
             }
+            Err(StoreError::Corrupt(_)) if shared.state.lock().check_failure().is_ok() => {}
             Err(error) => return tracing::error!(%error, "compaction stopped"),
         }
         std::thread::park_timeout(POLL_INTERVAL);

@@ -19,6 +19,8 @@ use crate::{Identity, LogStoreSettings, StoreError};
 
 const MAGIC_AND_VERSION: u64 = u64::from_le_bytes(*b"WALBMRK2");
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+/// In an invalid marker: the next open must verify every block.
+const DAMAGE_GENERATION: u64 = u64::MAX;
 const CHECKSUM_BIT_COUNT: u32 = 16;
 
 #[repr(C)]
@@ -137,6 +139,16 @@ impl Marker {
     /// Makes the marker invalid until [`Self::set_generation`].
     pub(crate) fn clear_generation(&mut self) {
         self.get_fields().checksum.store(0, SeqCst);
+    }
+
+    /// Like [`Self::clear_generation`], and makes [`Self::has_damage`] true for as long.
+    pub(crate) fn record_damage(&mut self) {
+        self.clear_generation();
+        (self.get_fields().generation).store(DAMAGE_GENERATION, SeqCst);
+    }
+
+    pub(crate) fn has_damage(&self) -> bool {
+        self.get_fields().generation.load(SeqCst) == DAMAGE_GENERATION
     }
 
     pub(crate) fn set_sequence(&mut self, sequence: u64) {

@@ -10,6 +10,7 @@ use crate::directory::{Directory, ReadRequest, ReadWindow};
 use crate::frame::{FrameHeader, decode_operations};
 use crate::index::{Index, LogCursor};
 use crate::manifest::{Boot, IDENTITY_NAME, MANIFEST_NAME, decode_manifest, read_envelope};
+use crate::marker::Marker;
 use crate::timeline::Location;
 use crate::{Corruption, Identity, OpenMode, StoreError};
 
@@ -27,7 +28,7 @@ pub struct Recovery {
 pub enum Verification {
     /// The state is exactly that after the last confirmed batch.
     Verified,
-    /// The state is that after some batch, or empty, except that a timeline ends before its first
+    /// The state is that after some batch, or empty, except that a timeline may end before a
     /// corrupt byte. If the disk is intact and not an old copy, it includes every confirmed batch.
     Unverified(UnverifiedReason),
 }
@@ -50,11 +51,11 @@ pub enum UnverifiedReason {
     Corrupt(Corruption),
 }
 
-/// Reads the directory without changing it. `marker` is the marker's generation and sequence.
+/// Reads the directory without changing it.
 pub(crate) fn recover_index(
     directory: &Directory,
     identity: Identity,
-    marker: Option<(Generation, u64)>,
+    marker: &Marker,
 ) -> Result<(Boot, Index, Verification), StoreError> {
     let mut reason = None;
     read_body(directory, IDENTITY_NAME, identity, &mut reason)?;
@@ -79,9 +80,13 @@ pub(crate) fn recover_index(
     let disk = boot.incarnation.generation;
     let marker_sequence = match (
         reason.or_else(|| find_truncated_file(directory, &index)),
-        marker,
+        marker.get_position(),
     ) {
         (Some(reason), _) => Err(reason),
+        (None, None) if marker.has_damage() => Err(UnverifiedReason::Corrupt(Corruption {
+            path: directory.path.clone(),
+            cause: "damage was found since its last generation began".into(),
+        })),
         (None, None) => Err(UnverifiedReason::MissingMarker),
         (None, Some((marker, _))) if marker != disk => {
             Err(UnverifiedReason::GenerationMismatch { disk, marker })
@@ -108,7 +113,11 @@ pub(crate) fn recover_index(
             reason
         }
     };
-    scanner.truncate_corrupt_timelines(&mut index)?;
+    // A power loss can tear only the frames that were just replayed. Every older block was synced
+    // before a manifest referred to it, and is as trustworthy as on a node that keeps running.
+    if reason != UnverifiedReason::MissingMarker {
+        scanner.truncate_corrupt_timelines(&mut index)?;
+    }
     Ok((boot, index, Verification::Unverified(reason)))
 }
 

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use walbroker_core::{Lsn, TimelineId};
 
@@ -14,7 +15,7 @@ use crate::index::{Relocation, Selection};
 use crate::policy::LARGE_EXTENT_LENGTH;
 use crate::shared::Shared;
 use crate::timeline::{Extent, FileState, FileTable, Location};
-use crate::{OpenMode, StoreError};
+use crate::{DamagedRange, OpenMode, StoreError};
 
 /// The size of one write. A commit may wait behind it in the device's queue.
 const WRITE_BLOCK_COUNT: usize = 64;
@@ -114,7 +115,28 @@ struct Output<'a> {
     ranges: Vec<(TimelineId, std::ops::Range<Lsn>)>,
 }
 
-impl Output<'_> {
+impl<'a> Output<'a> {
+    fn new(
+        shared: &'a Shared,
+        target: RunTarget,
+        next_file_number: &'a Cell<u64>,
+        work_start: &'a Cell<Instant>,
+    ) -> Self {
+        let sink = RunSink {
+            shared,
+            target,
+            salt: shared.state.lock().index.cursor.salt,
+            next_file_number,
+            current_file: None,
+            finished_files: Vec::new(),
+            work_start,
+        };
+        Self {
+            writer: BlockWriter::new(sink, WRITE_BLOCK_COUNT),
+            ranges: Vec::new(),
+        }
+    }
+
     fn finish_files(mut self, relocation: &mut Relocation) -> Result<(), StoreError> {
         self.writer.flush_blocks()?;
         let mut sink = self.writer.sink;
@@ -199,9 +221,9 @@ pub(crate) fn write_run(
     target: RunTarget,
     next_file_number: &Cell<u64>,
 ) -> Result<Relocation, StoreError> {
-    let (salt, files, buffer) = {
+    let (files, buffer) = {
         let index = &shared.state.lock().index;
-        (index.cursor.salt, index.files.clone(), index.buffer.clone())
+        (index.files.clone(), index.buffer.clone())
     };
     let mut input = Input {
         shared,
@@ -211,21 +233,7 @@ pub(crate) fn write_run(
         data: Vec::new(),
     };
     let work_start = &Cell::new(Instant::now());
-    let mut outputs: [Output; 2] = std::array::from_fn(|_| {
-        let sink = RunSink {
-            shared,
-            target,
-            salt,
-            next_file_number,
-            current_file: None,
-            finished_files: Vec::new(),
-            work_start,
-        };
-        Output {
-            writer: BlockWriter::new(sink, WRITE_BLOCK_COUNT),
-            ranges: Vec::new(),
-        }
-    });
+    let mut outputs = [(); 2].map(|()| Output::new(shared, target, next_file_number, work_start));
     for selection in selections {
         for extents in selection
             .extents
@@ -243,5 +251,28 @@ pub(crate) fn write_run(
     for output in outputs {
         output.finish_files(&mut relocation)?;
     }
+    Ok(relocation)
+}
+
+/// Writes `replacements` to the synced files of a new run.
+pub(crate) fn write_replacements(
+    shared: &Shared,
+    replacements: impl Iterator<Item = (DamagedRange, Bytes)>,
+    run: u64,
+    next_file_number: &Cell<u64>,
+) -> Result<Relocation, StoreError> {
+    let target = RunTarget {
+        run,
+        tier: 0,
+        is_paced: false,
+    };
+    let work_start = &Cell::new(Instant::now());
+    let mut output = Output::new(shared, target, next_file_number, work_start);
+    for (damaged, data) in replacements {
+        output.ranges.push((damaged.timeline, damaged.range));
+        output.writer.write_payload(&data)?;
+    }
+    let mut relocation = Relocation::default();
+    output.finish_files(&mut relocation)?;
     Ok(relocation)
 }

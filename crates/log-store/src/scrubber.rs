@@ -22,13 +22,22 @@ pub(crate) struct Scrubber {
     /// The rest of the pass, in random order so that frequent restarts skip no file.
     remaining_files: Vec<FileId>,
     due_time: Instant,
+    /// How many more files are verified at the shortest interval.
+    urgent_file_count: usize,
 }
 
 impl Scrubber {
-    pub(crate) fn new() -> Self {
+    /// After a reboot the disk may be a restored copy, so one pass of `urgent_file_count` files
+    /// runs as fast as commits tolerate.
+    pub(crate) fn new(urgent_file_count: usize) -> Self {
+        let interval = match urgent_file_count {
+            0 => MAX_FILE_INTERVAL,
+            _ => MIN_FILE_INTERVAL,
+        };
         Self {
+            urgent_file_count,
             remaining_files: Vec::new(),
-            due_time: Instant::now() + MAX_FILE_INTERVAL.mul_f64(rand::random()),
+            due_time: Instant::now() + interval.mul_f64(rand::random()),
         }
     }
 
@@ -44,7 +53,11 @@ impl Scrubber {
         }
         let state = shared.state.lock();
         let index = &state.index;
-        let interval = PASS_DURATION / index.files.len().max(1) as u32;
+        self.urgent_file_count = self.urgent_file_count.saturating_sub(1);
+        let interval = match self.urgent_file_count {
+            0 => PASS_DURATION / index.files.len().max(1) as u32,
+            _ => MIN_FILE_INTERVAL,
+        };
         self.due_time = now + interval.clamp(MIN_FILE_INTERVAL, MAX_FILE_INTERVAL);
         self.remaining_files
             .retain(|id| index.files.contains_key(id));

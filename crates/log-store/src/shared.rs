@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
 
 use crate::block::FileId;
 use crate::directory::{Directory, OutputFile};
 use crate::index::Index;
 use crate::marker::Marker;
 use crate::policy::Limits;
-use crate::{Identity, StoreError};
+use crate::{Corruption, Identity, StoreError};
 
 pub(crate) struct Shared {
     pub(crate) identity: Identity,
@@ -41,6 +42,8 @@ pub(crate) struct State {
     pub(crate) checkpoint_position: u64,
     /// `None` once the store is closed.
     pub(crate) marker: Option<Marker>,
+    /// The files that await a [`crate::LogRepairer`]. `None` if there is none, so corruption is fatal.
+    pub(crate) damaged_files: Option<FxHashMap<FileId, Corruption>>,
     failure: Option<StoreError>,
 }
 
@@ -61,6 +64,7 @@ impl Shared {
                 checkpoint_position: index.cursor.position,
                 index,
                 marker: Some(marker),
+                damaged_files: None,
                 failure: None,
             }),
             read_barrier: RwLock::default(),
@@ -80,8 +84,11 @@ impl Shared {
             self.release_reserve();
         }
         let mut state = self.state.lock();
+        if state.defer_corruption(error) {
+            return;
+        }
         if let (StoreError::Corrupt(_), Some(marker)) = (error, &mut state.marker) {
-            marker.clear_generation();
+            marker.record_damage();
         }
         if matches!(error, StoreError::Corrupt(_) | StoreError::Io { .. }) {
             state.failure.get_or_insert_with(|| error.clone());
@@ -104,6 +111,22 @@ impl Shared {
 impl State {
     pub(crate) fn check_failure(&self) -> Result<(), StoreError> {
         self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// Returns whether `error` is the corruption of a file, which a repairer will now handle.
+    pub(crate) fn defer_corruption(&mut self, error: &StoreError) -> bool {
+        if let (StoreError::Corrupt(corruption), Some(files)) = (error, &mut self.damaged_files)
+            && let Some(name) = corruption.path.file_name()
+            && let Some(id) = FileId::parse_name(&name.to_string_lossy())
+        {
+            files.insert(id, corruption.clone());
+            return true;
+        }
+        false
+    }
+
+    pub(crate) fn is_awaiting_repair(&self) -> bool {
+        (self.damaged_files.as_ref()).is_some_and(|files| !files.is_empty())
     }
 
     pub(crate) fn get_marker(&mut self) -> &mut Marker {

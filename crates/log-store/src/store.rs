@@ -20,8 +20,12 @@ use crate::manifest::{Boot, IDENTITY_NAME, encode_envelope};
 use crate::marker::Marker;
 use crate::policy::{Activity, Limits};
 use crate::recovery::recover_index;
+use crate::scrubber::Scrubber;
 use crate::shared::Shared;
-use crate::{FileSystem, Identity, LogReader, Recovery, StoreError, Usage, Verification};
+use crate::{
+    FileSystem, Identity, LogReader, LogRepairer, Recovery, StoreError, UnverifiedReason, Usage,
+    Verification,
+};
 
 /// From this backlog, a batch waits for a checkpoint.
 const MAX_BACKLOG_PERCENT: u64 = 200;
@@ -61,8 +65,8 @@ pub struct LogStore {
 impl LogStore {
     /// Locks the directories and recovers the stored state.
     ///
-    /// A verified open reads only the manifest and the log after it; other blocks are verified
-    /// when they are read. An unverified open verifies every live block.
+    /// It reads only the manifest and the log after it, also after a reboot. Other blocks are
+    /// verified when they are read. Only with evidence of damage does it verify every live block.
     ///
     /// After [`StoreError::DiskFull`], open it again: the failure has released the reserved space.
     pub fn open(settings: LogStoreSettings) -> Result<(Self, Recovery), StoreError> {
@@ -95,10 +99,13 @@ impl LogStore {
         let identity = Identity { cluster, node };
         let directory = Directory::open(file_system, path)?;
         let mut marker = Marker::open(&runtime_directory, identity)?;
-        let (boot, index, verification) =
-            recover_index(&directory, identity, marker.get_position())?;
-        if verification != Verification::Verified {
-            marker.clear_generation();
+        let (boot, index, verification) = recover_index(&directory, identity, &marker)?;
+        match verification {
+            Verification::Verified => {}
+            Verification::Unverified(
+                UnverifiedReason::EmptyDirectory | UnverifiedReason::MissingMarker,
+            ) => marker.clear_generation(),
+            Verification::Unverified(_) => marker.record_damage(),
         }
         let state = index.to_stored_state();
         let shared = Arc::new(Shared::new(identity, limits, directory, index, marker));
@@ -117,7 +124,7 @@ impl LogStore {
             store
                 .begin_boot(boot.incarnation.generation)
                 .inspect_err(|error| store.shared.record_failure(error))?;
-            store.start_compaction()?;
+            store.start_compaction(Scrubber::new(0))?;
         }
         Ok((
             store,
@@ -163,8 +170,9 @@ impl LogStore {
         // A reader may have found corruption in the meantime.
         state.check_failure()?;
         state.get_marker().set_generation(generation);
+        let scrubber = Scrubber::new(state.index.files.len());
         drop(state);
-        self.start_compaction()
+        self.start_compaction(scrubber)
     }
 
     /// Returns the disk generation and the boot count, which increases with each verified open and
@@ -189,6 +197,19 @@ impl LogStore {
     pub fn create_reader(&self) -> LogReader {
         LogReader {
             shared: self.shared.clone(),
+        }
+    }
+
+    /// Returns a repairer for a writable store. From now on, corruption waits for it.
+    pub fn create_repairer(&self) -> LogRepairer {
+        self.shared
+            .state
+            .lock()
+            .damaged_files
+            .get_or_insert_default();
+        LogRepairer {
+            shared: self.shared.clone(),
+            compactor: self.compactor.clone(),
         }
     }
 
@@ -302,12 +323,12 @@ impl LogStore {
         Ok(())
     }
 
-    fn start_compaction(&mut self) -> Result<(), StoreError> {
+    fn start_compaction(&mut self, scrubber: Scrubber) -> Result<(), StoreError> {
         if self.has_background_thread {
             let (shared, compactor) = (self.shared.clone(), self.compactor.clone());
             let handle = std::thread::Builder::new()
                 .name("log-compaction".into())
-                .spawn(move || run_compaction(&shared, &compactor))
+                .spawn(move || run_compaction(&shared, &compactor, scrubber))
                 .map_err(|error| {
                     StoreError::from_fatal(
                         "start compaction of",
@@ -333,6 +354,7 @@ impl Drop for LogStore {
             );
         }
         // Readers may outlive the store, but must not touch the files or the marker of the next one.
+        let _compactor = self.compactor.lock();
         let _barrier = self.shared.read_barrier.write();
         let mut state = self.shared.state.lock();
         state.marker = None;

@@ -139,6 +139,87 @@ fn corruption_that_compaction_finds_is_not_copied() {
 }
 
 #[test]
+fn reboot_reads_no_old_block_and_still_yields_no_wrong_byte() {
+    let mut fixture = create_checkpointed_fixture();
+    corrupt_second_run_block(&fixture);
+    fixture.store = None;
+    std::fs::remove_dir_all(&fixture.settings.runtime_directory).unwrap();
+    let recovery = fixture.open_store().unwrap();
+    let expected = Verification::Unverified(UnverifiedReason::MissingMarker);
+    assert_eq!(recovery.verification, expected);
+    assert_eq!(recovery.state.timelines[1].end_lsn, Lsn(3000));
+    fixture.enable_writes(&expected).unwrap();
+    let result = Model::read_store(&recovery.state, &fixture.get_store().create_reader());
+    assert!(matches!(result, Err(ReadError::Corrupt(_))));
+    // The evidence outlasts an open that ends before it begins a generation.
+    for _ in 0..2 {
+        let recovery = fixture.open_store().unwrap();
+        assert!(matches!(
+            recovery.verification,
+            Verification::Unverified(UnverifiedReason::Corrupt(_))
+        ));
+        assert_eq!(recovery.state.timelines[1].end_lsn, Lsn(1092));
+    }
+}
+
+#[test]
+fn repair_restores_every_byte_and_keeps_the_store_verified() {
+    let mut range_count = 0;
+    for seed in 0..200 {
+        println!("seed {seed}");
+        let mut fixture = Fixture::with_steps(seed, 20);
+        fixture.restart_store().unwrap();
+        let repairer = fixture.get_store().create_repairer();
+        let offsets = fixture.random.random::<[u32; 3]>();
+        edit_files(&fixture, |files| {
+            let block_files = files
+                .iter_mut()
+                .filter(|(name, _)| name.ends_with(".run") || name.ends_with(".log"));
+            for ((_, data), offset) in block_files.zip(offsets) {
+                let index = offset as usize % data.len();
+                data[index] ^= 1;
+            }
+        });
+        fixture.append_bytes(0..2, 3000);
+        fixture.finish_compaction(Activity::Idle);
+        let reader = fixture.get_store().create_reader();
+        for _ in 0..offsets.len() {
+            for (id, timeline) in &fixture.model.timelines {
+                reader
+                    .read_range(*id, timeline.start_lsn..timeline.get_end_lsn())
+                    .ok();
+            }
+            let damage = repairer.find_damage().unwrap();
+            range_count += damage.ranges.len();
+            let contents = damage.ranges.iter().map(|damaged| {
+                let timeline = &fixture.model.timelines[&damaged.timeline];
+                let [start, end] = [damaged.range.start, damaged.range.end]
+                    .map(|lsn| (lsn - timeline.start_lsn) as usize);
+                timeline.data[start..end].to_vec().into()
+            });
+            let contents = contents.collect();
+            repairer.replace_ranges(damage, contents).unwrap();
+        }
+        assert_eq!(repairer.get_corruption(), None);
+        fixture.assert_verified_restart();
+    }
+    assert!(range_count > 100, "only {range_count} ranges were damaged");
+}
+
+#[test]
+fn abandoned_repair_makes_the_store_unverified() {
+    let mut fixture = create_checkpointed_fixture();
+    let store = fixture.get_store();
+    let (repairer, reader) = (store.create_repairer(), store.create_reader());
+    corrupt_second_run_block(&fixture);
+    assert!(reader.read_range(1.into(), Lsn(0)..Lsn(3000)).is_err());
+    fixture.append_bytes(0..1, 100);
+    repairer.abandon_repair(repairer.get_corruption().unwrap());
+    assert!(fixture.get_store().check_failure().is_err());
+    assert_ne!(fixture.recover_store(), Verification::Verified);
+}
+
+#[test]
 fn missing_run_file_makes_the_open_unverified() {
     let mut fixture = create_checkpointed_fixture();
     edit_files(&fixture, |files| {
@@ -179,7 +260,7 @@ fn scrubber_finds_exactly_the_damage_that_a_read_would_find() {
         fixture.file_system.lock_disk().restore_snapshot(&snapshot);
 
         let reader = fixture.get_store().create_reader();
-        let mut scrubber = Scrubber::new();
+        let mut scrubber = Scrubber::new(0);
         let is_damaged = (1..=snapshot.len() as u64).any(|hour| {
             let now = Instant::now() + Duration::from_hours(hour);
             scrubber.verify_due_file(&reader.shared, now).is_err()

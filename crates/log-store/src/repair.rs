@@ -1,0 +1,150 @@
+//! Replaces the live bytes of corrupt blocks with copies that the caller obtains elsewhere.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use rustc_hash::FxHashSet;
+use walbroker_core::{Lsn, TimelineId};
+
+use crate::block::{FileId, PAYLOAD_SIZE, get_block_range};
+use crate::compactor::Compactor;
+use crate::directory::{ReadRequest, ReadWindow};
+use crate::shared::Shared;
+use crate::timeline::Location;
+use crate::{Corruption, OpenMode, StoreError};
+
+/// Bytes of a timeline that cannot be read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DamagedRange {
+    pub timeline: TimelineId,
+    pub range: Range<Lsn>,
+}
+
+/// The result of [`LogRepairer::find_damage`].
+#[derive(Debug)]
+pub struct Damage {
+    pub ranges: Vec<DamagedRange>,
+    files: FxHashSet<FileId>,
+}
+
+/// While one exists, a corrupt block fails only the reads that need it, and pauses reclamation and
+/// merging. Its owner must end that state with [`Self::replace_ranges`] or [`Self::abandon_repair`].
+#[derive(Clone)]
+pub struct LogRepairer {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) compactor: Arc<Mutex<Compactor>>,
+}
+
+impl LogRepairer {
+    /// Returns a corruption that awaits repair, without I/O.
+    pub fn get_corruption(&self) -> Option<Corruption> {
+        let state = self.shared.state.lock();
+        state.damaged_files.as_ref()?.values().next().cloned()
+    }
+
+    /// Verifies the live blocks of the files in which corruption was found.
+    pub fn find_damage(&self) -> Result<Damage, StoreError> {
+        let _compactor = self.lock_compactor()?;
+        let state = self.shared.state.lock();
+        let files: FxHashSet<_> = (state.damaged_files.iter().flatten())
+            .map(|(id, _)| *id)
+            .collect();
+        let mut extents = Vec::new();
+        for (&timeline, log) in &state.index.timelines {
+            extents.extend(
+                log.extents
+                    .iter()
+                    .filter_map(|extent| match extent.location {
+                        Location::File(id) if files.contains(&id) => {
+                            Some((timeline, *extent, state.index.get_file_key(id)))
+                        }
+                        _ => None,
+                    }),
+            );
+        }
+        drop(state);
+
+        let (mut window, mut payload) = (ReadWindow::default(), Vec::new());
+        let mut is_readable = |key, range| {
+            let request = ReadRequest {
+                key,
+                range,
+                mode: OpenMode::ReadDirect,
+                readahead_block_count: 0,
+            };
+            payload.clear();
+            match window.read_payload(&self.shared.directory, &request, &mut payload) {
+                Err(StoreError::Corrupt(_)) => Ok(false),
+                result => result.map(|()| true),
+            }
+        };
+        let mut ranges = Vec::<DamagedRange>::new();
+        for (timeline, extent, key) in extents {
+            let offsets = extent.get_offsets();
+            if is_readable(key, offsets.clone())? {
+                continue;
+            }
+            for block_index in get_block_range(&offsets) {
+                let start = offsets.start.max(block_index * PAYLOAD_SIZE);
+                let end = offsets.end.min((block_index + 1) * PAYLOAD_SIZE);
+                if is_readable(key, start..end)? {
+                    continue;
+                }
+                let [start, end] = [start, end].map(|it| extent.lsn + (it - offsets.start) as u64);
+                match ranges.last_mut() {
+                    Some(last) if (last.timeline, last.range.end) == (timeline, start) => {
+                        last.range.end = end
+                    }
+                    _ => ranges.push(DamagedRange {
+                        timeline,
+                        range: start..end,
+                    }),
+                }
+            }
+        }
+        Ok(Damage { ranges, files })
+    }
+
+    /// Stores `contents`, one for each range of `damage`, and moves all other live bytes out of the
+    /// damaged files. No batch may have replaced bytes of those ranges, so they must be committed.
+    ///
+    /// # Panics
+    ///
+    /// If a content does not have the length of its range.
+    pub fn replace_ranges(&self, damage: Damage, contents: Vec<Bytes>) -> Result<(), StoreError> {
+        let get_length = |damaged: &DamagedRange| damaged.range.end - damaged.range.start;
+        let lengths = contents.iter().map(|data| data.len() as u64);
+        assert!(lengths.eq(damage.ranges.iter().map(get_length)));
+        let mut compactor = self.lock_compactor()?;
+        compactor.store_replacements(damage.ranges.into_iter().zip(contents))?;
+        compactor.write_checkpoint(&damage.files)?;
+        if let Some(files) = &mut self.shared.state.lock().damaged_files {
+            files.retain(|id, _| !damage.files.contains(id));
+        }
+        Ok(())
+    }
+
+    /// Fails the store with `corruption`, so that it is reopened as unverified.
+    pub fn abandon_repair(&self, corruption: Corruption) {
+        self.shared.state.lock().damaged_files = None;
+        self.shared.record_failure(&corruption.into());
+    }
+
+    /// The store waits for this lock when it closes, so the files are still its own.
+    fn lock_compactor(&self) -> Result<MutexGuard<'_, Compactor>, StoreError> {
+        let compactor = self.compactor.lock();
+        if self.shared.is_closing.load(Relaxed) {
+            let cause = std::io::Error::other("the log store is closed");
+            return Err(StoreError::from_fatal(
+                "repair",
+                &self.shared.directory.path,
+                cause,
+            ));
+        }
+        self.shared.state.lock().check_failure()?;
+        Ok(compactor)
+    }
+}
