@@ -94,7 +94,12 @@ impl FleetClient {
         loop {
             let catalog = self.catalog.get_catalog();
             let probes = coordinator.begin_round(clock.now(), &catalog);
-            let results = join_all(probes.into_iter().map(|probe| self.send_probe(probe))).await;
+            let results = join_all(
+                probes
+                    .into_iter()
+                    .map(|probe| send_probe(&self.reader, probe)),
+            )
+            .await;
             let answers = results
                 .iter()
                 .filter_map(|(probe, result)| Some((*probe, *result.as_ref().ok()?)));
@@ -126,15 +131,19 @@ impl FleetClient {
             tokio::time::sleep(ROUND_INTERVAL).await;
         }
     }
+}
 
-    async fn send_probe(&self, probe: Probe) -> (Probe, Result<ProbeAnswer, ReplicaError>) {
-        let result = match self.reader.get_replica_state(probe.0, probe.1).await {
-            Ok(state) => Ok(ProbeAnswer::State(state.membership_version, state.progress)),
-            Err(ReplicaError::Refused(Refusal::UnknownTimeline)) => Ok(ProbeAnswer::Refused),
-            Err(error) => Err(error),
-        };
-        (probe, result)
-    }
+/// Sends one probe of a [`Coordinator`].
+pub async fn send_probe(
+    reader: &LogReader,
+    probe: Probe,
+) -> (Probe, Result<ProbeAnswer, ReplicaError>) {
+    let result = match reader.get_replica_state(probe.0, probe.1).await {
+        Ok(state) => Ok(ProbeAnswer::State(state.membership_version, state.progress)),
+        Err(ReplicaError::Refused(Refusal::UnknownTimeline)) => Ok(ProbeAnswer::Refused),
+        Err(error) => Err(error),
+    };
+    (probe, result)
 }
 
 fn describe_stall(

@@ -4,7 +4,9 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use walbroker_client::{Client, ClientSettings};
 use walbroker_core::catalog::{Catalog, NodeSpec, NodeState};
-use walbroker_core::fleet::{FleetGoal, UnfinishedChange, find_unfinished_change};
+use walbroker_core::fleet::{
+    FleetGoal, Outage, UnfinishedChange, find_outage, find_unfinished_change,
+};
 use walbroker_core::progress::{NodeLoad, NodeRole};
 use walbroker_core::{CatalogVersion, ClusterId};
 use walbroker_proto::v1::{GetFleetRequest, GetFleetResponse};
@@ -30,6 +32,7 @@ struct FleetStatus<'a> {
     /// Why the nodes' health may be out of date or missing.
     warning: Option<String>,
     unfinished_change: Option<ChangeStatus>,
+    outage: Option<Outage>,
     nodes: Vec<NodeStatus<'a>>,
 }
 
@@ -44,7 +47,7 @@ impl From<UnfinishedChange> for ChangeStatus {
         let resume_command = match change.goal {
             FleetGoal::Rebalance => "walbroker rebalance".to_owned(),
             // A removal looks the same in the catalog, but cannot be undone.
-            FleetGoal::Drain(nodes) => {
+            FleetGoal::Drain(nodes) | FleetGoal::Replace(nodes) => {
                 let ids: Vec<_> = nodes.iter().map(ToString::to_string).collect();
                 format!("walbroker node drain {}", ids.join(" "))
             }
@@ -79,7 +82,7 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             |fleet| !fleet.is_rebuilding,
         )
         .await;
-    let status = FleetStatus {
+    let mut status = FleetStatus {
         cluster: catalog.get_cluster_id(),
         catalog_version: catalog.get_version(),
         timeline_count: catalog.get_timeline_count(),
@@ -90,11 +93,16 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             Err(error) => Some(format!("the nodes' health is unknown: {error}")),
         },
         unfinished_change: find_unfinished_change(&catalog).map(ChangeStatus::from),
+        outage: None,
         nodes: (catalog.iter_nodes())
             .filter(|spec| spec.state != NodeState::Removed)
             .map(|spec| get_node_status(spec, &catalog, fleet.as_ref().ok()))
             .collect(),
     };
+    let loads = (status.nodes.iter())
+        .filter(|node| node.health != "stale")
+        .filter_map(|node| Some((node.spec.id, node.load?)));
+    status.outage = find_outage(&catalog, status.warning.is_none().then(|| loads.collect()));
     arguments.output.print_value(&status, format_fleet)
 }
 
@@ -157,6 +165,12 @@ fn format_fleet(status: &FleetStatus) -> String {
             change.active_move_count, change.resume_command
         )
     }));
+    lines.extend(
+        status
+            .outage
+            .iter()
+            .map(|outage| format!("warning: {outage}")),
+    );
     lines.join("\n")
 }
 

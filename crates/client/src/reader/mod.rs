@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use walbroker_core::catalog::{CatalogError, TimelineSpec};
 use walbroker_core::commit_bound::StateSample;
+use walbroker_core::progress::NodeLoad;
 use walbroker_core::protocol::{
     MAX_CHUNK_BYTES, Read, ReadReply, Refusal, ReplicaState, ReplyBody, Request, RequestBody,
     SessionRole,
@@ -23,7 +24,7 @@ use walbroker_core::{Lsn, NodeId, TimelineId};
 use walbroker_proto::{Identity, Transport};
 use walbroker_remote_store::CatalogClient;
 
-use self::task::{Answer, Call, ReaderTask};
+use self::task::{Answer, Call, NodeLoads, ReaderTask};
 use crate::{ClientError, LinkError, ReplicaError, SessionOptions, SessionPool};
 
 /// The limit on the replies outstanding from one log node, well below that of its send queue.
@@ -60,6 +61,7 @@ pub struct LogReader(Arc<Shared>);
 struct Shared {
     catalog: CatalogClient,
     identity: Identity,
+    loads: NodeLoads,
     timeout: Duration,
     /// Bounded by `windows`.
     calls: mpsc::UnboundedSender<Call>,
@@ -71,28 +73,44 @@ impl LogReader {
     /// Spawns the reader's task, which ends with the last clone. An operation fails after `timeout`
     /// without progress.
     pub fn start(transport: Transport, catalog: CatalogClient, timeout: Duration) -> Self {
-        let identity = transport.get_own_identity();
-        let role = match identity {
+        let role = match transport.get_own_identity() {
             Identity::PageServer(node) | Identity::Consumer(node, _) => {
                 SessionRole::Consumer { node, tenant: None }
             }
             _ => SessionRole::Client { tenant: None },
         };
+        Self::start_with_role(transport, catalog, timeout, role)
+    }
+
+    /// Like [`Self::start`], for a caller such as a log node whose identity does not imply `role`.
+    pub fn start_with_role(
+        transport: Transport,
+        catalog: CatalogClient,
+        timeout: Duration,
+        role: SessionRole,
+    ) -> Self {
+        let (identity, loads) = (transport.get_own_identity(), NodeLoads::default());
         let pool = SessionPool::new(
             transport,
             catalog.subscribe(),
             SessionOptions::for_client(role),
         );
         let (calls, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(ReaderTask::new(pool).run_calls(receiver));
+        tokio::spawn(ReaderTask::new(pool, loads.clone()).run_calls(receiver));
         Self(Arc::new(Shared {
             catalog,
             identity,
+            loads,
             timeout,
             calls,
             windows: Mutex::default(),
             next_request_id: AtomicU64::new(0),
         }))
+    }
+
+    /// Returns the load in the last heartbeat of a log node that this reader has used.
+    pub fn get_node_load(&self, node: NodeId) -> Option<NodeLoad> {
+        self.0.loads.lock().get(&node).copied()
     }
 
     /// Asks one replica for its state, without retrying.

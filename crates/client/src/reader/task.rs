@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::MissedTickBehavior;
 use walbroker_core::links::{LinkEvent, Links};
+use walbroker_core::progress::NodeLoad;
 use walbroker_core::protocol::{ReplyBody, Request, RequestTag, Response};
 use walbroker_core::{Generation, NodeId, TimelineId};
 
@@ -21,6 +23,8 @@ pub(super) struct Answer {
     pub(super) body: ReplyBody,
     pub(super) generations: Arc<BTreeMap<NodeId, Generation>>,
 }
+
+pub(super) type NodeLoads = Arc<Mutex<FxHashMap<NodeId, NodeLoad>>>;
 
 type AnswerSender = oneshot::Sender<Result<Answer, ReplicaError>>;
 
@@ -75,16 +79,18 @@ impl Session {
 pub(super) struct ReaderTask {
     pool: SessionPool,
     links: Links,
+    loads: NodeLoads,
     sessions: FxHashMap<NodeId, Session>,
     /// Calls to nodes whose first connection attempt is in progress.
     waiting_calls: Vec<Call>,
 }
 
 impl ReaderTask {
-    pub(super) fn new(pool: SessionPool) -> Self {
+    pub(super) fn new(pool: SessionPool, loads: NodeLoads) -> Self {
         Self {
             pool,
             links: Links::default(),
+            loads,
             sessions: FxHashMap::default(),
             waiting_calls: Vec::new(),
         }
@@ -145,6 +151,9 @@ impl ReaderTask {
             LinkEvent::Responses(responses) => {
                 let session = self.sessions.entry(node).or_default();
                 for response in responses {
+                    if let Response::Heartbeat(heartbeat) = response {
+                        self.loads.lock().insert(node, heartbeat.load);
+                    }
                     session.handle_response(node, response);
                 }
             }

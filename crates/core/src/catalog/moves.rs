@@ -1,9 +1,9 @@
 //! Plans the replica moves that empty draining nodes or even out replica counts.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::ring::{Ring, RingNode};
-use super::{Catalog, CatalogError, TimelineSpec};
+use super::{Catalog, CatalogError, NodeState, TimelineSpec};
 use crate::{NodeId, RackKey, Replacement, TimelineId};
 
 /// Rebalancing ends when no move would close a gap of this fraction of the mean replica count.
@@ -29,14 +29,32 @@ impl Catalog {
         nodes: &[NodeId],
         is_available: impl Fn(NodeId) -> bool,
     ) -> Result<Vec<PlannedMove>, CatalogError> {
+        let is_draining = |node: &NodeId| {
+            self.get_node(*node)
+                .is_some_and(|it| it.state != NodeState::Active)
+        };
+        let nodes: Vec<_> = nodes.iter().copied().filter(is_draining).collect();
+        self.plan_replacement(&nodes, is_available, |_| true)
+    }
+
+    /// Plans moves away from `nodes` in any state, under the rules of [`Self::plan_drain`]. Only
+    /// nodes that also satisfy `may_join` receive replicas.
+    pub fn plan_replacement(
+        &self,
+        nodes: &[NodeId],
+        is_available: impl Fn(NodeId) -> bool,
+        may_join: impl Fn(NodeId) -> bool,
+    ) -> Result<Vec<PlannedMove>, CatalogError> {
         if nodes.iter().all(|&node| self.get_replica_count(node) == 0) {
             return Ok(Vec::new());
         }
         let mut planner = Planner::new(self, is_available)?;
-        for spec in self.list_movable_timelines() {
+        planner.ineligible_nodes = (self.iter_nodes().map(|node| node.id))
+            .filter(|&node| nodes.contains(&node) || !may_join(node))
+            .collect();
+        for spec in self.list_movable_timelines(|member| nodes.contains(member)) {
             for leaving in spec.membership.members {
                 if nodes.contains(&leaving)
-                    && !planner.active_nodes.contains_key(&leaving)
                     && let Some(planned) = planner
                         .choose_move(spec, leaving, Reach::Neighbourhood)
                         .or_else(|| planner.choose_move(spec, leaving, Reach::Fleet))
@@ -59,7 +77,7 @@ impl Catalog {
         let mut planner = Planner::new(self, is_available)?;
         let mean_count = 3 * self.get_timeline_count() / planner.active_nodes.len();
         let final_gap = ((mean_count as f64 * BALANCE_TOLERANCE) as usize).max(2);
-        let mut specs = self.list_movable_timelines();
+        let mut specs = self.list_movable_timelines(|_| true);
         specs.retain(|spec| {
             let planned = planner.choose_separating_move(spec);
             planned.map(|planned| planner.add_move(planned)).is_none()
@@ -82,10 +100,11 @@ impl Catalog {
     }
 
     /// The hash order mixes timelines that were created together, which may be equally busy.
-    fn list_movable_timelines(&self) -> Vec<&TimelineSpec> {
+    fn list_movable_timelines(&self, may_leave: impl Fn(&NodeId) -> bool) -> Vec<&TimelineSpec> {
         let mut specs: Vec<_> = self
             .iter_timelines()
             .filter(|spec| spec.membership.replacement.is_none())
+            .filter(|spec| spec.membership.members.iter().any(&may_leave))
             .collect();
         specs.sort_by_cached_key(|spec| spec.id.hash_with_node(NodeId(u32::MAX)));
         specs
@@ -102,6 +121,8 @@ enum Reach {
 struct Planner<'a, F> {
     catalog: &'a Catalog,
     is_available: F,
+    /// Available nodes that must not join.
+    ineligible_nodes: FxHashSet<NodeId>,
     ring: Ring,
     active_nodes: FxHashMap<NodeId, RingNode>,
     neighbourhoods: FxHashMap<NodeId, Vec<RingNode>>,
@@ -141,6 +162,7 @@ impl<'a, F: Fn(NodeId) -> bool> Planner<'a, F> {
         Ok(Self {
             catalog,
             is_available,
+            ineligible_nodes: FxHashSet::default(),
             ring,
             active_nodes,
             neighbourhoods: FxHashMap::default(),
@@ -184,6 +206,7 @@ impl<'a, F: Fn(NodeId) -> bool> Planner<'a, F> {
                 node.id != leaving
                     && !used_racks.contains(&Some(node.rack_index))
                     && (self.is_available)(node.id)
+                    && !self.ineligible_nodes.contains(&node.id)
             })
             .min_by_key(|node| self.replica_counts[node.index])?
             .id;

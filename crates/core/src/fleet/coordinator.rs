@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::{FleetGoal, FleetProgress, FleetStatus, MoveLimits};
+use super::replacement::compute_free_bytes;
+use super::{FleetGoal, FleetProgress, FleetStatus, MoveLimits, iter_log_nodes};
 use crate::catalog::{Catalog, CatalogError, Change, NodeState, PlannedMove};
-use crate::progress::{NodeRole, Progress};
+use crate::progress::{NodeLoad, Progress};
 use crate::{Instant, Lsn, MembershipVersion, NodeId, TimelineId};
 
 /// The pause between rounds. Each round commits at most one catalog version.
@@ -16,6 +17,8 @@ pub const ROUND_INTERVAL: Duration = Duration::from_millis(200);
 const JOINING_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Ends a move whose joining node answers but copies nothing, for example with a full disk.
 const COPY_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// After this long, the load of a joining node includes the bytes of a move.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Planning scans every timeline several times.
 const PLAN_INTERVAL: Duration = Duration::from_secs(1);
 /// Any answer about this timeline, a refusal included, shows that a node is alive.
@@ -60,6 +63,10 @@ pub struct Coordinator {
     next_plan_time: Instant,
     /// When the byte rate permits the next move.
     next_begin_time: Instant,
+    /// What each joining node can take. `None` if the operator judges that.
+    free_bytes: Option<FxHashMap<NodeId, u64>>,
+    /// The bytes of recent moves to each joining node, oldest first.
+    reservations: VecDeque<(Instant, NodeId, u64)>,
     advance_time: Instant,
 }
 
@@ -75,6 +82,8 @@ impl Coordinator {
             active_moves: BTreeMap::new(),
             next_plan_time: now,
             next_begin_time: now,
+            free_bytes: None,
+            reservations: VecDeque::new(),
             advance_time: now,
         }
     }
@@ -84,9 +93,33 @@ impl Coordinator {
         &self.progress
     }
 
+    /// Changes the goal. The moves in progress continue.
+    pub(super) fn set_goal(&mut self, goal: FleetGoal) {
+        if self.goal != goal {
+            self.goal = goal;
+            self.planned_moves.clear();
+            self.probed_moves.clear();
+        }
+    }
+
+    /// Limits the moves of this round to the free space of their joining nodes.
+    pub(super) fn set_loads(&mut self, loads: &BTreeMap<NodeId, NodeLoad>) {
+        let entries = loads
+            .iter()
+            .map(|(node, load)| (*node, compute_free_bytes(load)));
+        let free_bytes = self.free_bytes.insert(entries.collect());
+        for (_, node, byte_count) in &self.reservations {
+            free_bytes
+                .entry(*node)
+                .and_modify(|free| *free = free.saturating_sub(*byte_count));
+        }
+    }
+
     /// Returns the probes of a round. `catalog` holds every timeline.
     pub fn begin_round(&mut self, now: Instant, catalog: &Catalog) -> Vec<Probe> {
         self.follow_catalog(now, catalog);
+        self.reservations
+            .retain(|(time, ..)| now - *time < RESERVATION_TIMEOUT);
         if self.is_rate_limited(now) {
             self.advance_time = now;
         } else if !self.is_stalled(now) {
@@ -100,7 +133,7 @@ impl Coordinator {
                 .drain(..free_count.min(self.planned_moves.len()))
                 .collect();
         }
-        let liveness = iter_log_nodes(catalog).map(|node| (node, LIVENESS_TIMELINE));
+        let liveness = iter_log_nodes(catalog).map(|node| (node.id, LIVENESS_TIMELINE));
         let joining = self
             .active_moves
             .iter()
@@ -121,6 +154,7 @@ impl Coordinator {
     ) -> Result<Vec<Change>, CatalogError> {
         let answers = Answers::from_iter(answers);
         let unreachable_nodes: Vec<_> = iter_log_nodes(catalog)
+            .map(|node| node.id)
             .filter(|&node| !answers.contains_key(&(node, LIVENESS_TIMELINE)))
             .collect();
         if unreachable_nodes != self.progress.unreachable_nodes {
@@ -235,9 +269,11 @@ impl Coordinator {
             });
             if self.is_rate_limited(now) {
                 self.planned_moves.push_front(planned);
-            } else if let [Some(first_bytes), Some(second_bytes)] = retained_bytes {
-                let seconds = first_bytes.max(second_bytes) as f64
-                    / self.limits.max_bytes_per_second.get() as f64;
+            } else if let [Some(first_bytes), Some(second_bytes)] = retained_bytes
+                && let byte_count = first_bytes.max(second_bytes)
+                && self.reserve_space(now, replacement.joining, byte_count)
+            {
+                let seconds = byte_count as f64 / self.limits.max_bytes_per_second.get() as f64;
                 self.next_begin_time =
                     self.next_begin_time.max(now) + Duration::from_micros((seconds * 1e6) as u64);
                 changes.push(Change::BeginMove {
@@ -249,6 +285,18 @@ impl Coordinator {
         changes
     }
 
+    /// A move that does not fit reserves the rest, so that the next plans choose other nodes.
+    fn reserve_space(&mut self, now: Instant, node: NodeId, byte_count: u64) -> bool {
+        let Some(free_bytes) = &mut self.free_bytes else {
+            return true;
+        };
+        let free = free_bytes.entry(node).or_default();
+        let reserved_bytes = byte_count.min(*free);
+        *free -= reserved_bytes;
+        self.reservations.push_back((now, node, reserved_bytes));
+        *free > 0
+    }
+
     fn plan_moves(&mut self, now: Instant, catalog: &Catalog) -> Result<(), CatalogError> {
         let unreachable_nodes = &self.progress.unreachable_nodes;
         let is_available = |node| unreachable_nodes.binary_search(&node).is_err();
@@ -257,6 +305,14 @@ impl Coordinator {
                 catalog.plan_drain(nodes, is_available)?,
                 count_replicas_and_shards(catalog, nodes) == (0, 0),
             ),
+            FleetGoal::Replace(nodes) => {
+                let may_join =
+                    |node| (self.free_bytes.as_ref()).is_none_or(|free| free.get(&node) > Some(&0));
+                (
+                    catalog.plan_replacement(nodes, is_available, may_join)?,
+                    count_replicas_and_shards(catalog, nodes) == (0, 0),
+                )
+            }
             FleetGoal::Rebalance => {
                 let moves = catalog.plan_rebalance(is_available)?;
                 // An imbalance that involves an unreachable node is not resolved.
@@ -276,7 +332,9 @@ impl Coordinator {
 
     fn count_waiting_work(&mut self, now: Instant, catalog: &Catalog) {
         let (move_count, shard_count) = match &self.goal {
-            FleetGoal::Drain(nodes) => count_replicas_and_shards(catalog, nodes),
+            FleetGoal::Drain(nodes) | FleetGoal::Replace(nodes) => {
+                count_replicas_and_shards(catalog, nodes)
+            }
             FleetGoal::Rebalance => (self.planned_moves.len() + self.probed_moves.len(), 0),
         };
         if shard_count < self.progress.waiting_shard_count {
@@ -301,11 +359,4 @@ fn count_replicas_and_shards(catalog: &Catalog, nodes: &[NodeId]) -> (usize, usi
             .filter(|shard| nodes.contains(&shard.owner))
             .count(),
     )
-}
-
-fn iter_log_nodes(catalog: &Catalog) -> impl Iterator<Item = NodeId> {
-    catalog
-        .iter_nodes()
-        .filter(|node| node.role == NodeRole::LogNode && node.state != NodeState::Removed)
-        .map(|node| node.id)
 }

@@ -1,10 +1,11 @@
-//! Fleet changes: draining nodes and rebalancing replicas.
+//! Fleet changes: draining nodes, rebalancing replicas and replacing those of dead nodes.
 //!
 //! The catalog holds all state of a change, and the nodes do the work: a joining log node copies
 //! its replicas, and page servers take the shards of a draining peer. A [`Coordinator`] only begins,
 //! finishes and aborts moves, so any number of them may run, crash or pause at any time.
 
 mod coordinator;
+mod replacement;
 #[cfg(test)]
 mod tests;
 
@@ -14,9 +15,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use coordinator::{Coordinator, Probe, ProbeAnswer, ROUND_INTERVAL};
+pub use replacement::{
+    Outage, ReplacementBlocker, ReplacementSettings, ReplacementStatus, Replacer, find_outage,
+};
 
 use crate::NodeId;
-use crate::catalog::{Catalog, CatalogError, Change, NodeState};
+use crate::catalog::{Catalog, CatalogError, Change, NodeSpec, NodeState};
 use crate::progress::NodeRole;
 
 /// What a [`Coordinator`] works toward.
@@ -26,6 +30,8 @@ pub enum FleetGoal {
     Drain(Vec<NodeId>),
     /// The active log nodes have even replica counts.
     Rebalance,
+    /// These log nodes, which are dead and keep their state, hold no replica.
+    Replace(Vec<NodeId>),
 }
 
 /// The limits of one [`Coordinator`].
@@ -137,4 +143,9 @@ pub fn plan_drain_start(catalog: &Catalog, nodes: &[NodeId]) -> Result<Vec<Chang
         return Err(CatalogError::NoPageServer);
     }
     Ok(changes)
+}
+
+fn iter_log_nodes(catalog: &Catalog) -> impl Iterator<Item = &NodeSpec> {
+    (catalog.iter_nodes())
+        .filter(|node| node.role == NodeRole::LogNode && node.state != NodeState::Removed)
 }
