@@ -50,7 +50,7 @@ const GAUGES: [GaugeDefinition; 9] = [
     ),
     (
         "max_upload_wait_seconds",
-        "Longest time for which a timeline has had a segment waiting without progress",
+        "Age of the oldest complete, committed segment that is not stored",
         |statistics| statistics.max_upload_wait.as_secs_f64(),
     ),
 ];

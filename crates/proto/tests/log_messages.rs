@@ -341,6 +341,12 @@ impl Samples {
                     is_draining: self.get_flag(0),
                     incarnation: self.build_incarnation(),
                     is_recovering: self.get_flag(1),
+                    upload_limit: self.get_flag(2).then_some(
+                        walbroker_core::protocol::UploadLimit {
+                            backlog_bytes: 1 << 40,
+                            upload_millis: 7,
+                        },
+                    ),
                 }),
             ])
             .collect()

@@ -45,7 +45,8 @@ impl WarningLimit {
 impl<S: Subscriber> Layer<S> for WarningLimit {
     fn event_enabled(&self, event: &Event<'_>, _: Context<'_, S>) -> bool {
         let metadata = event.metadata();
-        if *metadata.level() != Level::WARN {
+        // The S3 client reports each of its retries as information.
+        if *metadata.level() != Level::WARN && metadata.target() != "object_store::client::retry" {
             return true;
         }
         let admission = self.admit_warning(Instant::now(), metadata.callsite());

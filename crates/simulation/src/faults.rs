@@ -27,6 +27,12 @@ pub enum Fault {
     Delay(NodeId, Duration),
     DiskStall(NodeId),
     Store(NodeId, StoreFault),
+    /// Every request of a log node takes `latency`, after its body has crossed that node's link.
+    /// The store still works, so the promises hold.
+    SlowStore {
+        latency: Duration,
+        bytes_per_second: u64,
+    },
     /// One in 50 packets, disk writes and store requests takes seconds.
     LatencySpikes,
 }

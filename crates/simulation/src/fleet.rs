@@ -196,6 +196,12 @@ impl Simulation {
             .copied()
     }
 
+    /// Returns the log node's `max_upload_wait_seconds`.
+    pub fn get_upload_wait(&self, node: NodeId) -> Option<std::time::Duration> {
+        let process = self.find_process::<LogNodeProcess>(node)?;
+        Some(process.node.get_statistics().max_upload_wait)
+    }
+
     /// Returns the synced part of the timeline on a log node's disk.
     pub fn get_disk_range(&self, node: NodeId, timeline: TimelineId) -> Range<Lsn> {
         let start_lsn = self.get_spec(timeline).start_lsn;

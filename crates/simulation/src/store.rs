@@ -1,18 +1,20 @@
 //! The object store: segments, offloaded tails and checkpoint manifests.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::mem::Discriminant;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
 use walbroker_core::log_node::{ReadPart, ReadPlan};
+use walbroker_core::retry_budget::{Admission, BudgetedRequest, RetryBudget, TRIAL_INTERVAL};
 use walbroker_core::storage::{DeletionIntent, TailId, TailListing};
-use walbroker_core::{Lsn, NodeId, SegmentIndex, Term, TimelineId};
+use walbroker_core::{Instant, Lsn, NodeId, SegmentIndex, Term, TimelineId};
 
 use crate::process::Input;
 use crate::world::{Event, ProcessId, World};
-use crate::{Fault, SEGMENT_BYTES};
+use crate::{Fault, LOG_NODES, SEGMENT_BYTES};
 
 /// The longest time after its failure at which a request can still take effect.
 const MAX_LATE_DELAY: Duration = Duration::from_secs(8);
@@ -56,6 +58,17 @@ pub(crate) enum StoreRequest {
     Checkpoint(TimelineId, Manifest),
 }
 
+impl StoreRequest {
+    fn to_budgeted_request(&self) -> BudgetedRequest {
+        let (group, body_bytes) = match self {
+            Self::PutSegment(timeline, _, data) => (timeline.low, data.len() as u64),
+            Self::PutTail(_, _, object) => (0, object.data.len() as u64),
+            _ => (0, 0),
+        };
+        BudgetedRequest { group, body_bytes }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) enum StoreReply {
     Success,
@@ -72,6 +85,10 @@ pub(crate) struct ObjectStore {
     pub(crate) tails: BTreeMap<(NodeId, TailId), TailObject>,
     pub(crate) intents: BTreeSet<(NodeId, DeletionIntent)>,
     pub(crate) manifests: BTreeMap<TimelineId, Manifest>,
+    /// The store client of each process.
+    budgets: HashMap<(ProcessId, Discriminant<StoreRequest>), RetryBudget>,
+    /// When each node's link to a [`Fault::SlowStore`] becomes idle.
+    link_idle_times: BTreeMap<NodeId, Duration>,
 }
 
 impl ObjectStore {
@@ -82,6 +99,11 @@ impl ObjectStore {
             intents: intents.map(|key| key.1).collect(),
             tails: tails.map(|key| key.1).collect(),
         }
+    }
+
+    fn get_budget_mut(&mut self, process: ProcessId, request: &StoreRequest) -> &mut RetryBudget {
+        let kind = std::mem::discriminant(request);
+        self.budgets.entry((process, kind)).or_default()
     }
 
     fn apply_request(&mut self, request: StoreRequest) -> StoreReply {
@@ -129,7 +151,14 @@ impl ObjectStore {
 impl World {
     /// Answers with [`Input::StoreReply`].
     pub(crate) fn send_store_request(&mut self, process: ProcessId, request: StoreRequest) {
-        let latency = self.draw_latency();
+        let (now, budgeted) = (Instant::ZERO + self.now, request.to_budgeted_request());
+        let budget = self.store.get_budget_mut(process, &request);
+        if budget.admit_request(now, budgeted) == Admission::Refused {
+            self.coverage.count_path("store.over_budget");
+            let reply = Input::StoreReply(request, StoreReply::Failure);
+            return self.schedule_input(TRIAL_INTERVAL, process, reply);
+        }
+        let latency = self.draw_latency() + self.reserve_link(process.node, budgeted.body_bytes);
         let (effect_delay, has_failed) = match self.find_store_fault(process.node) {
             Some(StoreFault::Refusal) => (None, true),
             Some(StoreFault::LostReply) => (Some(latency), true),
@@ -142,6 +171,7 @@ impl World {
             ),
             Some(StoreFault::Intermittent) | None => (Some(latency), false),
         };
+        (self.store.get_budget_mut(process, &request)).record_result(now, budgeted, !has_failed);
         if let Some(delay) = effect_delay {
             self.schedule_event(
                 delay,
@@ -221,6 +251,27 @@ impl World {
             });
         }
         Some(data.into())
+    }
+
+    /// Returns the time that a [`Fault::SlowStore`] adds to a request of `node`.
+    fn reserve_link(&mut self, node: NodeId, body_bytes: u64) -> Duration {
+        let slow_store = self.faults.iter().find_map(|fault| match *fault {
+            Fault::SlowStore {
+                latency,
+                bytes_per_second,
+            } if LOG_NODES.contains(&node) => Some((latency, bytes_per_second)),
+            _ => None,
+        });
+        match slow_store {
+            None => Duration::ZERO,
+            Some((latency, _)) if body_bytes == 0 => latency,
+            Some((latency, bytes_per_second)) => {
+                let idle_time = self.store.link_idle_times.entry(node).or_default();
+                *idle_time = self.now.max(*idle_time)
+                    + Duration::from_micros(body_bytes * 1_000_000 / bytes_per_second);
+                *idle_time - self.now + latency
+            }
+        }
     }
 
     fn find_store_fault(&self, node: NodeId) -> Option<StoreFault> {

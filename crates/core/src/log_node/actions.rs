@@ -184,6 +184,6 @@ pub struct NodeStatistics {
     pub retained_bytes: u64,
     /// The part of `retained_bytes` that is not known to be committed.
     pub uncommitted_bytes: u64,
-    /// The longest time for which a timeline has had a segment waiting without upload progress.
+    /// The age of the oldest complete, committed segment that is not known to be stored.
     pub max_upload_wait: std::time::Duration,
 }

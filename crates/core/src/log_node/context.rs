@@ -9,15 +9,15 @@ use super::metadata::TailExtent;
 use super::sessions::Sessions;
 use super::tail_table::TailTable;
 use super::transfers::{PendingRead, TransferQueue};
+use super::upload_queue::UploadQueue;
 use super::{Action, DiskUsage, Event, LogNodeSettings, NodeIdentity, ReadPlan, SessionId, TaskId};
 use crate::progress::Incarnation;
 use crate::protocol::{Refusal, Refused, ReplyBody, RequestTag, Response};
 use crate::storage::TailId;
 use crate::writer::{Writer, WriterSettings};
-use crate::{Generation, Instant, Lsn, NodeId, SegmentIndex, TimelineId};
+use crate::{Generation, Instant, Lsn, NodeId, TimelineId};
 
 const MAX_READ_COUNT: usize = 1024;
-const MAX_UPLOAD_COUNT: usize = 64;
 
 /// One append in a replica's cache.
 #[derive(Clone, Copy, Debug)]
@@ -50,7 +50,7 @@ pub(super) struct Context {
     pub(super) store: StoreHealth,
     pub(super) reads: TransferQueue<TaskId, PendingRead, (PendingRead, ReadPlan)>,
     pub(super) fetches: FetchQueue,
-    pub(super) uploads: TransferQueue<(TimelineId, SegmentIndex), TimelineId>,
+    pub(super) uploads: UploadQueue,
     /// Cached appends, oldest first.
     pub(super) cache_entries: VecDeque<CacheEntry>,
     pub(super) cache_bytes: u64,
@@ -92,7 +92,7 @@ impl Context {
             store: StoreHealth::default(),
             reads: TransferQueue::new(MAX_READ_COUNT, settings.transfer_bytes),
             fetches: FetchQueue::new(identity.node, settings.transfer_bytes),
-            uploads: TransferQueue::new(MAX_UPLOAD_COUNT, settings.transfer_bytes),
+            uploads: UploadQueue::new(settings.transfer_bytes),
             cache_entries: VecDeque::new(),
             cache_bytes: 0,
             gap_bytes: 0,

@@ -148,11 +148,11 @@ impl LogNode {
             match response {
                 Response::Generations(raised) => self.context.announce_generations(raised),
                 Response::PeerStatus(_) => {}
-                Response::Heartbeat(heartbeat) => self
-                    .context
-                    .peers
-                    .track_peer(now, peer)
-                    .record_process(heartbeat.incarnation, heartbeat.is_draining),
+                Response::Heartbeat(heartbeat) => {
+                    let state = self.context.peers.track_peer(now, peer);
+                    state.record_process(heartbeat.incarnation, heartbeat.is_draining);
+                    state.upload_limit = heartbeat.upload_limit;
+                }
                 Response::Reply { timeline, body } => {
                     self.update_replica(timeline, |replica, context| match body {
                         ReplyBody::Fetched(fetched) => {

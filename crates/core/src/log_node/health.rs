@@ -5,6 +5,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use crate::progress::Incarnation;
+use crate::protocol::UploadLimit;
 use crate::{Instant, NodeId};
 
 const STORE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -19,6 +20,7 @@ const OFFLOAD_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) struct PeerState {
     pub(super) last_response_time: Instant,
     pub(super) is_draining: bool,
+    pub(super) upload_limit: Option<UploadLimit>,
     /// The newest process that has sent a heartbeat or a lease request.
     incarnation: Option<Incarnation>,
 }
@@ -64,16 +66,17 @@ impl PeerHealth {
 pub(super) struct StoreHealth {
     /// The first and last time of an unbroken series of successful probes.
     successes: Option<(Instant, Instant)>,
-    is_probing: bool,
+    probe_start_time: Option<Instant>,
+    probe_duration: Duration,
     next_probe_time: Instant,
 }
 
 impl StoreHealth {
     /// Returns whether the caller must send a probe.
     pub(super) fn start_probe(&mut self, now: Instant) -> bool {
-        let is_due = !self.is_probing && now >= self.next_probe_time;
+        let is_due = self.probe_start_time.is_none() && now >= self.next_probe_time;
         if is_due {
-            self.is_probing = true;
+            self.probe_start_time = Some(now);
             self.next_probe_time = now + STORE_PROBE_INTERVAL;
             self.successes
                 .take_if(|(_, last)| now - *last > MAX_STORE_EVIDENCE_GAP);
@@ -82,8 +85,13 @@ impl StoreHealth {
     }
 
     pub(super) fn finish_probe(&mut self, now: Instant, is_writable: bool) {
-        self.is_probing = false;
+        self.probe_duration = now - self.probe_start_time.take().unwrap_or(now);
         self.successes = is_writable.then(|| (self.successes.map_or(now, |(first, _)| first), now));
+    }
+
+    /// Returns how long the last finished probe took.
+    pub(super) fn get_probe_duration(&self) -> Duration {
+        self.probe_duration
     }
 
     /// Returns for how long the store is known to have accepted this node's writes.
@@ -112,6 +120,10 @@ impl OffloadHealth {
         } else {
             self.progress_expiry.min(now + OFFLOAD_FAILURE_TIMEOUT)
         };
+    }
+
+    pub(super) fn has_failed(&self) -> bool {
+        self.has_failed
     }
 
     /// Returns whether offloading is freeing space. A retry after a failure is no evidence of that.

@@ -18,6 +18,7 @@ mod stored_history;
 mod sweep;
 mod tail_table;
 mod transfers;
+mod upload_queue;
 
 use std::hash::BuildHasher;
 use std::time::Duration;
@@ -185,7 +186,8 @@ impl LogNode {
                 segment,
                 outcome,
             } => {
-                self.context.uploads.finish_transfer(&(timeline, segment));
+                let has_failed = outcome == UploadOutcome::Failed;
+                (self.context.uploads).finish_upload(now, timeline, segment, has_failed);
                 self.context.record_event(Event::UploadFinished {
                     timeline,
                     segment,

@@ -91,6 +91,8 @@ impl LogNode {
         while self.has_disk_pressure()
             && self.offloader.writes.has_capacity()
             && now >= self.offloader.next_offload_time
+            // Objects that share too little bandwidth would all time out again.
+            && (self.offloader.offloading_bytes == 0 || !self.context.offloads.has_failed())
         {
             self.start_offload();
         }

@@ -81,6 +81,15 @@ impl Sessions {
         }
     }
 
+    /// Makes the next [`Self::send_heartbeats`] reach every log node.
+    pub(super) fn expire_peer_heartbeats(&mut self) {
+        for session in self.sessions.values_mut() {
+            if matches!(session.role, SessionRole::Peer { .. }) {
+                session.heartbeat_deadline = Instant::ZERO;
+            }
+        }
+    }
+
     pub(super) fn send_heartbeats(
         &mut self,
         now: Instant,

@@ -95,6 +95,8 @@ impl LogNode {
             .send_heartbeats(context.now, |role| Heartbeat {
                 load,
                 incarnation: Some(context.incarnation),
+                upload_limit: (context.uploads.get_limit())
+                    .filter(|_| matches!(role, SessionRole::Peer { .. })),
                 is_recovering: self.sweep.recovery_start_time.is_some(),
                 is_draining: is_draining
                     && !(has_uploads && matches!(role, SessionRole::Peer { .. })),
@@ -112,6 +114,19 @@ impl LogNode {
         self.sweep.recovery_start_time.take_if(|start_time| {
             is_current && self.context.now - *start_time >= MIN_RECOVERY_DURATION
         });
+    }
+
+    fn update_upload_limit(&mut self) {
+        let context = &mut self.context;
+        let backlogs = (context.uploads.iter_waiting_timelines())
+            .filter_map(|timeline| self.replicas.get(&timeline))
+            .filter_map(|replica| replica.get_held_backlog_bytes(context.node))
+            .collect();
+        let previous_limit = context.uploads.get_limit();
+        context.uploads.update_limit(context.now, backlogs);
+        if context.uploads.get_limit() != previous_limit {
+            context.sessions.expire_peer_heartbeats();
+        }
     }
 
     fn evict_cache(&mut self) {
@@ -166,6 +181,7 @@ impl LogNode {
             self.sweep.statistics = std::mem::take(&mut self.sweep.partial_statistics);
             self.context.uncommitted_bytes = self.sweep.statistics.uncommitted_bytes;
             self.finish_recovery();
+            self.update_upload_limit();
             if sweep_number.is_multiple_of(sweeps_per_report) {
                 self.context
                     .actions

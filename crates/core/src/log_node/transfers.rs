@@ -1,4 +1,4 @@
-//! Admission of reads, fetches and uploads, so that none starves commits or exhausts memory.
+//! Admission of reads and offloads, so that none starves commits or exhausts memory.
 
 use std::collections::VecDeque;
 use std::hash::Hash;
@@ -37,10 +37,6 @@ impl<Key: Hash + Eq, Waiting, Active> TransferQueue<Key, Waiting, Active> {
 
     pub(super) fn is_active(&self, key: &Key) -> bool {
         self.active.contains_key(key)
-    }
-
-    pub(super) fn is_idle(&self) -> bool {
-        self.active.is_empty()
     }
 
     pub(super) fn pop_admissible(&mut self) -> Option<Waiting> {

@@ -88,6 +88,6 @@ pub enum Refusal {
     BeforeStart { start_lsn: Lsn },
     #[error("the log node cannot serve the request now: {0}")]
     Unavailable(String),
-    #[error("the log node delays appends until earlier ones are committed or offloaded")]
+    #[error("the log node delays appends until earlier ones are committed, uploaded or offloaded")]
     Backpressure,
 }

@@ -47,6 +47,8 @@ pub struct Heartbeat {
     pub incarnation: Option<Incarnation>,
     /// The node has restarted and may lack recent appends, so other sources are preferable.
     pub is_recovering: bool,
+    /// Sent to peers, while the node's uploads succeed but segments wait for their turn.
+    pub upload_limit: Option<UploadLimit>,
 }
 
 /// What a log node tells a peer, so that they agree on whom to exclude and to admit.
@@ -56,6 +58,15 @@ pub struct PeerStatus {
     pub stored_generation: Generation,
     pub responsive_nodes: Vec<NodeId>,
     pub silent_nodes: Vec<NodeId>,
+}
+
+/// How much backlog a lease holder can store in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct UploadLimit {
+    /// Replicas slow a timeline of this holder whose waiting segments exceed it.
+    pub backlog_bytes: u64,
+    /// The mean duration of the holder's recent uploads.
+    pub upload_millis: u32,
 }
 
 /// A message from one replica.

@@ -2,7 +2,7 @@
 //!
 //! Three of four seeds inject faults anywhere, and check safety and convergence. The fourth keeps
 //! its faults to one log node, the brokers and the writers, and also checks the time limits of P2
-//! and P3 while the faults last.
+//! and P3 while the faults last. Half of those, and a sixth of the others, run on a slow store.
 
 mod deadlines;
 mod operations;
@@ -19,7 +19,7 @@ use walbroker_core::{NodeId, TimelineId};
 use self::deadlines::Deadlines;
 use self::operations::{OPERATIONS, Repair};
 pub use self::runner::{SeedResults, run_seeds};
-use crate::{Coverage, LOG_NODES, SEGMENT_BYTES, Simulation, SimulationSettings, WRITERS};
+use crate::{Coverage, Fault, LOG_NODES, SEGMENT_BYTES, Simulation, SimulationSettings, WRITERS};
 
 struct RandomRun {
     simulation: Simulation,
@@ -51,6 +51,9 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
     run.simulation
         .world
         .trace_line(format_args!("{settings:?}"));
+    if matches!(seed % 8, 2 | 7) {
+        run.slow_down_store();
+    }
     run.inject_faults();
     run.heal_fleet();
     run.simulation.check_convergence();
@@ -91,6 +94,17 @@ fn draw_settings(rng: &mut Xoshiro256PlusPlus, has_disk_pressure: bool) -> Simul
 }
 
 impl RandomRun {
+    fn slow_down_store(&mut self) {
+        // An idle node's first uploads must not exceed the real timeout, which is not simulated.
+        let transfer_bytes = self.simulation.world.settings.log_node.transfer_bytes;
+        let min_bytes_per_second = (transfer_bytes / 64).max(2 * SEGMENT_BYTES);
+        let fault = Fault::SlowStore {
+            latency: Duration::from_millis(self.draw_item(&[200, 1000, 2000])),
+            bytes_per_second: self.draw_item(&[1, 1000]) * min_bytes_per_second,
+        };
+        self.simulation.add_fault(fault);
+    }
+
     fn inject_faults(&mut self) {
         for _ in 0..self.rng.random_range(1..=4) {
             self.create_timeline();

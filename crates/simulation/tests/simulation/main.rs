@@ -7,6 +7,7 @@ mod recovery;
 mod scenario;
 mod seals;
 mod seeds;
+mod slow_store;
 mod streaming;
 mod trimming;
 mod uploads;

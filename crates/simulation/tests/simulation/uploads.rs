@@ -132,7 +132,10 @@ fn upload_of_an_earlier_segment_does_not_clear_a_mismatch_alarm() {
 
 #[test]
 fn holder_that_advances_but_falls_behind_loses_its_lease() {
-    let mut simulation = start_scenario(0);
+    // With the default memory, this holder would overlap enough uploads to keep up.
+    let mut settings = SimulationSettings::default();
+    settings.log_node.transfer_bytes = 8 * SEGMENT_BYTES;
+    let mut simulation = start_scenario_with(settings);
     let latency = StoreFault::Latency(Duration::from_secs(5));
     simulation.add_fault(Fault::Store(MEMBERS[0], latency));
     for _ in 0..200 {

@@ -115,6 +115,7 @@ impl ScriptedNode {
                 is_draining: self.is_draining,
                 incarnation: Default::default(),
                 is_recovering: self.is_recovering,
+                upload_limit: None,
             }));
         }
         responses
@@ -231,6 +232,7 @@ impl Fixture {
                         load: NodeLoad::default(),
                         is_draining: node.is_draining,
                         is_recovering: node.is_recovering,
+                        upload_limit: None,
                         incarnation: Default::default(),
                     })];
                     self.consumers[index].handle_link_event(id, LinkEvent::Opened);

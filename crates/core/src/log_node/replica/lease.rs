@@ -204,7 +204,10 @@ impl Replica {
         match self.classify_holder(context, context.settings.lease_duration / 2 * rank as u32) {
             HolderStatus::Healthy => false,
             // After an outage that hit everyone, the holder has this long to catch up.
-            HolderStatus::Stalled => context.store.get_healthy_duration() >= stall_timeout / 3,
+            HolderStatus::Stalled => {
+                context.store.get_healthy_duration() >= stall_timeout / 3
+                    && !self.is_holder_store_bound(context)
+            }
             HolderStatus::Absent | HolderStatus::Released => true,
         }
     }

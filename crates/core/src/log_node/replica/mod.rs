@@ -1,6 +1,7 @@
 //! One timeline on one log node: its state, and its writes to the shared log.
 
 mod catch_up;
+mod commit_times;
 mod confirmation;
 mod disk_budget;
 mod lease;
@@ -12,6 +13,7 @@ mod retention;
 mod streaming;
 mod tail_recovery;
 mod upload;
+mod upload_limit;
 
 use bytes::Bytes;
 

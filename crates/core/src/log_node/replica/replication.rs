@@ -145,7 +145,9 @@ impl Replica {
         }
         self.attach_writer(context, session);
         let mut result = Ok(());
-        if data_end_lsn > end_lsn && !self.is_within_uncommitted_allowance(context, lsn, commit_lsn)
+        if data_end_lsn > end_lsn
+            && !(self.is_within_uncommitted_allowance(context, lsn, commit_lsn)
+                && self.admit_backlog(context, lsn..data_end_lsn))
         {
             result = Err(Refusal::Backpressure);
         } else if lsn > end_lsn {

@@ -1,19 +1,20 @@
 //! Uploading complete, committed segments under the lease.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use smallvec::SmallVec;
-
 use super::Replica;
+use super::commit_times::CommitTimes;
 use super::lease::LeaseRound;
 use crate::log_node::context::Context;
+use crate::log_node::upload_queue::WaitingUpload;
 use crate::log_node::{Action, Event, UploadOutcome};
 use crate::protocol::{Alarm, RequestBody};
 use crate::rules::UnverifiedCause;
-use crate::{Instant, LeaseEpoch, Lsn, SegmentIndex};
+use crate::{Instant, LeaseEpoch, Lsn, NodeId, SegmentIndex};
 
-/// The segments of one timeline that may be in flight.
-const UPLOAD_WINDOW: u64 = 8;
+/// How far a timeline's uploads may run ahead of its first segment that is not stored.
+const MAX_SEGMENTS_AHEAD: u64 = 1024;
 const FAILURE_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A mismatch lasts until an operator removes the wrong object.
 const MISMATCH_RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -33,7 +34,12 @@ pub(super) struct Backlog {
     /// The last epoch for which this replica abandoned its probe in favour of another candidate.
     pub(super) yielded_epoch: Option<LeaseEpoch>,
     /// Segments that are stored, but follow one that is not.
-    stored_segments: SmallVec<[SegmentIndex; 2]>,
+    stored_segments: BTreeSet<SegmentIndex>,
+    /// Every earlier segment is stored or in flight.
+    cursor: SegmentIndex,
+    commit_times: CommitTimes,
+    /// The log's end and `uploaded_lsn` when the backlog exceeded the holder's limit.
+    pub(super) throttle_start: Option<(Lsn, Lsn)>,
     /// The last segment whose stored content differs. Its alarm lasts until it is uploaded.
     mismatched_segment: Option<SegmentIndex>,
     is_queued: bool,
@@ -46,11 +52,23 @@ impl Backlog {
 }
 
 impl Replica {
+    /// Starts one upload, for which the node's queue has capacity, and queues the next.
     pub(in crate::log_node) fn admit_upload(&mut self, context: &mut Context) {
         if let Some(backlog) = &mut self.backlog {
             backlog.is_queued = false;
+        }
+        if let Some(epoch) = self.prepare_upload(context)
+            && let Some(segment) = self.find_next_segment(context)
+        {
+            self.start_upload(context, epoch, segment);
             self.maintain_upload(context);
         }
+    }
+
+    /// Returns the bytes of the waiting segments, if `node` is to upload them.
+    pub(in crate::log_node) fn get_held_backlog_bytes(&self, node: NodeId) -> Option<u64> {
+        (self.backlog.is_some() && self.grantor.promise.holder == Some(node))
+            .then(|| self.spec.segment_size.round_down(self.get_readable_lsn()) - self.uploaded_lsn)
     }
 
     pub(in crate::log_node) fn handle_upload_result(
@@ -64,8 +82,11 @@ impl Replica {
         let Some(backlog) = self.backlog.as_mut().filter(|_| segment >= next_segment) else {
             return;
         };
+        if outcome != UploadOutcome::Stored {
+            backlog.cursor = backlog.cursor.min(segment);
+        }
         match outcome {
-            UploadOutcome::Stored => backlog.stored_segments.push(segment),
+            UploadOutcome::Stored => drop(backlog.stored_segments.insert(segment)),
             UploadOutcome::Failed => backlog.retry_time = context.now + FAILURE_RETRY_DELAY,
             UploadOutcome::Mismatch => {
                 backlog.retry_time = context.now + MISMATCH_RETRY_DELAY;
@@ -115,15 +136,25 @@ impl Replica {
                 };
                 backlog.record_progress(context.now);
                 // If the next segment is listed too, it is confirmed again by its upload.
-                backlog
-                    .stored_segments
-                    .retain(|segment| *segment > next_segment);
+                if backlog.stored_segments.contains(&next_segment) {
+                    backlog.cursor = next_segment;
+                }
+                backlog.stored_segments = backlog.stored_segments.split_off(&next_segment.next());
+                backlog.commit_times.remove_stored(lsn);
             }
         }
         self.trim_log(context);
     }
 
+    /// Returns the age of the oldest waiting segment, since this process learned of its commit.
     pub(super) fn get_upload_wait(&self, now: Instant) -> Duration {
+        (self.backlog.as_ref())
+            .and_then(|backlog| backlog.commit_times.find_time(self.uploaded_lsn))
+            .map_or(Duration::ZERO, |commit_time| now - commit_time)
+    }
+
+    /// Returns for how long a segment has waited without an upload or a lease move.
+    pub(super) fn get_idle_duration(&self, now: Instant) -> Duration {
         self.backlog
             .as_ref()
             .map_or(Duration::ZERO, |backlog| now - backlog.progress_time)
@@ -135,17 +166,35 @@ impl Replica {
             .backlog
             .as_ref()
             .and_then(|backlog| backlog.upload_target);
-        target.map_or(self.get_upload_wait(now), |(time, _)| now - time)
+        target.map_or(self.get_idle_duration(now), |(time, _)| now - time)
     }
 
     pub(super) fn maintain_upload(&mut self, context: &mut Context) {
+        if self.prepare_upload(context).is_some()
+            && let Some(segment) = self.find_next_segment(context)
+            && let Some(backlog) = self.backlog.as_mut().filter(|backlog| !backlog.is_queued)
+        {
+            backlog.is_queued = true;
+            let start_lsn = self.spec.segment_size.get_range(segment).start;
+            context.uploads.push_upload(WaitingUpload {
+                follows_upload: start_lsn > self.uploaded_lsn,
+                commit_time: (backlog.commit_times.find_time(start_lsn)).unwrap_or(context.now),
+                timeline: self.spec.id,
+                byte_count: self.spec.segment_size.to_bytes(),
+            });
+        }
+    }
+
+    /// Maintains the backlog and the lease. Returns the epoch under which an upload may start now.
+    fn prepare_upload(&mut self, context: &mut Context) -> Option<LeaseEpoch> {
         let has_segment = |lsn| self.spec.segment_size.round_down(lsn) > self.uploaded_lsn;
         let can_upload = self.is_verified() && has_segment(self.get_readable_lsn());
         // A replica that cannot upload the segment must still notice a stalled holder.
         if !can_upload && !has_segment(self.witnessed.lsn) {
             self.backlog = None;
-            return;
+            return None;
         }
+        let commit_lsn = self.witnessed.lsn.max(self.acceptor.commit_lsn);
         let backlog = self.backlog.get_or_insert_with(|| {
             Box::new(Backlog {
                 progress_time: context.now,
@@ -156,55 +205,50 @@ impl Replica {
                 ..Backlog::default()
             })
         });
+        (backlog.commit_times)
+            .record_commit(context.now, self.spec.segment_size.round_down(commit_lsn));
         backlog.has_unknown_wait |= self
             .reconciliation
             .as_ref()
             .is_some_and(|reconciliation| reconciliation.cause == UnverifiedCause::Joining);
-        if !can_upload
-            || context.is_draining
-            || backlog.is_queued
-            || context.now < backlog.retry_time
-        {
-            return;
+        if !can_upload || context.is_draining || context.now < backlog.retry_time {
+            return None;
         }
-        match self.get_valid_epoch(context.now) {
-            Some(epoch) => self.start_uploads(context, epoch),
-            None => self.acquire_lease(context),
+        // A queued timeline confirms its lease too, or it would lose its turn to the round trip.
+        let epoch = self.get_valid_epoch(context.now);
+        if epoch.is_none() {
+            self.acquire_lease(context);
         }
+        epoch
     }
 
-    fn start_uploads(&mut self, context: &mut Context, epoch: LeaseEpoch) {
-        let (timeline, segment_size) = (self.spec.id, self.spec.segment_size);
-        let first_index = segment_size.get_index(self.uploaded_lsn).0;
-        let end_index = segment_size
-            .get_index(self.get_readable_lsn())
-            .0
-            .min(first_index + UPLOAD_WINDOW);
-        for segment in (first_index..end_index).map(SegmentIndex) {
-            let Some(backlog) = &mut self.backlog else {
-                return;
-            };
-            if backlog.stored_segments.contains(&segment)
-                || context.uploads.is_active(&(timeline, segment))
-            {
-                continue;
-            }
-            if !context.uploads.has_capacity() {
-                backlog.is_queued = true;
-                return context.uploads.waiting.push_back(timeline);
-            }
-            context
-                .uploads
-                .start_transfer((timeline, segment), segment_size.to_bytes(), ());
-            context.record_event(Event::UploadStarted {
-                timeline,
-                epoch,
-                segment,
-            });
-            context.actions.push_back(Action::Upload {
-                plan: self.plan_read(segment_size.get_range(segment)),
-                segment,
-            });
+    /// Returns the first segment that is readable, and neither stored nor in flight.
+    fn find_next_segment(&mut self, context: &Context) -> Option<SegmentIndex> {
+        let segment_size = self.spec.segment_size;
+        let first_segment = segment_size.get_index(self.uploaded_lsn);
+        let end_segment = (segment_size.get_index(self.get_readable_lsn()))
+            .min(SegmentIndex(first_segment.0 + MAX_SEGMENTS_AHEAD));
+        let backlog = self.backlog.as_mut()?;
+        backlog.cursor = backlog.cursor.max(first_segment);
+        while backlog.stored_segments.contains(&backlog.cursor)
+            || context.uploads.is_active(self.spec.id, backlog.cursor)
+        {
+            backlog.cursor = backlog.cursor.next();
         }
+        Some(backlog.cursor).filter(|&segment| segment < end_segment)
+    }
+
+    fn start_upload(&self, context: &mut Context, epoch: LeaseEpoch, segment: SegmentIndex) {
+        let (timeline, segment_size) = (self.spec.id, self.spec.segment_size);
+        (context.uploads).start_upload(context.now, timeline, segment, segment_size.to_bytes());
+        context.record_event(Event::UploadStarted {
+            timeline,
+            epoch,
+            segment,
+        });
+        context.actions.push_back(Action::Upload {
+            plan: self.plan_read(segment_size.get_range(segment)),
+            segment,
+        });
     }
 }

@@ -3,7 +3,7 @@
 use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{
     Alarm, Fetched, Flushed, Heartbeat, LeaseReply, PeerStatus, ReadReply, ReplicaState, ReplyBody,
-    Response, StreamData,
+    Response, StreamData, UploadLimit,
 };
 use walbroker_core::rules::Exclusion;
 
@@ -12,9 +12,10 @@ use crate::v1::log_response::{self, Body};
 use crate::v1::{self, log_replica_state};
 
 convert_structs! {
-    Heartbeat => log_response::Heartbeat { load, is_draining, incarnation, is_recovering }
+    Heartbeat => log_response::Heartbeat { load, is_draining, incarnation, is_recovering, upload_limit }
     PeerStatus => log_response::PeerStatus { stored_generation, responsive_nodes, silent_nodes }
     Exclusion => v1::LogExclusion { node, generation, partner }
+    UploadLimit => log_response::UploadLimit { backlog_bytes, upload_millis }
     Flushed => log_response::Flushed { term, flush_lsn, membership_version }
     StreamData => log_response::Data { epoch, term, lsn, commit_lsn, data }
     ReadReply => log_response::Read { request_id, commit_lsn, data }
