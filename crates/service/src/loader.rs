@@ -111,7 +111,8 @@ fn add_environment_variables(command: Command, is_selected: fn(&str) -> bool) ->
     command.mut_args(|argument| match get_key(&argument) {
         Some(key) if is_selected(&key) => argument
             .env(format!("WALBROKER_{}", key.to_uppercase()))
-            .hide_env_values(true),
+            .hide_env_values(true)
+            .ignore_case(true),
         _ => argument,
     })
 }
@@ -203,10 +204,20 @@ fn read_file<T: DeserializeOwned>(path: &Path) -> Result<T, SettingsError> {
         path: path.into(),
         source,
     })?;
-    toml::from_str(&text).map_err(|source| SettingsError::Syntax {
+    toml::from_str(&normalize_spacing(&text)).map_err(|source| SettingsError::Syntax {
         path: path.into(),
         source: Box::new(source),
     })
+}
+
+/// Accepts CR as a line ending, and any Unicode space before a line's first string.
+fn normalize_spacing(text: &str) -> String {
+    let normalize_line = |line: &str| {
+        let (head, strings) = line.split_at(line.find(['"', '\'']).unwrap_or(line.len()));
+        head.replace(char::is_whitespace, " ") + strings + "\n"
+    };
+    let lines = text.lines().flat_map(|line| line.split('\r'));
+    lines.map(normalize_line).collect()
 }
 
 /// Returns the flags that set `argument` to `value`, or a description of the expected type.
@@ -255,6 +266,15 @@ mod tests {
         assert_eq!(settings.fleet.rack, "--a b");
         assert_eq!(settings.fleet.brokers, ["a:1", "b:2"]);
         assert!(settings.node.transport.allow_insecure);
+    }
+
+    #[test]
+    fn spacing_and_case_are_normalized_outside_free_text() {
+        let text = format!("{FILE}log_format = 'JSON'\n").replace('\n', "\r");
+        let settings =
+            load_file(&text.replace(' ', "\u{a0}").replace(",\u{a0}", ","), &[]).unwrap();
+        assert_eq!(settings.fleet.rack, "--a\u{a0}b");
+        assert_eq!(settings.node.log_format, crate::LogFormat::Json);
     }
 
     #[test]
