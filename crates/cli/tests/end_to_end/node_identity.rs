@@ -10,7 +10,9 @@ use walbroker_core::NodeId;
 use walbroker_core::catalog::NodeSpec;
 use walbroker_harness::cluster::NodeName;
 
-use crate::support::{TIMEOUT, TestCluster, expect_failure, expect_success, wait_until};
+use crate::support::{
+    TIMEOUT, TestCluster, build_command, expect_failure, expect_success, wait_until,
+};
 
 const LOG_NODE: NodeName = NodeName::LogNode(NodeId(1));
 const SPARE_MACHINE: NodeName = NodeName::LogNode(NodeId(9));
@@ -299,4 +301,56 @@ fn assert_private(path: &Path) {
     for entry in fs::read_dir(path).into_iter().flatten() {
         assert_private(&entry.unwrap().path());
     }
+}
+
+#[tokio::test]
+async fn certificate_of_another_authority_is_refused() {
+    let cluster = TestCluster::create(|settings| settings.use_tls = true).await;
+    let arguments = ["certs", "create", "other", "--log-nodes=1"];
+    expect_success(build_command(cluster.get_directory(), &arguments), b"").await;
+    let node = cluster.get_node(LOG_NODE);
+    let authority = cluster.get_directory().join("other/log-node-1/ca.pem");
+    fs::copy(
+        authority,
+        node.tls_directory.as_ref().unwrap().join("ca.pem"),
+    )
+    .unwrap();
+    expect_failure(node.build_command(), "issued by ca.pem").await;
+}
+
+#[tokio::test]
+async fn replacement_takes_over_a_shared_address() {
+    let mut cluster = TestCluster::create(|_| {}).await;
+    // The proxy has the role of a DNS name that the operator points at either machine.
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let name = listener.local_addr().unwrap().to_string();
+    let (target, targets) = tokio::sync::watch::channel(cluster.get_node(LOG_NODE).address);
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let address = *targets.borrow();
+            tokio::spawn(async move {
+                let mut server = tokio::net::TcpStream::connect(address).await?;
+                tokio::io::copy_bidirectional(&mut client, &mut server).await
+            });
+        }
+    });
+    cluster.get_node_mut(LOG_NODE).advertised_address = Some(name.clone());
+    cluster.start_nodes().await.unwrap();
+    cluster.get_node_mut(LOG_NODE).kill_process().unwrap();
+    let old_spec = get_spec(&cluster, LOG_NODE).await;
+    build_rival_command(&mut cluster, LOG_NODE);
+    let spare = cluster.get_node_mut(SPARE_MACHINE);
+    spare.advertised_address = Some(name);
+    target.send_replace(spare.address);
+    let mut replacement = spawn_process(build_rival_command(&mut cluster, LOG_NODE));
+    wait_for_new_generation(&cluster, LOG_NODE, &old_spec).await;
+    let spec = get_spec(&cluster, LOG_NODE).await;
+
+    // The first start may be verified, and then learns of the replacement only while it runs.
+    for _ in 0..3 {
+        let old = spawn_process(cluster.get_node(LOG_NODE).build_command());
+        expect_id_conflict(old, "disable its service").await;
+        replacement.kill().await.unwrap();
+    }
+    assert_eq!(get_spec(&cluster, LOG_NODE).await, spec);
 }

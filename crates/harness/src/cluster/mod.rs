@@ -32,7 +32,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 use walbroker_client::{Client, ClientSettings};
 use walbroker_core::NodeId;
 use walbroker_proto::{CertificateAuthority, Identity, TransportSettings};
-use walbroker_remote_store::{RemoteStore, StoreSettings, initialize_cluster};
+use walbroker_remote_store::{
+    RemoteStore, StoreSettings, initialize_cluster, make_directory_private,
+};
 use walbroker_service::{PROFILE_FILE_NAME, Profile};
 
 pub use http::fetch_text;
@@ -76,12 +78,15 @@ impl LocalCluster {
     pub async fn create(mut settings: ClusterSettings) -> anyhow::Result<Self> {
         settings.validate_counts()?;
         for name in ["logs", "events"] {
-            fs::create_dir_all(settings.directory.join(name)).with_context(|| {
-                format!(
-                    "cannot create the directory {}",
-                    settings.directory.display()
-                )
-            })?;
+            let path = settings.directory.join(name);
+            fs::create_dir_all(&path)
+                .and_then(|()| make_directory_private(&path, |_| true))
+                .with_context(|| {
+                    format!(
+                        "cannot create the directory {}",
+                        settings.directory.display()
+                    )
+                })?;
         }
         settings.directory = settings.directory.canonicalize()?;
         let directory_lock = File::open(&settings.directory)?;
