@@ -13,7 +13,7 @@ list of excusing faults, and each list asked only whether a fault touched a node
 | Delivery | Any fault on two replicas or on a page server that it ever had | No current page server reaches two replicas, or has the store for a claim that it needs |
 | Failed read | A fault on any one of its nodes | An outage of what that kind of read needs, and no 10 s without one |
 | Overflow | Any fault in the fleet | A commit outage of that timeline |
-| Fenced | Any earlier fault on the writer | A rival writer, until the next opening |
+| Fenced | Any earlier fault on the writer | A rival writer, until a later opening has reached every replica |
 | Short read | Never seen: only the returned bytes were compared | Nothing |
 
 ## Options
@@ -21,6 +21,11 @@ list of excusing faults, and each list asked only whether a fault touched a node
 Patching each list would have kept five definitions of "works". Instead the run is cut at every fault boundary and
 placement change, and each promise is one predicate over the links and store access that remain. The predicates run only
 for a wait that is already too long, or for a failure.
+
+The first rule for fencing ended with the next opening, and seed 5 of `mixed` broke it: a writer that had been paused
+right after its rival opened three timelines and was fenced within 400 ms. An election needs only two replicas, so the third
+can still hold the dead rival's higher term, and the writer gives up when it hears of it. That cause is inferred from the
+writer's code, because the evidence does not record promises.
 
 A cap on a link's bandwidth still counts as an outage, because the evidence does not say whether the load fitted into it.
 

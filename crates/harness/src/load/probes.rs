@@ -5,8 +5,9 @@ use rustc_hash::FxHashMap;
 use tokio::task::JoinSet;
 use walbroker_core::Lsn;
 
+use super::reads::measure_read;
 use super::{Plan, Readers, TimelineIndex, TimelinePlan, mix_seed};
-use crate::history::{HistoryWriter, Micros, Observation, Read, get_time};
+use crate::history::{HistoryWriter, Micros, Observation, Read};
 
 /// The shortest time between two probes of a timeline, which bounds the load of a busy one.
 const MIN_PROBE_INTERVAL: Micros = 50_000;
@@ -50,19 +51,8 @@ impl Probes {
         };
         *next_time = Micros::MAX;
         let readers = readers.clone();
-        self.reads.spawn(async move {
-            let result = readers.read_page(id, 0, commit_lsn).await;
-            let end_time = get_time();
-            (
-                end_time,
-                index,
-                Read {
-                    latency: end_time - now,
-                    is_final: false,
-                    result,
-                },
-            )
-        });
+        let read = async move { readers.read_page(id, 0, commit_lsn).await };
+        self.reads.spawn(measure_read(now, index, read));
     }
 
     pub(super) fn record_results(&mut self, history: &mut HistoryWriter) -> Result<()> {

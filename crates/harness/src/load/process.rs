@@ -18,6 +18,7 @@ use walbroker_core::{Lsn, TimelineId};
 use super::appender::Appender;
 use super::arrivals::Arrivals;
 use super::probes::Probes;
+use super::reads::measure_read;
 use super::{Plan, Readers, TimelineIndex, mix_seed};
 use crate::history::{HistoryWriter, Manifest, Micros, Observation, Read, get_time, to_micros};
 
@@ -296,18 +297,7 @@ impl WriterProcess<'_> {
                     .random_range(end.saturating_sub(MAX_READ_BYTES)..end);
                 async move { readers.read_range(id, Lsn(start)..Lsn(end)).await }.right_future()
             };
-            self.reads.spawn(read.map(move |result| {
-                let end_time = get_time();
-                (
-                    end_time,
-                    index,
-                    Read {
-                        latency: end_time - now,
-                        is_final: false,
-                        result,
-                    },
-                )
-            }));
+            self.reads.spawn(measure_read(now, index, read));
         }
     }
 }

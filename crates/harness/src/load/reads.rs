@@ -6,7 +6,8 @@ use std::time::Duration;
 use walbroker_client::{Client, LogReader, PageReader};
 use walbroker_core::{Lsn, TimelineId};
 
-use crate::history::{ReadResult, compute_checksum};
+use super::TimelineIndex;
+use crate::history::{Micros, Read, ReadResult, compute_checksum, get_time};
 
 /// Above the 10 s in which a stream must resume, so that a slow read is not taken for a failed one.
 const READ_TIMEOUT: Duration = Duration::from_secs(20);
@@ -55,6 +56,25 @@ impl Readers {
             Err(error) => ReadResult::PageFailed(error.to_string()),
         }
     }
+}
+
+/// Awaits a `read` of the timeline `index` that began at `start_time`, and returns when it ended.
+pub(super) async fn measure_read(
+    start_time: Micros,
+    index: TimelineIndex,
+    read: impl Future<Output = ReadResult>,
+) -> (Micros, TimelineIndex, Read) {
+    let result = read.await;
+    let end_time = get_time();
+    (
+        end_time,
+        index,
+        Read {
+            latency: end_time - start_time,
+            is_final: false,
+            result,
+        },
+    )
 }
 
 /// Describes `data`, which must fill `range`.

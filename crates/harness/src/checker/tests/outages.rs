@@ -250,7 +250,11 @@ fn only_a_rival_explains_a_fenced_writer_until_the_next_opening() {
         &[(Pause {}, "writer:0"), (RivalWriter {}, "writer:1")],
         |evidence| add_append_failure(evidence, 29, FailureCause::Fenced),
     );
-    // The fixture opens the timeline again at 30 s.
+    // The fixture opens the timeline again at 30 s, here without the replica that knows the rival.
+    expect_excuses(AppendFailed, &rival, &[], |evidence| {
+        add_fault(evidence, Pause {}, "log-node:0", 29..39);
+        add_append_failure(evidence, 40, FailureCause::Fenced)
+    });
     expect_excuses(AppendFailed, &[], &rival, |evidence| {
         add_append_failure(evidence, 40, FailureCause::Fenced)
     });

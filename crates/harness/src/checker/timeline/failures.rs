@@ -5,6 +5,7 @@ use std::ops::Range;
 use super::TimelineCheck;
 use super::streams::MAX_STALL;
 use crate::checker::ViolationKind::*;
+use crate::checker::evidence::Opening;
 use crate::checker::tally::Count;
 use crate::checker::windows::iter_uncovered;
 use crate::history::{FailureCause, Micros, Read, ReadResult, to_micros};
@@ -12,6 +13,9 @@ use crate::scenario::{FaultKind, Role};
 
 /// A retention limit slows a timeline for up to this long before a refusal, and after its cause.
 const THROTTLE_MARGIN: Micros = 10_000_000;
+
+/// With no fault, the third replica answers an election within this time of the opening.
+const OPENING_DURATION: Micros = 1_000_000;
 
 impl TimelineCheck<'_> {
     pub(super) fn check_append_failures(&mut self) {
@@ -82,15 +86,24 @@ impl TimelineCheck<'_> {
         periods
     }
 
-    /// A writer learns only with its next append that it is fenced. A rival therefore explains it
-    /// until the first opening after the rival has gone.
+    /// A rival's term may be promised on a single replica, which fences the writer only when it next
+    /// hears from it. So a rival explains that until a later opening has reached every replica.
     fn had_rival_writer(&self, time: Micros) -> bool {
+        let has_reached_replicas = |opening: &Opening| {
+            let period = opening.time..opening.time + OPENING_DURATION;
+            period.end < time
+                && !self.windows.iter_overlapping(&period).any(|fault| {
+                    fault.kind.is_process_fault()
+                        && (fault.has_target(self.get_writer())
+                            || fault.has_any_node(&self.evidence.replicas))
+                })
+        };
         self.windows.faults.iter().any(|fault| {
             fault.kind == FaultKind::RivalWriter {}
                 && fault.has_target(self.get_writer())
                 && fault.start <= time
                 && !(self.evidence.openings.iter())
-                    .any(|opening| (fault.end..time).contains(&opening.time))
+                    .any(|opening| fault.end <= opening.time && has_reached_replicas(opening))
         })
     }
 
