@@ -109,10 +109,13 @@ fn add_setting_sources(command: Command) -> Command {
 
 fn add_environment_variables(command: Command, is_selected: fn(&str) -> bool) -> Command {
     command.mut_args(|argument| match get_key(&argument) {
-        Some(key) if is_selected(&key) => argument
-            .env(format!("WALBROKER_{}", key.to_uppercase()))
-            .hide_env_values(true)
-            .ignore_case(true),
+        Some(key) if is_selected(&key) => {
+            let takes_value = argument.get_action().takes_values();
+            argument
+                .env(format!("WALBROKER_{}", key.to_uppercase()))
+                .hide_env_values(true)
+                .ignore_case(takes_value)
+        }
         _ => argument,
     })
 }
