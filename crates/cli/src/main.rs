@@ -33,10 +33,10 @@ fn main() -> ExitCode {
     }
     let result = match load_settings::<Arguments>(std::env::args_os()) {
         Ok(arguments) => commands::run_command(arguments.command),
-        Err(SettingsError::Arguments(error)) if !error.use_stderr() => error.exit(),
         Err(SettingsError::Arguments(error)) => {
             _ = error.print();
-            return find_restore_exit_code(&error.into()).unwrap_or(ExitCode::from(2));
+            let exit_code = ExitCode::from(error.exit_code() as u8);
+            return find_restore_exit_code(&error.into()).unwrap_or(exit_code);
         }
         Err(error) => Err(error.into()),
     };

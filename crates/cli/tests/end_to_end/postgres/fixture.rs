@@ -151,12 +151,57 @@ impl Fixture {
         )
     }
 
-    /// Returns a stopped base backup that has no WAL of its own.
+    pub(super) fn build_failover_command(&self, standby: &LocalPostgres) -> Command {
+        let timeline = self.spec.id.to_string();
+        build_primary_command(
+            &self.cluster,
+            standby,
+            &["failover", &timeline, "--timeout=90s"],
+        )
+    }
+
+    /// Makes the promoted `server` the primary, whose commits wait for `timeline`.
+    pub(super) async fn attach_primary(&mut self, mut server: LocalPostgres, timeline: &str) {
+        self.ingest = spawn_ingest(&self.cluster, &server, timeline);
+        self.spec = self
+            .client
+            .find_timeline(timeline.parse().unwrap())
+            .await
+            .unwrap();
+        server
+            .append_settings("synchronous_standby_names = 'walbroker'")
+            .unwrap();
+        server.run_query("SELECT pg_reload_conf()").await.unwrap();
+        let condition = "count(*) = 1 FROM pg_stat_replication WHERE sync_state = 'sync'";
+        server.wait_for_condition(condition).await.unwrap();
+        self.primary = server;
+    }
+
+    pub(super) async fn start_standby(&mut self, name: &str, settings: &str) -> LocalPostgres {
+        let mut standby = self.create_named_backup(name, "standby.signal").await;
+        standby
+            .append_settings(&format!(
+                "wal_retrieve_retry_interval = '200ms'\n{settings}"
+            ))
+            .unwrap();
+        standby.start_server().await.unwrap();
+        standby
+    }
+
     pub(super) async fn create_backup(&mut self, signal_file: &str) -> LocalPostgres {
+        self.create_named_backup("backup", signal_file).await
+    }
+
+    /// Returns a stopped base backup that has no WAL of its own.
+    pub(super) async fn create_named_backup(
+        &mut self,
+        name: &str,
+        signal_file: &str,
+    ) -> LocalPostgres {
         let port = self.cluster.allocate_address().unwrap().port();
         let backup = self
             .primary
-            .create_backup("backup", port, "none")
+            .create_backup(name, port, "none")
             .await
             .unwrap();
         let restore_command = self.format_shell_command("restore-wal", "%f %p --timeout 90s");
@@ -166,7 +211,7 @@ impl Fixture {
             ))
             .unwrap();
         backup
-            .write_file(&format!("backup/{signal_file}"), b"")
+            .write_file(&format!("{name}/{signal_file}"), b"")
             .unwrap();
         backup
     }
@@ -253,8 +298,10 @@ impl Fixture {
             &name,
         ]);
         if end_lsn.0 % SEGMENT_BYTES > 0 {
-            read_output(command.arg(self.primary.directory.join(&name)))
-                .await
+            let path = self.cluster.get_directory().join(&name);
+            read_output(command.arg(&path)).await.unwrap();
+            self.primary
+                .write_file(&name, &fs::read(path).unwrap())
                 .unwrap();
         }
         // It verifies each record's checksum and back link, and stops at the first invalid one.

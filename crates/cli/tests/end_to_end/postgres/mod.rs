@@ -1,7 +1,9 @@
 //! `walbroker postgres` with a real server. These tests need `pg_config` on `PATH`:
 //! `cargo test --test end_to_end postgres:: -- --ignored`.
 
+mod certificates;
 mod fixture;
+mod promotions;
 
 use std::fs;
 
@@ -105,7 +107,8 @@ async fn outage_blocks_commits_and_aborts_recovery() {
     ]);
     let mut insertion =
         ChildProcess::spawn(command, &fixture.cluster.get_directory().join("psql.log")).unwrap();
-    let is_waiting_after_status = "reply_time > query_start + '1.5s' FROM pg_stat_replication, pg_stat_activity WHERE wait_event = 'SyncRep'";
+    // Ingest disconnects only after several status updates.
+    let is_waiting_after_status = "count(*) = 1 AND NOT EXISTS (TABLE pg_stat_replication) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
     fixture
         .primary
         .wait_for_condition(is_waiting_after_status)
@@ -139,7 +142,7 @@ async fn outage_blocks_commits_and_aborts_recovery() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn standby_releases_the_log_and_takes_over() {
+async fn standby_reports_its_restart_point_and_takes_over() {
     let mut fixture = Fixture::start().await;
     let mut standby = fixture.create_backup("standby.signal").await;
     let cleanup_command = fixture.format_shell_command("report-durable", "%r --timeout 90s");
@@ -166,14 +169,14 @@ async fn standby_releases_the_log_and_takes_over() {
         .spec
         .segment_size
         .round_down(redo_lsn.parse().unwrap());
-    assert!(fixture.get_progress(NodeId(1)).await.start_lsn < expected_lsn);
+    assert!(fixture.get_progress(NodeId(1)).await.page_durable_lsn < expected_lsn);
     standby.run_query("CHECKPOINT").await.unwrap();
     for node in fixture.spec.membership.members {
         wait_until(
-            "the replica has trimmed exactly to the restart point",
+            "the replica has received exactly the restart point",
             async || {
                 let progress = fixture.get_progress(node).await;
-                progress.uploaded_lsn > expected_lsn && progress.start_lsn == expected_lsn
+                progress.uploaded_lsn > expected_lsn && progress.page_durable_lsn == expected_lsn
             },
         )
         .await;
@@ -297,42 +300,90 @@ async fn ingest_follows_restarts_and_refuses_other_primaries() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn ingest_verifies_the_certificate_of_the_primary() {
+async fn rollback_is_refused_although_both_logs_end_in_the_same_padding() {
     let mut fixture = Fixture::start().await;
-    fixture.ingest.kill_process().unwrap();
-    let [trusted, untrusted] = ["trusted.pem", "untrusted.pem"].map(|name| {
-        let generated = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-        fixture
-            .primary
-            .write_file(
-                &format!("{name}.key"),
-                generated.signing_key.serialize_pem().as_bytes(),
-            )
-            .unwrap();
-        let mut command = fixture.build_ingest_command(&fixture.primary);
-        command.arg("--pg-root-certificate").arg(
-            fixture
-                .primary
-                .write_file(name, generated.cert.pem().as_bytes())
-                .unwrap(),
-        );
-        command
-    });
+    fixture.primary.stop_server(Signal::INT).await.unwrap();
+    let snapshot_directory = fixture.primary.directory.join("snapshot");
+    let mut copy = std::process::Command::new("cp");
+    read_output(
+        copy.arg("-a")
+            .args([&fixture.primary.data_directory, &snapshot_directory]),
+    )
+    .await
+    .unwrap();
+    fixture.primary.start_server().await.unwrap();
+    fixture.insert_rows(10).await;
     fixture
         .primary
-        .append_settings(
-            "ssl = on\nssl_cert_file = '../trusted.pem'\nssl_key_file = '../trusted.pem.key'",
-        )
+        .run_query("SELECT pg_switch_wal()")
+        .await
         .unwrap();
+    let condition = "flush_lsn = pg_current_wal_flush_lsn() FROM pg_stat_replication";
+    fixture.primary.wait_for_condition(condition).await.unwrap();
+    fixture.destroy_primary().await;
+
+    fs::rename(snapshot_directory, &fixture.primary.data_directory).unwrap();
+    fixture.primary.start_server().await.unwrap();
+    for _ in 0..3 {
+        let sql = "SET synchronous_commit = local; CHECKPOINT; SELECT pg_switch_wal()";
+        fixture.primary.run_query(sql).await.unwrap();
+    }
+    expect_failure(
+        fixture.build_ingest_command(&fixture.primary),
+        "has diverged",
+    )
+    .await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn primary_shuts_down_without_a_quorum_and_resumes_with_one() {
+    let mut fixture = Fixture::start().await;
+    fixture
+        .primary
+        .append_settings("wal_sender_timeout = 0")
+        .unwrap();
+    fixture
+        .primary
+        .run_query("SELECT pg_reload_conf()")
+        .await
+        .unwrap();
+    fixture.kill_nodes(&[1, 2].map(get_log_node));
     fixture.primary.stop_server(Signal::INT).await.unwrap();
     fixture.primary.start_server().await.unwrap();
-
-    expect_failure(untrusted, "invalid peer certificate").await;
-    fixture.ingest =
-        ChildProcess::spawn(trusted, &fixture.cluster.get_directory().join("ingest.log")).unwrap();
+    fixture.cluster.start_nodes().await.unwrap();
     fixture.insert_rows(10).await;
-    let sql = "SELECT ssl FROM pg_stat_ssl JOIN pg_stat_replication USING (pid)";
-    assert_eq!(fixture.primary.run_query(sql).await.unwrap(), "t");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn uploaded_wal_is_trimmed_without_a_restart_point() {
+    let fixture = Fixture::start().await;
+    fixture.insert_rows(100_000).await;
+    let timeline = fixture.spec.id.to_string();
+    for arguments in [
+        &["timeline", "append", &timeline, "x"][..],
+        &["page", "write", &timeline, "0", "x"],
+    ] {
+        expect_failure(
+            fixture.cluster.build_command(arguments),
+            "holds PostgreSQL's WAL",
+        )
+        .await;
+    }
+    // The refused commands have not fenced the ingest.
+    fixture.insert_rows(1).await;
+    for node in fixture.spec.membership.members {
+        wait_until(
+            "the replica has trimmed every uploaded segment",
+            async || {
+                let progress = fixture.get_progress(node).await;
+                progress.uploaded_lsn > fixture.spec.start_lsn + 4 * SEGMENT_BYTES
+                    && progress.start_lsn == progress.uploaded_lsn
+            },
+        )
+        .await;
+    }
 }
 
 #[tokio::test]
@@ -360,8 +411,9 @@ async fn restore_reports_a_missing_file_only_beyond_the_end_of_the_log() {
         .append("record")
         .await
         .unwrap();
-    let restore_file = async |arguments: &[&str]| {
-        let command = cluster.build_command(&[&["postgres", "restore-wal"], arguments].concat());
+    let run_subcommand = async |name: &str, arguments: &[&str]| {
+        let command =
+            cluster.build_command(&[&["postgres", name, "--timeout=3s"], arguments].concat());
         tokio::process::Command::from(command)
             .output()
             .await
@@ -371,13 +423,17 @@ async fn restore_reports_a_missing_file_only_beyond_the_end_of_the_log() {
             .unwrap()
     };
 
+    let restore_file = async |arguments: &[&str]| run_subcommand("restore-wal", arguments).await;
     let name = format_file_name(1);
+    let arguments = [&timeline, &name, "pg_wal/RECOVERYXLOG"];
+    assert_eq!(run_subcommand("restore_wal", &arguments).await, 200);
     for (arguments, expected_code) in [
         ([&timeline, &name, "output"], 0),
         ([&timeline, &format_file_name(2), "output"], 1),
         ([&timeline, "00000002.history", "output"], 1),
         ([&timeline, &format_file_name(0), "output"], 200),
         ([&timeline, "000000020000000000000001", "output"], 200),
+        (["--help", &name, "pg_wal/RECOVERYXLOG"], 200),
         ([&timeline, &name, "missing/output"], 200),
         ([&timeline, &name, "--unknown-flag"], 200),
         ([&TimelineId::from(5).to_string(), &name, "output"], 200),
@@ -391,6 +447,18 @@ async fn restore_reports_a_missing_file_only_beyond_the_end_of_the_log() {
     let mut expected = b"record".to_vec();
     expected.resize(SEGMENT_BYTES as usize, 0);
     assert!(fs::read(cluster.get_directory().join("output")).unwrap() == expected);
+
+    // A local file is kept only if it continues the committed bytes.
+    fs::create_dir(cluster.get_directory().join("pg_wal")).unwrap();
+    for (local, expected) in [
+        ("record, streamed", "record, streamed"),
+        ("recycled", "record"),
+    ] {
+        fs::write(cluster.get_directory().join("pg_wal").join(&name), local).unwrap();
+        assert_eq!(restore_file(&[&timeline, &name, "output"]).await, 0);
+        let output = fs::read_to_string(cluster.get_directory().join("output")).unwrap();
+        assert_eq!(output.trim_end_matches('\0'), expected);
+    }
 
     fs::create_dir(cluster.get_directory().join("global")).unwrap();
     fs::write(
