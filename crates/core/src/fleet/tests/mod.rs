@@ -1,3 +1,5 @@
+mod replacement;
+
 use std::collections::BTreeSet;
 
 use super::*;

@@ -1,0 +1,179 @@
+use super::*;
+use crate::Generation;
+use crate::catalog::AdmissionChange;
+use crate::progress::NodeLoad;
+
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The fleet after [`DRAINED`] has died, with a replacer on each log node.
+struct DegradedFleet {
+    fleet: Fleet,
+    replacers: Vec<Replacer>,
+    load: NodeLoad,
+    begun_counts: [usize; 6],
+}
+
+impl DegradedFleet {
+    fn new(max_bytes_per_second: u64) -> Self {
+        let mut settings = ReplacementSettings {
+            timeout: REPLACEMENT_TIMEOUT,
+            limits: MoveLimits::default(),
+        };
+        settings.limits.max_bytes_per_second = max_bytes_per_second.try_into().unwrap();
+        let mut outage = Self {
+            fleet: Fleet::new(),
+            replacers: (0..6)
+                .map(|id| Replacer::new(NodeId(id), settings))
+                .collect(),
+            load: NodeLoad {
+                disk_budget_bytes: 1 << 40,
+                ..NodeLoad::default()
+            },
+            begun_counts: [0; 6],
+        };
+        for node in (0..6).map(NodeId) {
+            outage.change_admission(node, |generation| AdmissionChange::Admit { generation });
+        }
+        outage.kill_node(DRAINED);
+        outage
+    }
+
+    fn change_admission(&mut self, node: NodeId, build: fn(Generation) -> AdmissionChange) {
+        let catalog = &mut self.fleet.catalog;
+        let change = build(catalog.get_quorum_generation(node));
+        (catalog.apply_changes([Change::ChangeAdmission { node, change }])).unwrap();
+    }
+
+    fn kill_node(&mut self, node: NodeId) {
+        self.fleet.dead_nodes.insert(node);
+        self.change_admission(node, |generation| AdmissionChange::Exclude {
+            generation,
+            unix_seconds: 1,
+        });
+    }
+
+    fn run_seconds(&mut self, seconds: u64) {
+        let fleet = &mut self.fleet;
+        let end_time = fleet.now + Duration::from_secs(seconds);
+        while fleet.now < end_time {
+            for (index, replacer) in self.replacers.iter_mut().enumerate() {
+                if fleet.dead_nodes.contains(&NodeId(index as u32)) {
+                    continue;
+                }
+                let mut probes = replacer.begin_round(fleet.now, &fleet.catalog);
+                probes.retain(|(node, _)| !fleet.dead_nodes.contains(node));
+                let loads = probes.iter().map(|(node, _)| (*node, self.load)).collect();
+                let answers = probes.iter().map(|&it| (it, fleet.answer_probe(it)));
+                let changes = replacer.finish_round(fleet.now, &fleet.catalog, answers, &loads);
+                let changes = fleet.catalog.select_valid_changes(&changes);
+                let is_begin = |change: &&Change| matches!(change, Change::BeginMove { .. });
+                self.begun_counts[index] += changes.iter().filter(is_begin).count();
+                fleet.catalog.apply_changes(changes).unwrap();
+            }
+            fleet.now = fleet.now + ROUND_INTERVAL;
+        }
+    }
+
+    fn get_begun_count(&self) -> usize {
+        self.begun_counts.iter().sum()
+    }
+
+    fn get_blocker(&self) -> Option<ReplacementBlocker> {
+        (self.replacers.iter()).find_map(|replacer| replacer.get_status().blocker)
+    }
+
+    fn assert_completion(&mut self) {
+        self.run_seconds(60);
+        let catalog = &self.fleet.catalog;
+        assert_eq!(catalog.get_replica_count(DRAINED), 0);
+        assert_eq!(catalog.get_node(DRAINED).unwrap().state, NodeState::Active);
+        assert_eq!(
+            (self.fleet.count_active_moves(), self.get_blocker()),
+            (0, None)
+        );
+    }
+}
+
+#[test]
+fn one_node_at_a_time_replaces_within_the_byte_rate() {
+    let mut outage = DegradedFleet::new(5 * RETAINED_BYTES);
+    outage.run_seconds(REPLACEMENT_TIMEOUT.as_secs());
+    assert_eq!(outage.get_begun_count(), 0);
+    outage.run_seconds(10);
+    assert!((45..=52).contains(&outage.begun_counts[1]));
+    assert_eq!(outage.get_begun_count(), outage.begun_counts[1]);
+    outage.assert_completion();
+}
+
+#[test]
+fn replacement_continues_after_its_coordinator_stops() {
+    let mut outage = DegradedFleet::new(5 * RETAINED_BYTES);
+    outage.run_seconds(12);
+    assert!(outage.fleet.count_active_moves() > 0);
+    // The replacer of an unknown node never has the turn.
+    outage.replacers[1] = Replacer::new(NodeId(99), ReplacementSettings::default());
+    outage.assert_completion();
+    assert!(outage.begun_counts[2] > 0);
+}
+
+#[test]
+fn replacement_yields_to_an_operators_drain_and_finishes_it_when_interrupted() {
+    let mut outage = DegradedFleet::new(5 * RETAINED_BYTES);
+    outage.run_seconds(10);
+    let mut coordinator = outage.fleet.start_drain(limit_concurrency(1));
+    let mut begun_count = None;
+    for _ in 0..20 {
+        outage.fleet.run_rounds(&mut coordinator, 3);
+        while outage.fleet.count_active_moves() == 0 {
+            outage.fleet.run_rounds(&mut coordinator, 1);
+        }
+        outage.run_seconds(1);
+        assert_eq!(
+            outage.get_begun_count(),
+            *begun_count.get_or_insert(outage.get_begun_count())
+        );
+    }
+    outage.run_seconds(60);
+    assert_eq!(outage.fleet.catalog.get_replica_count(DRAINED), 0);
+}
+
+#[test]
+fn replacement_stops_with_its_cause_and_resumes() {
+    type Edit = fn(&mut DegradedFleet);
+    let cases: [(_, Edit, Edit); 3] = [
+        (
+            ReplacementBlocker::TooManyMissing,
+            |outage| outage.fleet.dead_nodes.extend([4, 5].map(NodeId)),
+            |outage| outage.fleet.dead_nodes = [DRAINED].into(),
+        ),
+        (
+            ReplacementBlocker::NoSpace,
+            |outage| outage.load.disk_used_bytes = outage.load.disk_budget_bytes / 4 * 3,
+            |outage| outage.load.disk_used_bytes = 0,
+        ),
+        (
+            ReplacementBlocker::NoProgress,
+            |outage| outage.fleet.unverified_nodes.extend([1, 4].map(NodeId)),
+            |outage| outage.fleet.unverified_nodes.clear(),
+        ),
+    ];
+    for (blocker, add_fault, remove_fault) in cases {
+        let mut outage = DegradedFleet::new(u64::MAX);
+        add_fault(&mut outage);
+        outage.run_seconds(140);
+        assert_eq!(
+            (outage.get_blocker(), outage.get_begun_count()),
+            (Some(blocker), 0)
+        );
+        remove_fault(&mut outage);
+        outage.assert_completion();
+    }
+}
+
+#[test]
+fn moves_in_progress_count_against_the_free_space() {
+    let mut outage = DegradedFleet::new(u64::MAX);
+    outage.load.disk_budget_bytes = 14 * RETAINED_BYTES;
+    outage.run_seconds(REPLACEMENT_TIMEOUT.as_secs() + 2);
+    assert_eq!(outage.begun_counts[1], 10);
+}
