@@ -92,6 +92,8 @@ impl CatalogClient {
         let store = self.get_store();
         let mut timelines = store.list_directories(SEGMENTS_PREFIX).await?;
         let catalog = store.load_catalog(CatalogScope::All).await?;
+        let ids = timelines.iter().filter_map(|name| name.parse().ok());
+        let catalog = store.load_tombstones(&catalog, ids.collect()).await?;
         timelines.retain(|name| {
             name.parse()
                 .is_ok_and(|timeline| catalog.is_deleted(timeline))

@@ -4,7 +4,7 @@ use imbl::{ordmap, ordset};
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use super::{Catalog, CatalogScope, ExtensionChanges, NodeSpec, ShardSpec, TimelineSpec};
+use super::{Archival, Catalog, CatalogScope, ExtensionChanges, NodeSpec, ShardSpec, TimelineSpec};
 use crate::{BatchId, CatalogVersion, ClusterId, ShardId, TimelineId};
 
 /// The entries that changed from `base_version` to `version`. A snapshot is a batch whose
@@ -36,6 +36,7 @@ pub struct BatchExtension {
     pub is_scoped: bool,
     /// The commit requests that the batch completes, so that a repeated request is recognized.
     pub request_ids: Vec<u128>,
+    pub archival: Option<Archival>,
     pub changes: ExtensionChanges,
 }
 
@@ -46,6 +47,7 @@ impl Batch {
             && self.shards.is_empty()
             && self.timelines.is_empty()
             && self.removed_timelines.is_empty()
+            && self.extension.archival.is_none()
             && self.extension.changes == ExtensionChanges::default()
     }
 }
@@ -86,6 +88,7 @@ impl Catalog {
                 predecessor: previous.batch_id,
                 is_scoped: matches!(self.scope, CatalogScope::Node(_)),
                 request_ids: Vec::new(),
+                archival: self.compute_archival(previous),
                 changes: self.extension.compute_changes(&previous.extension),
             },
             ..Batch::default()
@@ -137,6 +140,9 @@ impl Catalog {
                 } else {
                     next.put_tombstone(timeline);
                 }
+            }
+            if let Some(archival) = &batch.extension.archival {
+                next.apply_archival(archival);
             }
         }
         *self = next;

@@ -24,6 +24,7 @@
 //! ```
 
 mod admission;
+mod archive;
 mod batch;
 mod change;
 mod error;
@@ -42,6 +43,7 @@ pub(crate) mod tests;
 mod view;
 
 pub use admission::{Admission, AdmissionChange};
+pub use archive::{ARCHIVE_BLOCK_ID_COUNT, Archival, MAX_TOMBSTONE_COUNT, TombstoneArchive};
 pub use batch::{Batch, BatchError, BatchExtension};
 pub use change::{Change, SHARDS_PER_PAGE_SERVER};
 pub use error::CatalogError;

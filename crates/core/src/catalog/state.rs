@@ -1,12 +1,14 @@
 //! The catalog's content at one version.
 
+use std::sync::Arc;
+
 use imbl::ordmap::DiffItem;
 use imbl::{OrdMap, OrdSet};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::extension::ExtensionState;
-use super::{ConsumerSpec, NodeSpec, NodeState, ShardSpec, TimelineSpec};
+use super::{ConsumerSpec, NodeSpec, NodeState, ShardSpec, TimelineSpec, TombstoneArchive};
 use crate::progress::NodeRole;
 use crate::{BatchId, CatalogVersion, ClusterId, NodeId, ShardId, TimelineId};
 
@@ -52,6 +54,7 @@ pub struct Catalog {
     pub(super) nodes: OrdMap<NodeId, NodeSpec>,
     pub(super) shards: OrdMap<ShardId, ShardSpec>,
     pub(super) tombstones: OrdSet<TimelineId>,
+    pub(super) archive: Option<Arc<TombstoneArchive>>,
     timelines: OrdMap<TimelineId, TimelineSpec>,
     counts: TimelineCounts,
 }
@@ -189,7 +192,8 @@ impl Catalog {
             })
     }
 
-    /// Returns whether `timeline` has a tombstone. Node and fleet scopes hold no tombstones.
+    /// Returns whether `timeline` has a tombstone that is not archived. Node and fleet scopes hold
+    /// no tombstones.
     pub fn is_deleted(&self, timeline: TimelineId) -> bool {
         self.tombstones.contains(&timeline)
     }

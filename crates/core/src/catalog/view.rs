@@ -118,7 +118,10 @@ impl CatalogView {
                 self.visible.put_timeline(*spec);
                 (self.visible.extension).copy_timeline(&self.source.extension, timeline);
             }
-            None if self.source.is_deleted(timeline) => {
+            // The tombstone of a visible timeline may already be archived.
+            None if self.source.is_deleted(timeline)
+                || self.visible.get_timeline(timeline).is_some() =>
+            {
                 self.visible.put_tombstone(timeline);
                 self.deselect_absent_timeline(timeline);
             }

@@ -5,4 +5,5 @@ mod catalog;
 mod faults;
 mod fixture;
 mod garbage;
+mod history;
 mod objects;

@@ -161,7 +161,7 @@ impl Server {
         self.replay.add_shard(self.clock.now(), shard);
         if view
             .iter_positions()
-            .any(|position| catalog.is_deleted(position.timeline))
+            .any(|position| catalog.get_timeline(position.timeline).is_none())
         {
             self.replay.record_deletion(shard);
         }

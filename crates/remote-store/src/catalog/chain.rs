@@ -180,7 +180,7 @@ impl RemoteStore {
         }
     }
 
-    async fn read_batch(&self, key: String) -> Result<Option<Batch>, StoreError> {
+    pub(super) async fn read_batch(&self, key: String) -> Result<Option<Batch>, StoreError> {
         match self.read_object(&key).await? {
             Some(encoded) if encoded.len() > 16 << 10 => {
                 run_blocking(move || decode_batch(&key, &encoded))

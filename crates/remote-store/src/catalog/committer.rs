@@ -6,9 +6,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
-use walbroker_core::CatalogVersion;
-use walbroker_core::catalog::{Batch, Catalog, Decision, MAX_CHANGES_PER_COMMIT, Proposal};
+use walbroker_core::catalog::{Batch, Catalog, Change, Decision, MAX_CHANGES_PER_COMMIT, Proposal};
+use walbroker_core::{CatalogVersion, TimelineId};
 
+use super::archiver::Archiver;
 use super::chain::{SNAPSHOT_INTERVAL, decode_batch, encode_batch};
 use super::follower::CatalogFollower;
 use super::remote::CommitOutcome;
@@ -35,7 +36,10 @@ struct Waiter {
 }
 
 #[derive(Default)]
-pub(super) struct CommitQueue(Mutex<QueueState>);
+pub(super) struct CommitQueue {
+    state: Mutex<QueueState>,
+    pub(super) archiver: Archiver,
+}
 
 #[derive(Default)]
 struct QueueState {
@@ -48,7 +52,7 @@ struct QueueState {
 impl CatalogFollower {
     /// Returns whether this process can be expected to commit promptly.
     pub fn accepts_proposals(&self) -> bool {
-        let state = self.commit_queue.0.lock();
+        let state = self.commit_queue.state.lock();
         !self.has_poll_failed()
             && (state.attempt_time).is_none_or(|time| time.elapsed() < STALL_TIMEOUT)
             && (state.failure_time).is_none_or(|time| time.elapsed() > FAILURE_PAUSE)
@@ -123,9 +127,18 @@ impl CatalogFollower {
                 "the commit has {change_count} changes, above the limit of {MAX_CHANGES_PER_COMMIT}"
             )));
         }
+        let outcome = self.enqueue_proposal(proposal).await?;
+        self.archive_if_due().await;
+        Ok(outcome)
+    }
+
+    pub(super) async fn enqueue_proposal(
+        self: &Arc<Self>,
+        proposal: Arc<Proposal>,
+    ) -> AttemptResult {
         let (reply, receiver) = oneshot::channel();
         {
-            let mut state = self.commit_queue.0.lock();
+            let mut state = self.commit_queue.state.lock();
             state.waiters.push(Waiter { proposal, reply });
             if state.attempt_time.is_none() {
                 state.attempt_time = Some(Instant::now());
@@ -138,7 +151,7 @@ impl CatalogFollower {
     async fn run_commits(self: Arc<Self>) {
         loop {
             let mut waiters = {
-                let mut state = self.commit_queue.0.lock();
+                let mut state = self.commit_queue.state.lock();
                 state.waiters.retain(|waiter| !waiter.reply.is_closed());
                 if state.waiters.is_empty() {
                     state.attempt_time = None;
@@ -148,7 +161,7 @@ impl CatalogFollower {
                 std::mem::take(&mut state.waiters)
             };
             let result = self.commit_group(&mut waiters).await;
-            self.commit_queue.0.lock().failure_time = result.is_err().then(Instant::now);
+            self.commit_queue.state.lock().failure_time = result.is_err().then(Instant::now);
             if let Err(error) = result
                 && let Some(waiter) = waiters.pop()
             {
@@ -183,9 +196,18 @@ impl CatalogFollower {
         };
         let history = self.read_history(oldest_base, version).await?;
         let proposals: Vec<_> = (waiters.iter().map(|waiter| waiter.proposal.clone())).collect();
+        let timelines = proposals
+            .iter()
+            .flat_map(|proposal| list_checked_timelines(proposal));
+        let head = self
+            .store
+            .load_tombstones(&head, timelines.collect())
+            .await?;
+        let archival = self.commit_queue.archiver.find_archival(&head);
         let (batch, encoded, decisions, history) = run_blocking(move || {
             let proposals: Vec<_> = proposals.iter().map(Arc::as_ref).collect();
             let (mut batch, decisions) = head.plan_group(&proposals, &history);
+            batch.extension.archival = archival;
             batch.id = Some(rand::random::<u128>().into());
             let encoded = encode_batch(&batch);
             (batch, encoded, decisions, history)
@@ -274,4 +296,16 @@ impl CatalogFollower {
             tracing::warn!(%error, "cannot write a catalog snapshot");
         }
     }
+}
+
+/// Returns the timelines whose tombstones decide the outcome of `proposal`.
+fn list_checked_timelines(proposal: &Proposal) -> Vec<TimelineId> {
+    let changed = proposal.changes.iter().filter_map(|change| match change {
+        Change::CreateTimeline(spec) => Some(spec.id),
+        Change::DeleteTimeline(timeline) => Some(*timeline),
+        _ => None,
+    });
+    (proposal.creations.iter().map(|request| request.id))
+        .chain(changed)
+        .collect()
 }

@@ -1,5 +1,7 @@
 //! The catalog as a chain of immutable batches in the object store.
 
+mod archive;
+mod archiver;
 mod cache;
 mod chain;
 mod client;

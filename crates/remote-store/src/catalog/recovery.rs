@@ -2,11 +2,13 @@
 
 use std::path::PathBuf;
 
+use walbroker_core::CatalogVersion;
 use walbroker_core::catalog::{Catalog, CatalogPosition, CatalogScope};
 
 use super::cache::CatalogCache;
 use super::chain::encode_batch;
 use crate::blocking::run_blocking;
+use crate::keys::format_batch_key;
 use crate::{RemoteStore, StoreError};
 
 /// Reads a node's catalog cache without a store. Returns `None` if it is absent or damaged. A log
@@ -42,25 +44,32 @@ impl RemoteStore {
     /// many nodes at once.
     pub async fn recover_catalog(&self, known: &Catalog) -> Result<Catalog, StoreError> {
         // Checks the cluster id before anything is written.
-        let version = walbroker_core::CatalogVersion(1);
+        let version = CatalogVersion(1);
         self.expect_position(CatalogPosition {
             version,
             batch_id: None,
             ..known.get_position()
         });
         let mut catalog = self.load_catalog(CatalogScope::All).await?;
-        let (known, mut is_merged) = (known.clone(), false);
+        let mut is_merged = false;
         loop {
             let mut batch = if is_merged {
                 catalog.plan_batch([])?
             } else {
-                catalog.plan_recovery(&known)
+                let timelines = known.iter_timelines().map(|spec| spec.id).collect();
+                (self.load_tombstones(&catalog, timelines).await?).plan_recovery(known)
             };
             if batch.is_empty() && catalog.get_version() > known.get_version() {
                 self.write_snapshot(&catalog).await?;
                 return Ok(catalog);
             }
-            batch.id = Some(rand::random::<u128>().into());
+            // A process that was running during the restore may have stored a batch beyond the end.
+            // It is part of the lost history, and cannot be deleted, so the chain is joined to it.
+            let successor = self
+                .read_batch(format_batch_key(batch.version.next()))
+                .await?;
+            let id = successor.and_then(|successor| successor.extension.predecessor);
+            batch.id = Some(id.unwrap_or_else(|| rand::random::<u128>().into()));
             let batches = if self
                 .append_batch(batch.version, encode_batch(&batch))
                 .await?

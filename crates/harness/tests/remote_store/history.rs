@@ -1,0 +1,151 @@
+//! The archive of tombstones, and the recovery of a chain that was restored from a backup.
+
+use std::time::Instant;
+
+use walbroker_core::catalog::{CatalogError, MAX_TOMBSTONE_COUNT};
+use walbroker_core::{NodeId, SegmentIndex, TimelineId};
+use walbroker_remote_store::{
+    CatalogClient, CatalogScope, RemoteStore, StoreError, StoreSettings, encode_batch,
+};
+
+use crate::fixture::{Fixture, build_requests, create_cluster, open_client};
+
+/// Creates and deletes `ids` in one commit each.
+async fn churn_timelines(administrator: &CatalogClient, ids: std::ops::Range<u128>) {
+    administrator
+        .create_timelines(&build_requests(ids.clone()))
+        .await
+        .unwrap();
+    let timelines = Vec::from_iter(ids.map(TimelineId::from));
+    administrator.delete_timelines(&timelines).await.unwrap();
+}
+
+async fn expect_deleted(client: &CatalogClient, id: u128) {
+    let result = client.create_timelines(&build_requests(id..id + 1)).await;
+    assert!(
+        matches!(
+            result,
+            Err(StoreError::Catalog(CatalogError::DeletedTimeline(_)))
+        ),
+        "{id}: {result:?}"
+    );
+}
+
+#[tokio::test]
+async fn archived_tombstones_leave_the_catalog_and_still_apply() {
+    let fixture = Fixture::new();
+    let store = fixture.open_store("test");
+    let administrator = create_cluster(&store).await;
+    administrator
+        .create_timelines(&build_requests(0..2))
+        .await
+        .unwrap();
+    let cache_directory = Some(fixture.directory.path().join("cache"));
+    let open_node = || {
+        CatalogClient::open(
+            fixture.open_store("node"),
+            CatalogScope::All,
+            cache_directory.clone(),
+        )
+    };
+    let outdated = open_node().await.unwrap().get_catalog();
+    administrator.delete_timelines(&[0.into()]).await.unwrap();
+    let count = MAX_TOMBSTONE_COUNT as u128;
+    for round in 1..=3 {
+        churn_timelines(&administrator, 2 * round * count..(2 * round + 1) * count).await;
+    }
+    assert_eq!(fixture.service.list_objects("catalog/tombstones/").len(), 2);
+
+    // The second start reads what the first has cached while it caught up.
+    for _ in 0..2 {
+        let catalog = open_node().await.unwrap().refresh_catalog().await.unwrap();
+        assert!(catalog.iter_timelines().map(|spec| spec.id).eq([1.into()]));
+        assert!(encode_batch(&catalog.to_snapshot()).len() < 10_000);
+    }
+    store.recover_catalog(&outdated).await.unwrap();
+    let client = open_client(&store, CatalogScope::All).await;
+    for id in [
+        0,
+        2 * count,
+        2 * count + 1023,
+        2 * count + 1024,
+        5 * count - 1,
+        7 * count - 1,
+    ] {
+        expect_deleted(&client, id).await;
+    }
+    client.delete_timelines(&[0.into()]).await.unwrap();
+    client
+        .create_timelines(&build_requests(3 * count..3 * count + 1))
+        .await
+        .unwrap();
+    // An upload that lands late is collected, but not one of a timeline that never existed.
+    for id in [0, 2] {
+        let upload = store.upload_segment(id.into(), SegmentIndex(0), vec![0; 16 << 10].into());
+        upload.await.unwrap();
+    }
+    assert_eq!(client.collect_garbage().await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn recovery_joins_a_batch_that_was_committed_beyond_the_restored_end() {
+    let fixture = Fixture::new();
+    let directory = fixture.directory.path().join("restored");
+    let store = RemoteStore::open(&StoreSettings::from_directory(&directory)).unwrap();
+    let administrator = create_cluster(&store).await;
+    let backup_version = administrator.get_catalog().get_version().0;
+    churn_timelines(&administrator, 0..1).await;
+    administrator.advance_generation(NodeId(1)).await.unwrap();
+    administrator
+        .create_timelines(&build_requests(1..2))
+        .await
+        .unwrap();
+    let known = administrator.get_catalog();
+    for version in backup_version + 1..known.get_version().0 {
+        std::fs::remove_file(directory.join(format!("catalog/batches/{version:020}"))).unwrap();
+    }
+    store.recover_catalog(&known).await.unwrap();
+    let recovered = open_client(&store, CatalogScope::All).await.get_catalog();
+    assert!(recovered.get_version() > known.get_version());
+    assert!(recovered.compute_batch(&known).is_empty());
+}
+
+/// The method of the figures in `docs/performance.md`.
+#[tokio::test]
+#[ignore = "a measurement that takes minutes"]
+async fn measure_catalog_after_deletions() {
+    const LIVE_COUNT: u128 = 200_000;
+    let fixture = Fixture::new();
+    let store = fixture.open_store("test");
+    let administrator = create_cluster(&store).await;
+    let build_random_requests = |count| {
+        let mut requests = build_requests(0..count);
+        requests
+            .iter_mut()
+            .for_each(|request| request.id = rand::random::<u128>().into());
+        requests
+    };
+    administrator
+        .create_timelines(&build_random_requests(LIVE_COUNT))
+        .await
+        .unwrap();
+    for round in 0..=73 {
+        if round > 0 {
+            let requests = build_random_requests(50_000);
+            administrator.create_timelines(&requests).await.unwrap();
+            let timelines = Vec::from_iter(requests.iter().map(|request| request.id));
+            administrator.delete_timelines(&timelines).await.unwrap();
+        }
+        if [0, 72, 73].contains(&round) {
+            let start_time = Instant::now();
+            let catalog = open_client(&store, CatalogScope::All).await.get_catalog();
+            println!(
+                "{} deletions: snapshot of {} bytes, {} tombstones in memory, loaded in {:?}",
+                round * 50_000,
+                encode_batch(&catalog.to_snapshot()).len(),
+                catalog.iter_tombstones().len(),
+                start_time.elapsed()
+            );
+        }
+    }
+}
