@@ -17,8 +17,8 @@ const MAX_UPLOAD_COUNT: usize = 256;
 const TARGET_DURATION: Duration = Duration::from_millis(3500);
 /// The segment size that doubles [`TARGET_DURATION`], as it doubles the timeout.
 const DURATION_UNIT_BYTES: f64 = (16 << 20) as f64;
-/// Up to this size, one more upload is tried even if the measured rate has no room for it: the rate
-/// of a single one may be limited by latency alone. A larger one would risk a timeout.
+/// Up to this size, the initial window and one more upload are tried even if the measured rate has
+/// no room for them, because latency alone may limit it. A larger upload would risk a timeout.
 const MAX_PROBING_BYTES: u64 = 1 << 20;
 /// The divisors of `transfer_bytes` that give the window of an idle node, and the smallest one.
 const INITIAL_WINDOW_DIVISOR: u64 = 16;
@@ -60,7 +60,7 @@ pub(super) struct UploadQueue {
     /// The integral of `active_bytes` over time, until `integral_time`.
     byte_micros: u128,
     integral_time: Instant,
-    /// The limit on `active_bytes`, without the largest upload.
+    /// The limit on `active_bytes`, without the largest upload. It is at most `transfer_bytes`.
     window_bytes: u64,
     transfer_bytes: u64,
     /// The mean over about one window of successful uploads, weighted by size.
@@ -115,8 +115,7 @@ impl UploadQueue {
     /// Returns the timeline that may start one upload now.
     pub(super) fn pop_admissible(&mut self) -> Option<TimelineId> {
         let byte_count = self.waiting.peek()?.0.byte_count;
-        // The memory in use is at most `transfer_bytes` and one segment.
-        if self.active.len() >= MAX_UPLOAD_COUNT || self.active_bytes > self.transfer_bytes {
+        if self.active.len() >= MAX_UPLOAD_COUNT {
             return None;
         }
         // The largest upload is exempt, so that any size proceeds, and small ones pass beside it.
@@ -220,12 +219,13 @@ impl UploadQueue {
     fn compute_window(&self, upload: ActiveUpload, duration: Duration, shared_bytes: u64) -> u64 {
         let target = TARGET_DURATION.mul_f64(1.0 + upload.byte_count as f64 / DURATION_UNIT_BYTES);
         let mut target_bytes = (shared_bytes as f64 * target.div_duration_f64(duration)) as u64;
-        if duration < target && upload.byte_count <= MAX_PROBING_BYTES {
-            target_bytes = target_bytes.max(shared_bytes + upload.byte_count);
+        let initial_bytes = self.transfer_bytes / INITIAL_WINDOW_DIVISOR;
+        if upload.byte_count <= MAX_PROBING_BYTES {
+            let probing_bytes = if duration < target { shared_bytes } else { 0 };
+            target_bytes = target_bytes.max(probing_bytes.max(initial_bytes) + upload.byte_count);
         }
         let needed_bytes = if self.waiting.is_empty() {
             // A window that is not in use is no evidence of what the store can take now.
-            let initial_bytes = self.transfer_bytes / INITIAL_WINDOW_DIVISOR;
             (self.window_bytes).min(initial_bytes.max(2 * self.active_bytes))
         } else {
             self.window_bytes + upload.byte_count
