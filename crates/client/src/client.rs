@@ -5,8 +5,9 @@ use std::time::Duration;
 use walbroker_core::catalog::{CatalogScope, TimelineSpec};
 use walbroker_core::{Lsn, TimelineId};
 use walbroker_proto::{Transport, TransportSettings};
-use walbroker_remote_store::{CatalogClient, RemoteStore, StoreSettings};
+use walbroker_remote_store::{CatalogClient, CatalogQuery, RemoteStore, StoreSettings};
 
+use crate::catalog::{connect_catalog_relay, connect_to_nodes};
 use crate::{
     BatchWriter, ClientError, LogReader, LogWriter, PageReader, TimelineWriter, WriterOptions,
 };
@@ -14,7 +15,11 @@ use crate::{
 /// How a [`Client`] reaches a cluster.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ClientSettings {
-    /// The object store that holds the catalog. A client only reads it.
+    /// Addresses of some log nodes, which replace --store and its credentials
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    pub nodes: Vec<String>,
+
+    /// The object store that holds the catalog. It is not used if `nodes` is set.
     #[command(flatten)]
     pub store: StoreSettings,
 
@@ -33,9 +38,18 @@ impl ClientSettings {
     /// Selects plaintext connections and the default timeout.
     pub fn new(store: StoreSettings) -> Self {
         Self {
+            nodes: Vec::new(),
             store,
             transport: TransportSettings::default(),
             timeout: Self::DEFAULT_TIMEOUT,
+        }
+    }
+
+    /// Like [`Self::new`], for a client that has no access to the object store.
+    pub fn from_nodes(addresses: impl IntoIterator<Item = impl ToString>) -> Self {
+        Self {
+            nodes: addresses.into_iter().map(|it| it.to_string()).collect(),
+            ..Self::new(StoreSettings::default())
         }
     }
 }
@@ -44,10 +58,9 @@ impl ClientSettings {
 ///
 /// ```no_run
 /// use walbroker_client::{Client, ClientError, ClientSettings};
-/// use walbroker_remote_store::StoreSettings;
 ///
 /// # async fn run_example(timeline: walbroker_core::TimelineId) -> Result<(), ClientError> {
-/// let settings = ClientSettings::new(StoreSettings::from_directory("cluster/store"));
+/// let settings = ClientSettings::from_nodes(["127.0.0.1:7401", "127.0.0.1:7402"]);
 /// let client = Client::connect(&settings).await?;
 ///
 /// let writer = client.open_writer(timeline).await?;
@@ -69,27 +82,53 @@ pub struct Client {
 }
 
 impl Client {
-    /// Loads the catalog. Sessions with log nodes open on first use.
+    /// Opens the catalog. Sessions with log nodes open on first use.
+    ///
+    /// With `settings.nodes`, the catalog holds only the timelines that the client has used or has
+    /// passed to [`CatalogClient::look_up_timelines`]. With a store, it holds all of them.
     pub async fn connect(settings: &ClientSettings) -> Result<Self, ClientError> {
-        Self::connect_with_scope(settings, CatalogScope::All).await
+        Self::connect_with_scope(settings, CatalogScope::All, CatalogQuery::default()).await
     }
 
-    /// Like [`Self::connect`], but reaches only `timeline`, so it indexes no other timeline.
+    /// Like [`Self::connect`], but the catalog holds every timeline that the client may see.
+    pub async fn connect_to_fleet(settings: &ClientSettings) -> Result<Self, ClientError> {
+        let query = CatalogQuery {
+            has_all_timelines: true,
+            ..CatalogQuery::default()
+        };
+        Self::connect_with_scope(settings, CatalogScope::All, query).await
+    }
+
+    /// Like [`Self::connect`], but need reach only `timeline`, so it indexes no other timeline.
     pub async fn connect_to_timeline(
         settings: &ClientSettings,
         timeline: TimelineId,
     ) -> Result<Self, ClientError> {
-        Self::connect_with_scope(settings, CatalogScope::Timeline(timeline)).await
+        let query = CatalogQuery {
+            timelines: vec![timeline],
+            ..CatalogQuery::default()
+        };
+        Self::connect_with_scope(settings, CatalogScope::Timeline(timeline), query).await
     }
 
+    /// `scope` applies with a store, and `query` with nodes.
     async fn connect_with_scope(
         settings: &ClientSettings,
         scope: CatalogScope,
+        query: CatalogQuery,
     ) -> Result<Self, ClientError> {
-        let transport = Transport::new(&settings.transport)?;
+        let (transport, timeout) = (Transport::new(&settings.transport)?, settings.timeout);
+        if !settings.nodes.is_empty() {
+            let catalog = connect_to_nodes(&transport, &settings.nodes, query, timeout).await?;
+            return Ok(Self::new(transport, catalog, timeout));
+        }
         let store = RemoteStore::open_existing(&settings.store)?;
         let catalog = CatalogClient::open(store, scope, None).await?;
-        Ok(Self::new(transport, catalog, settings.timeout))
+        // The relay carries every tenant's timelines.
+        if transport.require_administrator().is_ok() {
+            connect_catalog_relay(&catalog, &transport, &settings.store, None);
+        }
+        Ok(Self::new(transport, catalog, timeout))
     }
 
     /// Creates a client from its parts, in a tokio runtime. `catalog` needs [`CatalogScope::All`].
@@ -122,7 +161,7 @@ impl Client {
         &self.reader
     }
 
-    /// Returns a timeline's catalog entry, reading the store if the timeline is not yet known.
+    /// Returns a timeline's catalog entry, which the catalog follows from then on.
     pub async fn find_timeline(&self, timeline: TimelineId) -> Result<TimelineSpec, ClientError> {
         self.reader.find_timeline(timeline).await
     }
@@ -142,11 +181,13 @@ impl Client {
     /// Creates a writer for the caller's own event loop, with sessions of its own.
     pub fn create_batch_writer(&self, options: WriterOptions) -> BatchWriter {
         BatchWriter::new(self.transport.clone(), self.catalog.subscribe(), options)
+            .with_lookups(&self.catalog)
     }
 
     /// Creates a reader of pages, with its own connections to the page servers.
     pub fn create_page_reader(&self) -> PageReader {
         PageReader::new(self.transport.clone(), self.catalog.subscribe())
+            .with_lookups(&self.catalog)
     }
 
     /// Closes every writer of this client and its clones: see [`LogWriter::close`].

@@ -15,6 +15,7 @@ mod store_guard;
 mod turn_pacer;
 mod writer;
 
+pub use catalog::add_catalog_services;
 pub use client::{Client, ClientSettings};
 pub use clock::Clock;
 pub use consumer::{ConsumerArguments, ConsumerBatch, ConsumerError, LogConsumer};

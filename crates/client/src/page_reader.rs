@@ -16,6 +16,7 @@ use walbroker_core::{Lsn, NodeId, ShardId, TimelineId};
 use walbroker_proto::v1::GetPageRequest;
 use walbroker_proto::v1::pages_client::PagesClient;
 use walbroker_proto::{Identity, Transport, TransportError, format_error_chain};
+use walbroker_remote_store::{CatalogClient, StoreError};
 
 use crate::catalog::wait_for_catalog;
 
@@ -53,6 +54,8 @@ pub enum PageReadError {
     },
     #[error(transparent)]
     Transport(#[from] TransportError),
+    #[error(transparent)]
+    Catalog(#[from] StoreError),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -88,6 +91,7 @@ pub struct PageReader {
     transport: Transport,
     catalog: watch::Receiver<Arc<Catalog>>,
     request_refresh: Arc<dyn Fn() + Send + Sync>,
+    lookups: Option<CatalogClient>,
     channels: Arc<Mutex<HashMap<Route, Channel>>>,
     route_histories: Arc<Mutex<HashMap<ShardId, RouteHistory>>>,
 }
@@ -99,6 +103,7 @@ impl PageReader {
             transport,
             catalog,
             request_refresh: Arc::new(|| ()),
+            lookups: None,
             channels: Arc::default(),
             route_histories: Arc::default(),
         }
@@ -115,6 +120,12 @@ impl PageReader {
         self
     }
 
+    /// Makes the reader ask `catalog` for the timelines that it does not know.
+    pub(crate) fn with_lookups(mut self, catalog: &CatalogClient) -> Self {
+        self.lookups = Some(catalog.clone());
+        self
+    }
+
     /// Returns the page at an LSN of at least `min_lsn`, retrying for up to `timeout`.
     ///
     /// Only `min_lsn` guarantees freshness: a page server that replays its log after a restart
@@ -127,6 +138,11 @@ impl PageReader {
         timeout: Duration,
     ) -> Result<Page, PageReadError> {
         let deadline = crate::clock::compute_deadline(timeout);
+        if let Some(lookups) = &self.lookups
+            && self.catalog.borrow().get_timeline(timeline).is_none()
+        {
+            Box::pin(lookups.look_up_timelines(&[timeline])).await?;
+        }
         let mut catalog = self.catalog.clone();
         let mut retry_delay = MIN_RETRY_DELAY;
         loop {

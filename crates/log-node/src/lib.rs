@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use tokio_util::task::AbortOnDropHandle;
-use walbroker_client::StoreGuard;
+use walbroker_client::{StoreGuard, add_catalog_services};
 use walbroker_core::admission::AdmissionError;
 use walbroker_core::progress::NodeRole;
 use walbroker_log_store::StoreError;
@@ -95,9 +95,19 @@ async fn run_incarnation(
             catalog.get_catalog().get_cluster_id(),
             registration.address.clone(),
         );
-        let mut guard =
-            StoreGuard::new(settings.fleet.id, transport.clone(), catalog, Some(history));
-        let early_routes = Routes::new(guard.create_service());
+        let mut guard = StoreGuard::new(
+            settings.fleet.id,
+            transport.clone(),
+            catalog.clone(),
+            Some(history),
+        );
+        let early_routes = add_catalog_services(
+            Routes::new(guard.create_service()),
+            &catalog,
+            &transport,
+            &settings.store,
+            settings.fleet.id,
+        );
         let mut server =
             NodeServer::start(transport, listener, cluster, registration, early_routes);
         match startup::recover_node(settings, &server, &address, inputs, &mut guard).await {

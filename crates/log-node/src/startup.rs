@@ -175,10 +175,10 @@ pub(crate) async fn open_inputs(
         remote.expect_position(position);
     }
     let catalog = retry_transient(|| {
-        CatalogClient::open(
+        CatalogClient::open_for_log_node(
             remote.clone(),
-            get_catalog_scope(settings),
-            Some(get_cache_directory(settings)),
+            settings.fleet.id,
+            get_cache_directory(settings),
         )
     })
     .await?;

@@ -105,7 +105,8 @@ impl Storage {
             let data = self.execute_plan(plan).await?;
             // The reads can outlast the sweeps that follow a deletion.
             anyhow::ensure!(
-                self.catalog.get_catalog().get_timeline(timeline).is_some(),
+                (self.catalog.get_catalog().get_timeline(timeline))
+                    .is_some_and(|spec| spec.membership.contains(self.node)),
                 "the catalog does not assign the timeline to this node"
             );
             Ok(self.remote.upload_segment(timeline, segment, data).await?)

@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use tokio::runtime::{Handle, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_client::progress::Reporter;
-use walbroker_client::{LogConsumer, StoreGuard, TurnPacer};
+use walbroker_client::{LogConsumer, StoreGuard, TurnPacer, add_catalog_services};
 use walbroker_core::admission::{AdmissionError, DiskState};
 use walbroker_core::catalog::CatalogScope;
 use walbroker_core::page::Replay;
@@ -89,12 +89,23 @@ pub async fn run_page_server(
     let starting = async {
         let catalog = opening.await??;
         let cluster = catalog.get_catalog().get_cluster_id();
+        let early_routes = {
+            // The links to other nodes must not wait for the event loop.
+            let _runtime_guard = background.enter();
+            add_catalog_services(
+                Routes::default(),
+                &catalog,
+                &transport,
+                &settings.store,
+                node,
+            )
+        };
         let server = NodeServer::start(
             transport.clone(),
             listener,
             cluster,
             registration,
-            Default::default(),
+            early_routes,
         );
         let mut guard = StoreGuard::new(node, transport.clone(), catalog.clone(), None);
         guard.check_before_commit().await?;

@@ -66,7 +66,7 @@ impl NodeServer {
                     registration.clone(),
                 ];
                 changes.extend(new_generation.map(|_| Change::AdvanceGeneration(id)));
-                match catalog.commit_changes(|_| Ok(changes.clone())).await {
+                match catalog.commit_unconditionally(changes.clone()).await {
                     Ok(_) => break,
                     Err(error) if error.is_transient() => {
                         tracing::warn!(%error, "waiting for the object store");

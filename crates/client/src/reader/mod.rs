@@ -189,7 +189,7 @@ impl LogReader {
             Err(CatalogError::UnknownTimeline(_)) => {}
             result => return Ok(*result?),
         }
-        let catalog = Box::pin(self.0.catalog.refresh_catalog()).await?;
+        let catalog = Box::pin(self.0.catalog.look_up_timelines(&[timeline])).await?;
         Ok(*catalog.require_timeline(timeline)?)
     }
 

@@ -4,16 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use rustc_hash::FxHashSet;
 use tokio::sync::watch;
-use walbroker_core::catalog::{Catalog, TimelineSpec};
+use walbroker_core::catalog::{Catalog, CatalogError, TimelineSpec};
 use walbroker_core::links::LinkEvent;
-use walbroker_core::protocol::{Candidacy, Request, RequestBody, Response, SessionRole};
+use walbroker_core::protocol::{Candidacy, Refusal, Request, RequestBody, Response, SessionRole};
 use walbroker_core::writer::{MAX_BUFFER_BYTES, Writer, WriterError, WriterEvent, WriterSettings};
 use walbroker_core::{Lsn, TimelineId, WriterId};
 use walbroker_proto::log::BatchItem;
 use walbroker_proto::{Identity, Transport};
+use walbroker_remote_store::CatalogClient;
 
+use crate::catalog::TimelineLookups;
 use crate::{ClientError, Clock, Pacer, ReplicaError, ReplicaErrors, SessionOptions, SessionPool};
 
 /// The limit on the bytes of one append.
@@ -83,6 +86,8 @@ pub struct BatchWriter {
     catalog_updates: watch::Receiver<Arc<Catalog>>,
     /// The version whose memberships and deletions `writer` has received.
     catalog: Arc<Catalog>,
+    /// Set if the catalog holds only the timelines that were looked up.
+    lookups: Option<TimelineLookups>,
     events: Vec<(TimelineId, WriterEvent)>,
 }
 
@@ -106,20 +111,34 @@ impl BatchWriter {
             clock: Clock::start(),
             catalog_updates,
             catalog,
+            lookups: None,
             events: Vec::new(),
         }
+    }
+
+    /// Makes [`Self::open_timeline`] look up its timeline, if `catalog` has only the nodes.
+    pub(crate) fn with_lookups(mut self, catalog: &CatalogClient) -> Self {
+        let has_store = catalog.find_store().is_some();
+        self.lookups = (!has_store).then(|| TimelineLookups::new(catalog.clone()));
+        self
     }
 
     /// Starts an election that fences every earlier writer, and ends in `Opened` or `Failed`. It
     /// has no timeout: see [`Self::get_replica_errors`].
     pub fn open_timeline(&mut self, timeline: TimelineId) -> Result<(), ClientError> {
-        let (spec, id) = (
-            self.find_writable_timeline(timeline)?,
-            WriterId(rand::random()),
-        );
-        self.writer
-            .open_timeline(self.clock.now(), &spec, id, Candidacy::Open);
+        match (self.find_writable_timeline(timeline), &mut self.lookups) {
+            (Err(ClientError::Catalog(CatalogError::UnknownTimeline(_))), Some(lookups)) => {
+                lookups.add_timeline(timeline)
+            }
+            (result, _) => self.start_election(&result?),
+        }
         Ok(())
+    }
+
+    fn start_election(&mut self, spec: &TimelineSpec) {
+        let id = WriterId(rand::random());
+        self.writer
+            .open_timeline(self.clock.now(), spec, id, Candidacy::Open);
     }
 
     /// Like [`Self::open_timeline`], but ends the timeline permanently at the LSN of `Opened`.
@@ -147,6 +166,9 @@ impl BatchWriter {
     /// Forgets `timeline`. Its uncommitted appends may or may not end up in the log.
     pub fn close_timeline(&mut self, timeline: TimelineId) {
         self.writer.close_timeline(timeline);
+        if let Some(lookups) = &mut self.lookups {
+            lookups.remove_timeline(timeline);
+        }
     }
 
     /// Returns whether the buffer accepts `byte_count` more bytes for `timeline`. It holds 8 MiB of
@@ -245,6 +267,9 @@ impl BatchWriter {
         tokio::select! {
             biased;
             Ok(()) = self.catalog_updates.changed() => self.apply_catalog(),
+            Some(timelines) = OptionFuture::from(self.lookups.as_mut().map(TimelineLookups::next_timelines)) => {
+                self.open_looked_up_timelines(timelines)
+            }
             first_event = self.pool.next_event() => {
                 let now = self.clock.now();
                 let later_events = std::iter::from_fn(|| self.pool.try_next_event());
@@ -256,6 +281,18 @@ impl BatchWriter {
             () = self.pacer.wait_for_deferred_flush() => {}
             () = tokio::time::sleep_until(self.clock.to_deadline(deadline.unwrap_or_default())),
                 if deadline.is_some() => {}
+        }
+    }
+
+    fn open_looked_up_timelines(&mut self, timelines: Vec<TimelineId>) {
+        for timeline in timelines {
+            match self.find_writable_timeline(timeline) {
+                Ok(spec) => self.start_election(&spec),
+                Err(_) => {
+                    let error = WriterError::Refused(Refusal::UnknownTimeline);
+                    self.events.push((timeline, WriterEvent::Failed(error)));
+                }
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 use super::LogNode;
 use super::replica::Replica;
 use crate::Instant;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, TimelineSpec};
 use crate::page::HANDOVER_TIMEOUT;
 use crate::progress::NodeRole;
 
@@ -19,56 +19,67 @@ impl LogNode {
             .iter_nodes()
             .filter(|spec| spec.role == NodeRole::LogNode);
         context.raise_generations(log_nodes.map(|spec| (spec.id, spec.generation)));
+        let previous = self.applied_catalog.take();
         // A cached catalog can be older than the disk.
         if catalog.get_version() >= self.catalog_version {
-            self.apply_timelines(catalog);
+            self.apply_timelines(catalog, previous.as_ref());
+            self.applied_catalog = Some(catalog.clone());
         }
         self.former_owners
             .retain(|_, move_time| now - *move_time < HANDOVER_TIMEOUT);
-        for replica in self.replicas.values_mut() {
-            let (consumer, previous) = (replica.spec.consumer, replica.consumer_node);
-            replica.consumer_node = catalog.get_consumer_node(consumer);
-            if let Some(node) = previous.filter(|_| previous != replica.consumer_node) {
-                self.former_owners.insert((consumer, node), now);
-            }
+        if previous.is_none_or(|previous| !previous.iter_shards().eq(catalog.iter_shards())) {
+            self.apply_consumers(catalog);
         }
         for report in std::mem::take(&mut self.deferred_reports).values() {
             self.route_report(report);
         }
     }
 
-    fn apply_timelines(&mut self, catalog: &Catalog) {
+    fn apply_consumers(&mut self, catalog: &Catalog) {
+        for replica in self.replicas.values_mut() {
+            let (consumer, previous) = (replica.spec.consumer, replica.consumer_node);
+            replica.consumer_node = catalog.get_consumer_node(consumer);
+            if let Some(node) = previous.filter(|_| previous != replica.consumer_node) {
+                self.former_owners
+                    .insert((consumer, node), self.context.now);
+            }
+        }
+    }
+
+    /// With `previous`, the cost follows the changes and not the number of replicas.
+    fn apply_timelines(&mut self, catalog: &Catalog, previous: Option<&Catalog>) {
         let (context, node) = (&mut self.context, self.identity.node);
         self.catalog_version = catalog.get_version();
         self.catalog_batch_id = catalog.get_batch_id();
-        let mut assigned_count = 0;
-        for spec in catalog
-            .iter_timelines()
-            .filter(|spec| spec.membership.contains(node))
-        {
-            assigned_count += 1;
-            match self.replicas.get_mut(&spec.id) {
+        let is_assigned = |spec: &&TimelineSpec| spec.membership.contains(node);
+        let empty = Catalog::default();
+        let mut may_have_lost_replica = previous.is_none();
+        for (timeline, spec) in catalog.iter_timeline_changes(previous.unwrap_or(&empty)) {
+            let Some(spec) = spec.filter(is_assigned) else {
+                may_have_lost_replica |= self.replicas.contains_key(&timeline);
+                continue;
+            };
+            match self.replicas.get_mut(&timeline) {
                 Some(replica) if replica.spec.membership.version >= spec.membership.version => {
                     continue;
                 }
                 Some(replica) => replica.change_membership(context, spec.membership),
-                None => drop(
-                    self.replicas
-                        .insert(spec.id, Replica::create(context, spec)),
-                ),
+                None => {
+                    let mut replica = Replica::create(context, spec);
+                    replica.consumer_node = catalog.get_consumer_node(spec.consumer);
+                    self.replicas.insert(timeline, replica);
+                }
             }
             context.save_metadata();
         }
-        if self.replicas.len() > assigned_count {
-            context.save_metadata();
+        if may_have_lost_replica {
             self.replicas.retain(|&timeline, replica| {
-                let is_assigned = catalog
-                    .get_timeline(timeline)
-                    .is_some_and(|spec| spec.membership.contains(node));
-                if !is_assigned {
+                let is_kept = catalog.get_timeline(timeline).filter(is_assigned).is_some();
+                if !is_kept {
+                    context.save_metadata();
                     replica.delete_replica(context);
                 }
-                is_assigned
+                is_kept
             });
         }
     }

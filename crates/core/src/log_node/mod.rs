@@ -37,7 +37,7 @@ use self::replica::Replica;
 pub use self::settings::{LogNodeSettings, SettingsError};
 pub use self::stored_history::{StoredReplica, list_stored_replicas, read_catalog_position};
 use self::sweep::Sweep;
-use crate::catalog::ConsumerSpec;
+use crate::catalog::{Catalog, ConsumerSpec};
 use crate::links::Links;
 use crate::prefetch::{prefetch_object, prefetch_values};
 use crate::progress::Report;
@@ -66,6 +66,8 @@ pub struct LogNode {
     identity: NodeIdentity,
     context: Context,
     replicas: IndexMap<TimelineId, Replica, FxBuildHasher>,
+    /// The catalog that `replicas` match, unless this process has applied none.
+    applied_catalog: Option<Catalog>,
     catalog_version: CatalogVersion,
     catalog_batch_id: Option<BatchId>,
     /// Reports of page servers that the known catalog does not list as the timeline's consumer.

@@ -213,6 +213,12 @@ impl LocalCluster {
         brokers.map(|node| node.address.to_string()).collect()
     }
 
+    /// Returns the listen address of each log node.
+    pub fn get_log_node_addresses(&self) -> Vec<String> {
+        let nodes = (self.iter_nodes()).filter(|node| matches!(node.name, NodeName::LogNode(_)));
+        nodes.map(|node| node.address.to_string()).collect()
+    }
+
     /// Returns the settings of a process that acts as `identity`. With TLS, issues its certificate.
     pub fn create_transport_settings(
         &self,
@@ -230,9 +236,9 @@ impl LocalCluster {
     /// Connects a client whose operations fail after `timeout`.
     pub async fn connect_administrator(&self, timeout: Duration) -> anyhow::Result<Client> {
         let settings = ClientSettings {
-            store: self.get_store_settings(),
             transport: self.create_transport_settings(Identity::Admin)?,
             timeout,
+            ..ClientSettings::new(self.get_store_settings())
         };
         Ok(Client::connect(&settings).await?)
     }

@@ -8,6 +8,7 @@ use tonic::codegen::Service;
 use tonic::codegen::http::{Request, Response};
 use tonic::server::NamedService;
 use tonic::service::AxumBody;
+use tonic::service::interceptor::{InterceptedService, Interceptor};
 use tonic_reflection::pb::{v1, v1alpha};
 use tonic_reflection::server::Builder;
 
@@ -67,6 +68,18 @@ impl Routes {
     pub fn add_service<S: GrpcService>(mut self, service: S) -> Self {
         self.names.push(S::NAME);
         self.services = self.services.add_service(service);
+        self
+    }
+
+    /// Adds a service whose requests pass `authorize` before any of their messages is read.
+    #[must_use]
+    pub fn add_restricted_service<S: GrpcService>(
+        mut self,
+        service: S,
+        authorize: impl Interceptor + Clone + Send + Sync + 'static,
+    ) -> Self {
+        self.names.push(S::NAME);
+        self.services = (self.services).add_service(InterceptedService::new(service, authorize));
         self
     }
 

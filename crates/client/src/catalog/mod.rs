@@ -1,14 +1,25 @@
-//! Waiting for catalog changes.
+//! The catalog through the nodes.
+
+mod calls;
+mod link;
+mod lookups;
+mod relay;
+mod service;
+mod watch;
 
 use std::sync::Arc;
 
-use tokio::sync::watch;
 use walbroker_core::catalog::Catalog;
+
+pub(crate) use self::lookups::TimelineLookups;
+pub(crate) use self::relay::connect_catalog_relay;
+pub use self::service::add_catalog_services;
+pub(crate) use self::watch::connect_to_nodes;
 
 /// Waits for a catalog that satisfies `condition`. Never completes once `catalog` is final, so a
 /// client with a fixed catalog keeps its sessions and requests.
 pub(crate) async fn wait_for_catalog(
-    catalog: &mut watch::Receiver<Arc<Catalog>>,
+    catalog: &mut tokio::sync::watch::Receiver<Arc<Catalog>>,
     condition: impl Fn(&Catalog) -> bool,
 ) {
     if catalog

@@ -1,0 +1,222 @@
+//! Calls that any of several nodes can answer.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tonic::transport::Channel;
+use tonic::{Code, Status};
+use walbroker_core::catalog::{NodeSpec, Proposal};
+use walbroker_core::{CatalogVersion, ClusterId};
+use walbroker_proto::catalog::MAX_BULK_BYTES;
+use walbroker_proto::v1::catalog_relay_client::CatalogRelayClient;
+use walbroker_proto::v1::{ChangeCatalogRequest, ChangeCatalogResponse, ProposeChangeRequest};
+use walbroker_proto::{Identity, Transport, TransportError, format_error_chain};
+use walbroker_remote_store::{CommitOutcome, decode_batch};
+
+/// After this long without response headers, the next node is called too.
+const HEDGE_DELAY: Duration = Duration::from_millis(150);
+/// How long the calls continue after the last one has started.
+const ACCEPT_TIMEOUT: Duration = Duration::from_secs(1);
+/// What each change adds to the timeouts of a proposal.
+const DURATION_PER_CHANGE: Duration = Duration::from_micros(50);
+/// A committer holds connections only with the processes that have just committed.
+const CHANNEL_LIFETIME: Duration = Duration::from_secs(10);
+
+/// A node to call.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Target {
+    pub(super) address: String,
+    /// `None` accepts any log node or page server.
+    pub(super) identity: Option<Identity>,
+}
+
+impl From<&NodeSpec> for Target {
+    fn from(spec: &NodeSpec) -> Self {
+        Self {
+            address: spec.address.clone(),
+            identity: Some(Identity::from_node(spec.role, spec.id)),
+        }
+    }
+}
+
+impl Target {
+    pub(super) fn create_channel(&self, transport: &Transport) -> Result<Channel, TransportError> {
+        match self.identity {
+            Some(identity) => transport.create_lazy_channel(&self.address, identity),
+            None => transport.create_node_channel(&self.address),
+        }
+    }
+
+    /// Returns `status` with a message that names this node. A broken connection is `Unavailable`.
+    pub(super) fn describe_failure(&self, status: &Status) -> Status {
+        let address = &self.address;
+        match std::error::Error::source(status) {
+            Some(source) => {
+                Status::unavailable(format!("node {address}: {}", format_error_chain(source)))
+            }
+            None if is_refusal(status) => status.clone(),
+            None if status.code() == Code::Unimplemented => {
+                Status::unavailable(format!("{address} has no catalog service"))
+            }
+            None => Status::unavailable(format!("node {address}: {}", status.message())),
+        }
+    }
+}
+
+/// Returns whether every other node would answer the same.
+pub(super) fn is_refusal(status: &Status) -> bool {
+    matches!(
+        status.code(),
+        Code::InvalidArgument
+            | Code::FailedPrecondition
+            | Code::PermissionDenied
+            | Code::OutOfRange
+    )
+}
+
+pub(super) struct NodeCaller {
+    pub(super) transport: Transport,
+    channels: Mutex<FxHashMap<Target, Weak<Channel>>>,
+    /// The nodes that were silent last time. They are called, but not waited for.
+    suspects: Mutex<FxHashSet<Target>>,
+}
+
+impl NodeCaller {
+    pub(super) fn new(transport: Transport) -> Self {
+        Self {
+            transport,
+            channels: Mutex::default(),
+            suspects: Mutex::default(),
+        }
+    }
+
+    fn get_channel(&self, target: &Target) -> Result<Channel, Status> {
+        let mut channels = self.channels.lock();
+        if let Some(channel) = channels.get(target).and_then(Weak::upgrade) {
+            return Ok(Channel::clone(&channel));
+        }
+        let channel = (target.create_channel(&self.transport))
+            .map_err(|error| Status::unavailable(error.to_string()))?;
+        let owner = Arc::new(channel.clone());
+        channels.insert(target.clone(), Arc::downgrade(&owner));
+        tokio::spawn(async move {
+            sleep(CHANNEL_LIFETIME).await;
+            drop(owner);
+        });
+        Ok(channel)
+    }
+
+    /// Calls `targets` in order, each as soon as the previous one has failed or is late. Returns
+    /// the first success with its index. `transfer_duration` extends the timeouts.
+    pub(super) async fn call_first_node<T, F: Future<Output = Result<T, Status>>>(
+        &self,
+        targets: &[Target],
+        transfer_duration: Duration,
+        start_call: impl Fn(Channel) -> F,
+    ) -> Result<(usize, T), Status> {
+        let (mut calls, mut causes) = (FuturesUnordered::new(), Vec::new());
+        let (mut started_count, mut deadline) = (0, Instant::now());
+        let mut awaited_index: Option<usize> = None;
+        while started_count < targets.len() || !calls.is_empty() {
+            let is_due = async {
+                // A timer has a resolution of a millisecond.
+                if deadline > Instant::now() {
+                    sleep_until(deadline).await
+                }
+            };
+            tokio::select! {
+                biased;
+                Some((index, result)) = calls.next() => {
+                    let target: &Target = &targets[index];
+                    self.suspects.lock().remove(target);
+                    let status = match result {
+                        Ok(value) => return Ok((index, value)),
+                        Err(status) => target.describe_failure(&status),
+                    };
+                    if is_refusal(&status) {
+                        return Err(status);
+                    }
+                    causes.push(status.message().to_owned());
+                    if awaited_index.take_if(|awaited| *awaited == index).is_some() && started_count < targets.len() {
+                        deadline = Instant::now();
+                    }
+                }
+                () = is_due => {
+                    if let Some(index) = awaited_index.take() {
+                        self.suspects.lock().insert(targets[index].clone());
+                    }
+                    let Some(target) = targets.get(started_count) else {
+                        causes.push(format!("{} nodes did not answer", calls.len()));
+                        break;
+                    };
+                    let call = self.get_channel(target).map(&start_call);
+                    let index = started_count;
+                    calls.push(async move { (index, async { call?.await }.await) });
+                    (started_count, awaited_index) = (index + 1, Some(index));
+                    let was_silent = self.suspects.lock().contains(target);
+                    deadline = Instant::now() + match (started_count == targets.len(), was_silent) {
+                        (true, _) => ACCEPT_TIMEOUT + transfer_duration,
+                        (false, true) => Duration::ZERO,
+                        (false, false) => HEDGE_DELAY + transfer_duration,
+                    };
+                }
+            }
+        }
+        Err(Status::unavailable(causes.join("; ")))
+    }
+
+    /// Sends `proposal` to one of `targets` after another, until one returns an outcome. With
+    /// `store`, they commit it themselves.
+    pub(super) async fn send_proposal(
+        &self,
+        mut targets: &[Target],
+        (cluster, store): (ClusterId, &str),
+        proposal: &Proposal,
+        result_timeout: Duration,
+    ) -> Result<CommitOutcome, Status> {
+        let request = ProposeChangeRequest {
+            change: Some(ChangeCatalogRequest::new(cluster, proposal)),
+            store: store.to_owned(),
+        };
+        let start_call = |channel| {
+            let mut client =
+                CatalogRelayClient::new(channel).max_decoding_message_size(MAX_BULK_BYTES);
+            let request = request.clone();
+            async move { client.propose_change(request).await }
+        };
+        let extension = DURATION_PER_CHANGE * proposal.get_change_count() as u32;
+        loop {
+            let (index, response) = self.call_first_node(targets, extension, start_call).await?;
+            let result = timeout(result_timeout + extension, response.into_inner().message()).await;
+            let status = match result {
+                Ok(Ok(Some(response))) => return decode_outcome(&response),
+                Ok(Err(status)) => status,
+                Ok(Ok(None)) | Err(_) => Status::unavailable("the commit has no result"),
+            };
+            let status = targets[index].describe_failure(&status);
+            targets = &targets[index + 1..];
+            if is_refusal(&status) || targets.is_empty() {
+                return Err(status);
+            }
+        }
+    }
+}
+
+fn decode_outcome(response: &ChangeCatalogResponse) -> Result<CommitOutcome, Status> {
+    let version = CatalogVersion(response.version);
+    Ok(if response.has_conflict {
+        CommitOutcome::Conflict(version)
+    } else if response.batch.is_empty() {
+        CommitOutcome::Unchanged(version)
+    } else {
+        let batch = decode_batch("from a node", &response.batch);
+        CommitOutcome::Applied(Arc::new(
+            batch.map_err(|error| Status::unavailable(error.to_string()))?,
+        ))
+    })
+}

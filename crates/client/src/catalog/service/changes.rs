@@ -1,0 +1,98 @@
+//! Commits the changes that other processes send.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use tonic::Status;
+use walbroker_core::catalog::Proposal;
+use walbroker_proto::v1::{ChangeCatalogRequest, ChangeCatalogResponse};
+use walbroker_remote_store::{CatalogFollower, CommitOutcome, StoreError, encode_batch};
+
+use super::{CatalogService, ResponseStream};
+
+/// The limit on the changes that wait at one node.
+pub(super) const MAX_PROPOSAL_COUNT: usize = 16_384;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ChangeRoute {
+    /// To the fleet's committer, with the created timelines in the response.
+    Public,
+    /// To the fleet's committer, with the batch in the response.
+    Forwarded,
+    /// To the store, with the batch in the response.
+    Local,
+}
+
+impl CatalogService {
+    pub(super) fn start_change(
+        &self,
+        request: ChangeCatalogRequest,
+        route: ChangeRoute,
+    ) -> Result<ResponseStream<ChangeCatalogResponse>, Status> {
+        self.check_origin(&request.cluster, "")?;
+        if route == ChangeRoute::Local && !self.follower.accepts_proposals() {
+            return Err(Status::unavailable(
+                "its requests to the object store fail or stall",
+            ));
+        }
+        let permit = (self.proposal_permits.clone().try_acquire_owned()).map_err(|_| {
+            Status::resource_exhausted(format!("{MAX_PROPOSAL_COUNT} changes are waiting"))
+        })?;
+        let (proposal, follower) = (Arc::new(request.try_into()?), self.follower.clone());
+        let result = async move {
+            let _permit = permit;
+            let outcome = commit_proposal(&follower, &proposal, route).await;
+            Ok(create_response(
+                &outcome.map_err(convert_error)?,
+                &proposal,
+                route,
+            ))
+        };
+        Ok(stream::once(result).boxed())
+    }
+}
+
+async fn commit_proposal(
+    follower: &Arc<CatalogFollower>,
+    proposal: &Arc<Proposal>,
+    route: ChangeRoute,
+) -> Result<CommitOutcome, StoreError> {
+    if route != ChangeRoute::Local {
+        return follower.submit_proposal(proposal.clone()).await;
+    }
+    // The fleet's committer does not back off: its competitors do, and then send it their changes.
+    loop {
+        if let Some(outcome) = follower.attempt_commit(proposal.clone()).await? {
+            return Ok(outcome);
+        }
+    }
+}
+
+fn create_response(
+    outcome: &CommitOutcome,
+    proposal: &Proposal,
+    route: ChangeRoute,
+) -> ChangeCatalogResponse {
+    let mut response = ChangeCatalogResponse {
+        version: outcome.get_version().0,
+        has_conflict: matches!(outcome, CommitOutcome::Conflict(_)),
+        ..ChangeCatalogResponse::default()
+    };
+    match outcome {
+        CommitOutcome::Applied(batch) if route == ChangeRoute::Public => {
+            let specs = proposal.find_created_timelines(batch);
+            response.timelines = specs.iter().map(Into::into).collect();
+        }
+        CommitOutcome::Applied(batch) => response.batch = encode_batch(batch),
+        CommitOutcome::Unchanged(_) | CommitOutcome::Conflict(_) => {}
+    }
+    response
+}
+
+fn convert_error(error: StoreError) -> Status {
+    match error {
+        StoreError::Catalog(error) => Status::failed_precondition(error.to_string()),
+        StoreError::InvalidRequest(reason) => Status::out_of_range(reason),
+        error => Status::unavailable(error.to_string()),
+    }
+}

@@ -1,0 +1,181 @@
+//! The catalog services of a log node or page server: see `catalog.proto`.
+
+mod changes;
+mod watch;
+
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
+use tonic::{Request, Response, Status, Streaming};
+use walbroker_core::{NodeId, TenantId};
+use walbroker_proto::catalog::{MAX_BULK_BYTES, MAX_REQUEST_BYTES};
+use walbroker_proto::v1::catalog_relay_server::{CatalogRelay, CatalogRelayServer};
+use walbroker_proto::v1::catalog_server::{Catalog, CatalogServer};
+use walbroker_proto::v1::{
+    CatalogUpdate, ChainUpdate, ChangeCatalogRequest, ChangeCatalogResponse, ProposeChangeRequest,
+    WatchCatalogRequest,
+};
+use walbroker_proto::{Identity, Routes, Transport};
+use walbroker_remote_store::{CatalogClient, CatalogFollower, StoreSettings};
+
+use self::changes::{ChangeRoute, MAX_PROPOSAL_COUNT};
+use super::link::ChainLink;
+use super::relay::{connect_catalog_relay, identify_store};
+
+type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
+
+/// Links `catalog` to the other nodes, and adds the catalog services to `routes`. They need no
+/// registration, so a node can serve them while it registers.
+///
+/// # Panics
+/// If `catalog` was not opened on a store.
+pub fn add_catalog_services(
+    routes: Routes,
+    catalog: &CatalogClient,
+    transport: &Transport,
+    store: &StoreSettings,
+    node: NodeId,
+) -> Routes {
+    connect_catalog_relay(catalog, transport, store, Some(node));
+    let follower = catalog.find_follower().expect("a node has the store");
+    let service = Arc::new(CatalogService {
+        follower: follower.clone(),
+        transport: transport.clone(),
+        store: identify_store(store),
+        watch_permits: Mutex::default(),
+        total_watch_permits: Arc::new(Semaphore::new(watch::MAX_WATCH_COUNT)),
+        proposal_permits: Arc::new(Semaphore::new(MAX_PROPOSAL_COUNT)),
+    });
+    let public =
+        CatalogServer::from_arc(service.clone()).max_decoding_message_size(MAX_REQUEST_BYTES);
+    let relay =
+        CatalogRelayServer::from_arc(service.clone()).max_decoding_message_size(MAX_BULK_BYTES);
+    // A tenant must not make use of the higher size limit.
+    let authorize = move |request: Request<()>| service.require_operator(&request).map(|_| request);
+    routes
+        .add_service(public)
+        .add_restricted_service(relay, authorize)
+}
+
+struct CatalogService {
+    follower: Arc<CatalogFollower>,
+    transport: Transport,
+    store: String,
+    /// Has an entry for each tenant that has watched, and one for all other callers.
+    watch_permits: Mutex<FxHashMap<Option<TenantId>, Arc<Semaphore>>>,
+    total_watch_permits: Arc<Semaphore>,
+    proposal_permits: Arc<Semaphore>,
+}
+
+impl CatalogService {
+    /// Admits administrators and nodes, which have write access to the store anyway.
+    fn require_operator<T>(&self, request: &Request<T>) -> Result<Identity, Status> {
+        match self.transport.get_identity(request)? {
+            identity @ (Identity::Writer(_) | Identity::Consumer(..) | Identity::Broker) => {
+                Err(Status::permission_denied(format!(
+                    "permission denied: only admin changes the catalog, but the certificate names {identity}"
+                )))
+            }
+            identity => Ok(identity),
+        }
+    }
+
+    fn require_complete_catalog(&self) -> Result<(), Status> {
+        match self.follower.is_complete() {
+            true => Ok(()),
+            false => Err(Status::unavailable(
+                "the node has not yet loaded the whole catalog",
+            )),
+        }
+    }
+
+    /// Refuses a caller that expects another node at this address. An empty value is not compared.
+    fn check_origin(&self, cluster: &str, store: &str) -> Result<(), Status> {
+        let own_cluster = self.follower.get_head().get_cluster_id().to_string();
+        for (name, expected, actual) in [
+            ("cluster", cluster, &own_cluster),
+            ("store", store, &self.store),
+        ] {
+            if !expected.is_empty() && expected != actual {
+                return Err(Status::not_found(format!(
+                    "the node's {name} is {actual}, but the caller's is {expected}"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[tonic::async_trait]
+impl Catalog for CatalogService {
+    type WatchCatalogStream = ResponseStream<CatalogUpdate>;
+    type ChangeCatalogStream = ResponseStream<ChangeCatalogResponse>;
+
+    async fn watch_catalog(
+        &self,
+        request: Request<Streaming<WatchCatalogRequest>>,
+    ) -> Result<Response<Self::WatchCatalogStream>, Status> {
+        let identity = self.transport.get_identity(&request)?;
+        self.start_watch(identity, request.into_inner())
+            .map(Response::new)
+    }
+
+    async fn change_catalog(
+        &self,
+        request: Request<ChangeCatalogRequest>,
+    ) -> Result<Response<Self::ChangeCatalogStream>, Status> {
+        self.require_operator(&request)?;
+        self.start_change(request.into_inner(), ChangeRoute::Public)
+            .map(Response::new)
+    }
+}
+
+#[tonic::async_trait]
+impl CatalogRelay for CatalogService {
+    type RelayChainStream = ResponseStream<ChainUpdate>;
+    type ProposeChangeStream = ResponseStream<ChangeCatalogResponse>;
+
+    async fn relay_chain(
+        &self,
+        request: Request<Streaming<ChainUpdate>>,
+    ) -> Result<Response<Self::RelayChainStream>, Status> {
+        let is_node = self.require_operator(&request)? != Identity::Admin;
+        let mut updates = request.into_inner();
+        let hello = ChainLink::receive_update(&mut updates).await?;
+        if hello.cluster.is_empty() || hello.store.is_empty() {
+            return Err(Status::invalid_argument(
+                "the first message needs cluster and store",
+            ));
+        }
+        self.check_origin(&hello.cluster, &hello.store)?;
+        let link = ChainLink::new(self.follower.clone());
+        link.handle_update(hello, is_node).await?;
+        let outgoing = link.create_updates(self.store.clone(), true).map(Ok);
+        let failure = stream::once(async move {
+            loop {
+                let update = ChainLink::receive_update(&mut updates).await?;
+                link.handle_update(update, is_node).await?;
+            }
+        });
+        Ok(Response::new(stream::select(outgoing, failure).boxed()))
+    }
+
+    async fn propose_change(
+        &self,
+        request: Request<ProposeChangeRequest>,
+    ) -> Result<Response<Self::ProposeChangeStream>, Status> {
+        let ProposeChangeRequest { change, store } = request.into_inner();
+        self.check_origin("", &store)?;
+        let route = if store.is_empty() {
+            ChangeRoute::Forwarded
+        } else {
+            ChangeRoute::Local
+        };
+        self.start_change(change.unwrap_or_default(), route)
+            .map(Response::new)
+    }
+}

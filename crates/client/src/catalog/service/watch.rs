@@ -1,0 +1,304 @@
+//! Tells one client of the changes to its part of the catalog.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, OptionFuture};
+use futures::{FutureExt, StreamExt, stream};
+use rustc_hash::FxHashSet;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tonic::{Status, Streaming};
+use walbroker_core::catalog::{Catalog, CatalogView};
+use walbroker_core::{CatalogVersion, TimelineId};
+use walbroker_proto::Identity;
+use walbroker_proto::catalog::{MAX_WATCHED_TIMELINES, parse_id};
+use walbroker_proto::v1::{CatalogUpdate, WatchCatalogRequest};
+use walbroker_remote_store::{CatalogFollower, encode_batch};
+
+use super::{CatalogService, ResponseStream};
+
+/// The limits on the watches of one node, in all and for one tenant.
+pub(super) const MAX_WATCH_COUNT: usize = 16_384;
+const MAX_TENANT_WATCH_COUNT: usize = 4096;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A version that a client has seen usually arrives from a peer within this time.
+const RELAY_DELAY: Duration = Duration::from_millis(20);
+/// Work on more timelines than this leaves the node's event thread.
+const MAX_INLINE_TIMELINES: usize = 1000;
+
+impl CatalogService {
+    pub(super) fn start_watch(
+        &self,
+        identity: Identity,
+        requests: Streaming<WatchCatalogRequest>,
+    ) -> Result<ResponseStream<CatalogUpdate>, Status> {
+        let tenant = match identity {
+            Identity::Writer(tenant) | Identity::Consumer(_, tenant) => Some(tenant),
+            Identity::Broker => {
+                return Err(Status::permission_denied(
+                    "a broker does not read the catalog",
+                ));
+            }
+            _ => None,
+        };
+        self.require_complete_catalog()?;
+        let limit = tenant.map_or(MAX_WATCH_COUNT, |_| MAX_TENANT_WATCH_COUNT);
+        let create_permits = || Arc::new(Semaphore::new(limit));
+        let own_permits = (self.watch_permits.lock().entry(tenant))
+            .or_insert_with(create_permits)
+            .clone();
+        let acquire_permit = |permits: Arc<Semaphore>, limit: usize| {
+            (permits.try_acquire_owned())
+                .map_err(|_| Status::resource_exhausted(format!("{limit} watches are open")))
+        };
+        let mut heads = self.follower.subscribe_to_head();
+        let head = heads.borrow_and_update().clone();
+        let watch = Watch {
+            _permits: [
+                acquire_permit(own_permits, limit)?,
+                acquire_permit(self.total_watch_permits.clone(), MAX_WATCH_COUNT)?,
+            ],
+            follower: self.follower.clone(),
+            requests,
+            view: Some(CatalogView::new(&head, tenant)),
+            heads,
+            head,
+            use_stored_format: None,
+            received: Progress::default(),
+            confirmation: None,
+            template: CatalogUpdate::default(),
+            is_update_due: false,
+            heartbeat_time: Instant::now(),
+        };
+        let updates = stream::try_unfold(watch, |mut watch| async {
+            Ok(Some((watch.wait_for_update().await?, watch)))
+        });
+        Ok(updates.boxed())
+    }
+}
+
+/// What the requests up to `sequence` still wait for.
+#[derive(Default)]
+struct Progress {
+    sequence: u64,
+    min_version: CatalogVersion,
+    needs_latest: bool,
+    absent_timelines: FxHashSet<TimelineId>,
+}
+
+/// A read of the store that has started after the requests of its `Progress`.
+type Confirmation = (Progress, BoxFuture<'static, Result<(), String>>);
+
+struct Watch {
+    _permits: [OwnedSemaphorePermit; 2],
+    follower: Arc<CatalogFollower>,
+    requests: Streaming<WatchCatalogRequest>,
+    heads: watch::Receiver<Arc<Catalog>>,
+    /// The source of `view`.
+    head: Arc<Catalog>,
+    /// `None` only while another thread works on it.
+    view: Option<CatalogView>,
+    /// `None` until the first request.
+    use_stored_format: Option<bool>,
+    received: Progress,
+    confirmation: Option<Confirmation>,
+    /// The fields that every update repeats.
+    template: CatalogUpdate,
+    is_update_due: bool,
+    heartbeat_time: Instant,
+}
+
+impl Watch {
+    async fn wait_for_update(&mut self) -> Result<CatalogUpdate, Status> {
+        if self.use_stored_format.is_none() {
+            let request = timeout(FIRST_REQUEST_TIMEOUT, self.requests.message()).await;
+            let request = (request.ok().transpose()?.flatten())
+                .ok_or_else(|| Status::deadline_exceeded("the watch has no request"))?;
+            self.use_stored_format = Some(request.use_stored_format);
+            self.wait_for_version(CatalogVersion(request.min_version))
+                .await?;
+            self.handle_request(request).await?;
+        }
+        loop {
+            let work_size = self.follow_head().await;
+            self.answer_requests();
+            if let Some(update) = self.take_update(work_size).await {
+                self.heartbeat_time = Instant::now() + HEARTBEAT_INTERVAL;
+                return Ok(update);
+            }
+            let confirmation = self.confirmation.as_mut().map(|(_, result)| result);
+            tokio::select! {
+                _ = self.heads.changed() => {}
+                // A client may close its side of the stream and go on listening.
+                Some(request) = self.requests.next() => self.handle_request(request?).await?,
+                Some(result) = OptionFuture::from(confirmation) => {
+                    self.follow_head().await;
+                    self.finish_confirmation(result);
+                }
+                () = sleep_until(self.heartbeat_time) => self.is_update_due = true,
+            }
+        }
+    }
+
+    /// The first update replaces the client's catalog, which must not go back.
+    async fn wait_for_version(&mut self, version: CatalogVersion) -> Result<(), Status> {
+        let follower = &self.follower;
+        tokio::select! {
+            biased;
+            _ = self.heads.wait_for(|head| head.get_version() >= version).map(drop) => Ok(()),
+            result = sleep(RELAY_DELAY).then(|()| follower.confirm_head()) => {
+                result.map_err(Status::unavailable)?;
+                match follower.get_head().get_version() {
+                    latest if latest >= version => Ok(()),
+                    latest => Err(Status::unavailable(describe_gap(version, latest))),
+                }
+            }
+        }
+    }
+
+    async fn access_view<T: Send + 'static>(
+        &mut self,
+        work_size: usize,
+        operation: impl FnOnce(&mut CatalogView) -> T + Send + 'static,
+    ) -> T {
+        let mut view = self.view.take().expect("one operation runs at a time");
+        let run_operation = move || (operation(&mut view), view);
+        let (result, view) = match work_size > MAX_INLINE_TIMELINES {
+            true => (tokio::task::spawn_blocking(run_operation).await).expect("it does not panic"),
+            false => run_operation(),
+        };
+        self.view = Some(view);
+        result
+    }
+
+    /// Returns an estimate of the number of changed timelines.
+    async fn follow_head(&mut self) -> usize {
+        let head = self.heads.borrow_and_update().clone();
+        let previous = std::mem::replace(&mut self.head, head.clone());
+        if Arc::ptr_eq(&head, &previous) {
+            return 0;
+        }
+        let work_size = (head.get_timeline_count()).abs_diff(previous.get_timeline_count());
+        self.access_view(work_size, move |view| view.advance_source(&head))
+            .await;
+        work_size
+    }
+
+    async fn handle_request(&mut self, request: WatchCatalogRequest) -> Result<(), Status> {
+        let mut timelines: Vec<TimelineId> = (request.timelines.iter())
+            .map(|text| parse_id("timeline", text))
+            .collect::<Result<_, _>>()?;
+        self.follow_head().await;
+        let has_all = request.all_timelines;
+        let work_size = if has_all { usize::MAX } else { timelines.len() };
+        let select_timelines = move |view: &mut CatalogView| {
+            if has_all {
+                view.select_all_timelines();
+            }
+            timelines.retain(|&timeline| !view.select_timeline(timeline));
+            (timelines, view.get_selection_size())
+        };
+        let (absent_timelines, selection_size) =
+            self.access_view(work_size, select_timelines).await;
+        let received = &mut self.received;
+        received.absent_timelines.extend(absent_timelines);
+        if selection_size.max(received.absent_timelines.len()) > MAX_WATCHED_TIMELINES {
+            return Err(Status::out_of_range(format!(
+                "a watch names at most {MAX_WATCHED_TIMELINES} timelines"
+            )));
+        }
+        received.sequence = received.sequence.max(request.sequence);
+        received.min_version = received
+            .min_version
+            .max(CatalogVersion(request.min_version));
+        received.needs_latest |= request.needs_latest;
+        self.is_update_due = true;
+        Ok(())
+    }
+
+    /// Answers the received requests, or starts the read of the store that they need.
+    fn answer_requests(&mut self) {
+        let version = self.head.get_version();
+        let is_satisfied = |progress: &Progress| {
+            !progress.needs_latest
+                && progress.absent_timelines.is_empty()
+                && progress.min_version <= version
+        };
+        if (self.confirmation.as_ref()).is_some_and(|(progress, _)| is_satisfied(progress)) {
+            self.finish_confirmation(Ok(()));
+        }
+        if self.confirmation.is_some() || self.received.sequence == 0 {
+            return;
+        }
+        let progress = std::mem::take(&mut self.received);
+        if is_satisfied(&progress) {
+            (self.template.answered_sequence, self.is_update_due) = (progress.sequence, true);
+            return;
+        }
+        let follower = self.follower.clone();
+        let result = match progress.needs_latest || !progress.absent_timelines.is_empty() {
+            true => follower.confirm_head().boxed(),
+            false => sleep(RELAY_DELAY)
+                .then(move |()| follower.confirm_head())
+                .boxed(),
+        };
+        self.confirmation = Some((progress, result));
+    }
+
+    fn finish_confirmation(&mut self, result: Result<(), String>) {
+        let (Some((progress, _)), Some(view)) = (self.confirmation.take(), &mut self.view) else {
+            return;
+        };
+        for &timeline in &progress.absent_timelines {
+            if !self.received.absent_timelines.contains(&timeline) {
+                view.deselect_absent_timeline(timeline);
+            }
+        }
+        let (version, template) = (self.head.get_version(), &mut self.template);
+        match result {
+            Ok(()) if version >= progress.min_version => {
+                template.answered_sequence = progress.sequence
+            }
+            result => {
+                template.failed_sequence = progress.sequence;
+                template.failure =
+                    (result.err()).unwrap_or_else(|| describe_gap(progress.min_version, version));
+            }
+        }
+        self.is_update_due = true;
+    }
+
+    async fn take_update(&mut self, work_size: usize) -> Option<CatalogUpdate> {
+        let is_due = std::mem::take(&mut self.is_update_due);
+        let use_stored_format = self.use_stored_format == Some(true);
+        let work_size = work_size.max(self.view.as_ref()?.count_unsent_timelines());
+        let encode_changes = move |view: &mut CatalogView| {
+            let batch = view.take_batch(is_due)?;
+            Some(match use_stored_format {
+                true => CatalogUpdate {
+                    batch: encode_batch(&batch),
+                    ..CatalogUpdate::default()
+                },
+                false => (&batch).into(),
+            })
+        };
+        let changes = self.access_view(work_size, encode_changes).await?;
+        let template = &mut self.template;
+        Some(CatalogUpdate {
+            cluster: self.head.get_cluster_id().to_string(),
+            version: self.head.get_version().0,
+            answered_sequence: template.answered_sequence,
+            failed_sequence: template.failed_sequence,
+            failure: std::mem::take(&mut template.failure),
+            is_isolated: self.follower.is_isolated(),
+            ..changes
+        })
+    }
+}
+
+fn describe_gap(min_version: CatalogVersion, version: CatalogVersion) -> String {
+    format!("min_version is {min_version}, but the latest catalog version is {version}")
+}

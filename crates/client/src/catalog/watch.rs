@@ -1,0 +1,371 @@
+//! The catalog of a client that has only node addresses.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tonic::{Status, Streaming};
+use walbroker_core::catalog::{Catalog, Proposal};
+use walbroker_core::progress::NodeRole;
+use walbroker_proto::Transport;
+use walbroker_proto::catalog::{MAX_BULK_BYTES, MAX_WATCHED_TIMELINES};
+use walbroker_proto::v1::catalog_client::CatalogClient as GrpcClient;
+use walbroker_proto::v1::{CatalogUpdate, WatchCatalogRequest};
+use walbroker_remote_store::{
+    CatalogClient, CatalogNodes, CatalogQuery, CommitOutcome, StoreError, decode_batch,
+};
+
+use super::calls::{NodeCaller, Target, is_refusal};
+use crate::ClientError;
+
+/// Three missed heartbeats.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Replaces it while a node prepares every timeline.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
+/// The node that has accepted a proposal may itself have to replace a committer.
+const RESULT_TIMEOUT: Duration = Duration::from_secs(4);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+type Reply = oneshot::Sender<Result<(), StoreError>>;
+
+/// Connects to any of `addresses`. Later, the client also asks the log nodes of the catalog.
+pub(crate) async fn connect_to_nodes(
+    transport: &Transport,
+    addresses: &[String],
+    first_query: CatalogQuery,
+    timeout: Duration,
+) -> Result<CatalogClient, ClientError> {
+    let create_target = |address: &String| {
+        let (address, identity) = (address.trim().to_owned(), None);
+        let target = Target { address, identity };
+        target.create_channel(transport).map(|_| target)
+    };
+    let (catalog, receiver) = watch::channel(Arc::default());
+    let (queries, query_receiver) = mpsc::unbounded_channel();
+    let shared = Arc::new(Shared {
+        caller: NodeCaller::new(transport.clone()),
+        seeds: addresses
+            .iter()
+            .map(create_target)
+            .collect::<Result<_, _>>()?,
+        catalog,
+        queries,
+        timeout,
+        current_node: Mutex::default(),
+        last_failure: Mutex::new("no node has answered".to_owned()),
+    });
+    let nodes = Nodes(shared.clone());
+    let answer = nodes.send_query(first_query);
+    let mut watcher = Watcher {
+        shared: shared.clone(),
+        queries: query_receiver,
+        pending: VecDeque::new(),
+        last_sequence: 0,
+        has_all_timelines: false,
+    };
+    tokio::spawn(async move {
+        tokio::select! {
+            () = shared.catalog.closed() => {}
+            () = watcher.run_watches() => {}
+        }
+    });
+    answer.await?;
+    Ok(CatalogClient::from_nodes(Arc::new(nodes), receiver))
+}
+
+struct Shared {
+    caller: NodeCaller,
+    seeds: Vec<Target>,
+    catalog: watch::Sender<Arc<Catalog>>,
+    /// Each query has a caller or is merged with an earlier one, which bounds the queue.
+    queries: mpsc::UnboundedSender<(CatalogQuery, Reply)>,
+    timeout: Duration,
+    /// The node of the last watch.
+    current_node: Mutex<Option<Target>>,
+    last_failure: Mutex<String>,
+}
+
+impl Shared {
+    /// Returns the nodes in random order, except that `current_node` is the first.
+    fn list_targets(&self) -> Vec<Target> {
+        let catalog = self.catalog.borrow().clone();
+        let log_nodes = catalog.iter_active_nodes(NodeRole::LogNode);
+        let mut targets = self.seeds.clone();
+        targets.extend(log_nodes.map(Target::from));
+        targets.shuffle(&mut rand::rng());
+        if let Some(current) = self.current_node.lock().clone() {
+            targets.retain(|target| target.address != current.address);
+            targets.insert(0, current);
+        }
+        targets
+    }
+
+    fn build_timeout_error(&self, cause: &str) -> StoreError {
+        StoreError::CatalogUnavailable(format!("no answer within {:?}: {cause}", self.timeout))
+    }
+}
+
+struct Nodes(Arc<Shared>);
+
+impl CatalogNodes for Nodes {
+    fn send_query(&self, query: CatalogQuery) -> BoxFuture<'static, Result<(), StoreError>> {
+        let (shared, (reply, receiver)) = (self.0.clone(), oneshot::channel());
+        _ = shared.queries.send((query, reply));
+        Box::pin(async move {
+            match timeout(shared.timeout, receiver).await {
+                Ok(Ok(result)) => result,
+                Ok(Err(_)) | Err(_) => Err(shared.build_timeout_error(&shared.last_failure.lock())),
+            }
+        })
+    }
+
+    fn submit_proposal<'a>(
+        &'a self,
+        proposal: &'a Proposal,
+    ) -> BoxFuture<'a, Result<CommitOutcome, StoreError>> {
+        Box::pin(async move {
+            let (shared, start_time, mut delay) = (&self.0, Instant::now(), MIN_RETRY_DELAY);
+            let destination = (shared.catalog.borrow().get_cluster_id(), "");
+            let mut targets = shared.list_targets();
+            loop {
+                // A few at a time, so that the timeout is checked.
+                let count = targets.len().min(3);
+                let result = (shared.caller)
+                    .send_proposal(&targets[..count], destination, proposal, RESULT_TIMEOUT)
+                    .await;
+                match result {
+                    Ok(outcome) => return Ok(outcome),
+                    Err(status) if is_refusal(&status) => return Err(convert_refusal(&status)),
+                    Err(status) if start_time.elapsed() >= shared.timeout => {
+                        let cause = format!("{}; the change may still apply", status.message());
+                        return Err(shared.build_timeout_error(&cause));
+                    }
+                    Err(_) => targets.rotate_left(count),
+                }
+                sleep(delay).await;
+                delay = MAX_RETRY_DELAY.min(2 * delay);
+            }
+        })
+    }
+}
+
+fn convert_refusal(status: &Status) -> StoreError {
+    StoreError::CatalogRefusal(status.message().to_owned())
+}
+
+struct PendingQuery {
+    sequence: u64,
+    query: CatalogQuery,
+    reply: Reply,
+}
+
+impl PendingQuery {
+    /// Returns whether `catalog` answers the query without the node's confirmation.
+    fn is_answered_by(&self, catalog: &Catalog) -> bool {
+        let query = &self.query;
+        !(query.needs_latest || query.has_all_timelines)
+            && catalog.get_version().0 >= query.min_version.0.max(1)
+            && (query.timelines.iter()).all(|&timeline| catalog.get_timeline(timeline).is_some())
+    }
+}
+
+struct Watcher {
+    shared: Arc<Shared>,
+    queries: mpsc::UnboundedReceiver<(CatalogQuery, Reply)>,
+    pending: VecDeque<PendingQuery>,
+    last_sequence: u64,
+    has_all_timelines: bool,
+}
+
+impl Watcher {
+    async fn run_watches(&mut self) {
+        let mut delay = MIN_RETRY_DELAY;
+        loop {
+            let start_time = Instant::now();
+            let Err(mut status) = self.run_watch().await;
+            if let Some(node) = self.shared.current_node.lock().take() {
+                status = node.describe_failure(&status);
+            }
+            tracing::debug!(cause = status.message(), "the catalog watch has ended");
+            status
+                .message()
+                .clone_into(&mut self.shared.last_failure.lock());
+            if is_refusal(&status) {
+                for pending in self.pending.drain(..) {
+                    _ = pending.reply.send(Err(convert_refusal(&status)));
+                }
+            }
+            if start_time.elapsed() > SILENCE_TIMEOUT {
+                delay = MIN_RETRY_DELAY;
+            }
+            sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
+            delay = MAX_RETRY_DELAY.min(2 * delay);
+        }
+    }
+
+    async fn run_watch(&mut self) -> Result<Infallible, Status> {
+        let (requests, mut updates) = self.open_watch().await?;
+        // The first update replaces the catalog.
+        let mut catalog = None;
+        let mut update_time = Instant::now();
+        loop {
+            let is_listing = self.has_all_timelines && catalog.is_none()
+                || (self.pending.iter()).any(|pending| pending.query.has_all_timelines);
+            let timeout = if is_listing {
+                LISTING_TIMEOUT
+            } else {
+                SILENCE_TIMEOUT
+            };
+            tokio::select! {
+                biased;
+                update = updates.message() => {
+                    let update = update?.ok_or_else(|| Status::unavailable("the watch has ended"))?;
+                    self.handle_update(&mut catalog, &update)?;
+                    update_time = Instant::now();
+                }
+                Some((query, reply)) = self.queries.recv() => {
+                    if let Some(request) = self.add_query(query, reply) {
+                        _ = requests.send(request);
+                    }
+                }
+                () = sleep_until(update_time + timeout) => {
+                    return Err(Status::unavailable(format!("no update within {timeout:?}")));
+                }
+            }
+        }
+    }
+
+    /// Asks a node for everything that this client follows or waits for.
+    async fn open_watch(
+        &mut self,
+    ) -> Result<
+        (
+            mpsc::UnboundedSender<WatchCatalogRequest>,
+            Streaming<CatalogUpdate>,
+        ),
+        Status,
+    > {
+        while let Ok((query, reply)) = self.queries.try_recv() {
+            self.add_query(query, reply);
+        }
+        self.pending.retain(|pending| !pending.reply.is_closed());
+        let catalog = self.shared.catalog.borrow().clone();
+        let mut query = CatalogQuery {
+            min_version: catalog.get_version(),
+            ..CatalogQuery::default()
+        };
+        if !self.has_all_timelines {
+            query.timelines = catalog.iter_timelines().map(|spec| spec.id).collect();
+        }
+        for PendingQuery { query: other, .. } in &self.pending {
+            query.timelines.extend(&other.timelines);
+            query.min_version = query.min_version.max(other.min_version);
+            query.needs_latest |= other.needs_latest;
+        }
+        let first_request = self.create_request(&query);
+        let start_call = |channel| {
+            let (requests, receiver) = mpsc::unbounded_channel();
+            let messages = stream::iter([first_request.clone()]);
+            let messages = messages.chain(UnboundedReceiverStream::new(receiver));
+            let mut client = GrpcClient::new(channel).max_decoding_message_size(MAX_BULK_BYTES);
+            async move { Ok((requests, client.watch_catalog(messages).await?.into_inner())) }
+        };
+        let (caller, targets) = (&self.shared.caller, self.shared.list_targets());
+        let (index, watch) = (caller.call_first_node(&targets, Duration::ZERO, start_call)).await?;
+        *self.shared.current_node.lock() = Some(targets[index].clone());
+        Ok(watch)
+    }
+
+    fn create_request(&mut self, query: &CatalogQuery) -> WatchCatalogRequest {
+        self.last_sequence += 1;
+        WatchCatalogRequest {
+            sequence: self.last_sequence,
+            timelines: query.timelines.iter().map(ToString::to_string).collect(),
+            all_timelines: self.has_all_timelines,
+            min_version: query.min_version.0,
+            needs_latest: query.needs_latest,
+            use_stored_format: true,
+        }
+    }
+
+    /// Returns the request to send, if the query needs one.
+    fn add_query(&mut self, query: CatalogQuery, reply: Reply) -> Option<WatchCatalogRequest> {
+        let catalog = self.shared.catalog.borrow().clone();
+        let sequence = self.last_sequence + 1;
+        let pending = PendingQuery {
+            sequence,
+            query,
+            reply,
+        };
+        let query = &pending.query;
+        let is_hint = pending.reply.is_closed() && query.timelines.is_empty();
+        if pending.is_answered_by(&catalog)
+            || is_hint && self.pending.iter().any(|other| other.query.needs_latest)
+        {
+            _ = pending.reply.send(Ok(()));
+            return None;
+        }
+        let followed_count = if self.has_all_timelines {
+            0
+        } else {
+            catalog.get_timeline_count()
+        };
+        if followed_count + query.timelines.len() > MAX_WATCHED_TIMELINES {
+            _ = pending.reply.send(Err(StoreError::CatalogRefusal(format!(
+                "a client looks up at most {MAX_WATCHED_TIMELINES} timelines by id"
+            ))));
+            return None;
+        }
+        self.has_all_timelines |= query.has_all_timelines;
+        let request = self.create_request(query);
+        self.pending.push_back(pending);
+        Some(request)
+    }
+
+    fn handle_update(
+        &mut self,
+        catalog: &mut Option<Catalog>,
+        update: &CatalogUpdate,
+    ) -> Result<(), Status> {
+        let to_status = |error: StoreError| Status::unavailable(error.to_string());
+        let batch = decode_batch("from a node", &update.batch).map_err(to_status)?;
+        let previous = self.shared.catalog.borrow().clone();
+        let is_first = catalog.is_none();
+        // Only the first node may choose the cluster.
+        let cluster = (previous.get_version().0 > 0).then(|| previous.get_cluster_id());
+        let catalog = catalog.get_or_insert_with(|| Catalog::new(cluster.unwrap_or(batch.cluster)));
+        let has_changed = is_first || !batch.is_empty() || batch.version != batch.base_version;
+        (catalog.apply_batches(&[batch])).map_err(|error| to_status(error.into()))?;
+        if has_changed {
+            self.shared.catalog.send_replace(Arc::new(catalog.clone()));
+        }
+        for pending in std::mem::take(&mut self.pending) {
+            let has_failed = pending.sequence <= update.failed_sequence;
+            let is_confirmed = pending.sequence <= update.answered_sequence && !has_failed;
+            if is_confirmed || pending.is_answered_by(catalog) {
+                _ = pending.reply.send(Ok(()));
+            } else if !(has_failed && pending.reply.is_closed()) {
+                self.pending.push_back(pending);
+            }
+        }
+        let has_failed_query = |pending: &PendingQuery| pending.sequence <= update.failed_sequence;
+        if self.pending.iter().any(has_failed_query) {
+            return Err(Status::unavailable(update.failure.clone()));
+        }
+        if update.is_isolated && !is_first {
+            return Err(Status::unavailable(
+                "it reaches neither its peers nor the object store",
+            ));
+        }
+        Ok(())
+    }
+}
