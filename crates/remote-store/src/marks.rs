@@ -5,9 +5,12 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use object_store::PutOptions;
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 use walbroker_core::NodeId;
 use walbroker_core::store_identity::plan_mark;
 
@@ -16,6 +19,9 @@ use crate::{RemoteStore, StoreError};
 
 /// A node deletes its older marks in groups of this size, and keeps as many.
 const RETAINED_MARK_COUNT: usize = 4;
+
+/// Covers the three requests of a check on the slowest store that meets the upload promise.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Names one mark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +51,8 @@ fn parse_sequence(key: &str) -> Option<u64> {
 pub struct Confirmations {
     is_required: AtomicBool,
     request: Notify,
-    confirmation: watch::Sender<()>,
+    /// Until when the last confirmation also covers the writes that begin after it.
+    confirmation: watch::Sender<Option<Instant>>,
 }
 
 impl Confirmations {
@@ -59,15 +66,18 @@ impl Confirmations {
         self.request.notified().await;
     }
 
-    /// Releases the writes that have begun.
-    pub fn confirm_store(&self) {
-        self.confirmation.send_replace(());
+    /// Releases the writes that have begun, and those that begin within `check_duration`, by when
+    /// the next check will end. So a steady stream of writes never waits, however slow the store is.
+    pub fn confirm_store(&self, check_duration: Duration) {
+        let expiry = Instant::now() + check_duration.min(CONFIRMATION_TIMEOUT / 2);
+        self.confirmation.send_replace(Some(expiry));
     }
 
-    /// Requests a confirmation at once. The future completes with the next one.
+    /// Requests a confirmation at once. The future completes with it, or with a recent one.
     pub(crate) fn request_confirmation(&self) -> impl Future<Output = ()> + use<> {
-        let is_required = self.is_required.load(Relaxed);
         let mut receiver = self.confirmation.subscribe();
+        let is_required =
+            self.is_required.load(Relaxed) && *receiver.borrow() < Some(Instant::now());
         self.request.notify_one();
         async move {
             if is_required {
@@ -129,10 +139,12 @@ impl RemoteStore {
     ) -> Result<T, StoreError> {
         let confirmation = self.get_confirmations().request_confirmation();
         let value = write.await?;
-        let confirmation = async {
-            confirmation.await;
-            Ok(value)
-        };
-        self.await_request(MARKS_PREFIX, 0, confirmation).await
+        match tokio::time::timeout(CONFIRMATION_TIMEOUT, confirmation).await {
+            Ok(()) => Ok(value),
+            Err(_) => Err(StoreError::Timeout {
+                key: MARKS_PREFIX.to_owned(),
+                timeout: CONFIRMATION_TIMEOUT,
+            }),
+        }
     }
 }

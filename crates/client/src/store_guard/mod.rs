@@ -91,9 +91,10 @@ impl StoreGuard {
         let confirmations = store.get_confirmations();
         let (mut retry_delay, mut is_requested) = (MIN_RETRY_DELAY, false);
         loop {
+            let start_time = Instant::now();
             match self.check_store(WITNESS_TIMEOUT).await {
                 Ok(true) => {
-                    confirmations.confirm_store();
+                    confirmations.confirm_store(start_time.elapsed());
                     self.save_sequence().await;
                     retry_delay = MIN_RETRY_DELAY;
                     let interval = if is_requested {
