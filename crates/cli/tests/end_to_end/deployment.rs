@@ -23,6 +23,7 @@ async fn example_configs_start_nodes_that_export_every_alerted_metric() {
     for node in cluster.iter_nodes_mut() {
         let path = get_example_path(&format!("config/{}.toml", node.name.get_subcommand()));
         node.arguments.extend(["--config".into(), path.into()]);
+        node.advertised_address = Some(node.address.to_string());
     }
     cluster
         .get_node_mut(LOG_NODE)
