@@ -10,9 +10,18 @@ use walbroker_remote_store::make_directory_private;
 
 use crate::LogNodeSettings;
 
+/// Must cover every entry that a node creates, or its directory counts as shared with others.
 fn is_own_name(name: &str) -> bool {
     let (stem, extension) = name.split_once('.').unwrap_or((name, ""));
-    ["catalog", "identity", "manifest", "registration", "reserve"].contains(&stem)
+    [
+        "catalog",
+        "identity",
+        "manifest",
+        "registration",
+        "reserve",
+        "store-history",
+    ]
+    .contains(&stem)
         || ["log", "marker", "run"].contains(&extension)
 }
 
