@@ -9,7 +9,7 @@ use thiserror::Error;
 use walbroker_core::NodeId;
 use walbroker_core::catalog::NodeState;
 use walbroker_core::fleet::{
-    Coordinator, FleetGoal, Probe, ProbeAnswer, ROUND_INTERVAL, plan_drain_start,
+    Coordinator, FleetGoal, LostDiskDetector, Probe, ProbeAnswer, ROUND_INTERVAL, plan_drain_start,
 };
 pub use walbroker_core::fleet::{FleetProgress, FleetStatus, MoveLimits};
 use walbroker_core::protocol::Refusal;
@@ -53,20 +53,18 @@ impl FleetClient {
         nodes: &[NodeId],
         report_progress: impl FnMut(&FleetProgress),
     ) -> Result<FleetProgress, FleetError> {
-        self.catalog
-            .commit_changes(|catalog| plan_drain_start(catalog, nodes))
-            .await?;
-        self.run_rounds(FleetGoal::Drain(nodes.to_vec()), report_progress)
-            .await
+        self.run_drain(nodes, &[], report_progress).await
     }
 
     /// Drains `nodes`, retires their ids permanently, and deletes their offloaded tails.
+    ///
+    /// If replicas wait for one that stays silent, it declares that node's disk lost.
     pub async fn remove_nodes(
         &self,
         nodes: &[NodeId],
         report_progress: impl FnMut(&FleetProgress),
     ) -> Result<FleetProgress, FleetError> {
-        let progress = self.drain_nodes(nodes, report_progress).await?;
+        let progress = self.run_drain(nodes, nodes, report_progress).await?;
         self.catalog
             .set_node_states(nodes, NodeState::Removed)
             .await?;
@@ -80,16 +78,36 @@ impl FleetClient {
         report_progress: impl FnMut(&FleetProgress),
     ) -> Result<FleetProgress, FleetError> {
         self.catalog.refresh_catalog().await?;
-        self.run_rounds(FleetGoal::Rebalance, report_progress).await
+        self.run_rounds(FleetGoal::Rebalance, &[], report_progress)
+            .await
+    }
+
+    async fn run_drain(
+        &self,
+        nodes: &[NodeId],
+        removed_nodes: &[NodeId],
+        report_progress: impl FnMut(&FleetProgress),
+    ) -> Result<FleetProgress, FleetError> {
+        self.catalog
+            .commit_changes(|catalog| plan_drain_start(catalog, nodes))
+            .await?;
+        self.run_rounds(
+            FleetGoal::Drain(nodes.to_vec()),
+            removed_nodes,
+            report_progress,
+        )
+        .await
     }
 
     async fn run_rounds(
         &self,
         goal: FleetGoal,
+        removed_nodes: &[NodeId],
         mut report_progress: impl FnMut(&FleetProgress),
     ) -> Result<FleetProgress, FleetError> {
         let (clock, timeout) = (Clock::start(), self.limits.stall_timeout);
         let mut coordinator = Coordinator::new(clock.now(), goal, self.limits);
+        let mut lost_disks = LostDiskDetector::new(removed_nodes);
         let mut commit_time = clock.now();
         loop {
             let catalog = self.catalog.get_catalog();
@@ -103,9 +121,10 @@ impl FleetClient {
             let answers = results
                 .iter()
                 .filter_map(|(probe, result)| Some((*probe, *result.as_ref().ok()?)));
-            let changes = coordinator
-                .finish_round(clock.now(), &catalog, answers)
+            let mut changes = coordinator
+                .finish_round(clock.now(), &catalog, answers.clone())
                 .map_err(StoreError::from)?;
+            changes.extend(lost_disks.review_answers(clock.now(), &catalog, answers));
             let progress = coordinator.get_progress();
             match progress.status {
                 FleetStatus::Running => report_progress(progress),

@@ -84,6 +84,13 @@ impl Links {
         }
     }
 
+    /// Repeats every request for a session, for a new transport, and returns their nodes.
+    pub fn repeat_connects(&mut self) -> Vec<NodeId> {
+        let requested = self.links.iter().filter(|(_, link)| link.is_requested);
+        self.changed_nodes = requested.map(|(&node, _)| node).collect();
+        self.changed_nodes.clone()
+    }
+
     /// Returns whether a session with `node` is requested.
     pub fn is_requested(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| link.is_requested)

@@ -71,7 +71,7 @@ impl<'a> EventLoop<'a> {
             node: id,
             incarnation,
         } = identity;
-        let options = settings.to_core_settings().to_session_options(identity);
+        let options = node.get_session_options();
         let reporter = Some(Reporter {
             node: id,
             role: NodeRole::LogNode,
@@ -262,6 +262,21 @@ impl<'a> EventLoop<'a> {
             Action::ListTails => self.start_task(Storage::list_tails),
             Action::ProbeStore => self.start_task(Storage::probe_store),
             Action::DeleteTail(tail) => drop(tokio::spawn(self.storage.clone().delete_tail(tail))),
+            Action::ExcludeNodes(nodes) => self.start_task(|storage| storage.exclude_nodes(nodes)),
+            Action::AdmitNode(generation) => {
+                self.start_task(|storage| storage.admit_node(generation))
+            }
+            Action::ReopenSessions(sessions) => {
+                tracing::info!("returning from an exclusion");
+                sessions
+                    .iter()
+                    .for_each(|session| drop(self.sessions.remove(session)));
+                let (transport, options) = (
+                    self.context.transport.clone(),
+                    self.node.get_session_options(),
+                );
+                self.peers = SessionPool::new(transport, self.catalog.subscribe(), options);
+            }
             Action::RefreshCatalog => self.catalog.request_refresh(),
             Action::RegisterTimeline(timeline, tenant) => {
                 self.progress.register_timeline(timeline, Some(tenant))

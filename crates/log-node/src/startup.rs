@@ -13,8 +13,8 @@ use walbroker_core::log_node::{
     DiskVerification, LogNode, NodeIdentity, Startup, read_catalog_position,
 };
 use walbroker_log_store::{
-    LogStore, LogStoreSettings, OsFileSystem, Recovery, Verification, invalidate_marker,
-    read_identity,
+    LogStore, LogStoreSettings, OsFileSystem, Recovery, UnverifiedReason, Verification,
+    invalidate_marker, read_identity,
 };
 use walbroker_remote_store::{CatalogClient, HistoryFile, RemoteStore, retry_transient};
 use walbroker_service::NodeServer;
@@ -85,6 +85,8 @@ pub(crate) async fn recover_node(
             file.save_history(history)
         })
         .await?;
+    let is_superseded = settings.fleet.replace_generation.is_some()
+        || recovery.verification == Verification::Verified;
     if new_generation.is_some() && recovery.verification == Verification::Verified {
         // The marker knows nothing of what another disk has promised under this id.
         drop(store);
@@ -106,7 +108,10 @@ pub(crate) async fn recover_node(
         tracing::info!(%reason, "taking a new disk generation");
         identity.incarnation.generation = new_generation.expect("the disk is unverified");
         let stored_tails = retry_transient(|| catalog.get_store().list_tails(id)).await?;
-        verification = DiskVerification::Unverified { stored_tails };
+        verification = DiskVerification::Unverified {
+            stored_tails,
+            is_damaged: *reason != UnverifiedReason::MissingMarker || is_superseded,
+        };
     }
 
     let clock = Clock::start();

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, Semaphore};
+use walbroker_core::catalog::{AdmissionChange, Change};
 use walbroker_core::log_node::{
     Completion, NodeIdentity, ReadPart, ReadPlan, TaskId, UploadOutcome,
 };
@@ -178,6 +180,38 @@ impl Storage {
         Completion::ProbeStore {
             is_writable: self.remote.probe_write(self.node).await.is_ok(),
         }
+    }
+
+    pub(crate) async fn exclude_nodes(self, nodes: Vec<(NodeId, Generation)>) -> Completion {
+        let ids: Vec<_> = nodes.iter().map(|(node, _)| node.0).collect();
+        tracing::warn!(nodes = ?ids, "excluding silent log nodes");
+        let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let changes = nodes
+            .into_iter()
+            .map(|(node, generation)| Change::ChangeAdmission {
+                node,
+                change: AdmissionChange::Exclude {
+                    generation,
+                    unix_seconds,
+                },
+            });
+        self.commit_admissions(changes.collect()).await
+    }
+
+    pub(crate) async fn admit_node(self, generation: Generation) -> Completion {
+        let (node, change) = (self.node, AdmissionChange::Admit { generation });
+        self.commit_admissions(vec![Change::ChangeAdmission { node, change }])
+            .await
+    }
+
+    /// Another node may have made the same change first.
+    async fn commit_admissions(&self, changes: Vec<Change>) -> Completion {
+        let commit =
+            (self.catalog).commit_changes(|catalog| Ok(catalog.select_valid_changes(&changes)));
+        if let Err(error) = commit.await {
+            tracing::warn!(%error, "cannot commit an exclusion or admission");
+        }
+        Completion::ChangeAdmission
     }
 
     async fn execute_plan(&self, plan: ReadPlan) -> anyhow::Result<Bytes> {

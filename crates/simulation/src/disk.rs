@@ -25,6 +25,8 @@ pub(crate) struct Disk {
     pub(crate) cached_catalog: Rc<Catalog>,
     /// `None` if the next start is unverified.
     pub(crate) marker: Option<Generation>,
+    /// The next start finds the disk empty or corrupt. It cannot recognize an old copy.
+    pub(crate) is_damaged: bool,
 }
 
 impl Disk {

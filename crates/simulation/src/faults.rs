@@ -185,6 +185,7 @@ impl Simulation {
                 }
             }
         }
+        disk.is_damaged |= loss != DiskLoss::Restore || !self.disk_snapshots.contains_key(&node);
         true
     }
 }

@@ -5,7 +5,9 @@ use std::rc::Rc;
 
 use walbroker_core::catalog::{Change, ConsumerSpec, NodeRegistration, TimelineSpec};
 use walbroker_core::progress::{NodeRole, Progress};
-use walbroker_core::{Lsn, Membership, NodeId, SegmentIndex, ShardId, TenantId, TimelineId};
+use walbroker_core::{
+    Generation, Lsn, Membership, NodeId, SegmentIndex, ShardId, TenantId, TimelineId,
+};
 
 use crate::process::{Input, LogNodeProcess, PageServerProcess, WriterProcess};
 use crate::store::Manifest;
@@ -141,6 +143,11 @@ impl Simulation {
             .catalog
             .require_timeline(timeline)
             .expect("the timeline exists")
+    }
+
+    /// Returns the catalog's generation of a log node, which shows whether it is excluded.
+    pub fn get_quorum_generation(&self, node: NodeId) -> Generation {
+        self.world.catalog.get_quorum_generation(node)
     }
 
     /// Returns the highest LSN that any process has treated as committed.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
+use walbroker_core::catalog::Change;
 use walbroker_core::log_node::{ReadPart, ReadPlan};
 use walbroker_core::retry_budget::{Admission, BudgetedRequest, RetryBudget, TRIAL_INTERVAL};
 use walbroker_core::storage::{DeletionIntent, TailId, TailListing};
@@ -54,6 +55,8 @@ pub(crate) enum StoreRequest {
     DeleteTail(NodeId, TailId),
     ListTails(NodeId),
     Probe,
+    /// Commits those that are still valid.
+    CommitChanges(Vec<Change>),
     Claim(TimelineId),
     Checkpoint(TimelineId, Manifest),
 }
@@ -128,7 +131,7 @@ impl ObjectStore {
                     .retain(|key| (key.0, key.1.tail) != (node, tail));
             }
             StoreRequest::ListTails(node) => return StoreReply::Tails(self.list_tails(node).tails),
-            StoreRequest::Probe => {}
+            StoreRequest::Probe | StoreRequest::CommitChanges(_) => {}
             StoreRequest::Claim(timeline) => {
                 let manifest = self.manifests.entry(timeline).or_default();
                 manifest.claim += 1;
@@ -199,6 +202,11 @@ impl World {
         }
         if let StoreRequest::PutTail(..) = request {
             self.coverage.count_path("store.tail_put");
+        }
+        if let StoreRequest::CommitChanges(changes) = &request {
+            changes
+                .iter()
+                .for_each(|change| _ = self.commit_change(change.clone()));
         }
         let reply = self.store.apply_request(request.clone());
         let latency = self.draw_latency();

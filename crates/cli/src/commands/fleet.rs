@@ -1,7 +1,7 @@
 //! `walbroker node` and `walbroker rebalance`.
 
 use std::num::{NonZeroU64, NonZeroUsize};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Context;
 use bytesize::ByteSize;
@@ -13,7 +13,7 @@ use walbroker_proto::{Transport, TransportSettings};
 use walbroker_remote_store::{CatalogClient, StoreSettings};
 
 use crate::catalog::open_catalog;
-use crate::output::{OutputArguments, format_role, format_table};
+use crate::output::{OutputArguments, format_optional, format_role, format_table};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -24,6 +24,8 @@ pub(crate) enum NodeCommand {
     /// Move all replicas or shards away from nodes, alive or dead. Repeat it to resume
     Drain(DrainArguments),
     /// Drain nodes, then retire their ids permanently. Repeat it to resume
+    ///
+    /// If rebooted replicas wait for a node that stays silent, this declares its disk lost.
     Remove(DrainArguments),
     /// Let draining nodes receive replicas or shards again
     Activate {
@@ -84,6 +86,8 @@ pub(crate) struct MoveArguments {
 struct NodeRow<'a> {
     #[serde(flatten)]
     spec: &'a NodeSpec,
+    /// Set while the node is excluded from quorums.
+    excluded_since_unix_seconds: Option<u64>,
     timeline_count: usize,
     shard_count: usize,
     joining_count: usize,
@@ -180,6 +184,7 @@ fn print_nodes(catalog: &Catalog, output: OutputArguments) -> anyhow::Result<()>
         .iter_nodes()
         .map(|spec| NodeRow {
             spec,
+            excluded_since_unix_seconds: catalog.get_exclusion_unix_seconds(spec.id),
             timeline_count: catalog.get_node_timeline_count(spec.id),
             shard_count: catalog.iter_owned_shards(spec.id).count(),
             joining_count: moves
@@ -194,7 +199,7 @@ fn print_nodes(catalog: &Catalog, output: OutputArguments) -> anyhow::Result<()>
         .collect();
     output.print_value(&rows, |rows| {
         let header =
-            "NODE\tROLE\tRACK\tADDRESS\tSTATE\tGENERATION\tTIMELINES\tSHARDS\tJOINING\tLEAVING";
+            "NODE\tROLE\tRACK\tADDRESS\tSTATE\tGENERATION\tTIMELINES\tSHARDS\tJOINING\tLEAVING\tEXCLUDED";
         format_table(header, rows.iter().map(format_row))
     })
 }
@@ -209,12 +214,15 @@ fn format_row(row: &NodeRow) -> String {
         state,
     } = row.spec;
     format!(
-        "{id}\t{}\t{rack}\t{address}\t{state}\t{generation}\t{}\t{}\t{}\t{}",
+        "{id}\t{}\t{rack}\t{address}\t{state}\t{generation}\t{}\t{}\t{}\t{}\t{}",
         format_role(*role),
         row.timeline_count,
         row.shard_count,
         row.joining_count,
-        row.leaving_count
+        row.leaving_count,
+        format_optional(row.excluded_since_unix_seconds.map(|seconds| {
+            humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds))
+        }))
     )
 }
 

@@ -100,7 +100,7 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             .collect(),
     };
     let loads = (status.nodes.iter())
-        .filter(|node| node.health != "stale")
+        .filter(|node| !["stale", "excluded"].contains(&node.health))
         .filter_map(|node| Some((node.spec.id, node.load?)));
     status.outage = find_outage(&catalog, status.warning.is_none().then(|| loads.collect()));
     arguments.output.print_value(&status, format_fleet)
@@ -118,6 +118,7 @@ fn get_node_status<'a>(
     });
     let load = view.and_then(|view| view.load).map(NodeLoad::from);
     let health = match (view, load) {
+        _ if catalog.get_exclusion_unix_seconds(spec.id).is_some() => "excluded",
         (None, _) if fleet.is_some_and(|fleet| !fleet.is_rebuilding) => "disconnected",
         (Some(view), _) if view.is_stale => "stale",
         (_, None) => "unknown",

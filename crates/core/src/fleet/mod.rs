@@ -5,6 +5,7 @@
 //! finishes and aborts moves, so any number of them may run, crash or pause at any time.
 
 mod coordinator;
+mod lost_disks;
 mod replacement;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use coordinator::{Coordinator, Probe, ProbeAnswer, ROUND_INTERVAL};
+pub use lost_disks::LostDiskDetector;
 pub use replacement::{
     Outage, ReplacementBlocker, ReplacementSettings, ReplacementStatus, Replacer, find_outage,
 };

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::progress::{NodeLoad, Progress};
 use crate::protocol::Alarm;
 use crate::storage::TailId;
-use crate::{Generation, LeaseEpoch, Lsn, SegmentIndex, SegmentSize, TenantId, Term, TimelineId};
+use crate::{
+    Generation, LeaseEpoch, Lsn, NodeId, SegmentIndex, SegmentSize, TenantId, Term, TimelineId,
+};
 
 /// Names an incoming session. The driver never uses one id twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -69,6 +71,14 @@ pub enum Action {
     /// this generation is still current. [`crate::rules::select_usable_tails`] relies on that order.
     /// A failure needs no report: the next listing finds the object again.
     DeleteTail(TailId),
+    /// Commit [`crate::catalog::AdmissionChange::Exclude`] for those of these nodes that still have
+    /// the generation, and then report [`Completion::ChangeAdmission`] whatever the outcome.
+    ExcludeNodes(Vec<(NodeId, Generation)>),
+    /// Like `ExcludeNodes`, with [`crate::catalog::AdmissionChange::Admit`] for this node.
+    AdmitNode(Generation),
+    /// Close these incoming sessions and all outgoing ones, which the node has already forgotten.
+    /// Open new ones with [`super::LogNode::get_session_options`].
+    ReopenSessions(Vec<SessionId>),
     /// Look for a newer catalog now.
     RefreshCatalog,
     /// Subscribe to the timeline at the broker. It precedes every `PublishProgress`.
@@ -107,6 +117,7 @@ pub enum Completion {
         tail: TailId,
         is_stored: bool,
     },
+    ChangeAdmission,
     /// `None` if the listing failed.
     ListTails(Option<Vec<TailId>>),
     ProbeStore {

@@ -5,7 +5,6 @@ use super::replica::Replica;
 use crate::Instant;
 use crate::catalog::{Catalog, TimelineSpec};
 use crate::page::HANDOVER_TIMEOUT;
-use crate::progress::NodeRole;
 
 impl LogNode {
     /// Creates, updates and deletes replicas to match `catalog`.
@@ -15,15 +14,13 @@ impl LogNode {
     pub fn handle_catalog(&mut self, now: Instant, catalog: &Catalog) {
         let context = &mut self.context;
         context.now = now;
-        let log_nodes = catalog
-            .iter_nodes()
-            .filter(|spec| spec.role == NodeRole::LogNode);
-        context.raise_generations(log_nodes.map(|spec| (spec.id, spec.generation)));
+        context.apply_catalog_generations(catalog);
         let previous = self.applied_catalog.take();
         // A cached catalog can be older than the disk.
         if catalog.get_version() >= self.catalog_version {
             self.apply_timelines(catalog, previous.as_ref());
             self.applied_catalog = Some(catalog.clone());
+            self.context.apply_catalog_nodes(catalog);
         }
         self.former_owners
             .retain(|_, move_time| now - *move_time < HANDOVER_TIMEOUT);

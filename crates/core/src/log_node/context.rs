@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::disk_queue::{BatchNumber, DiskQueue, Output};
+use super::exclusion::ExclusionState;
 use super::fetches::FetchQueue;
 use super::health::{OffloadHealth, PeerHealth, StoreHealth};
 use super::metadata::TailExtent;
@@ -47,6 +48,7 @@ pub(super) struct Context {
     /// generation is durable before its reconciliation is answered.
     pub(super) metadata_batch: BatchNumber,
     pub(super) peers: PeerHealth,
+    pub(super) exclusion: ExclusionState,
     pub(super) store: StoreHealth,
     pub(super) reads: TransferQueue<TaskId, PendingRead, (PendingRead, ReadPlan)>,
     pub(super) fetches: FetchQueue,
@@ -89,6 +91,7 @@ impl Context {
             disk_usage,
             metadata_batch: BatchNumber::default(),
             peers: PeerHealth::default(),
+            exclusion: ExclusionState::default(),
             store: StoreHealth::default(),
             reads: TransferQueue::new(MAX_READ_COUNT, settings.transfer_bytes),
             fetches: FetchQueue::new(identity.node, settings.transfer_bytes),
@@ -182,6 +185,7 @@ impl Context {
     pub(super) fn announce_generations(&mut self, raised: Vec<(NodeId, Generation)>) {
         if !raised.is_empty() {
             self.save_metadata();
+            self.handle_generation_change();
             self.sessions
                 .broadcast_response(&Response::Generations(raised));
         }

@@ -43,7 +43,8 @@ impl LogNode {
             }
             SessionRole::Peer { node, generation } => {
                 let current = context.writer.get_generations().get_generation(node);
-                if generation < current {
+                // An excluded peer learns of its exclusion from the first response.
+                if generation.get_disk_generation() < current.get_disk_generation() {
                     return Err(SessionError::StaleGeneration {
                         node,
                         generation,
@@ -51,6 +52,7 @@ impl LogNode {
                     });
                 }
                 context.raise_generations([(node, generation)]);
+                context.exclusion.expire_status();
                 // A restarted peer keeps its leases while this node's own session is reconnecting.
                 let peer = context.peers.track_peer(now, node);
                 (peer.last_response_time, peer.is_draining) = (now, false);
@@ -147,7 +149,7 @@ impl LogNode {
         for response in responses {
             match response {
                 Response::Generations(raised) => self.context.announce_generations(raised),
-                Response::PeerStatus(_) => {}
+                Response::PeerStatus(status) => self.context.handle_peer_status(peer, *status),
                 Response::Heartbeat(heartbeat) => {
                     let state = self.context.peers.track_peer(now, peer);
                     state.record_process(heartbeat.incarnation, heartbeat.is_draining);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::TimelineSpec;
 use crate::progress::LeasePromise;
-use crate::rules::{Acceptor, UnverifiedCause};
+use crate::rules::{Acceptor, Exclusion, UnverifiedCause};
 use crate::storage::{StoredState, TailId};
 use crate::{BatchId, CatalogVersion, Generation, Lsn, NodeId};
 
@@ -31,16 +31,16 @@ pub(super) struct NodeMetadata {
     pub(super) generations: Vec<(NodeId, Generation)>,
     /// The id of batch `catalog_version`. Version 0.2.0 ends before this field.
     pub(super) catalog_batch_id: Option<BatchId>,
+    /// See [`crate::rules::Readmission::catalog_epoch`].
+    pub(super) catalog_epoch: u32,
 }
 
 impl NodeMetadata {
     pub(super) fn from_state(stored: &StoredState) -> Result<Self, MetadataError> {
-        // The zero bytes decode as `None` or empty for each field that an earlier release lacks.
-        let decode = |bytes: &Bytes| decode_metadata(&[bytes, &[0; 8][..]].concat());
         stored
             .node_metadata
-            .as_ref()
-            .map_or(Ok(Self::default()), decode)
+            .as_deref()
+            .map_or(Ok(Self::default()), decode_metadata)
     }
 }
 
@@ -71,6 +71,8 @@ pub(super) struct ReplicaMetadata {
     pub(super) witnessed_lsn: Lsn,
     pub(super) stream_claim: u64,
     pub(super) extents: Vec<TailExtent>,
+    /// Version 0.2.0 ends before this field.
+    pub(super) takeover: Option<Exclusion>,
 }
 
 pub(super) fn encode_metadata(metadata: &impl Serialize) -> Bytes {
@@ -80,7 +82,9 @@ pub(super) fn encode_metadata(metadata: &impl Serialize) -> Bytes {
 }
 
 pub(super) fn decode_metadata<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, MetadataError> {
-    match postcard::take_from_bytes(bytes)? {
+    // The zero bytes decode as `None` or empty for each field that an earlier release lacks.
+    let padded = [bytes, &[0; 8]].concat();
+    match postcard::take_from_bytes(&padded)? {
         (FORMAT_VERSION, body) => Ok(postcard::from_bytes(body)?),
         (version, _) => Err(MetadataError::UnsupportedVersion(version)),
     }

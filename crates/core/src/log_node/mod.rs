@@ -1,11 +1,13 @@
 //! Every decision of a log node: replication, catch-up, streaming, leases, uploads and trimming.
 
+mod absence;
 mod actions;
 mod catalog;
 mod chunks;
 mod context;
 mod disk_queue;
 mod dispatch;
+mod exclusion;
 mod fetches;
 mod health;
 mod metadata;
@@ -91,6 +93,7 @@ impl LogNode {
                 catalog_version: self.catalog_version,
                 generations,
                 catalog_batch_id: self.catalog_batch_id,
+                catalog_epoch: context.exclusion.get_catalog_epoch(),
             });
             context
                 .disk
@@ -157,9 +160,13 @@ impl LogNode {
             .context
             .writer
             .get_generations()
-            .get_generation(self.identity.node);
+            .get_generation(self.identity.node)
+            .get_disk_generation();
         if generation > self.identity.incarnation.generation {
             return Some(Action::Exit(generation));
+        }
+        if let Some(action) = self.close_superseded_sessions() {
+            return Some(action);
         }
         self.admit_transfers();
         let needs_catalog = std::mem::take(&mut self.context.needs_catalog);
@@ -203,6 +210,7 @@ impl LogNode {
                 }
             }
             Completion::Offload { tail, is_stored } => self.handle_offload_result(tail, is_stored),
+            Completion::ChangeAdmission => self.context.exclusion.finish_commit(now),
             Completion::ListTails(tails) => self.handle_tail_listing(tails),
             Completion::ProbeStore { is_writable } => {
                 self.context.store.finish_probe(now, is_writable)

@@ -29,6 +29,8 @@ pub enum DiskVerification {
     Unverified {
         /// This node's tail objects, listed after it took the generation.
         stored_tails: TailListing,
+        /// The disk is empty, corrupt or behind its marker. False if only the marker is missing.
+        is_damaged: bool,
     },
 }
 
@@ -77,7 +79,9 @@ impl LogNode {
             offloader: Offloader::new(now, settings.transfer_bytes),
         };
         let disk_generation = (metadata.generations.iter())
-            .find_map(|&(node, generation)| (node == identity.node).then_some(generation))
+            .find_map(|&(node, generation)| {
+                (node == identity.node).then_some(generation.get_disk_generation())
+            })
             .unwrap_or_default();
         node.context.raise_generations(
             metadata
@@ -94,13 +98,17 @@ impl LogNode {
             node.replicas.insert(stored.timeline, replica);
         }
         node.handle_catalog(now, catalog);
+        node.context.restore_admission(metadata.catalog_epoch);
         // A node's first disk has no predecessor whose promises it could lack.
-        if let DiskVerification::Unverified { stored_tails } = verification
+        if let DiskVerification::Unverified {
+            stored_tails,
+            is_damaged,
+        } = verification
             && generation.0 > 1
         {
             let usable_tails = select_usable_tails(&stored_tails, disk_generation);
             for replica in node.replicas.values_mut() {
-                replica.mark_unverified(&mut node.context, &usable_tails);
+                replica.mark_unverified(&mut node.context, &usable_tails, is_damaged);
             }
         }
         node.initialize_statistics();

@@ -54,6 +54,12 @@ impl Sessions {
         self.sessions.len()
     }
 
+    pub(super) fn iter_roles(&self) -> impl Iterator<Item = (SessionId, SessionRole)> {
+        self.sessions
+            .iter()
+            .map(|(&id, session)| (id, session.role))
+    }
+
     pub(super) fn get_session(&self, id: SessionId) -> Option<&Session> {
         self.sessions.get(&id)
     }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::NodeIdentity;
 use crate::links::SessionOptions;
 use crate::protocol::SessionRole;
+use crate::{Generation, NodeId};
 
 /// A segment is stored within this time of its last byte committing.
 const UPLOAD_PROMISE: Duration = Duration::from_secs(30);
@@ -56,12 +56,9 @@ impl Default for LogNodeSettings {
 
 impl LogNodeSettings {
     /// Returns the options of the sessions with peers. A holder may miss two heartbeats.
-    pub fn to_session_options(&self, identity: NodeIdentity) -> SessionOptions {
+    pub(super) fn to_session_options(self, node: NodeId, generation: Generation) -> SessionOptions {
         SessionOptions {
-            role: SessionRole::Peer {
-                node: identity.node,
-                generation: identity.incarnation.generation,
-            },
+            role: SessionRole::Peer { node, generation },
             heartbeat_interval: self.lease_duration / 3,
             silence_timeout: self.lease_duration,
         }

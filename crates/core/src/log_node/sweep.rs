@@ -53,6 +53,7 @@ impl LogNode {
         if !self.context.is_disk_stalled() {
             self.visit_replicas();
             self.maintain_tails();
+            self.context.maintain_exclusions();
             self.send_heartbeats();
         }
     }

@@ -27,6 +27,7 @@ pub(crate) fn run_inputs(data: &[u8]) {
         if incarnation.boot_count == 1 || input.take_value() {
             incarnation.generation = incarnation.generation.next();
             verification = DiskVerification::Unverified {
+                is_damaged: false,
                 stored_tails: Default::default(),
             };
         }

@@ -16,6 +16,7 @@ use crate::{check_model, has_violation};
 const TIME_STEP: Duration = Duration::from_secs(2);
 /// A grant outlasts one time step and not two.
 const LEASE_DURATION: Duration = Duration::from_secs(3);
+const EXCLUDED: usize = 2;
 const FIRST_PROMISE: LeasePromise = LeasePromise {
     epoch: LeaseEpoch(1),
     holder: Some(NodeId(0)),
@@ -26,6 +27,8 @@ enum Defect {
     GrantWithoutQuorum,
     TrustLostDisk,
     GrantAfterOneAnswer,
+    TakeOverWithoutPromise,
+    TakeOverOnlyHigherEpoch,
     TrustFailedUpload,
     IgnoreCheckpoint,
 }
@@ -36,6 +39,7 @@ struct Leases {
     max_time_steps: u32,
     segment_count: u64,
     has_wipe: bool,
+    has_exclusion: bool,
     defect: Option<Defect>,
 }
 
@@ -54,6 +58,9 @@ struct Replica {
     pending_peers: [bool; 3],
     /// False from a wipe until the log is fetched. Grants need only the peers' answers.
     is_verified: bool,
+    /// It forms no more quorums with `EXCLUDED`.
+    has_stored_exclusion: bool,
+    has_taken_over: bool,
     round: Option<Round>,
     /// A PUT in flight, which can land after the lease has moved.
     upload: Option<u64>,
@@ -79,6 +86,8 @@ enum Step {
     StartRound { node: usize, is_renewal: bool },
     Grant { node: usize, grantor: usize },
     LearnPromise { node: usize, peer: usize },
+    StoreExclusion { node: usize },
+    TakeOver { node: usize },
     Wipe { node: usize },
     Verify { node: usize },
     StartUpload { node: usize },
@@ -93,6 +102,8 @@ impl Replica {
             grantor: LeaseGrantor::new(FIRST_PROMISE, now, LEASE_DURATION),
             pending_peers: [false; 3],
             is_verified: true,
+            has_stored_exclusion: false,
+            has_taken_over: false,
             round: None,
             upload: None,
             uploaded: 0,
@@ -148,6 +159,12 @@ impl Leases {
     }
 
     fn request_grant(&self, state: &mut State, node: usize, grantor: usize) -> Option<()> {
+        let is_fenced = |[first, second]: [usize; 2]| {
+            first == EXCLUDED && state.replicas[second].has_stored_exclusion
+        };
+        if is_fenced([node, grantor]) || is_fenced([grantor, node]) {
+            return None;
+        }
         let mut round = state.replicas[node]
             .round
             .filter(|round| !round.grantors[grantor] && self.may_grant(&state.replicas[grantor]))?;
@@ -216,6 +233,15 @@ impl Model for Leases {
                 );
                 add_step(true, Step::LearnPromise { node, peer });
             }
+            if self.has_exclusion && node != EXCLUDED {
+                let is_ready =
+                    |replica: &Replica| replica.is_verified && replica.has_stored_exclusion;
+                add_step(true, Step::StoreExclusion { node });
+                add_step(
+                    !replica.has_taken_over && state.replicas[..EXCLUDED].iter().all(is_ready),
+                    Step::TakeOver { node },
+                );
+            }
             add_step(self.has_wipe && !state.has_wiped, Step::Wipe { node });
             add_step(
                 !replica.is_verified && replica.has_all_answers(),
@@ -275,12 +301,31 @@ impl Model for Leases {
                     replica.grantor =
                         LeaseGrantor::new(replica.grantor.promise, state.now, LEASE_DURATION);
                     replica.pending_peers[peer] = false;
+                    replica.pending_peers[EXCLUDED] &= !previous.replicas[peer].has_taken_over;
+                }
+            }
+            Step::StoreExclusion { node } => state.replicas[node].has_stored_exclusion = true,
+            Step::TakeOver { node } => {
+                let (promise, replica) = (
+                    previous.replicas[1 - node].grantor.promise,
+                    &mut state.replicas[node],
+                );
+                replica.has_taken_over = true;
+                match self.defect {
+                    Some(Defect::TakeOverWithoutPromise) => {}
+                    Some(Defect::TakeOverOnlyHigherEpoch) => replica.grantor.learn_promise(promise),
+                    _ => replica.grantor.merge_promise(promise),
                 }
             }
             Step::Wipe { node } => {
                 state.has_wiped = true;
                 state.replicas[node] = Replica::new(state.now);
                 state.replicas[node].is_verified = false;
+                state.replicas[node].has_stored_exclusion = node != EXCLUDED
+                    && previous
+                        .replicas
+                        .iter()
+                        .any(|replica| replica.has_stored_exclusion);
                 state.replicas[node].pending_peers = [0, 1, 2]
                     .map(|peer| peer != node && self.defect != Some(Defect::TrustLostDisk));
             }
@@ -345,19 +390,31 @@ const WIPE: Leases = Leases {
     max_time_steps: 2,
     segment_count: 0,
     has_wipe: true,
+    has_exclusion: false,
     defect: None,
+};
+const EXCLUSION: Leases = Leases {
+    max_epoch: 2,
+    has_exclusion: true,
+    ..WIPE
 };
 const TRIMMING: Leases = Leases {
     max_epoch: 2,
     max_time_steps: 2,
     segment_count: 2,
     has_wipe: false,
+    has_exclusion: false,
     defect: None,
 };
 
 #[test]
 fn leases_are_exclusive_across_a_wipe() {
     check_model(WIPE).assert_properties();
+}
+
+#[test]
+fn leases_are_exclusive_across_an_exclusion() {
+    check_model(EXCLUSION).assert_properties();
 }
 
 #[test]
@@ -371,6 +428,8 @@ fn each_removed_rule_causes_a_violation() {
         (WIPE, Defect::GrantWithoutQuorum),
         (WIPE, Defect::TrustLostDisk),
         (WIPE, Defect::GrantAfterOneAnswer),
+        (EXCLUSION, Defect::TakeOverWithoutPromise),
+        (EXCLUSION, Defect::TakeOverOnlyHigherEpoch),
         (TRIMMING, Defect::TrustFailedUpload),
         (TRIMMING, Defect::IgnoreCheckpoint),
     ] {

@@ -3,15 +3,19 @@
 //! The network is implicit. A request can reach a replica at any time after it could first be
 //! sent, any number of times, and a writer can use any subset of its replies at any later time.
 
+mod exclusion;
+
 use smallvec::SmallVec;
 use stateright::{Checker, Model, Property};
 use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{Candidacy, Elected, ReplicaState, Vote};
-use walbroker_core::rules::{Acceptor, Reconciliation, UnverifiedCause};
+use walbroker_core::rules::{Acceptor, Readmission, Reconciliation, Takeover, UnverifiedCause};
 use walbroker_core::{
-    Lsn, Membership, MembershipVersion, NodeId, Replacement, Term, TermHistory, WriterId,
+    Generation, Lsn, Membership, MembershipVersion, NodeId, Replacement, Term, TermHistory,
+    WriterId,
 };
 
+use self::exclusion::{ExclusionSettings, ExclusionStep};
 use crate::check_model;
 
 const LEAVING: usize = 2;
@@ -19,7 +23,7 @@ const JOINING: usize = 3;
 
 /// Each byte is the index of the writer that appended it.
 type Log = SmallVec<[u8; 8]>;
-type Generations = [u8; 4];
+type Generations = [Generation; 4];
 /// Each node's last reply, with the generations that it knew then.
 type Replies<T> = [Option<(T, Generations)>; 4];
 
@@ -29,6 +33,16 @@ enum Defect {
     TrustLostDisk,
     AdoptLongestLog,
     FinalizeBeforeVerified,
+    SkipTakeover,
+    TakeOverBeforeFence,
+    TakeOverWithoutLog,
+    TakeOverWithoutPromises,
+    TakeOverFromUnverified,
+    TrustEndedExclusion,
+    ReturnAtOnce,
+    ReturnAfterOnePeer,
+    KeepLostConfirmation,
+    TrustDamagedDisk,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,12 +50,13 @@ struct Replication {
     /// The term for which each writer stands.
     terms: &'static [u64],
     max_log_bytes: usize,
-    /// A disk is lost only while no other replica is unverified.
+    /// A disk is lost only while no other replica is unverified after a loss.
     max_loss_count: u8,
     /// A lost disk comes back as any of its earlier states, and not only empty.
     has_restore: bool,
     has_move: bool,
     has_catch_up: bool,
+    exclusion: Option<ExclusionSettings>,
     defect: Option<Defect>,
 }
 
@@ -49,6 +64,7 @@ struct Replication {
 struct Disk {
     acceptor: Acceptor,
     log: Log,
+    takeover: Takeover,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -57,6 +73,7 @@ struct Replica {
     generations: Generations,
     version: u32,
     reconciliation: Option<Box<Reconciliation>>,
+    readmission: Readmission,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -67,7 +84,7 @@ enum Phase {
     Leading {
         history: TermHistory,
         log: Log,
-        flushes: Replies<usize>,
+        flushes: Box<Replies<usize>>,
         commit: Option<usize>,
     },
 }
@@ -85,6 +102,8 @@ struct State {
     generations: Generations,
     version: u32,
     snapshot: Option<Disk>,
+    loss_count: u8,
+    reboot_count: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -116,6 +135,7 @@ enum Step {
         node: usize,
     },
     AdvanceCatalog,
+    Exclusion(ExclusionStep),
     UpdateReplica {
         node: usize,
     },
@@ -141,6 +161,7 @@ impl Disk {
         Self {
             acceptor: Acceptor::new(Lsn(0)),
             log: Log::new(),
+            takeover: Takeover::default(),
         }
     }
 
@@ -200,6 +221,7 @@ impl Replication {
         let is_member = |version| get_membership(version).contains(NodeId(node as u32));
         let has_version = (replica.version..=replica.version + 1).contains(&writer.version);
         (replica.reconciliation.is_none()
+            && self.is_admitted(replica, node)
             && has_version
             && is_member(replica.version)
             && is_member(writer.version))
@@ -291,7 +313,7 @@ impl Replication {
                 writer.phase = Phase::Leading {
                     history,
                     log,
-                    flushes: [None; 4],
+                    flushes: Box::default(),
                     commit: None,
                 };
             }
@@ -317,11 +339,23 @@ impl Replication {
                 .all(|&peer| get_membership(version).contains(NodeId(peer as u32)))
         };
         (are_peers(replica.version) && are_peers(source.version)).then_some(())?;
-        source.generations[node] = replica.generations[node];
-        let (answer, disk) = (source.build_state(), &mut replica.disk);
+        source.generations[node] = source.generations[node].max(replica.generations[node]);
+        let mut answer = source.build_state();
+        self.describe_exclusion(source, donor, &mut answer);
+        if let Some(settings) = self.exclusion {
+            // The donor's generations precede its answer, which is dropped if it is excluded.
+            if node != settings.node {
+                replica.raise_generations(node, source.generations);
+            }
+            (replica.generations[donor] <= source.generations[donor]).then_some(())?;
+        }
+        if replica.reconciliation.is_none() {
+            self.start_takeover(replica, [node, donor], &answer);
+        }
+        self.excuse_member(replica, [node, donor], &answer);
+        let disk = &mut replica.disk;
         let is_accepted = match &mut replica.reconciliation {
-            None if self.has_catch_up => disk.acceptor.accepts_donor(&answer),
-            None => return None,
+            None => disk.acceptor.accepts_donor(&answer),
             Some(reconciliation) => {
                 reconciliation.record_answer(NodeId(donor as u32), &answer);
                 disk.acceptor
@@ -336,6 +370,9 @@ impl Replication {
         }
         disk.acceptor
             .advance_commit(answer.history.get_term(), source.disk.acceptor.commit_lsn);
+        if replica.reconciliation.is_none() {
+            disk.takeover.try_complete(&disk.acceptor);
+        }
         replica
             .reconciliation
             .take_if(|reconciliation| reconciliation.is_complete(&disk.acceptor));
@@ -343,17 +380,30 @@ impl Replication {
     }
 
     fn lose_disk(&self, state: &mut State, node: usize) {
-        state.generations[node] += 1;
-        let disk = state
+        state.loss_count += 1;
+        let generation = &mut state.generations[node];
+        *generation = generation.follow_disk(generation.get_disk_generation().next());
+        let mut disk = state
             .snapshot
             .take_if(|_| node == 0)
             .unwrap_or_else(Disk::new);
+        if self
+            .exclusion
+            .is_some_and(|settings| settings.has_corruption)
+        {
+            disk = state.replicas[node].disk.clone();
+            (disk.acceptor.end_lsn, disk.acceptor.commit_lsn) = (Lsn(0), Lsn(0));
+            disk.truncate_log();
+        }
+        disk.takeover = Takeover::new(disk.takeover.completed);
         state.replicas[node] = Replica {
             disk,
-            generations: state.generations,
+            generations: Default::default(),
             version: state.version,
             reconciliation: None,
+            readmission: Readmission::default(),
         };
+        self.read_catalog(state, node);
         if self.defect != Some(Defect::TrustLostDisk) {
             state.replicas[node].start_reconciliation(node, UnverifiedCause::DiskUnverified);
         }
@@ -370,7 +420,7 @@ impl Replication {
             } = &mut writer.phase
             {
                 let adopted_length = history.get_adopted_lsn().0 as usize;
-                for flush in flushes {
+                for flush in flushes.iter_mut() {
                     flush.take_if(|(length, _)| {
                         *length <= commit.unwrap_or(0) || *length < adopted_length
                     });
@@ -406,9 +456,10 @@ impl Model for Replication {
     fn init_states(&self) -> Vec<State> {
         let replica = Replica {
             disk: Disk::new(),
-            generations: [0; 4],
+            generations: Default::default(),
             version: 1,
             reconciliation: None,
+            readmission: Readmission::default(),
         };
         let writer = Writer {
             version: 1,
@@ -420,9 +471,11 @@ impl Model for Replication {
         vec![State {
             replicas,
             writers: vec![writer; self.terms.len()],
-            generations: [0; 4],
+            generations: Default::default(),
             version: 1,
             snapshot: None,
+            loss_count: 0,
+            reboot_count: 0,
         }]
     }
 
@@ -443,15 +496,23 @@ impl Model for Replication {
             steps.extend(masks.map(|mask| Step::CountQuorum { writer, mask }));
             steps.extend((*version < state.version).then_some(Step::UpdateWriter { writer }));
         }
-        let loss_count: u8 = state.generations.iter().sum();
+        let loss_count = state.loss_count;
+        steps.extend(
+            self.list_exclusion_steps(state)
+                .into_iter()
+                .map(Step::Exclusion),
+        );
         let mut causes = state
             .replicas
             .iter()
             .filter_map(|replica| Some(replica.reconciliation.as_ref()?.cause));
         let may_lose_disk = loss_count < self.max_loss_count
-            && causes.all(|cause| cause == UnverifiedCause::Joining);
+            && causes.all(|cause| cause != UnverifiedCause::DiskUnverified);
         for (node, replica) in state.replicas.iter().enumerate() {
-            if self.has_catch_up || replica.reconciliation.is_some() {
+            if self.has_catch_up
+                || replica.reconciliation.is_some()
+                || self.needs_takeover(replica, node)
+            {
                 steps.extend(
                     nodes
                         .clone()
@@ -461,7 +522,8 @@ impl Model for Replication {
             }
             steps.extend((replica.version < state.version).then_some(Step::UpdateReplica { node }));
             // Without a move the nodes are symmetric, so the first loss is that of node 0.
-            let is_distinct = self.has_move || node <= loss_count.into();
+            let is_distinct =
+                self.has_move || self.exclusion.is_some() || node <= loss_count.into();
             let is_member = get_membership(state.version).contains(NodeId(node as u32));
             steps.extend(
                 (may_lose_disk && is_distinct && is_member).then_some(Step::LoseDisk { node }),
@@ -496,10 +558,12 @@ impl Model for Replication {
             Step::TakeSnapshot => state.snapshot = Some(state.replicas[0].disk.clone()),
             Step::LoseDisk { node } => self.lose_disk(&mut state, node),
             Step::AdvanceCatalog => state.version += 1,
+            Step::Exclusion(step) => self.apply_exclusion_step(&mut state, step)?,
             Step::UpdateWriter { writer } => state.writers[writer].version = state.version,
             Step::UpdateReplica { node } => {
+                self.read_catalog(&mut state, node);
                 let replica = &mut state.replicas[node];
-                (replica.version, replica.generations) = (state.version, state.generations);
+                replica.version = state.version;
                 let cause = replica
                     .reconciliation
                     .as_ref()
@@ -551,6 +615,20 @@ impl Model for Replication {
                     })
                 })
             }),
+            // It makes a model with a single writer notice what the next election would lose.
+            Property::<Self>::always(
+                "every verified quorum holds every commit",
+                |model, state| {
+                    model.iter_leaders(state).all(|(_, _, log, commit)| {
+                        !get_membership(state.version).has_quorum(|node| {
+                            let replica = &state.replicas[node.0 as usize];
+                            replica.reconciliation.is_none()
+                                && get_membership(replica.version).contains(node)
+                                && !replica.disk.log.starts_with(&log[..commit])
+                        })
+                    })
+                },
+            ),
             Property::<Self>::sometimes(
                 "the last writer commits after every fault",
                 |model, state| {
@@ -563,7 +641,7 @@ impl Model for Replication {
                             },
                             ..
                         })
-                    ) && state.generations.iter().sum::<u8>() == model.max_loss_count
+                    ) && state.loss_count == model.max_loss_count
                         && state
                             .replicas
                             .iter()
@@ -582,6 +660,7 @@ const BASE: Replication = Replication {
     has_restore: false,
     has_move: false,
     has_catch_up: false,
+    exclusion: None,
     defect: None,
 };
 const RIVALS_WITH_WIPE: Replication = Replication {

@@ -45,6 +45,7 @@ impl LogNodeProcess {
             environment.world.get_disk_mut(id).cached_catalog = read_catalog(environment);
             verification = DiskVerification::Unverified {
                 stored_tails: environment.world.store.list_tails(id),
+                is_damaged: std::mem::take(&mut environment.world.get_disk_mut(id).is_damaged),
             };
             environment
                 .world
@@ -72,7 +73,6 @@ impl LogNodeProcess {
             world.settings.log_node,
             world.disks[&id].cached_catalog.clone(),
         );
-        let options = settings.to_session_options(startup.identity);
         let mut node = LogNode::recover(environment.now, settings, startup, &catalog)
             .expect("stored metadata");
         if marker.is_none() {
@@ -83,9 +83,9 @@ impl LogNodeProcess {
             node.handle_write_synced(environment.now, world.get_disk_usage(id));
         }
         Self {
+            peers: SessionPool::new(node.get_session_options()),
             node,
             published: BTreeMap::new(),
-            peers: SessionPool::new(options),
             progress: ProgressClient::new(environment, NodeRole::LogNode, incarnation),
             catalog: CatalogFollower::new(catalog),
             stream_epochs: StreamEpochs::default(),
@@ -132,6 +132,14 @@ impl LogNodeProcess {
             .world
             .trace_line(format_args!("{id} executes {action:?}"));
         match action {
+            Action::ReopenSessions(sessions) => {
+                environment.world.coverage.count_path("exclusion.return");
+                for session in sessions {
+                    environment.world.close_socket(Socket(session.0 as usize));
+                }
+                let peers = SessionPool::new(self.node.get_session_options());
+                std::mem::replace(&mut self.peers, peers).close_sockets(environment);
+            }
             Action::RefreshCatalog => self.catalog.needs_refresh = true,
             Action::RegisterTimeline(timeline, tenant) => self
                 .progress
@@ -233,6 +241,8 @@ impl Process for LogNodeProcess {
                     .send_store_request(environment.id, request);
             }
             Input::StoreReply(request, reply) => {
+                // A commit also reads the catalog.
+                self.catalog.needs_refresh |= matches!(request, StoreRequest::CommitChanges(_));
                 if let Some(completion) = build_completion(&request, reply) {
                     self.node.handle_completion(now, completion);
                 }

@@ -70,6 +70,12 @@ impl SessionPool {
         })
     }
 
+    pub(super) fn close_sockets(self, environment: &mut Environment<'_>) {
+        for mut connection in self.connections.into_values() {
+            connection.close_socket(environment);
+        }
+    }
+
     pub(super) fn execute_commands(
         &mut self,
         environment: &mut Environment<'_>,

@@ -1,5 +1,6 @@
 //! The actions of a log node that wait for its disk or the object store.
 
+use walbroker_core::catalog::{AdmissionChange, Change};
 use walbroker_core::log_node::{Action, Completion, UploadOutcome};
 use walbroker_core::storage::DeletionIntent;
 
@@ -60,6 +61,26 @@ fn build_request(
                 TailObject { data, ranges },
             ))
         }
+        Action::ExcludeNodes(nodes) => {
+            let unix_seconds = world.now.as_secs();
+            let changes = nodes
+                .into_iter()
+                .map(|(node, generation)| Change::ChangeAdmission {
+                    node,
+                    change: AdmissionChange::Exclude {
+                        generation,
+                        unix_seconds,
+                    },
+                });
+            Ok(StoreRequest::CommitChanges(changes.collect()))
+        }
+        Action::AdmitNode(generation) => {
+            let change = AdmissionChange::Admit { generation };
+            Ok(StoreRequest::CommitChanges(vec![Change::ChangeAdmission {
+                node,
+                change,
+            }]))
+        }
         Action::ListTails => Ok(StoreRequest::ListTails(node)),
         Action::ProbeStore => Ok(StoreRequest::Probe),
         Action::DeleteTail(tail) => {
@@ -95,6 +116,7 @@ pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Opt
         (StoreRequest::ListTails(_), StoreReply::Tails(tails)) => {
             Some(Completion::ListTails(Some(tails)))
         }
+        (StoreRequest::CommitChanges(_), _) => Some(Completion::ChangeAdmission),
         (StoreRequest::ListTails(_), _) => Some(Completion::ListTails(None)),
         (StoreRequest::Probe, _) => Some(Completion::ProbeStore {
             is_writable: is_success,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Replica;
+use super::takeover::excuse_absent_member;
 use crate::log_node::Event;
 use crate::log_node::context::Context;
 use crate::protocol::{
@@ -231,12 +232,15 @@ impl Replica {
             self.acknowledge_log(context);
         }
         self.complete_reconciliation(context);
+        self.advance_takeover(context, donor, &state);
         self.detect_log_loss(context, donor, &state);
         self.serve_committed(context);
         if let Some(catch_up) = self.get_fetch_from(donor) {
             catch_up.donor_end_lsn = state.progress.flush_lsn;
             self.finish_attempt(context, has_advanced);
-            self.start_due_tail_recovery(context, &state);
+            if self.is_log_unsettled(context) {
+                self.start_due_tail_recovery(context, &state);
+            }
         }
     }
 
@@ -261,6 +265,10 @@ impl Replica {
     }
 
     fn needs_catch_up(&self, context: &Context) -> bool {
+        self.is_log_unsettled(context) || self.find_due_takeover(context).is_some()
+    }
+
+    fn is_log_unsettled(&self, context: &Context) -> bool {
         let acceptor = &self.acceptor;
         // The replica's own vote counts as writer activity, which must not cancel its election.
         let recovery_deadline = self
@@ -290,6 +298,7 @@ impl Replica {
                 ..state.clone()
             },
         );
+        excuse_absent_member(reconciliation, context, self.spec.membership, donor, state);
         if **reconciliation != previous
             && let Some(catch_up) = &mut self.catch_up
         {

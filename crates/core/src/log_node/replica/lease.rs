@@ -62,7 +62,9 @@ impl Replica {
         self.learn_uploaded(context, reply.uploaded_lsn);
         let has_segment =
             self.spec.segment_size.round_down(self.get_readable_lsn()) > self.uploaded_lsn;
-        let Some(backlog) = self.backlog.as_mut().filter(|_| has_segment) else {
+        // The round may hold this node's own grant from before its exclusion.
+        let is_admitted = context.require_admission(&self.spec.membership).is_ok();
+        let Some(backlog) = self.backlog.as_mut().filter(|_| has_segment && is_admitted) else {
             return;
         };
         let Some(round) = backlog
@@ -303,6 +305,7 @@ impl Replica {
             .check_membership(context, request.membership_version)
             .is_err()
             || !has_current_promise
+            || context.require_admission(&self.spec.membership).is_err()
         {
             return false;
         }
@@ -322,7 +325,7 @@ impl Replica {
     }
 
     /// Applies `update`, stores a changed promise, and gives a new holder the full stall timeout.
-    fn update_grantor<T>(
+    pub(super) fn update_grantor<T>(
         &mut self,
         context: &mut Context,
         update: impl FnOnce(&mut LeaseGrantor) -> T,

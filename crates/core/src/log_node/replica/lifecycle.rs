@@ -14,7 +14,7 @@ use crate::log_node::disk_queue::Output;
 use crate::log_node::metadata::{ReplicaMetadata, encode_metadata};
 use crate::progress::LeasePromise;
 use crate::protocol::{Alarm, Refusal};
-use crate::rules::{Acceptor, LeaseGrantor, Reconciliation, UnverifiedCause};
+use crate::rules::{Acceptor, LeaseGrantor, Reconciliation, Takeover, UnverifiedCause};
 use crate::storage::{TailId, WriteOperation};
 use crate::{LeaseEpoch, Lsn, Membership, StreamEpoch, TermHistory};
 
@@ -34,11 +34,13 @@ impl Replica {
             witnessed_lsn: spec.start_lsn,
             stream_claim: 0,
             extents: Vec::new(),
+            takeover: None,
         };
         let mut replica = Self::restore(context, metadata, None);
         if spec.membership.replacement.is_some() {
             replica.change_membership(context, spec.membership);
         }
+        replica.inherit_exclusion(context);
         replica
     }
 
@@ -72,6 +74,7 @@ impl Replica {
             reconciliation: metadata
                 .unverified_cause
                 .map(|cause| Box::new(Reconciliation::new(cause, context.node, spec.membership))),
+            takeover: (metadata.takeover).map(|completed| Box::new(Takeover::new(Some(completed)))),
             alarm: None,
             start_lsn,
             extents,
@@ -133,6 +136,7 @@ impl Replica {
             witnessed_lsn: self.witnessed.lsn,
             stream_claim: self.stream_epoch.claim,
             extents: self.extents.clone(),
+            takeover: self.get_completed_takeover(),
         })
     }
 
@@ -149,9 +153,13 @@ impl Replica {
         &mut self,
         context: &mut Context,
         usable_tails: &BTreeSet<TailId>,
+        is_damaged: bool,
     ) {
-        self.start_reconciliation(context, UnverifiedCause::DiskUnverified);
-        if (self.extents.iter()).any(|extent| !usable_tails.contains(&extent.tail)) {
+        let lacks_tail = (self.extents.iter()).any(|extent| !usable_tails.contains(&extent.tail));
+        let stored = self.reconciliation.as_deref();
+        let cause = Reconciliation::select_boot_cause(stored, is_damaged || lacks_tail);
+        self.start_reconciliation(context, cause);
+        if lacks_tail {
             self.acceptor.history = TermHistory::default();
             self.log_version = context.allocate_id();
             self.reset_log(context, self.spec.start_lsn);

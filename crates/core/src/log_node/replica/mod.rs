@@ -12,6 +12,7 @@ mod replication;
 mod retention;
 mod streaming;
 mod tail_recovery;
+mod takeover;
 mod upload;
 mod upload_limit;
 
@@ -31,7 +32,7 @@ use super::{Action, Event, SessionId};
 use crate::catalog::TimelineSpec;
 use crate::progress::Progress;
 use crate::protocol::{Alarm, Refusal};
-use crate::rules::{Acceptor, LeaseGrantor, Reconciliation};
+use crate::rules::{Acceptor, LeaseGrantor, Reconciliation, Takeover};
 use crate::storage::WriteOperation;
 use crate::{Instant, LeaseEpoch, Lsn, NodeId, StreamEpoch, Term};
 
@@ -53,6 +54,8 @@ pub(super) struct Replica {
     acceptor: Acceptor,
     /// Present while the replica is unverified.
     reconciliation: Option<Box<Reconciliation>>,
+    /// Present once a member has been excluded.
+    takeover: Option<Box<Takeover>>,
     alarm: Option<Alarm>,
 
     /// The first byte on the disk. Bytes from `uploaded_lsn` up to it are in `extents`.

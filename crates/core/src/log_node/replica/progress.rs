@@ -47,8 +47,8 @@ impl Replica {
             is_streaming: self.is_streaming(),
             is_writer_active: self.get_writer_absence(context).is_none(),
             alarm: self.alarm,
-            exclusion: None,
-            takeover: None,
+            exclusion: context.find_exclusion(&self.spec.membership),
+            takeover: self.get_completed_takeover(),
             grant_remaining_millis: self
                 .grantor
                 .get_remaining_millis(context.now)

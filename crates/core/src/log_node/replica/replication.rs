@@ -279,6 +279,7 @@ impl Replica {
     ) -> Result<(), Refusal> {
         self.check_membership(context, version)?;
         self.require_verified()?;
+        context.require_admission(&self.spec.membership)?;
         let result = check_term(self.get_highest_promised_term(), term, is_recovery);
         if matches!(result, Err(Refusal::Unavailable(_))) {
             self.request_peer_states(context);

@@ -1,0 +1,92 @@
+//! Decides when a removal declares the disk of its node lost.
+//!
+//! Replicas that rebooted before they could exclude the node wait for its answer. Doing without it
+//! loses data if one of their disks is an old copy, so only an operator's removal may decide that,
+//! and only when nothing else helps.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Probe, ProbeAnswer};
+use crate::catalog::{AdmissionChange, Catalog, Change};
+use crate::{Instant, NodeId};
+
+/// Longer than a restart of the process, and than the reconciliation beside an excluded node.
+const DECLARATION_DELAY: Duration = Duration::from_secs(10);
+
+/// Watches the rounds of the [`super::Coordinator`] of one removal.
+#[derive(Clone, Debug)]
+pub struct LostDiskDetector {
+    /// For each node, since when it has blocked a move without answering any probe.
+    blocking_times: BTreeMap<NodeId, Option<Instant>>,
+}
+
+impl LostDiskDetector {
+    /// Creates the detector for the removal of `nodes`.
+    pub fn new(nodes: &[NodeId]) -> Self {
+        Self {
+            blocking_times: nodes.iter().map(|&node| (node, None)).collect(),
+        }
+    }
+
+    /// Returns the declarations that follow from the answers of a round.
+    pub fn review_answers(
+        &mut self,
+        now: Instant,
+        catalog: &Catalog,
+        answers: impl Iterator<Item = (Probe, ProbeAnswer)> + Clone,
+    ) -> Vec<Change> {
+        let mut changes = Vec::new();
+        for (&node, blocking_time) in &mut self.blocking_times {
+            let waits_for_node = |((member, timeline), answer)| {
+                matches!(answer, ProbeAnswer::State(_, progress) if !progress.is_verified)
+                    && catalog.get_timeline(timeline).is_some_and(|spec| {
+                        spec.membership.contains(node) && spec.membership.members.contains(&member)
+                    })
+            };
+            if answers.clone().any(|(probe, _)| probe.0 == node) {
+                *blocking_time = None;
+            } else if answers.clone().any(waits_for_node)
+                && now - *blocking_time.get_or_insert(now) >= DECLARATION_DELAY
+                && !catalog.is_disk_declared_lost(node)
+            {
+                let generation = catalog.get_quorum_generation(node);
+                let change = AdmissionChange::DeclareDiskLost { generation };
+                changes.push(Change::ChangeAdmission { node, change });
+            }
+        }
+        changes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalog::tests::build_catalog;
+    use crate::progress::Progress;
+
+    /// Returns the first second at which node 0 is declared lost, if it answers every
+    /// `answer_interval` seconds.
+    fn find_declaration_second(is_verified: bool, answer_interval: u64) -> Option<u64> {
+        let (catalog, timeline) = (build_catalog(3, 3, 1, 1), 1.into());
+        let mut detector = LostDiskDetector::new(&[NodeId(0)]);
+        let progress = Progress {
+            is_verified,
+            ..Progress::default()
+        };
+        let answer = ProbeAnswer::State(Default::default(), progress);
+        (1..60).find(|second| {
+            let nodes = u32::from(second % answer_interval != 0)..3;
+            let answers = nodes.map(|node| ((NodeId(node), timeline), answer));
+            let now = Instant::ZERO + Duration::from_secs(*second);
+            !detector.review_answers(now, &catalog, answers).is_empty()
+        })
+    }
+
+    #[test]
+    fn disk_is_declared_lost_only_while_its_silence_blocks_the_removal() {
+        assert_eq!(find_declaration_second(false, 100), Some(11));
+        assert_eq!(find_declaration_second(true, 100), None);
+        assert_eq!(find_declaration_second(false, 9), None);
+    }
+}

@@ -1,0 +1,273 @@
+//! A node's part in exclusions: proposing them for absent peers, and returning from its own.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::absence::{AbsenceDetector, Peer, SILENCE_TIMEOUT, STATUS_INTERVAL};
+use super::context::Context;
+use super::disk_queue::BatchNumber;
+use super::{Action, LogNode};
+use crate::catalog::{Catalog, NodeState};
+use crate::links::{LinkEvent, SessionOptions};
+use crate::progress::NodeRole;
+use crate::protocol::{PeerStatus, Refusal, Response, SessionRole};
+use crate::rules::{Exclusion, Readmission};
+use crate::{Generation, Instant, Membership, NodeId, RackKey};
+
+/// Off until the simulation demands the liveness that exclusions give.
+const IS_ENABLED: bool = false;
+const COMMIT_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// What the catalog says about a log node that is not removed.
+#[derive(Debug)]
+struct CatalogEntry {
+    rack: RackKey,
+    generation: Generation,
+    is_excludable: bool,
+    is_declared_lost: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct ExclusionState {
+    readmission: Readmission,
+    /// Whether replicas need their peers' confirmations. It spares appends every lookup.
+    is_returning: bool,
+    /// The generation that the open sessions state for this node.
+    session_generation: Generation,
+    /// From the last catalog whose timelines the replicas reflect.
+    entries: BTreeMap<NodeId, CatalogEntry>,
+    detector: AbsenceDetector,
+    /// The batch that stores the newest generations.
+    generation_batch: BatchNumber,
+    next_status_time: Instant,
+    /// `None` while a commit is in flight.
+    next_commit_time: Option<Instant>,
+}
+
+impl ExclusionState {
+    /// Returns the part of the state that the node's metadata holds.
+    pub(super) fn get_catalog_epoch(&self) -> u32 {
+        self.readmission.catalog_epoch
+    }
+
+    pub(super) fn finish_commit(&mut self, now: Instant) {
+        self.next_commit_time = Some(now + COMMIT_RETRY_DELAY);
+    }
+
+    /// Makes the next tick send the peers a status.
+    pub(super) fn expire_status(&mut self) {
+        self.next_status_time = Instant::ZERO;
+    }
+
+    /// Returns whether `exclusion` precedes every timeline that the next catalog adds.
+    pub(super) fn is_in_applied_catalog(&self, exclusion: Exclusion) -> bool {
+        (self.entries.get(&exclusion.node))
+            .is_some_and(|entry| entry.generation == exclusion.generation)
+    }
+}
+
+impl Context {
+    fn get_generation(&self, node: NodeId) -> Generation {
+        self.writer.get_generations().get_generation(node)
+    }
+
+    pub(super) fn find_exclusion(&self, membership: &Membership) -> Option<Exclusion> {
+        Exclusion::find(membership, self.node, |node| self.get_generation(node))
+    }
+
+    /// Checks that this node's replica in `membership` may vote, acknowledge and grant.
+    pub(super) fn require_admission(&self, membership: &Membership) -> Result<(), Refusal> {
+        let get_generation = |node| self.get_generation(node);
+        if !self.exclusion.is_returning
+            || (self.exclusion.readmission).is_admitted(self.node, membership, get_generation)
+        {
+            return Ok(());
+        }
+        Err(Refusal::Unavailable(
+            "it was excluded, and neither the catalog nor all peers have admitted it".to_owned(),
+        ))
+    }
+
+    /// Returns whether the operator has declared the disk of `peer` lost, and it is indeed silent.
+    pub(super) fn is_peer_lost(&self, peer: NodeId) -> bool {
+        (self.exclusion.entries.get(&peer)).is_some_and(|entry| entry.is_declared_lost)
+            && self.now - self.peers.get_state(peer).last_response_time >= SILENCE_TIMEOUT
+    }
+
+    pub(super) fn handle_peer_status(&mut self, peer: NodeId, status: PeerStatus) {
+        let generation = self.get_generation(peer);
+        let state = &mut self.exclusion;
+        (state.readmission).record_confirmation(peer, generation, status.stored_generation);
+        state.detector.record_status(self.now, peer, status);
+    }
+
+    /// Follows a change of the generations, which the open batch stores.
+    pub(super) fn handle_generation_change(&mut self) {
+        self.exclusion.generation_batch = self.disk.get_open_number();
+        self.exclusion.expire_status();
+        self.review_admission();
+    }
+
+    /// Takes the generations of `catalog`, which may be older than the disk.
+    pub(super) fn apply_catalog_generations(&mut self, catalog: &Catalog) {
+        let log_nodes = (catalog.iter_nodes()).filter(|spec| spec.role == NodeRole::LogNode);
+        self.raise_generations(
+            log_nodes.map(|spec| (spec.id, catalog.get_quorum_generation(spec.id))),
+        );
+        let epoch = (catalog.get_quorum_generation(self.node)).get_exclusion_epoch();
+        if epoch > self.exclusion.readmission.catalog_epoch {
+            self.exclusion.readmission.catalog_epoch = epoch;
+            self.save_metadata();
+            self.review_admission();
+        }
+    }
+
+    /// Takes the log nodes of `catalog`, once the replicas reflect its timelines.
+    pub(super) fn apply_catalog_nodes(&mut self, catalog: &Catalog) {
+        self.exclusion.entries = (catalog.iter_nodes())
+            .filter(|spec| spec.role == NodeRole::LogNode && spec.state != NodeState::Removed)
+            .map(|spec| {
+                let entry = CatalogEntry {
+                    rack: RackKey::new(&spec.rack),
+                    generation: catalog.get_quorum_generation(spec.id),
+                    is_excludable: catalog.is_excludable(spec.id),
+                    is_declared_lost: catalog.is_disk_declared_lost(spec.id),
+                };
+                (spec.id, entry)
+            })
+            .collect();
+    }
+
+    /// Completes the state of a starting node, whose metadata holds `catalog_epoch`.
+    pub(super) fn restore_admission(&mut self, catalog_epoch: u32) {
+        let session_generation = self.get_generation(self.node);
+        let state = &mut self.exclusion;
+        state.readmission.catalog_epoch = state.readmission.catalog_epoch.max(catalog_epoch);
+        state.session_generation = session_generation;
+        state.next_commit_time = Some(self.now);
+        self.review_admission();
+    }
+
+    /// Sends statuses, ends this node's own exclusion, and proposes catalog changes.
+    pub(super) fn maintain_exclusions(&mut self) {
+        if !IS_ENABLED {
+            return;
+        }
+        let (now, node) = (self.now, self.node);
+        let entries = std::mem::take(&mut self.exclusion.entries);
+        let peers: Vec<_> = (entries.iter())
+            .filter(|&(&peer, _)| peer != node && self.writer.get_links().is_requested(peer))
+            .map(|(&peer, entry)| Peer {
+                node: peer,
+                rack: &entry.rack,
+                generation: self.get_generation(peer),
+                is_excludable: entry.is_excludable,
+                silence: now - self.peers.get_state(peer).last_response_time,
+            })
+            .collect();
+        // A node that reaches only the store would be excluded again at once.
+        if self.get_generation(node).is_excluded()
+            && (peers.is_empty() || peers.iter().any(Peer::is_responsive))
+        {
+            self.raise_generations([(node, self.get_generation(node).to_admitted())]);
+            if let Some(time) = &mut self.exclusion.next_commit_time {
+                *time = now;
+            }
+        }
+        self.send_statuses(&peers);
+        if let Some(own) = entries.get(&node) {
+            let absent =
+                (self.exclusion.detector).find_absent_peers(now, (node, &own.rack), &peers);
+            self.propose_changes(own, absent);
+        }
+        self.exclusion.entries = entries;
+    }
+
+    fn review_admission(&mut self) {
+        let generation = self.get_generation(self.node);
+        self.exclusion.is_returning =
+            !(self.exclusion.readmission).is_admitted_by_catalog(generation);
+    }
+
+    fn propose_changes(&mut self, own: &CatalogEntry, absent: Vec<(NodeId, Generation)>) {
+        let generation = self.get_generation(self.node);
+        if generation.is_excluded()
+            || self
+                .exclusion
+                .next_commit_time
+                .is_none_or(|time| self.now < time)
+        {
+            return;
+        }
+        let action = if self.exclusion.is_returning || !own.is_excludable || own.is_declared_lost {
+            Action::AdmitNode(generation)
+        } else if !absent.is_empty() {
+            Action::ExcludeNodes(absent)
+        } else {
+            return;
+        };
+        self.exclusion.next_commit_time = None;
+        self.actions.push_back(action);
+    }
+
+    fn send_statuses(&mut self, peers: &[Peer<'_>]) {
+        let is_stored = (self
+            .disk
+            .find_waiting_outputs(self.exclusion.generation_batch))
+        .is_none();
+        if self.now < self.exclusion.next_status_time || !is_stored {
+            return;
+        }
+        self.exclusion.next_status_time = self.now + STATUS_INTERVAL;
+        let list_nodes = |is_responsive| {
+            let selected = peers
+                .iter()
+                .filter(|peer| peer.is_responsive() == is_responsive);
+            selected.map(|peer| peer.node).collect()
+        };
+        let sessions: Vec<_> = self.sessions.iter_roles().collect();
+        for (session, role) in sessions {
+            if let SessionRole::Peer { node, .. } = role
+                && node != self.node
+            {
+                let status = PeerStatus {
+                    stored_generation: self.get_generation(node),
+                    responsive_nodes: list_nodes(true),
+                    silent_nodes: list_nodes(false),
+                };
+                (self.sessions).send_response(session, Response::PeerStatus(Box::new(status)));
+            }
+        }
+    }
+}
+
+impl LogNode {
+    /// Returns how to open sessions with peers, until the next [`Action::ReopenSessions`].
+    pub fn get_session_options(&self) -> SessionOptions {
+        let context = &self.context;
+        (context.settings).to_session_options(context.node, context.exclusion.session_generation)
+    }
+
+    /// Ends all sessions once the node has returned, because each speaks for the generation that it
+    /// began with.
+    pub(super) fn close_superseded_sessions(&mut self) -> Option<Action> {
+        let (now, generation) = (
+            self.context.now,
+            self.context.get_generation(self.context.node),
+        );
+        if generation.is_excluded() || generation == self.context.exclusion.session_generation {
+            return None;
+        }
+        self.context.exclusion.session_generation = generation;
+        let sessions: Vec<_> = (self.context.sessions.iter_roles())
+            .map(|entry| entry.0)
+            .collect();
+        for &session in &sessions {
+            self.close_session(session);
+        }
+        for peer in self.links_mut().repeat_connects() {
+            self.handle_link_event(now, peer, LinkEvent::Closed);
+        }
+        Some(Action::ReopenSessions(sessions))
+    }
+}

@@ -1,0 +1,76 @@
+//! Taking over a partner's promises and log while the third member is excluded, and using the
+//! partner's takeover after a reboot.
+
+use super::Replica;
+use crate::log_node::context::Context;
+use crate::protocol::ReplicaState;
+use crate::rules::{Exclusion, Reconciliation, Takeover};
+use crate::{Membership, NodeId};
+
+impl Replica {
+    pub(super) fn get_completed_takeover(&self) -> Option<Exclusion> {
+        self.takeover.as_ref()?.completed
+    }
+
+    /// Returns the exclusion for which the replica has yet to take over.
+    pub(super) fn find_due_takeover(&self, context: &Context) -> Option<Exclusion> {
+        (context.find_exclusion(&self.spec.membership)).filter(|&exclusion| {
+            self.is_verified() && self.get_completed_takeover() != Some(exclusion)
+        })
+    }
+
+    /// A timeline that was created during an exclusion has formed no quorum with the excluded node,
+    /// so there is nothing to take over. That helps while the partner is down too.
+    pub(super) fn inherit_exclusion(&mut self, context: &mut Context) {
+        if let Some(exclusion) = self.find_due_takeover(context)
+            && self.spec.membership.version.0 == 1
+            && context.exclusion.is_in_applied_catalog(exclusion)
+        {
+            self.takeover = Some(Box::new(Takeover::new(Some(exclusion))));
+            self.save_metadata(context);
+        }
+    }
+
+    /// Advances the takeover with the answer of `peer`, whose bytes the log has just received.
+    pub(super) fn advance_takeover(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        state: &ReplicaState,
+    ) {
+        let Some(exclusion) = self.find_due_takeover(context) else {
+            return;
+        };
+        let takeover = self.takeover.get_or_insert_default();
+        if !takeover.record_answer(context.node, exclusion, peer, state) {
+            return;
+        }
+        if takeover.try_complete(&self.acceptor) {
+            self.save_metadata(context);
+        }
+        self.update_acceptor(context, |acceptor| {
+            acceptor.raise_promises(state.promise.term, state.writer_promise)
+        });
+        self.update_grantor(context, |grantor| {
+            grantor.merge_promise(state.progress.lease)
+        });
+    }
+}
+
+/// Lets an unverified replica do without a member that is excluded or declared lost.
+pub(super) fn excuse_absent_member(
+    reconciliation: &mut Reconciliation,
+    context: &Context,
+    membership: Membership,
+    peer: NodeId,
+    state: &ReplicaState,
+) {
+    if let Some(exclusion) = context.find_exclusion(&membership) {
+        reconciliation.record_takeover(exclusion, peer, state);
+    }
+    if let Some(lost) =
+        (membership.iter_peers(context.node)).find(|&peer| context.is_peer_lost(peer))
+    {
+        reconciliation.excuse_lost_member(lost);
+    }
+}

@@ -1,0 +1,404 @@
+//! Excluding a replica, its return with and without the catalog, and reboots beside it.
+//!
+//! Any node may be excluded while it works, and may learn of it arbitrarily late. The writers are
+//! those of version 0.2.0: they know only that a higher generation supersedes a lower one.
+
+use stateright::Checker;
+use walbroker_core::protocol::ReplicaState;
+use walbroker_core::rules::{Exclusion, Reconciliation, Takeover, UnverifiedCause};
+use walbroker_core::{Generation, Lsn, NodeId};
+
+use super::{BASE, Defect, Generations, LEAVING, Replica, Replication, State, get_membership};
+use crate::{check_model, has_violation};
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ExclusionSettings {
+    /// The node that is excluded.
+    pub(super) node: usize,
+    /// The highest exclusion epoch: 1 for no return, 2 for one, 3 for a second exclusion.
+    pub(super) max_epoch: u32,
+    /// Reboots with an intact disk, which may overlap each other and a disk loss.
+    pub(super) max_reboot_count: u8,
+    /// A lost disk keeps its metadata and loses its log.
+    pub(super) has_corruption: bool,
+    /// The operator may declare the disk of `node` lost, although it works.
+    pub(super) has_declaration: bool,
+    /// A node of version 0.2.0, which passes generations on and knows nothing else of exclusions.
+    pub(super) legacy_node: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum ExclusionStep {
+    Exclude,
+    Admit,
+    ReadCatalog {
+        node: usize,
+    },
+    /// `peer` stores the returning node's generation, and confirms that.
+    Confirm {
+        peer: usize,
+    },
+    Reboot {
+        node: usize,
+    },
+}
+
+fn to_id(index: usize) -> NodeId {
+    NodeId(index as u32)
+}
+
+impl Replica {
+    fn find_exclusion(&self, node: usize) -> Option<Exclusion> {
+        Exclusion::find(&get_membership(self.version), to_id(node), |peer| {
+            self.generations[peer.0 as usize]
+        })
+    }
+
+    /// Merges `generations`. A node that learns of its own exclusion returns at once.
+    pub(super) fn raise_generations(&mut self, node: usize, generations: Generations) {
+        for (known, generation) in self.generations.iter_mut().zip(generations) {
+            *known = generation.max(*known);
+        }
+        self.generations[node] = self.generations[node].to_admitted();
+    }
+}
+
+impl Replication {
+    fn is_legacy(&self, node: usize) -> bool {
+        (self.exclusion).is_some_and(|settings| settings.legacy_node == Some(node))
+    }
+
+    pub(super) fn read_catalog(&self, state: &mut State, node: usize) {
+        let (replica, generations) = (&mut state.replicas[node], state.generations);
+        if self.is_legacy(node) {
+            replica.raise_generations(node, generations.map(Generation::get_disk_generation));
+        } else {
+            replica.raise_generations(node, generations);
+            replica.readmission.catalog_epoch = generations[node].get_exclusion_epoch();
+        }
+    }
+
+    pub(super) fn is_admitted(&self, replica: &Replica, node: usize) -> bool {
+        let mut membership = get_membership(replica.version);
+        match self.defect {
+            Some(Defect::ReturnAtOnce) => return true,
+            Some(Defect::ReturnAfterOnePeer) => membership.members[1] = membership.members[0],
+            _ => {}
+        }
+        (replica.readmission).is_admitted(to_id(node), &membership, |peer| {
+            replica.generations[peer.0 as usize]
+        })
+    }
+
+    /// Adds what `source` on `donor` says about an exclusion to its `answer`.
+    pub(super) fn describe_exclusion(
+        &self,
+        source: &Replica,
+        donor: usize,
+        answer: &mut ReplicaState,
+    ) {
+        if !self.is_legacy(donor) {
+            answer.exclusion = source.find_exclusion(donor);
+            answer.takeover = source.disk.takeover.completed;
+        }
+    }
+
+    /// Lets the unverified `replica` do without the excluded member, if `answer` permits that.
+    pub(super) fn excuse_member(
+        &self,
+        replica: &mut Replica,
+        [node, donor]: [usize; 2],
+        answer: &ReplicaState,
+    ) {
+        let Some(settings) = self.exclusion.filter(|_| !self.is_legacy(node)) else {
+            return;
+        };
+        let mut exclusion = replica.find_exclusion(node);
+        let mut answer = answer.clone();
+        match self.defect {
+            Some(Defect::SkipTakeover) => answer.takeover = answer.exclusion,
+            Some(Defect::TrustEndedExclusion) => {
+                let takeover = answer.takeover.filter(|known| known.partner == to_id(node));
+                exclusion = takeover.map(|known| known.to_partner_view(to_id(donor)));
+            }
+            _ => {}
+        }
+        let Some(reconciliation) = &mut replica.reconciliation else {
+            return;
+        };
+        if let Some(exclusion) = exclusion {
+            reconciliation.record_takeover(exclusion, to_id(donor), &answer);
+        }
+        if settings.has_declaration && node != settings.node {
+            if self.defect == Some(Defect::TrustDamagedDisk) {
+                reconciliation.cause = UnverifiedCause::Rebooted;
+            }
+            reconciliation.excuse_lost_member(to_id(settings.node));
+        }
+    }
+
+    /// Returns whether the verified `replica` on `node` fetches from its partner.
+    pub(super) fn needs_takeover(&self, replica: &Replica, node: usize) -> bool {
+        let exclusion = replica.find_exclusion(node);
+        !self.is_legacy(node) && exclusion.is_some() && exclusion != replica.disk.takeover.completed
+    }
+
+    pub(super) fn start_takeover(
+        &self,
+        replica: &mut Replica,
+        [node, donor]: [usize; 2],
+        answer: &ReplicaState,
+    ) {
+        let Some(exclusion) = replica
+            .find_exclusion(node)
+            .filter(|_| !self.is_legacy(node))
+        else {
+            return;
+        };
+        let (mut answer, disk) = (answer.clone(), &mut replica.disk);
+        match self.defect {
+            Some(Defect::TakeOverBeforeFence) => {
+                answer.exclusion = Some(exclusion.to_partner_view(to_id(node)))
+            }
+            Some(Defect::TakeOverFromUnverified) => answer.progress.is_verified = true,
+            Some(Defect::TakeOverWithoutLog) => {
+                (answer.history, answer.progress.flush_lsn) = (Default::default(), Lsn(0))
+            }
+            _ => {}
+        }
+        if (disk.takeover).record_answer(to_id(node), exclusion, to_id(donor), &answer)
+            && self.defect != Some(Defect::TakeOverWithoutPromises)
+        {
+            (disk.acceptor).raise_promises(answer.promise.term, answer.writer_promise);
+        }
+    }
+
+    pub(super) fn list_exclusion_steps(&self, state: &State) -> Vec<ExclusionStep> {
+        let Some(settings) = self.exclusion else {
+            return Vec::new();
+        };
+        let excluded = &state.replicas[settings.node];
+        let (own, catalog) = (
+            excluded.generations[settings.node],
+            state.generations[settings.node],
+        );
+        let is_returning = own > catalog;
+        let may_exclude = (!catalog.is_excluded() || is_returning)
+            && catalog.to_admitted().get_exclusion_epoch() < settings.max_epoch;
+        let mut steps = Vec::from_iter(may_exclude.then_some(ExclusionStep::Exclude));
+        steps.extend(is_returning.then_some(ExclusionStep::Admit));
+        for node in 0..state.replicas.len() {
+            let is_member = get_membership(state.version).contains(to_id(node));
+            let may_read = node != settings.node || settings.max_epoch > 1;
+            steps.extend(may_read.then_some(ExclusionStep::ReadCatalog { node }));
+            if node != settings.node && is_member {
+                let may_confirm = is_returning && !self.is_legacy(node);
+                steps.extend(may_confirm.then_some(ExclusionStep::Confirm { peer: node }));
+                let may_reboot = state.reboot_count < settings.max_reboot_count;
+                steps.extend(may_reboot.then_some(ExclusionStep::Reboot { node }));
+            }
+        }
+        steps
+    }
+
+    pub(super) fn apply_exclusion_step(
+        &self,
+        state: &mut State,
+        step: ExclusionStep,
+    ) -> Option<()> {
+        let excluded = self.exclusion?.node;
+        let generation = &mut state.generations[excluded];
+        match step {
+            ExclusionStep::Exclude => *generation = generation.to_admitted().to_excluded(),
+            ExclusionStep::Admit => *generation = generation.to_admitted(),
+            ExclusionStep::ReadCatalog { node } => self.read_catalog(state, node),
+            ExclusionStep::Confirm { peer } => {
+                let [replica, source] = state.replicas.get_disjoint_mut([excluded, peer]).ok()?;
+                source.generations[excluded] =
+                    source.generations[excluded].max(replica.generations[excluded]);
+                let mut generations = source.generations;
+                if self.defect == Some(Defect::KeepLostConfirmation) {
+                    generations[..2].copy_from_slice(&replica.generations[..2]);
+                }
+                replica.raise_generations(excluded, generations);
+                let (own, stored) = (generations[peer], generations[excluded]);
+                replica
+                    .readmission
+                    .record_confirmation(to_id(peer), own, stored);
+            }
+            ExclusionStep::Reboot { node } => {
+                state.reboot_count += 1;
+                state.generations[node] = state.generations[node].next();
+                let replica = &mut state.replicas[node];
+                let previous = replica.reconciliation.as_deref();
+                let cause = Reconciliation::select_boot_cause(previous, false);
+                replica.version = state.version;
+                replica.disk.takeover = Takeover::new(replica.disk.takeover.completed);
+                replica.start_reconciliation(node, cause);
+                self.read_catalog(state, node);
+            }
+        }
+        Some(())
+    }
+}
+
+const ABSENT: ExclusionSettings = ExclusionSettings {
+    node: LEAVING,
+    max_epoch: 1,
+    max_reboot_count: 0,
+    has_corruption: false,
+    has_declaration: false,
+    legacy_node: None,
+};
+
+const fn build_model(
+    terms: &'static [u64],
+    has_restore: bool,
+    settings: ExclusionSettings,
+) -> Replication {
+    Replication {
+        terms,
+        max_loss_count: 1,
+        has_restore,
+        exclusion: Some(settings),
+        ..BASE
+    }
+}
+
+const REBOOTING: ExclusionSettings = ExclusionSettings {
+    max_reboot_count: 1,
+    ..ABSENT
+};
+const RETURNING: ExclusionSettings = ExclusionSettings {
+    max_epoch: 2,
+    ..ABSENT
+};
+
+const WIPE: Replication = build_model(&[1, 2], false, ABSENT);
+const LONGER_LOG: Replication = Replication {
+    max_log_bytes: 2,
+    ..build_model(&[1], false, ABSENT)
+};
+const RIVALS: Replication = build_model(&[1, 1], false, ABSENT);
+const RESTORE: Replication = build_model(&[1], true, ABSENT);
+const RESTORE_AND_REBOOT: Replication = build_model(&[1], true, REBOOTING);
+const CORRUPTION: Replication = build_model(
+    &[1],
+    false,
+    ExclusionSettings {
+        has_corruption: true,
+        ..REBOOTING
+    },
+);
+const RETURN: Replication = build_model(&[1], false, RETURNING);
+const RETURN_AND_REBOOT: Replication = build_model(
+    &[1],
+    true,
+    ExclusionSettings {
+        max_reboot_count: 1,
+        ..RETURNING
+    },
+);
+const SECOND_EXCLUSION: Replication = build_model(
+    &[1],
+    false,
+    ExclusionSettings {
+        max_epoch: 3,
+        ..ABSENT
+    },
+);
+const DECLARATION: Replication = build_model(
+    &[1],
+    false,
+    ExclusionSettings {
+        has_declaration: true,
+        ..REBOOTING
+    },
+);
+const TWO_WIPES: Replication = Replication {
+    max_loss_count: 2,
+    ..RETURN
+};
+
+fn add_move(model: Replication, node: usize) -> Replication {
+    Replication {
+        has_move: true,
+        exclusion: model
+            .exclusion
+            .map(|settings| ExclusionSettings { node, ..settings }),
+        ..model
+    }
+}
+
+#[test]
+fn exclusion_is_safe_with_empty_old_and_corrupt_disks() {
+    for model in [LONGER_LOG, RIVALS, RESTORE, CORRUPTION] {
+        check_model(model).assert_properties();
+    }
+}
+
+#[test]
+fn return_is_safe_with_and_without_the_catalog() {
+    check_model(RETURN).assert_properties();
+}
+
+#[test]
+fn exclusion_is_safe_beside_a_node_of_the_last_release() {
+    for node in 0..2 {
+        let settings = ExclusionSettings {
+            legacy_node: Some(node),
+            ..RETURNING
+        };
+        check_model(build_model(&[1], false, settings)).assert_properties();
+    }
+}
+
+#[test]
+fn declaring_a_working_disk_lost_is_safe() {
+    check_model(DECLARATION).assert_properties();
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn exclusion_is_safe_during_a_move() {
+    for node in [1, LEAVING] {
+        check_model(add_move(build_model(&[1], false, ABSENT), node)).assert_properties();
+    }
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn larger_exclusion_models_are_safe() {
+    for model in [
+        WIPE,
+        RESTORE_AND_REBOOT,
+        SECOND_EXCLUSION,
+        TWO_WIPES,
+        RETURN_AND_REBOOT,
+    ] {
+        check_model(model).assert_properties();
+    }
+}
+
+#[test]
+fn each_removed_rule_causes_a_violation() {
+    for (model, defect) in [
+        (LONGER_LOG, Defect::IgnoreGenerations),
+        (LONGER_LOG, Defect::SkipTakeover),
+        (LONGER_LOG, Defect::TakeOverBeforeFence),
+        (LONGER_LOG, Defect::TakeOverWithoutLog),
+        (RIVALS, Defect::TakeOverWithoutPromises),
+        (LONGER_LOG, Defect::TakeOverFromUnverified),
+        (RETURN, Defect::TrustEndedExclusion),
+        (RETURN, Defect::ReturnAtOnce),
+        (RETURN_AND_REBOOT, Defect::ReturnAfterOnePeer),
+        (TWO_WIPES, Defect::KeepLostConfirmation),
+        (DECLARATION, Defect::TrustDamagedDisk),
+    ] {
+        let checker = check_model(Replication {
+            defect: Some(defect),
+            ..model
+        });
+        assert!(has_violation(&checker), "{defect:?} caused no violation");
+    }
+}
