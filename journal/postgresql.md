@@ -16,6 +16,9 @@ Its recovery treats almost any failure of `restore_command` as the end of the lo
 | Who reports durability? | `archive_cleanup_command`, which runs after each restart point. | A process that polls the standby: another service and another password, for precision that trimming rounds away. |
 | Which protocol library? | `postgres-protocol` for messages and SCRAM. | `pgwire-replication` is a client for logical replication. |
 
+The comparison of 64 KiB and the role of `archive_cleanup_command` were later replaced: see
+[failover](postgresql-failover.md).
+
 The first version opened the timeline before it compared WAL, so a diverged primary would have fenced a healthy one
 and then exited. Ingest now compares first, on a stream without the slot.
 
