@@ -32,6 +32,10 @@ The first rate came only from the ages of the uploads in flight, which overestim
 queue, `store-bandwidth` then had a lag of 20.8 s and moved a lease. With the measured rate as a bound and 4 s, it had
 10.9 s and moved none. These two changes were not measured separately.
 
+That result was marginal: the backlog from before the limit takes 10 to 13 s. In a later run a peer's probe suspended the
+lease, which emptied the queue and lifted the limit, and 1.38 times the data was sent. A saturated holder now gets 1.5
+times the stall timeout, and its limit outlasts an empty queue. Three runs then had 13.1 to 13.3 s, and moved no lease.
+
 ## Results
 
 Single runs of development builds on a busy machine.
@@ -40,9 +44,8 @@ Single runs of development builds on a busy machine.
 |---|---|---|
 | 200 ms, 6.5 MB/s in 64 KiB segments | Lag 6.7 s after 12 s, and growing | 0.3 s, nobody slowed |
 | 200 ms, 8 MB/s | Lag 20 s after 30 s, one lease moved | 0.3 s, none moved |
-| 1 MB/s per node, 6.5 MB/s offered | Lag 16 s after 20 s, and growing | 10.9 s |
-| 1 s, 100 MiB/s offered in 16 MiB segments | Lag 10 s after 15 s, and growing | 8.3 s, at 32 MiB/s |
+| 1 MB/s per node, 6.5 MB/s offered | Lag 16 s after 20 s, and growing | 13.3 s |
+| 1 s, 100 MiB/s offered in 16 MiB segments | Lag 10 s after 15 s, and growing | 6.3 s, at 34 MiB/s |
 
-Rows 1, 2 and 4 were measured before uploads waited for a witnessed mark. That wait takes three requests, during which the
-upload keeps its share of the window: row 4 then had 7.0 s at 12.6 MiB/s. Releasing the share at the PUT's reply would
-recover that, and is not built.
+Rows 1 and 2 were measured before uploads waited for a witnessed mark, and had 0.6 s with it. While every upload waited for
+a new mark, which takes three requests, row 4 carried only 12.6 MiB/s: an upload keeps its share of the window until it counts.

@@ -72,6 +72,8 @@ pub(super) struct UploadQueue {
     success_expiry: Instant,
     /// The result of the last [`Self::update_limit`].
     limit: Option<UploadLimit>,
+    /// Until this time, `limit` outlasts an empty queue.
+    limit_expiry: Instant,
 }
 
 impl UploadQueue {
@@ -89,6 +91,7 @@ impl UploadQueue {
             failure_count: 0,
             success_expiry: Instant::ZERO,
             limit: None,
+            limit_expiry: Instant::ZERO,
         }
     }
 
@@ -188,9 +191,12 @@ impl UploadQueue {
     pub(super) fn update_limit(&mut self, now: Instant, backlogs: Vec<u64>) {
         let is_failing = self.failure_count > u32::from(now < self.success_expiry);
         if is_failing || backlogs.is_empty() {
-            self.limit = None;
+            self.limit
+                .take_if(|_| is_failing || now >= self.limit_expiry);
             return;
         }
+        // While a lease is being confirmed or moved, its timeline is not in the queue.
+        self.limit_expiry = now + self.mean_duration;
         // By Little's law. An upload that is overdue lowers the rate before it has finished.
         let min_duration = self.mean_duration.max(Duration::from_millis(1));
         let queue_bytes: u64 = (self.active.values())

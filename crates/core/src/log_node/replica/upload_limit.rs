@@ -41,14 +41,16 @@ impl Replica {
 
     /// Returns whether the holder is late only because of a store that serves this node no better.
     pub(super) fn is_holder_store_bound(&self, context: &Context) -> bool {
+        // The backlog from before the limit took effect can exceed the ordinary timeout.
+        let timeout = context.settings.upload_stall_timeout * 3 / 2;
+        let is_late = self.get_holder_delay(context.now) >= timeout;
         // Something else may block this timeline, while the holder uploads others.
-        let may_be_blocked =
-            self.get_idle_duration(context.now) >= context.settings.upload_stall_timeout * 3 / 2;
+        let may_be_blocked = self.get_idle_duration(context.now) >= timeout;
         self.get_holder_limit(context).is_some_and(|limit| {
             let is_faster = context.uploads.get_limit().is_none()
                 && context.store.get_probe_duration() * MIN_TAKEOVER_SPEEDUP
                     < Duration::from_millis(limit.upload_millis.into());
-            !is_faster && !may_be_blocked
+            !(may_be_blocked || (is_late && is_faster))
         })
     }
 
