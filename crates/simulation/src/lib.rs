@@ -22,6 +22,7 @@ mod process;
 mod random;
 mod simulation;
 mod store;
+mod store_history;
 mod timeline;
 mod world;
 
@@ -31,7 +32,7 @@ pub use host::{
     BROKERS, FAULTY_CONSUMER, FAULTY_WRITER, LOG_NODES, OPERATOR, PAGE_SERVERS, WRITERS,
 };
 pub use machines::ReplacedMachine;
-pub use random::{SeedResults, run_seed, run_seeds};
+pub use random::{FIRST_STORE_FAULT_SEED, SeedResults, run_seed, run_seeds};
 pub use simulation::{Simulation, SimulationSettings};
 pub use store::StoreFault;
 pub use timeline::SEGMENT_BYTES;

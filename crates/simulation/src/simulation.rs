@@ -175,6 +175,11 @@ impl Simulation {
                     host.handle_input(world, Input::Packet(socket, packet));
                 }
             }
+            Event::Store(request, Some(process))
+                if world.relocated_processes.contains(&process) =>
+            {
+                world.answer_from_copy(process, request)
+            }
             Event::Store(request, process) => world.execute_store_request(request, process),
         }
     }

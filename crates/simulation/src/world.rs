@@ -47,6 +47,8 @@ pub(crate) struct World {
     pub(crate) endpoints: Vec<Endpoint>,
     pub(crate) disks: BTreeMap<NodeId, Disk>,
     pub(crate) store: ObjectStore,
+    /// The processes that were started on a copy of `store`.
+    pub(crate) relocated_processes: Vec<ProcessId>,
     pub(crate) catalog: Rc<Catalog>,
     pub(crate) history: History,
     pub(crate) coverage: Coverage,
@@ -64,6 +66,7 @@ impl World {
             endpoints: Vec::new(),
             disks: BTreeMap::new(),
             store: ObjectStore::default(),
+            relocated_processes: Vec::new(),
             catalog: Rc::new(Catalog::new(1.into())),
             history: History::default(),
             coverage: Coverage::default(),

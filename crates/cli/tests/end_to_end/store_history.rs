@@ -4,11 +4,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use walbroker_client::Client;
+use walbroker_core::catalog::{CatalogError, TimelineRequest};
 use walbroker_core::page::Record;
 use walbroker_core::{Lsn, NodeId, TimelineId};
 use walbroker_harness::cluster::{FIRST_PAGE_SERVER_ID, NodeName};
 use walbroker_harness::faults::disk::{restore_directory, snapshot_directory};
-use walbroker_remote_store::StoreSettings;
+use walbroker_remote_store::{StoreError, StoreSettings};
 
 use crate::support::{TestCluster, create_timelines, expect_failure, expect_success, wait_until};
 
@@ -331,4 +332,15 @@ async fn restored_store_stops_the_nodes_and_is_recovered_from_their_disks() {
     let timeline = trimmed.timeline.to_string();
     let read = cluster.build_command(&["timeline", "read", &timeline, "--timeout", "1s"]);
     expect_failure(read, "does not exist").await;
+    let recreation = (client
+        .get_catalog_client()
+        .create_timelines(&[TimelineRequest::new(deleted.timeline)]))
+    .await;
+    assert!(
+        matches!(
+            recreation,
+            Err(StoreError::Catalog(CatalogError::DeletedTimeline(_)))
+        ),
+        "{recreation:?}"
+    );
 }

@@ -7,18 +7,23 @@
 mod deadlines;
 mod operations;
 mod runner;
+mod store_faults;
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use walbroker_core::catalog::Catalog;
 use walbroker_core::log_node::LogNodeSettings;
 use walbroker_core::{NodeId, TimelineId};
 
 use self::deadlines::Deadlines;
 use self::operations::{OPERATIONS, Repair};
 pub use self::runner::{SeedResults, run_seeds};
+pub use self::store_faults::FIRST_STORE_FAULT_SEED;
+use self::store_faults::STORE_OPERATIONS;
 use crate::{Coverage, Fault, LOG_NODES, SEGMENT_BYTES, Simulation, SimulationSettings, WRITERS};
 
 struct RandomRun {
@@ -29,6 +34,8 @@ struct RandomRun {
     /// The only log node with faults, in a run that checks deadlines.
     faulty_node: Option<NodeId>,
     repairs: Vec<(Duration, Repair)>,
+    has_store_faults: bool,
+    catalog_backups: Vec<Rc<Catalog>>,
 }
 
 /// Runs one seed and returns the paths that it reached.
@@ -47,6 +54,8 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
         rng,
         faulty_node,
         repairs: Vec::new(),
+        has_store_faults: seed >= FIRST_STORE_FAULT_SEED && faulty_node.is_none(),
+        catalog_backups: Vec::new(),
     };
     run.simulation
         .world
@@ -111,7 +120,11 @@ impl RandomRun {
         }
         // A run that omits most operations reaches deeper states with the remaining ones.
         let operation_count = self.rng.random_range(2..=OPERATIONS.len());
-        let operations = Vec::from_iter(OPERATIONS.sample(&mut self.rng, operation_count).copied());
+        let mut operations =
+            Vec::from_iter(OPERATIONS.sample(&mut self.rng, operation_count).copied());
+        if self.has_store_faults {
+            operations.extend(STORE_OPERATIONS);
+        }
         let steps_per_operation = self.draw_item(&[4, 12, 40]);
         let steps_per_append = self.draw_item(&[1, 2, 20]);
         let duration = Duration::from_secs(if self.faulty_node.is_some() { 45 } else { 20 });

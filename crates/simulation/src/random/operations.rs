@@ -122,7 +122,7 @@ impl RandomRun {
         self.draw_item(&nodes)
     }
 
-    fn schedule_repair(&mut self, repair: Repair) {
+    pub(super) fn schedule_repair(&mut self, repair: Repair) {
         let longest_millis = if self.faulty_node.is_some() {
             60_000
         } else {

@@ -1,4 +1,4 @@
-use walbroker_simulation::{run_seed, run_seeds};
+use walbroker_simulation::{FIRST_STORE_FAULT_SEED, run_seed, run_seeds};
 
 const THREAD_COUNT: usize = 2;
 
@@ -60,6 +60,19 @@ fn fixed_seeds_pass_and_reach_the_rare_paths() {
     let results = run_seeds(&Vec::from_iter(0..1000), THREAD_COUNT);
     assert!(results.failures.is_empty(), "{:#?}", results.failures);
     for path in REQUIRED_PATHS {
+        assert!(
+            results.coverage.get_count(path) > 0,
+            "no seed reached {path}"
+        );
+    }
+}
+
+#[test]
+fn store_fault_seeds_pass() {
+    let seeds = Vec::from_iter((FIRST_STORE_FAULT_SEED..).take(200));
+    let results = run_seeds(&seeds, THREAD_COUNT);
+    assert!(results.failures.is_empty(), "{:#?}", results.failures);
+    for path in ["copy.Separate", "copy.Undecided", "fault.restored_store"] {
         assert!(
             results.coverage.get_count(path) > 0,
             "no seed reached {path}"
