@@ -11,7 +11,9 @@ use walbroker_core::log_node::{StoredReplica, list_stored_replicas, read_catalog
 use walbroker_core::storage::TailId;
 use walbroker_core::{CatalogVersion, Lsn, NodeId, SegmentIndex, TimelineId};
 use walbroker_log_store::LogReader;
-use walbroker_remote_store::keys::{format_segment_prefix, parse_segment_key};
+use walbroker_remote_store::keys::{
+    format_segment_prefix, format_tail_prefix, parse_segment_key, parse_tail_key,
+};
 use walbroker_remote_store::{
     HistoryFile, RemoteStore, read_cached_catalog, retry_transient, write_cached_catalog,
 };
@@ -47,15 +49,28 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
         ))?;
     let store = RemoteStore::open_existing(&settings.store)?;
     let catalog = retry_transient(|| store.recover_catalog(&known)).await?;
-    let tails = retry_transient(|| store.list_tails(node)).await?.tails;
+    let prefix = format_tail_prefix(node);
+    let objects = retry_transient(|| store.list_objects(&prefix)).await?;
+    let tails = (objects.iter())
+        .filter(|object| object.byte_count > 0)
+        .filter_map(|object| Some(parse_tail_key(&object.key)?.1));
     let uploader = Uploader {
         node,
         store,
         reader: disk.store.create_reader(),
-        tails: tails.into_iter().collect(),
+        tails: tails.collect(),
     };
     let mut replicas = list_stored_replicas(&disk.recovery.state)?;
     replicas.retain(|replica| catalog.get_timeline(replica.spec.id).is_some());
+    // After a reboot, a replica that misses a tail object discards its log and relies on its peers,
+    // which may miss theirs too. An empty object prevents that, and still fails every read.
+    let lost_tails: BTreeSet<_> = (replicas.iter().flat_map(|replica| &replica.extents))
+        .map(|&(_, tail, _)| tail)
+        .filter(|tail| !uploader.tails.contains(tail))
+        .collect();
+    for tail in lost_tails {
+        retry_transient(|| uploader.store.put_tail(node, tail, Bytes::new())).await?;
+    }
     let results: Vec<_> = stream::iter(&replicas)
         .map(|replica| uploader.recover_replica(replica))
         .buffered(MAX_PARALLEL_TIMELINES)

@@ -344,3 +344,88 @@ async fn restored_store_stops_the_nodes_and_is_recovered_from_their_disks() {
         "{recreation:?}"
     );
 }
+
+#[tokio::test]
+async fn bytes_after_a_lost_tail_object_survive_the_recovery_and_a_reboot() {
+    const OFFLOADED_BYTES: u64 = 20 << 20;
+    let mut cluster = TestCluster::start(|settings| {
+        settings.store = None;
+        settings
+            .log_node_arguments
+            .push("--disk-budget=32MiB".into());
+        settings
+            .page_server_arguments
+            .push("--checkpoint-interval=200ms".into());
+    })
+    .await;
+    let store = PathBuf::from(cluster.get_store_settings().store.unwrap());
+    let client = cluster.connect_client().await;
+    let specs = create_timelines(&client, 20, 16 << 20).await;
+    let backup = copy_store(&cluster, &store, "backup").await;
+    let mut content = Vec::new();
+    while (content.len() as u64) < OFFLOADED_BYTES / specs.len() as u64 {
+        Record::Filler { data: &[7; 4096] }
+            .encode_into(&mut content)
+            .unwrap();
+    }
+    for spec in &specs {
+        client
+            .open_writer(spec.id)
+            .await
+            .unwrap()
+            .append(content.clone())
+            .await
+            .unwrap();
+    }
+    wait_until("every node offloads", async || {
+        (1..=3).all(|node| store.join(format!("tails/{node}")).exists())
+    })
+    .await;
+    cluster.stop_node(PAGE_SERVER).await.unwrap();
+    for spec in &specs {
+        client
+            .open_writer(spec.id)
+            .await
+            .unwrap()
+            .append(b"suffix".to_vec())
+            .await
+            .unwrap();
+    }
+    cluster.stop_nodes().await.unwrap();
+    restore_directory(&backup, &store).unwrap();
+
+    let mut reports = Vec::new();
+    for name in LOG_NODES {
+        let report = recover_store(&cluster, name).await;
+        let repeated_report = recover_store(&cluster, name).await;
+        // The first line has the catalog version, which each run raises.
+        assert!(repeated_report.lines().skip(1).eq(report.lines().skip(1)));
+        reports.push(report);
+        std::fs::remove_dir_all(&cluster.get_node(name).runtime_directory).unwrap();
+    }
+    cluster.start_nodes().await.unwrap();
+    let (client, suffix_lsn) = (cluster.connect_client().await, Lsn(content.len() as u64));
+    let (reader, mut lost_count) = (client.get_reader(), 0);
+    for spec in &specs {
+        let end_lsn = reader.get_commit_lsn(spec.id).await.unwrap();
+        assert_eq!(
+            reader
+                .read_range(spec.id, suffix_lsn..end_lsn)
+                .await
+                .unwrap(),
+            b"suffix"[..]
+        );
+        for (name, report) in LOG_NODES.iter().zip(&reports) {
+            let is_lost = report.contains(&spec.id.to_string());
+            lost_count += usize::from(is_lost);
+            wait_until("the report predicts the read", async || {
+                let read = reader
+                    .read_replica(name.get_node_id().unwrap(), spec.id, Lsn(0), 100)
+                    .await;
+                read.is_ok_and(|reply| reply.data == content[..100]) != is_lost
+            })
+            .await;
+        }
+    }
+    assert!(lost_count > 0, "{reports:?}");
+}
