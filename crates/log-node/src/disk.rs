@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 use walbroker_core::log_node::DiskUsage;
 use walbroker_core::storage::WriteOperation;
-use walbroker_log_store::{LogReader, LogStore, StoreError};
+use walbroker_log_store::{LogReader, LogRepairer, LogStore, StoreError};
 
 /// A node whose write lasts this long yields its id to a replacement, as a silent one does.
 const HANG_TIMEOUT: Duration = Duration::from_secs(10);
@@ -19,6 +19,7 @@ const FAILURE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Writes one batch at a time.
 pub(crate) struct Disk {
     pub(crate) reader: LogReader,
+    pub(crate) repairer: LogRepairer,
     /// Set while a write has lasted for [`HANG_TIMEOUT`].
     pub(crate) stall_flag: Arc<AtomicBool>,
     last_write_time: Instant,
@@ -29,7 +30,7 @@ pub(crate) struct Disk {
 
 impl Disk {
     pub(crate) fn start(store: LogStore, budget_bytes: u64) -> Self {
-        let reader = store.create_reader();
+        let (reader, repairer) = (store.create_reader(), store.create_repairer());
         let (batches, batch_receiver) = sync_channel(1);
         let (result_sender, results) = mpsc::channel(1);
         let owner = std::thread::current();
@@ -41,6 +42,7 @@ impl Disk {
         });
         Self {
             reader,
+            repairer,
             stall_flag: Arc::default(),
             last_write_time: Instant::now(),
             budget_bytes,

@@ -1,12 +1,15 @@
 //! The log node process: connects [`walbroker_core::log_node`] to sockets, the disk, the object
 //! store and timers.
 
+mod block_repair;
 mod directories;
 mod disk;
 mod event_loop;
 mod memory;
 mod metrics;
+mod peer_reader;
 mod registration_file;
+mod replacement;
 mod settings;
 mod startup;
 mod store_recovery;
@@ -27,6 +30,7 @@ use walbroker_service::{NodeServer, ServiceContext, check_memory_limit};
 
 use crate::event_loop::EventLoop;
 use crate::metrics::Metrics;
+use crate::peer_reader::PeerReader;
 use crate::registration_file::RegistrationFile;
 pub use crate::settings::LogNodeSettings;
 pub use crate::store_recovery::{StoreRecovery, recover_store};
@@ -131,6 +135,7 @@ async fn run_incarnation(
     }));
     let garbage_collector = recovered.catalog.run_garbage_collector();
     let _garbage_task = AbortOnDropHandle::new(tokio::spawn(garbage_collector));
+    let _repair_tasks = start_repair_tasks(settings, context, metrics, &recovered);
     let service = create_log_service(context.transport.clone());
     let mut event_loop = EventLoop::new(
         settings,
@@ -154,4 +159,30 @@ async fn run_incarnation(
         return Err(guard_task.await?.into());
     }
     result
+}
+
+/// The tasks end at shutdown, because a new session would tell peers that the node is not draining.
+fn start_repair_tasks(
+    settings: &LogNodeSettings,
+    context: &ServiceContext,
+    metrics: &Metrics,
+    recovered: &startup::RecoveredNode,
+) -> AbortOnDropHandle<Option<()>> {
+    let (catalog, transport) = (recovered.catalog.clone(), context.transport.clone());
+    let peers = PeerReader::new(recovered.identity, catalog, transport);
+    let (repairer, repairs) = (recovered.disk.repairer.clone(), metrics.repairs.clone());
+    let block_repair = block_repair::repair_blocks(repairer, peers.clone(), repairs);
+    let replacement = replacement::replace_dead_nodes(
+        settings.to_replacement_settings(),
+        peers,
+        metrics.replacement.clone(),
+    );
+    let tasks = async {
+        if let ((), Err(error)) = tokio::join!(block_repair, replacement) {
+            tracing::error!(%error, "automatic replacement has stopped");
+        }
+    };
+    AbortOnDropHandle::new(tokio::spawn(
+        context.shutdown.clone().run_until_cancelled_owned(tasks),
+    ))
 }

@@ -8,6 +8,8 @@ use walbroker_core::log_node::{Event, NodeStatistics, UploadOutcome};
 use walbroker_log_store::Usage;
 use walbroker_service::add_metric;
 
+use crate::replacement::ReplacementMetrics;
+
 type Gauge = prometheus_client::metrics::gauge::Gauge<f64, AtomicU64>;
 type GaugeDefinition = (&'static str, &'static str, fn(&NodeStatistics) -> f64);
 
@@ -57,6 +59,8 @@ const GAUGES: [GaugeDefinition; 9] = [
 
 pub(crate) struct Metrics {
     pub(crate) corruptions: Counter,
+    pub(crate) repairs: Counter,
+    pub(crate) replacement: ReplacementMetrics,
     pub(crate) syncs: Counter,
     gauges: [Gauge; GAUGES.len()],
     appended_bytes: Counter,
@@ -78,6 +82,12 @@ impl Metrics {
                 "corruptions",
                 "Times that the disk was reopened because it was corrupt",
             ),
+            repairs: add_metric(
+                registry,
+                "block_repairs",
+                "Times that corrupt blocks were repaired from peers",
+            ),
+            replacement: ReplacementMetrics::new(registry),
             syncs: add_metric(registry, "syncs", "Group commits"),
             appended_bytes: add_metric(registry, "appended_bytes", "Log bytes appended"),
             written_bytes: add_metric(

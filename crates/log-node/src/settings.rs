@@ -1,9 +1,11 @@
 //! The settings of a log node process.
 
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use humantime::Duration;
+use walbroker_core::fleet::{MoveLimits, ReplacementSettings};
 use walbroker_core::log_node::LogNodeSettings as CoreSettings;
 use walbroker_remote_store::StoreSettings;
 use walbroker_service::{FleetSettings, NodeSettings};
@@ -49,6 +51,12 @@ pub struct LogNodeSettings {
     /// How long one write may take before the node releases its streams and leases
     #[arg(long, value_name = "DURATION", default_value_t = CoreSettings::default().disk_stall_timeout.into())]
     pub disk_stall_timeout: Duration,
+    /// How long another log node may be dead before the fleet replaces its replicas
+    #[arg(long, value_name = "DURATION", default_value_t = ReplacementSettings::default().timeout.into())]
+    pub replacement_timeout: Duration,
+    /// Limit on the log bytes that the fleet copies per second to replace them
+    #[arg(long, value_name = "SIZE", default_value = "128MiB", value_parser = parse_rate)]
+    pub replacement_rate: NonZeroU64,
     /// Add this stopped node's catalog and segments to a store that was restored from a backup,
     /// list what is missing, and exit
     #[arg(long)]
@@ -68,9 +76,23 @@ impl LogNodeSettings {
         }
     }
 
+    pub(crate) fn to_replacement_settings(&self) -> ReplacementSettings {
+        ReplacementSettings {
+            timeout: *self.replacement_timeout,
+            limits: MoveLimits {
+                max_bytes_per_second: self.replacement_rate,
+                ..MoveLimits::default()
+            },
+        }
+    }
+
     pub(crate) fn get_disk_budget_bytes(&self) -> u64 {
         self.disk_budget.map_or(u64::MAX, |budget| budget.as_u64())
     }
+}
+
+fn parse_rate(text: &str) -> Result<NonZeroU64, String> {
+    NonZeroU64::new(text.parse::<ByteSize>()?.as_u64()).ok_or_else(|| "expected above 0".to_owned())
 }
 
 fn parse_disk_budget(text: &str) -> Result<ByteSize, String> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use walbroker_core::NodeId;
 use walbroker_core::consumer::ConsumerSettings;
+use walbroker_core::fleet::ReplacementSettings;
 use walbroker_core::log_node::LogNodeSettings;
 
 use crate::disk::Disk;
@@ -31,6 +32,7 @@ pub struct SimulationSettings {
     pub checkpoint_interval: Duration,
     pub log_node: LogNodeSettings,
     pub consumer: ConsumerSettings,
+    pub replacement: ReplacementSettings,
 }
 
 impl Default for SimulationSettings {
@@ -44,6 +46,7 @@ impl Default for SimulationSettings {
             checkpoint_interval: Duration::from_secs(1),
             log_node: LogNodeSettings::default(),
             consumer: ConsumerSettings::default(),
+            replacement: ReplacementSettings::default(),
         }
     }
 }

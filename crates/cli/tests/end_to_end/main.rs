@@ -18,6 +18,7 @@ mod fleet_changes;
 mod log_bench;
 mod main_job;
 mod node_identity;
+mod repair;
 mod scenarios;
 mod store_history;
 pub mod support;

@@ -252,6 +252,8 @@ fn authorize_request(
         {
             return Err(Refusal::PermissionDenied);
         }
+        // Any log node may coordinate the replacement of a dead one.
+        (SessionRole::Peer { .. }, RequestBody::GetState) => None,
         (SessionRole::Peer { node, .. }, _) if !replica.spec.membership.contains(node) => {
             Some(node)
         }

@@ -55,6 +55,7 @@ impl Injector<'_> {
             ChangeKind::Drain => &["node", "drain"],
             ChangeKind::Remove => &["node", "remove"],
             ChangeKind::Rebalance => &["rebalance"],
+            ChangeKind::AwaitReplacement => return self.await_replacement(&processes).await,
             ChangeKind::Add => {
                 for &process in &processes {
                     self.fleet.get_node_mut(process).start_process()?;
@@ -90,6 +91,19 @@ impl Injector<'_> {
         Ok(format!(
             "{move_count} timelines changed membership, command killed {kill_count} times"
         ))
+    }
+
+    async fn await_replacement(&self, processes: &[ProcessId]) -> Result<String> {
+        let client = self.coordinator.client.get_catalog_client();
+        let count_replicas = || -> usize {
+            let (catalog, processes) = (client.get_catalog(), processes.iter());
+            let nodes = processes.filter_map(|&process| self.coordinator.find_node(process));
+            nodes.map(|node| catalog.get_replica_count(node)).sum()
+        };
+        let replica_count = count_replicas();
+        ensure!(replica_count > 0, "the targets have no replica to replace");
+        poll_until(async || count_replicas() == 0).await;
+        Ok(format!("{replica_count} replicas replaced"))
     }
 
     /// Runs the command until it succeeds, and returns how often it was killed.

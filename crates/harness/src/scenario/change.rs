@@ -36,6 +36,8 @@ pub enum ChangeKind {
     Remove,
     /// Runs `walbroker rebalance`, which has no targets.
     Rebalance,
+    /// Runs no command, and waits until the fleet has replaced the replicas of the dead targets.
+    AwaitReplacement,
 }
 
 impl Scenario {

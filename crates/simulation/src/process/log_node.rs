@@ -13,6 +13,7 @@ use walbroker_core::progress::{Incarnation, NodeRole, Progress};
 
 use super::catalog::{CatalogFollower, read_catalog};
 use super::progress::ProgressClient;
+use super::replacement::ReplacementDriver;
 use super::sessions::SessionPool;
 use super::tasks::{build_completion, start_task};
 use super::{Environment, Input, Process};
@@ -25,6 +26,7 @@ pub(crate) struct LogNodeProcess {
     /// The last progress that this process has published for each of its replicas.
     pub(crate) published: BTreeMap<TimelineId, Progress>,
     peers: SessionPool,
+    replacement: ReplacementDriver,
     progress: ProgressClient,
     catalog: CatalogFollower,
     stream_epochs: StreamEpochs,
@@ -86,6 +88,7 @@ impl LogNodeProcess {
             peers: SessionPool::new(node.get_session_options()),
             node,
             published: BTreeMap::new(),
+            replacement: ReplacementDriver::new(environment),
             progress: ProgressClient::new(environment, NodeRole::LogNode, incarnation),
             catalog: CatalogFollower::new(catalog),
             stream_epochs: StreamEpochs::default(),
@@ -100,6 +103,7 @@ impl LogNodeProcess {
         self.peers.handle_tick(environment, |peer, event| {
             self.node.handle_link_event(now, peer, event)
         });
+        self.replacement.handle_input(environment, Input::Tick);
         self.progress.handle_tick(environment);
         self.catalog.handle_tick(environment);
         self.node
@@ -110,6 +114,9 @@ impl LogNodeProcess {
         let (now, session) = (environment.now, SessionId(socket.0 as u64));
         match (packet, self.progress.find_broker(socket)) {
             (packet, Some(index)) => self.progress.handle_packet(environment, index, packet),
+            (packet, _) if self.replacement.sessions.has_socket(socket) => self
+                .replacement
+                .handle_input(environment, Input::Packet(socket, packet)),
             (Packet::Hello(hello), _) => {
                 if let Err(error) = self.node.open_session(now, session, &hello) {
                     environment.world.coverage.count_variant("session", &error);

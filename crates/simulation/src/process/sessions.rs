@@ -76,6 +76,10 @@ impl SessionPool {
         }
     }
 
+    pub(super) fn has_socket(&self, socket: Socket) -> bool {
+        (self.connections.values()).any(|connection| connection.socket == Some(socket))
+    }
+
     pub(super) fn execute_commands(
         &mut self,
         environment: &mut Environment<'_>,

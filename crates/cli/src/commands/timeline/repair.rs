@@ -7,6 +7,7 @@ use serde_json::json;
 use walbroker_client::Client;
 use walbroker_core::Lsn;
 use walbroker_core::catalog::ConsumerSpec;
+use walbroker_core::protocol::Alarm;
 
 use super::TimelineArguments;
 use super::status::query_applied_lsn;
@@ -39,7 +40,10 @@ pub(super) async fn repair_timeline(arguments: Arguments) -> anyhow::Result<()> 
     let witnessed_lsns = states.iter().map(|state| state.witnessed_lsn);
     let witnessed_lsn = witnessed_lsns.max().unwrap_or_default();
     ensure!(
-        witnessed_lsn > end_lsn || states.iter().any(|state| state.alarm.is_some()),
+        witnessed_lsn > end_lsn
+            || states
+                .iter()
+                .any(|state| state.alarm == Some(Alarm::LogLost)),
         "timeline {} needs no repair: its best log ends at LSN {end_lsn}, which covers every known commit",
         spec.id
     );
@@ -58,7 +62,7 @@ pub(super) async fn repair_timeline(arguments: Arguments) -> anyhow::Result<()> 
     }
     ensure!(
         arguments.end_lsn == Some(end_lsn),
-        "the best log ends at LSN {end_lsn}, and LSN {witnessed_lsn} was called committed. If that was false, or you accept the loss, add --end-lsn {end_lsn}"
+        "the best log ends at LSN {end_lsn}, and a higher LSN was called committed. If that was false, or you accept the loss, add --end-lsn {end_lsn}"
     );
 
     // During the first pass, an unverified replica can learn the LSN again from a later one.

@@ -1,0 +1,166 @@
+//! Repair of corrupt blocks, of dead nodes, and of a timeline whose log is lost.
+
+use std::os::unix::fs::FileExt;
+
+use walbroker_client::Client;
+use walbroker_core::catalog::{ConsumerSpec, TimelineRequest};
+use walbroker_core::protocol::{
+    Alarm, Append, Candidacy, Elected, Hello, ReplyBody, Request, RequestBody, Response,
+    SessionRole,
+};
+use walbroker_core::{Lsn, NodeId, TimelineId};
+use walbroker_harness::cluster::NodeName;
+use walbroker_proto::Identity;
+use walbroker_proto::log::open_session;
+
+use crate::support::{TIMEOUT, TestCluster, expect_failure, wait_until};
+
+const TIMELINE: TimelineId = TimelineId { high: 0, low: 1 };
+const NODE: NodeId = NodeId(1);
+
+/// Commits `content` to [`TIMELINE`] on all three nodes. No consumer lets them trim it.
+async fn start_with_content(content: &[u8]) -> (TestCluster, Client) {
+    let cluster = TestCluster::start(|settings| settings.use_tls = true).await;
+    let client = cluster.connect_client().await;
+    let request = TimelineRequest {
+        consumer: Some(ConsumerSpec::External(NodeId(5000))),
+        ..TimelineRequest::new(TIMELINE)
+    };
+    let catalog = client.get_catalog_client();
+    catalog.create_timelines(&[request]).await.unwrap();
+    let writer = client.open_writer(TIMELINE).await.unwrap();
+    let end_lsn = writer.append(content.to_vec()).await.unwrap();
+    for node in [1, 2, 3].map(NodeId) {
+        wait_until("the replica has the commit", async || {
+            let state = client.get_reader().get_replica_state(node, TIMELINE).await;
+            state.is_ok_and(|state| state.progress.commit_lsn == end_lsn)
+        })
+        .await;
+    }
+    (cluster, client)
+}
+
+async fn fetch_metric(cluster: &TestCluster, node: NodeId, name: &str) -> f64 {
+    let name = format!("walbroker_log_node_{name}");
+    let node = cluster.get_node(NodeName::LogNode(node));
+    node.fetch_metric(&name).await.unwrap()
+}
+
+#[tokio::test]
+async fn corrupt_block_is_repaired_from_a_peer_without_a_new_generation() {
+    let content: Vec<u8> = (0..500_000).map(|_| rand::random()).collect();
+    let (mut cluster, client) = start_with_content(&content).await;
+    // The restart empties the node's cache.
+    let name = NodeName::LogNode(NODE);
+    cluster.stop_node(name).await.unwrap();
+    cluster.start_node(name).await.unwrap();
+    let mut damaged_count = 0;
+    for entry in std::fs::read_dir(&cluster.get_node(name).data_directory).unwrap() {
+        let path = entry.unwrap().path();
+        let data = std::fs::read(&path).unwrap_or_default();
+        let is_match = |window: &[u8]| {
+            [200_000, 200_016]
+                .iter()
+                .any(|&it| content[it..].starts_with(window))
+        };
+        if let Some(offset) = data.windows(16).position(is_match) {
+            let file = std::fs::File::options().write(true).open(&path).unwrap();
+            file.write_all_at(&[!data[offset]], offset as u64).unwrap();
+            file.sync_all().unwrap();
+            damaged_count += 1;
+        }
+    }
+    assert!(damaged_count > 0);
+
+    wait_until("the replica serves its log again", async || {
+        let reader = client.get_reader();
+        let reply = reader.read_replica(NODE, TIMELINE, Lsn(0), u64::MAX).await;
+        reply.is_ok_and(|reply| {
+            assert!(reply.data == content, "the replica served a wrong byte");
+            true
+        })
+    })
+    .await;
+    wait_until("the repair is counted", async || {
+        fetch_metric(&cluster, NODE, "block_repairs_total").await > 0.0
+    })
+    .await;
+    assert_eq!(fetch_metric(&cluster, NODE, "corruptions_total").await, 0.0);
+    let catalog = client.get_catalog_client().refresh_catalog().await.unwrap();
+    assert_eq!(catalog.get_node(NODE).unwrap().generation.0, 1);
+}
+
+/// To the survivor, this is a real loss of two disks that held a commit which it had only heard of.
+#[tokio::test]
+async fn loss_of_an_announced_commit_stops_the_timeline_until_it_is_repaired() {
+    let (mut cluster, client) = start_with_content(b"record").await;
+    let reader = client.get_reader();
+    let state = reader.get_replica_state(NODE, TIMELINE).await.unwrap();
+    let lost_nodes = [2, 3].map(|id| NodeName::LogNode(NodeId(id)));
+    for name in lost_nodes {
+        cluster.get_node_mut(name).kill_process().unwrap();
+        cluster.get_node_mut(name).wipe_disk().unwrap();
+    }
+    let address = cluster
+        .get_node(NodeName::LogNode(NODE))
+        .address
+        .to_string();
+    let channel = (client.get_transport()).create_lazy_channel(&address, Identity::LogNode(NODE));
+    let hello = Hello {
+        cluster: client.get_catalog_client().get_catalog().get_cluster_id(),
+        target: NODE,
+        role: SessionRole::Client { tenant: None },
+        heartbeat_interval: TIMEOUT,
+    };
+    let (requests, mut responses) = open_session(channel.unwrap(), hello).await.unwrap();
+    let bodies = [
+        RequestBody::Elected(Box::new(Elected {
+            membership_version: state.membership_version,
+            writer: state.promise.writer.unwrap(),
+            candidacy: Candidacy::Open,
+            history: state.history.clone(),
+        })),
+        RequestBody::Append(Append {
+            membership_version: state.membership_version,
+            term: state.progress.term,
+            lsn: Lsn(100),
+            commit_lsn: Lsn(100),
+            data: Default::default(),
+        }),
+        RequestBody::GetState,
+    ];
+    let batch = bodies.map(|body| Request {
+        timeline: TIMELINE,
+        body,
+    });
+    requests.send_batch(batch.into()).unwrap();
+    let is_state = |it: &Response| {
+        matches!(
+            it,
+            Response::Reply {
+                body: ReplyBody::State(_),
+                ..
+            }
+        )
+    };
+    while !responses.next_batch().await.unwrap().iter().any(is_state) {}
+    for name in lost_nodes {
+        cluster.start_node(name).await.unwrap();
+    }
+    wait_until("a rebuilt replica raises the alarm", async || {
+        let state = reader.get_replica_state(NodeId(2), TIMELINE).await;
+        state.is_ok_and(|it| it.alarm == Some(Alarm::LogLost) && !it.progress.is_verified)
+    })
+    .await;
+
+    let id = TIMELINE.to_string();
+    let command = cluster.build_command(&["timeline", "repair", &id, "--end-lsn=5"]);
+    expect_failure(command, "add --end-lsn 6").await;
+    cluster
+        .run_command(&["timeline", "repair", &id, "--end-lsn=6"])
+        .await;
+    let writer = client.open_writer(TIMELINE).await.unwrap();
+    let end_lsn = writer.append("s").await.unwrap();
+    let data = reader.read_range(TIMELINE, Lsn(0)..end_lsn).await.unwrap();
+    assert_eq!(data, "records");
+}

@@ -1,0 +1,112 @@
+//! Repairs corrupt blocks from peers while the node keeps serving.
+//!
+//! A committed byte has one value, so any verified replica's copy is right. Nothing else is
+//! repaired: the replica may have acknowledged an uncommitted byte that no peer has, and must then
+//! take a new generation to withdraw that acknowledgement.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use prometheus_client::metrics::counter::Counter;
+use tokio::task::spawn_blocking;
+use tokio::time::Instant;
+use walbroker_client::LogReader;
+use walbroker_core::catalog::Catalog;
+use walbroker_core::{Lsn, NodeId, TimelineId};
+use walbroker_log_store::{DamagedRange, LogRepairer};
+
+use crate::peer_reader::PeerReader;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Covers a tail recovery that commits the bytes. Compaction is paused meanwhile.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
+/// The replacements are held in memory. A disk with more damage is rebuilt as a whole.
+const MAX_DAMAGED_BYTES: u64 = 64 << 20;
+const MAX_PARALLEL_RANGE_COUNT: usize = 32;
+
+/// Returns once a repair has failed, and with it the store.
+pub(crate) async fn repair_blocks(repairer: LogRepairer, mut peers: PeerReader, repairs: Counter) {
+    let mut deadline = None;
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let Some(corruption) = repairer.get_corruption() else {
+            deadline = None;
+            peers.close_sessions();
+            continue;
+        };
+        let deadline = *deadline.get_or_insert_with(|| Instant::now() + REPAIR_TIMEOUT);
+        let result = tokio::time::timeout_at(deadline, repair_damage(&repairer, &mut peers)).await;
+        match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            Ok(byte_count) => {
+                repairs.inc();
+                tracing::error!(%corruption, byte_count, "repaired from peers");
+            }
+            Err(error) if Instant::now() + POLL_INTERVAL < deadline => {
+                tracing::warn!(%corruption, "the repair will be retried: {error:#}")
+            }
+            Err(_) => return repairer.abandon_repair(corruption),
+        }
+    }
+}
+
+/// Returns the number of replaced bytes.
+async fn repair_damage(repairer: &LogRepairer, peers: &mut PeerReader) -> anyhow::Result<u64> {
+    let (finder, writer) = (repairer.clone(), repairer.clone());
+    let damage = spawn_blocking(move || finder.find_damage()).await??;
+    let lengths = (damage.ranges.iter()).map(|damaged| damaged.range.end - damaged.range.start);
+    let byte_count = lengths.sum();
+    ensure!(
+        byte_count <= MAX_DAMAGED_BYTES,
+        "{byte_count} bytes are damaged, above the limit of {MAX_DAMAGED_BYTES}"
+    );
+    let reader = peers.get_reader().context("the node is excluded")?;
+    let (node, catalog) = (peers.identity.node, peers.catalog.get_catalog());
+    let contents = stream::iter(damage.ranges.clone())
+        .map(|damaged| fetch_range(&reader, &catalog, node, damaged))
+        .buffered(MAX_PARALLEL_RANGE_COUNT)
+        .try_collect()
+        .await?;
+    spawn_blocking(move || writer.replace_ranges(damage, contents)).await??;
+    Ok(byte_count)
+}
+
+async fn fetch_range(
+    reader: &LogReader,
+    catalog: &Catalog,
+    node: NodeId,
+    DamagedRange { timeline, range }: DamagedRange,
+) -> anyhow::Result<Bytes> {
+    let own_state = reader.get_replica_state(node, timeline).await?;
+    ensure!(
+        range.end <= own_state.progress.commit_lsn,
+        "timeline {timeline} is not known to be committed up to LSN {}",
+        range.end
+    );
+    let peers = catalog
+        .require_timeline(timeline)?
+        .membership
+        .iter_peers(node);
+    let reads = peers.map(|peer| Box::pin(read_peer(reader, peer, timeline, range.clone())));
+    Ok(futures::future::select_ok(reads).await?.0)
+}
+
+async fn read_peer(
+    reader: &LogReader,
+    peer: NodeId,
+    timeline: TimelineId,
+    range: std::ops::Range<Lsn>,
+) -> anyhow::Result<Bytes> {
+    let (mut lsn, mut content) = (range.start, Vec::new());
+    while lsn < range.end {
+        let reply = (reader.read_replica(peer, timeline, lsn, range.end - lsn)).await?;
+        ensure!(
+            !reply.data.is_empty(),
+            "log node {peer} has no committed byte of timeline {timeline} at LSN {lsn}"
+        );
+        lsn = lsn + reply.data.len() as u64;
+        content.extend(reply.data);
+    }
+    Ok(content.into())
+}
