@@ -25,7 +25,14 @@ pub(crate) async fn find_predecessor(
     server: &Server,
     tenant: TenantId,
 ) -> Result<Option<TimelineId>, PostgresError> {
-    let catalog = client.get_catalog_client().get_catalog();
+    if server.history.0.is_empty() {
+        return Ok(None);
+    }
+    let catalog = client
+        .get_catalog_client()
+        .look_up_all_timelines()
+        .await
+        .map_err(ClientError::from)?;
     let mut candidates = Vec::from_iter(
         catalog
             .iter_timelines()
@@ -225,8 +232,8 @@ impl Successor<'_> {
                         },
                     }
                 }
-                None if catalog.get_timeline(timeline).is_some()
-                    || catalog.is_deleted(timeline) =>
+                None if catalog.require_timeline(timeline)
+                    != Err(CatalogError::UnknownTimeline(timeline)) =>
                 {
                     continue;
                 }

@@ -150,14 +150,15 @@ async fn read_committed(
     spec: &TimelineSpec,
     range: Range<Lsn>,
 ) -> Result<Bytes, PostgresError> {
-    let store = client.get_catalog_client().get_store();
-    match store
-        .read_segment_range(spec.id, spec.segment_size, range.clone())
-        .await
-    {
-        Ok(data) => return Ok(data),
-        Err(StoreError::NotFound { .. }) => {}
-        Err(error) => tracing::warn!(%error, "reading the WAL file from the replicas"),
+    if let Some(store) = client.get_catalog_client().find_store() {
+        match store
+            .read_segment_range(spec.id, spec.segment_size, range.clone())
+            .await
+        {
+            Ok(data) => return Ok(data),
+            Err(StoreError::NotFound { .. }) => {}
+            Err(error) => tracing::warn!(%error, "reading the WAL file from the replicas"),
+        }
     }
     let reader = client.get_reader();
     let end_lsn = reader

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use backon::{ConstantBuilder, Retryable};
-use walbroker_client::{Client, ClientError, ClientSettings};
+use walbroker_client::{Client, ClientSettings};
 use walbroker_core::TimelineId;
-use walbroker_postgres::{PrimarySettings, TimelineSettings, format_lsn};
+use walbroker_postgres::{PostgresError, PrimarySettings, TimelineSettings, format_lsn};
 use walbroker_service::{LogFormat, initialize_logging, listen_for_shutdown};
 
 use crate::brokers::BrokerAddresses;
@@ -18,7 +18,7 @@ use crate::runtime::run_client;
 /// PostgreSQL aborts recovery only for an exit code above 125.
 const FATAL_RESTORE_CODE: u8 = 200;
 
-const CONNECT_RETRY_DELAY: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -180,7 +180,7 @@ async fn fail_over(arguments: FailoverArguments) -> anyhow::Result<()> {
 }
 
 async fn ingest_wal(arguments: IngestArguments) -> anyhow::Result<()> {
-    let client = connect_with_retries(&arguments.client, Some(arguments.timeline)).await?;
+    let client = connect_with_retries(&arguments.client, arguments.timeline).await?;
     // The main future runs only after all ready tasks. As a task, ingestion confirms a commit to the
     // primary before the writer's task announces it to three log nodes.
     let ingestion = tokio::spawn(walbroker_postgres::ingest_wal(
@@ -207,16 +207,13 @@ async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
         print_panic(panic);
         std::process::exit(FATAL_RESTORE_CODE.into());
     }));
-    let client = connect_with_retries(&settings, None).await?;
     // PostgreSQL runs the command in its data directory.
-    let data_directory = Path::new(".");
-    let content = walbroker_postgres::read_wal_file(
-        &client,
-        timeline,
-        &file_name,
-        data_directory,
-        settings.timeout,
-    )
+    let (data_directory, timeout) = (Path::new("."), settings.timeout);
+    let content = retry_operation(timeout, || async {
+        let client = Client::connect_to_timeline(&settings, timeline).await?;
+        walbroker_postgres::read_wal_file(&client, timeline, &file_name, data_directory, timeout)
+            .await
+    })
     .await?;
     std::fs::write(&output_path, content.ok_or(MissingFile(file_name))?)
         .with_context(|| format!("cannot write {}", output_path.display()))
@@ -229,7 +226,7 @@ async fn report_durable(arguments: ReportArguments) -> anyhow::Result<()> {
         brokers: BrokerAddresses { brokers },
         client: settings,
     } = arguments;
-    let client = connect_with_retries(&settings, None).await?;
+    let client = connect_with_retries(&settings, timeline).await?;
     walbroker_postgres::report_restart_point(
         &client,
         &brokers,
@@ -242,7 +239,7 @@ async fn report_durable(arguments: ReportArguments) -> anyhow::Result<()> {
 }
 
 async fn fence_timeline(arguments: FenceArguments) -> anyhow::Result<()> {
-    let client = connect_with_retries(&arguments.client, Some(arguments.timeline)).await?;
+    let client = connect_with_retries(&arguments.client, arguments.timeline).await?;
     anyhow::ensure!(
         client
             .find_timeline(arguments.timeline)
@@ -259,23 +256,28 @@ async fn fence_timeline(arguments: FenceArguments) -> anyhow::Result<()> {
         .print_value(&summary, |_| format_lsn(end_lsn))
 }
 
-/// Extends `--timeout` to an outage of the object store, which would otherwise stop a standby.
-/// Without `only_timeline`, the client reaches every timeline of a lineage.
 async fn connect_with_retries(
     settings: &ClientSettings,
-    only_timeline: Option<TimelineId>,
-) -> Result<Client, ClientError> {
+    timeline: TimelineId,
+) -> Result<Client, PostgresError> {
+    retry_operation(settings.timeout, || async {
+        Ok(Client::connect_to_timeline(settings, timeline).await?)
+    })
+    .await
+}
+
+/// Extends `--timeout` to an outage of the object store, which would otherwise stop a standby.
+async fn retry_operation<T, F: Future<Output = Result<T, PostgresError>>>(
+    timeout: Duration,
+    operation: impl FnMut() -> F,
+) -> Result<T, PostgresError> {
     let start_time = Instant::now();
-    let connect_client = async || match only_timeline {
-        Some(timeline) => Client::connect_to_timeline(settings, timeline).await,
-        None => Client::connect(settings).await,
-    };
-    (|| connect_client())
+    operation
         .retry(
             ConstantBuilder::new()
-                .with_delay(CONNECT_RETRY_DELAY)
+                .with_delay(RETRY_DELAY)
                 .without_max_times(),
         )
-        .when(|error| error.is_transient() && start_time.elapsed() < settings.timeout)
+        .when(|error| error.is_transient() && start_time.elapsed() < timeout)
         .await
 }

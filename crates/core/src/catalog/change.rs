@@ -138,8 +138,11 @@ impl Catalog {
             }
             Change::DeletePredecessor(timeline) => {
                 if !self.is_deleted(timeline) {
-                    self.require_timeline(timeline)?;
+                    let is_postgres = self.require_timeline(timeline)?.is_postgres();
                     self.put_tombstone(timeline);
+                    if is_postgres {
+                        self.update_lineage_gaps(timeline);
+                    }
                 }
                 Ok(())
             }
@@ -339,12 +342,14 @@ impl Catalog {
 
     /// Returns a timeline, or an error that distinguishes a deleted timeline from an unknown one.
     pub fn require_timeline(&self, timeline: TimelineId) -> Result<&TimelineSpec, CatalogError> {
-        if self.scope != CatalogScope::Timeline(timeline) {
+        if !self.scope.includes_id(timeline) {
             self.require_full_scope()?;
         }
         match self.get_timeline(timeline) {
             Some(spec) => Ok(spec),
-            None if self.is_deleted(timeline) => Err(CatalogError::DeletedTimeline(timeline)),
+            None if self.is_deleted(timeline) || self.is_lineage_gap(timeline) => {
+                Err(CatalogError::DeletedTimeline(timeline))
+            }
             None => Err(CatalogError::UnknownTimeline(timeline)),
         }
     }

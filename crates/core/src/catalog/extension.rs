@@ -20,6 +20,8 @@ pub type MapChanges<K, V> = Vec<(K, Option<V>)>;
 #[derive(Clone, Debug, Default)]
 pub(super) struct ExtensionState {
     pub(super) links: OrdMap<TimelineId, TimelineLink>,
+    /// The deleted timelines of each lineage that has a live one.
+    pub(super) lineage_gaps: OrdMap<TimelineId, ()>,
     pub(super) admissions: OrdMap<NodeId, Admission>,
     pub(super) lost_disks: OrdMap<NodeId, Generation>,
 }
@@ -28,6 +30,7 @@ pub(super) struct ExtensionState {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExtensionChanges {
     pub links: MapChanges<TimelineId, TimelineLink>,
+    pub lineage_gaps: MapChanges<TimelineId, ()>,
     pub admissions: MapChanges<NodeId, Admission>,
     pub lost_disks: MapChanges<NodeId, Generation>,
 }
@@ -36,6 +39,7 @@ impl ExtensionState {
     pub(super) fn compute_changes(&self, previous: &Self) -> ExtensionChanges {
         ExtensionChanges {
             links: compute_map_changes(&previous.links, &self.links),
+            lineage_gaps: compute_map_changes(&previous.lineage_gaps, &self.lineage_gaps),
             admissions: compute_map_changes(&previous.admissions, &self.admissions),
             lost_disks: compute_map_changes(&previous.lost_disks, &self.lost_disks),
         }
@@ -43,6 +47,7 @@ impl ExtensionState {
 
     pub(super) fn apply_changes(&mut self, changes: &ExtensionChanges) {
         apply_map_changes(&mut self.links, &changes.links);
+        apply_map_changes(&mut self.lineage_gaps, &changes.lineage_gaps);
         apply_map_changes(&mut self.admissions, &changes.admissions);
         apply_map_changes(&mut self.lost_disks, &changes.lost_disks);
     }
@@ -56,6 +61,8 @@ impl ExtensionState {
     pub(super) fn copy_fleet(&mut self, source: &Self) {
         *self = Self {
             links: std::mem::take(&mut self.links),
+            // A view shows them as tombstones.
+            lineage_gaps: OrdMap::new(),
             admissions: source.admissions.clone(),
             lost_disks: source.lost_disks.clone(),
         };

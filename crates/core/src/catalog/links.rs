@@ -4,6 +4,8 @@
 //! and 32 random bits. A successor keeps the random bits, so the name of a WAL file determines its
 //! timeline, and no two servers of one *lineage* can take the same number.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, CatalogError, ConsumerSpec, TimelineSpec};
@@ -35,6 +37,15 @@ impl TimelineId {
             high: self.high,
             low: u64::from(number) << 32 | u64::from(self.low as u32),
         }
+    }
+
+    /// Returns a range that contains every id of this lineage.
+    fn get_lineage_range(self) -> RangeInclusive<Self> {
+        self.with_postgres_timeline(0)..=self.with_postgres_timeline(u32::MAX)
+    }
+
+    pub(super) fn has_lineage_of(self, other: Self) -> bool {
+        self.with_postgres_timeline(0) == other.with_postgres_timeline(0)
     }
 
     /// Returns whether `postgres init` could have generated this id.
@@ -85,7 +96,7 @@ impl Catalog {
             self.require_timeline(predecessor)?,
         );
         let is_valid = predecessor < timeline
-            && predecessor.with_postgres_timeline(timeline.get_postgres_timeline()) == timeline
+            && predecessor.has_lineage_of(timeline)
             && (spec.tenant, spec.segment_size) == (previous.tenant, previous.segment_size)
             && self.get_link(timeline).is_none();
         if !is_valid {
@@ -98,10 +109,31 @@ impl Catalog {
         Ok(())
     }
 
+    /// Returns whether `timeline` is deleted from a lineage that has a live timeline. Unlike a
+    /// tombstone this is never archived, because recovery would end at an unknown number.
+    pub(super) fn is_lineage_gap(&self, timeline: TimelineId) -> bool {
+        self.extension.lineage_gaps.contains_key(&timeline)
+    }
+
+    pub(super) fn update_lineage_gaps(&mut self, deleted: TimelineId) {
+        let range = deleted.get_lineage_range();
+        let gaps = &mut self.extension.lineage_gaps;
+        if (self.timelines.range(range.clone())).any(|(id, _)| id.has_lineage_of(deleted)) {
+            gaps.insert(deleted, ());
+        } else {
+            for (id, ()) in gaps
+                .clone()
+                .range(range)
+                .filter(|(id, ())| id.has_lineage_of(deleted))
+            {
+                gaps.remove(id);
+            }
+        }
+    }
+
     pub(super) fn require_no_successor(&self, timeline: TimelineId) -> Result<(), CatalogError> {
-        let mut later_links =
-            (self.extension.links).range(timeline..=timeline.with_postgres_timeline(u32::MAX));
-        match later_links.find(|(_, link)| link.predecessor == timeline) {
+        let mut links = (self.extension.links).range(timeline.get_lineage_range());
+        match links.find(|(_, link)| link.predecessor == timeline) {
             Some((&successor, _)) if !self.is_deleted(timeline) => {
                 Err(CatalogError::HasSuccessor {
                     timeline,
@@ -118,7 +150,7 @@ mod tests {
     use super::*;
     use crate::NodeId;
     use crate::catalog::tests::build_catalog;
-    use crate::catalog::{Change, TimelineRequest};
+    use crate::catalog::{CatalogView, Change, TimelineRequest};
 
     #[test]
     fn predecessor_is_deleted_only_explicitly_or_after_its_successor() {
@@ -172,5 +204,20 @@ mod tests {
                 "{changes:?}"
             );
         }
+
+        // As after the archival of its tombstone.
+        catalog
+            .apply_changes([Change::DeletePredecessor(first)])
+            .unwrap();
+        catalog.tombstones.clear();
+        assert_eq!(
+            catalog.require_timeline(first),
+            Err(CatalogError::DeletedTimeline(first))
+        );
+        assert!(CatalogView::new(&catalog, None).select_timeline(first));
+        catalog
+            .apply_changes([Change::DeleteTimeline(second)])
+            .unwrap();
+        assert!(catalog.extension.lineage_gaps.is_empty());
     }
 }

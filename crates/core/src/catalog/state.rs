@@ -22,8 +22,15 @@ pub enum CatalogScope {
     Node(NodeId),
     /// No timeline.
     Fleet,
-    /// One timeline, or its tombstone.
+    /// One timeline and the rest of its PostgreSQL lineage, or their tombstones.
     Timeline(TimelineId),
+}
+
+impl CatalogScope {
+    /// Returns whether the scope holds `timeline` or its tombstone, whatever its spec.
+    pub(super) fn includes_id(self, timeline: TimelineId) -> bool {
+        self == Self::All || matches!(self, Self::Timeline(own) if own.has_lineage_of(timeline))
+    }
 }
 
 /// One version of one history. A chain that has it holds every earlier version of that history.
@@ -55,7 +62,7 @@ pub struct Catalog {
     pub(super) shards: OrdMap<ShardId, ShardSpec>,
     pub(super) tombstones: OrdSet<TimelineId>,
     pub(super) archive: Option<Arc<TombstoneArchive>>,
-    timelines: OrdMap<TimelineId, TimelineSpec>,
+    pub(super) timelines: OrdMap<TimelineId, TimelineSpec>,
     counts: TimelineCounts,
 }
 
@@ -264,7 +271,7 @@ impl Catalog {
                     || self.get_consumer_node(spec.consumer) == Some(node)
             }
             CatalogScope::Fleet => false,
-            CatalogScope::Timeline(timeline) => spec.id == timeline,
+            CatalogScope::Timeline(timeline) => spec.id.has_lineage_of(timeline),
         }
     }
 
@@ -290,7 +297,7 @@ impl Catalog {
     pub(super) fn put_tombstone(&mut self, timeline: TimelineId) {
         self.remove_timeline(timeline);
         self.extension.remove_timeline(timeline);
-        if [CatalogScope::All, CatalogScope::Timeline(timeline)].contains(&self.scope) {
+        if self.scope.includes_id(timeline) {
             self.tombstones.insert(timeline);
         }
     }

@@ -120,6 +120,7 @@ impl CatalogView {
             }
             // The tombstone of a visible timeline may already be archived.
             None if self.source.is_deleted(timeline)
+                || self.source.is_lineage_gap(timeline)
                 || self.visible.get_timeline(timeline).is_some() =>
             {
                 self.visible.put_tombstone(timeline);

@@ -153,10 +153,19 @@ impl Fixture {
 
     pub(super) fn build_failover_command(&self, standby: &LocalPostgres) -> Command {
         let timeline = self.spec.id.to_string();
-        build_primary_command(
-            &self.cluster,
-            standby,
-            &["failover", &timeline, "--timeout=90s"],
+        let arguments = [
+            "failover",
+            &timeline,
+            "--timeout=90s",
+            &self.format_nodes_flag(),
+        ];
+        build_primary_command(&self.cluster, standby, &arguments)
+    }
+
+    pub(super) fn format_nodes_flag(&self) -> String {
+        format!(
+            "--nodes={}",
+            self.cluster.get_log_node_addresses().join(",")
         )
     }
 

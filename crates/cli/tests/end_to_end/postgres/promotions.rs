@@ -41,7 +41,13 @@ async fn one_base_backup_recovers_to_any_point_across_two_failovers() {
     let second = fixture
         .start_standby("second", "wal_retrieve_retry_interval = '3s'")
         .await;
-    let mut third = fixture.start_standby("third", "").await;
+    // This standby, and the backup that is taken from it, use only the log nodes.
+    let arguments = format!("%f %p --timeout 90s {}", fixture.format_nodes_flag());
+    let settings = format!(
+        "restore_command = {}",
+        fixture.format_shell_command("restore-wal", &arguments)
+    );
+    let mut third = fixture.start_standby("third", &settings).await;
 
     // The old primary and its ingest keep running.
     fixture.insert_rows(30_000).await;
@@ -194,7 +200,11 @@ async fn server_without_every_commit_is_linked_only_on_request() {
         build_primary_command(
             &fixture.cluster,
             &clone,
-            &[&["init", "--consumer=5000"], flags].concat(),
+            &[
+                &["init", "--consumer=5000", &fixture.format_nodes_flag()],
+                flags,
+            ]
+            .concat(),
         )
     };
     expect_failure(build_init_command(&[]), "is not sealed").await;
