@@ -12,6 +12,8 @@ tests:
       - { series: 'walbroker_broker_sessions', values: 3+0x20 }
       - { series: 'walbroker_log_node_alarms', values: 0+0x20 }
       - { series: 'walbroker_log_node_corruptions_total', values: 0+0x20 }
+      - { series: 'walbroker_log_node_block_repairs_total', values: 0+0x20 }
+      - { series: 'walbroker_log_node_replacement_blocked{cause="no_space"}', values: 0+0x20 }
       - { series: 'walbroker_log_node_disk_budget_bytes', values: 100+0x20 }
       - { series: 'walbroker_log_node_disk_used_bytes', values: 55+0x20 }
       - { series: 'walbroker_log_node_max_upload_wait_seconds', values: 15+0x20 }
@@ -38,6 +40,7 @@ tests:
       - { series: 'walbroker_broker_sessions', values: 0+0x20 }
       - { series: 'walbroker_log_node_alarms', values: 1+0x20 }
       - { series: 'walbroker_log_node_corruptions_total', values: 0+1x20 }
+      - { series: 'walbroker_log_node_replacement_blocked{cause="no_space"}', values: 1+0x20 }
       - { series: 'walbroker_log_node_disk_budget_bytes', values: 100+0x20 }
       - { series: 'walbroker_log_node_disk_used_bytes', values: 65+0x20 }
       - { series: 'walbroker_log_node_max_upload_wait_seconds', values: 31+0x20 }
@@ -52,4 +55,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 15m
-        exp_samples: [{ labels: "{}", value: 16 }]
+        exp_samples: [{ labels: "{}", value: 17 }]

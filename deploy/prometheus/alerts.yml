@@ -18,11 +18,17 @@ groups:
         labels: { severity: warning, promise: retention }
         annotations:
           summary: Replicas have not reconciled, so they do not vote. Check that both peers of each are up.
+      - alert: WalbrokerReplacementBlocked
+        expr: max by (cause) (walbroker_log_node_replacement_blocked) > 0
+        for: 2m
+        labels: { severity: critical, promise: retention }
+        annotations:
+          summary: The fleet cannot replace the replicas of a dead node. Run `walbroker status`.
       - alert: WalbrokerDiskCorrupt
-        expr: increase(walbroker_log_node_corruptions_total[1h]) > 0
+        expr: increase(walbroker_log_node_corruptions_total[1h]) > 0 or increase(walbroker_log_node_block_repairs_total[1h]) > 0
         labels: { severity: warning, promise: retention }
         annotations:
-          summary: The node found corrupt data and rebuilds from its peers. Check the disk.
+          summary: The node found corrupt data and repairs it from its peers. Check the disk.
       - alert: WalbrokerDiskPressure
         # A busy writer is refused from about 65% of the budget, and every writer from 81%.
         expr: walbroker_log_node_disk_used_bytes / walbroker_log_node_disk_budget_bytes > 0.6
