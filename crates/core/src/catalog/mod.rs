@@ -29,6 +29,7 @@ mod batch;
 mod change;
 mod error;
 mod extension;
+mod followers;
 mod links;
 mod moves;
 mod placement;

@@ -1,0 +1,146 @@
+//! Names the follower of each shard: a second page server that replays it and answers reads.
+//!
+//! Each shard ranks the page servers by their distance in id order from its first owner, because
+//! adjacent ids stream from almost the same log nodes. The follower is the first one outside the
+//! owner's rack. The ranking does not depend on the owner, so a shard that passes to its follower and
+//! back always keeps one server that has replayed it, and a new server affects only its neighbours.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Catalog, ShardSpec};
+use crate::progress::NodeRole;
+use crate::{NodeId, RackKey, ShardId};
+
+struct Server {
+    id: NodeId,
+    rack: RackKey,
+    /// A failed or stopped server has lost its shards, which is all that the catalog says about it.
+    owns_shards: bool,
+}
+
+impl Catalog {
+    /// Returns the follower of every shard that has one. The result depends only on the nodes and
+    /// shards, which every scope holds. It takes time linear in their number, so callers keep it.
+    ///
+    /// A follower is active, owns a shard itself, and is outside the owner's rack if any such server is.
+    pub fn compute_followers(&self) -> BTreeMap<ShardId, NodeId> {
+        let owners: BTreeSet<_> = self.iter_shards().map(|shard| shard.owner).collect();
+        let ring: Vec<_> = (self.iter_active_nodes(NodeRole::PageServer))
+            .map(|node| Server {
+                id: node.id,
+                rack: RackKey::new(&node.rack),
+                owns_shards: owners.contains(&node.id),
+            })
+            .collect();
+        let find_follower = |shard: &ShardSpec| {
+            let owner_rack = RackKey::new(&self.get_node(shard.owner)?.rack);
+            let mut candidates = rank_servers(&ring, shard)
+                .filter(|server| server.owns_shards && server.id != shard.owner);
+            let follower = (candidates.clone().find(|server| server.rack != owner_rack))
+                .or_else(|| candidates.next())?;
+            Some((shard.id, follower.id))
+        };
+        self.iter_shards().filter_map(find_follower).collect()
+    }
+}
+
+/// Iterates over every server at least once: the first owner, and then both sides alternately.
+fn rank_servers<'a>(
+    ring: &'a [Server],
+    shard: &ShardSpec,
+) -> impl Iterator<Item = &'a Server> + Clone {
+    let count = ring.len() as isize;
+    let origin = ring.partition_point(|server| server.id < shard.first_owner) as isize;
+    let get_server = move |offset: isize| &ring[(origin + offset).rem_euclid(count) as usize];
+    let count_same_rack = |side: isize| {
+        (1..count)
+            .take_while(|distance| get_server(side * distance).rack == get_server(0).rack)
+            .count() as isize
+    };
+    // If ids are assigned rack by rack, the two servers next to a rack would follow all of it.
+    let min_distance = (1 + count_same_rack(1) + count_same_rack(-1)).min(count);
+    let side = if shard.id.0.is_multiple_of(2) { 1 } else { -1 };
+    let offsets = (min_distance..min_distance + count)
+        .flat_map(move |distance| [side * distance, -side * distance]);
+    (0..count.min(1)).chain(offsets).map(get_server)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalog::{Change, NodeRegistration, SHARDS_PER_PAGE_SERVER};
+
+    fn register_server(id: u32, rack: u32) -> Change {
+        Change::RegisterNode(NodeRegistration {
+            id: NodeId(id),
+            role: NodeRole::PageServer,
+            rack: format!("rack-{rack}"),
+            address: format!("node-{id}:7000"),
+        })
+    }
+
+    fn create_fleet(count: u32, get_rack: fn(u32) -> u32) -> Catalog {
+        let mut catalog = Catalog::new(1.into());
+        let changes = (1..=count).map(|id| register_server(id, get_rack(id)));
+        catalog.apply_changes(changes).unwrap();
+        catalog
+    }
+
+    fn assert_other_racks(catalog: &Catalog) {
+        let followers = catalog.compute_followers();
+        let get_rack = |node| &catalog.get_node(node).unwrap().rack;
+        for shard in catalog.iter_shards() {
+            assert_ne!(get_rack(shard.owner), get_rack(followers[&shard.id]));
+        }
+    }
+
+    #[test]
+    fn followers_are_balanced_and_in_other_racks() {
+        for get_rack in [|id| id % 6, |id| (id - 1) / 8] {
+            let catalog = create_fleet(48, get_rack);
+            assert_other_racks(&catalog);
+            let followers = catalog.compute_followers();
+            for node in catalog.iter_nodes() {
+                let count = followers.values().filter(|id| **id == node.id).count();
+                assert_eq!(count, SHARDS_PER_PAGE_SERVER);
+            }
+        }
+    }
+
+    #[test]
+    fn single_rack_has_followers_and_single_server_has_none() {
+        assert_eq!(create_fleet(2, |_| 0).compute_followers().len(), 32);
+        assert!(create_fleet(1, |_| 0).compute_followers().is_empty());
+        assert!(create_fleet(0, |_| 0).compute_followers().is_empty());
+    }
+
+    #[test]
+    fn lost_rack_follows_nothing_and_other_followers_stay() {
+        let mut catalog = create_fleet(50, |id| id % 6);
+        let before = catalog.compute_followers();
+        let is_lost = |node: NodeId| node.0.is_multiple_of(6);
+        let takeovers: Vec<_> = (catalog.iter_shards().filter(|shard| is_lost(shard.owner)))
+            .map(|shard| Change::AssignShard {
+                shard: shard.id,
+                owner: before[&shard.id],
+            })
+            .collect();
+        catalog.apply_changes(takeovers).unwrap();
+        assert_other_racks(&catalog);
+        for (shard, follower) in catalog.compute_followers() {
+            let first_owner = catalog.get_shard(shard).unwrap().first_owner;
+            assert!(!is_lost(follower));
+            assert!(follower == before[&shard] || is_lost(before[&shard]) || is_lost(first_owner));
+        }
+    }
+
+    #[test]
+    fn new_server_changes_only_the_followers_of_its_neighbours() {
+        let mut catalog = create_fleet(50, |id| id % 6);
+        let before = catalog.compute_followers();
+        catalog.apply_changes([register_server(51, 3)]).unwrap();
+        let after = catalog.compute_followers();
+        let changed = before.iter().filter(|(shard, node)| after[shard] != **node);
+        assert_eq!(changed.count(), SHARDS_PER_PAGE_SERVER);
+    }
+}
