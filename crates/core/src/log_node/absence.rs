@@ -28,12 +28,18 @@ pub(super) struct Peer<'a> {
     pub(super) rack: &'a RackKey,
     pub(super) generation: Generation,
     pub(super) is_excludable: bool,
+    pub(super) is_connected: bool,
+    /// It counts from the first request for a session.
     pub(super) silence: Duration,
 }
 
 impl Peer<'_> {
     pub(super) fn is_responsive(&self) -> bool {
-        self.silence < SILENCE_TIMEOUT
+        self.is_connected && !self.is_silent()
+    }
+
+    pub(super) fn is_silent(&self) -> bool {
+        self.silence >= SILENCE_TIMEOUT
     }
 }
 
@@ -144,6 +150,7 @@ mod tests {
                     rack: &racks[id as usize],
                     generation: if id == 1 { generation } else { Generation(1) },
                     is_excludable: true,
+                    is_connected: is_responsive,
                     silence: if is_responsive {
                         Duration::ZERO
                     } else {

@@ -14,8 +14,6 @@ use crate::protocol::{PeerStatus, Refusal, Response, SessionRole};
 use crate::rules::{Exclusion, Readmission};
 use crate::{Generation, Instant, Membership, NodeId, RackKey};
 
-/// Off until the simulation demands the liveness that exclusions give.
-const IS_ENABLED: bool = false;
 const COMMIT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// What the catalog says about a log node that is not removed.
@@ -150,9 +148,6 @@ impl Context {
 
     /// Sends statuses, ends this node's own exclusion, and proposes catalog changes.
     pub(super) fn maintain_exclusions(&mut self) {
-        if !IS_ENABLED {
-            return;
-        }
         let (now, node) = (self.now, self.node);
         let entries = std::mem::take(&mut self.exclusion.entries);
         let peers: Vec<_> = (entries.iter())
@@ -162,6 +157,7 @@ impl Context {
                 rack: &entry.rack,
                 generation: self.get_generation(peer),
                 is_excludable: entry.is_excludable,
+                is_connected: self.writer.get_links().is_open(peer),
                 silence: now - self.peers.get_state(peer).last_response_time,
             })
             .collect();
@@ -219,10 +215,8 @@ impl Context {
             return;
         }
         self.exclusion.next_status_time = self.now + STATUS_INTERVAL;
-        let list_nodes = |is_responsive| {
-            let selected = peers
-                .iter()
-                .filter(|peer| peer.is_responsive() == is_responsive);
+        let list_nodes = |is_listed: fn(&&Peer<'_>) -> bool| {
+            let selected = peers.iter().filter(is_listed);
             selected.map(|peer| peer.node).collect()
         };
         let sessions: Vec<_> = self.sessions.iter_roles().collect();
@@ -232,8 +226,8 @@ impl Context {
             {
                 let status = PeerStatus {
                     stored_generation: self.get_generation(node),
-                    responsive_nodes: list_nodes(true),
-                    silent_nodes: list_nodes(false),
+                    responsive_nodes: list_nodes(|peer| peer.is_responsive()),
+                    silent_nodes: list_nodes(|peer| peer.is_silent()),
                 };
                 (self.sessions).send_response(session, Response::PeerStatus(Box::new(status)));
             }

@@ -260,10 +260,12 @@ impl LogNode {
     }
 
     pub(super) fn handle_tail_listing(&mut self, tails: Option<Vec<TailId>>) {
-        // A PUT of the previous process can land until the listing after `MAX_PUT_DELAY`.
+        // A PUT of the previous process can land until the listing after `MAX_PUT_DELAY`, which
+        // this clock may measure a tenth too fast.
         if tails.as_ref().is_none_or(|tails| !tails.is_empty())
             || self.offloader.object_count > 0
-            || self.context.now - self.offloader.start_time < MAX_PUT_DELAY + LISTING_INTERVAL
+            || self.context.now - self.offloader.start_time
+                < MAX_PUT_DELAY * 11 / 10 + LISTING_INTERVAL
         {
             self.offloader.next_listing_time = Some(self.context.now + LISTING_INTERVAL);
         }
