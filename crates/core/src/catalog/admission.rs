@@ -23,8 +23,8 @@ pub enum AdmissionChange {
     DeclareDiskLost { generation: Generation },
 }
 
-/// The last exclusion or admission of a log node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The last exclusion or admission of a log node. A later one compares greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Admission {
     generation: Generation,
     /// Zero unless `generation` is excluded.

@@ -37,6 +37,8 @@ impl Catalog {
         if is_later {
             next.extension = known.extension.clone();
         }
+        next.extension.admissions = (self.extension.admissions.clone())
+            .union_with(known.extension.admissions.clone(), Ord::max);
         for spec in known.iter_timelines() {
             let restored = self.get_timeline(spec.id);
             if !self.is_deleted(spec.id)
