@@ -10,6 +10,9 @@ use walbroker_core::protocol::{Hello, Request, Response};
 use crate::Fault;
 use crate::world::{Event, World};
 
+/// The longest time between two connection attempts of the real transport to a host without power.
+pub(crate) const SYN_INTERVAL: Duration = Duration::from_secs(3);
+
 /// One end of a connection. The client's index is even, and the server's follows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Socket(pub(crate) usize);
@@ -84,6 +87,14 @@ impl World {
         endpoint.arrival_time = endpoint.arrival_time.max(earliest_time);
         let delay = endpoint.arrival_time - self.now;
         self.schedule_event(delay, Event::Packet(socket.get_peer(), packet));
+    }
+
+    /// Returns whether `packet` opens a log session that both ends still await.
+    pub(crate) fn is_connecting(&self, socket: Socket, packet: &Packet) -> bool {
+        matches!(packet, Packet::Hello(_))
+            && [socket, socket.get_peer()]
+                .iter()
+                .all(|end| self.endpoints[end.0].state == SocketState::Open)
     }
 
     pub(crate) fn close_socket(&mut self, socket: Socket) {

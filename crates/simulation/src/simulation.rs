@@ -11,6 +11,7 @@ use walbroker_core::log_node::LogNodeSettings;
 
 use crate::disk::Disk;
 use crate::host::Host;
+use crate::network::SYN_INTERVAL;
 use crate::process::{Input, Process};
 use crate::world::{Event, EventKey, World};
 use crate::{BROKERS, Coverage, Fault, LOG_NODES, OPERATOR, PAGE_SERVERS, WRITERS};
@@ -171,6 +172,9 @@ impl Simulation {
                     .hosts
                     .get_mut(&world.get_socket_node(socket))
                     .expect("every node has a host");
+                if !host.has_power && world.is_connecting(socket, &packet) {
+                    return world.schedule_event(SYN_INTERVAL, Event::Packet(socket, packet));
+                }
                 if host.process.is_none() {
                     world.abandon_socket(socket);
                 }
