@@ -45,6 +45,14 @@ impl TimelineWriter {
         }
         let (end_lsn, witnessed_lsn) = (best.progress.flush_lsn, *witnessed_lsn);
         if end_lsn < witnessed_lsn {
+            // The voters may have witnessed the log of the slowest member.
+            let mut members = self.membership.iter_nodes().zip(&self.replicas);
+            if members.any(|(node, replica)| {
+                context.links.is_open(node) && !replica.has_voted && replica.refusal.is_none()
+            }) {
+                self.set_timer(context, context.settings.max_retry_delay);
+                return Ok(());
+            }
             self.short_election_count += 1;
             if self.short_election_count == MAX_SHORT_ELECTION_COUNT {
                 return Err(WriterError::LogLost {

@@ -258,6 +258,10 @@ impl TimelineWriter {
             } if !self.get_quorum_value(|replica| replica.flush_lsn.is_some()) => {
                 self.set_timer(context, context.settings.max_retry_delay);
             }
+            // The quorum's best log is too short, and the last vote has not arrived.
+            Phase::Electing { .. } if self.get_quorum_value(|replica| replica.has_voted) => {
+                return self.start_election(context, self.term);
+            }
             Phase::Abandoned
             | Phase::Leading {
                 adoption_deadline: Some(_),
