@@ -23,6 +23,8 @@ pub(crate) struct Disk {
     /// Where each log ended before the last batch truncated or deleted it.
     pub(crate) truncated_end_lsns: BTreeMap<TimelineId, Lsn>,
     pub(crate) cached_catalog: Rc<Catalog>,
+    /// The end of the chain after the last recovery of the store from this disk.
+    pub(crate) recovered_version: walbroker_core::CatalogVersion,
     /// `None` if the next start is unverified.
     pub(crate) marker: Option<Generation>,
     /// The next start finds the disk empty or corrupt. It cannot recognize an old copy.

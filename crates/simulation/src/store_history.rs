@@ -9,7 +9,7 @@ use walbroker_core::store_identity::{Attachment, StoreVerdict, WitnessReply, jud
 
 use crate::process::Input;
 use crate::store::{StoreReply, StoreRequest};
-use crate::world::{ProcessId, World};
+use crate::world::{Event, ProcessId, World};
 use crate::{BROKERS, LOG_NODES, PAGE_SERVERS, Shutdown, Simulation};
 
 impl World {
@@ -50,7 +50,7 @@ impl World {
 }
 
 impl Simulation {
-    /// Restores the catalog to `backup`, and runs the recovery:
+    /// Restores the catalog to `backup` and the claims of all shards to 0, and runs the recovery:
     /// it stops the fleet, and adds each of the `cached` catalogs and the current one in a random
     /// order. The caller starts the nodes again. Segments and checkpoints are not rolled back,
     /// because no promise covers their loss.
@@ -66,6 +66,18 @@ impl Simulation {
             self.stop_node(node, Shutdown::Crash);
         }
         let world = &mut self.world;
+        let is_manifest = |request: &_| {
+            matches!(
+                request,
+                StoreRequest::Claim(_) | StoreRequest::Checkpoint(..)
+            )
+        };
+        (world.events).retain(
+            |_, event| !matches!(&**event, Event::Store(request, _) if is_manifest(request)),
+        );
+        for manifest in world.store.manifests.values_mut() {
+            manifest.claim = 0;
+        }
         let (lost, mut known) = (world.catalog.clone(), cached.to_vec());
         known.insert(world.rng.random_range(0..=known.len()), lost.clone());
         let mut catalog = backup.clone();
@@ -88,6 +100,7 @@ impl Simulation {
         for node in LOG_NODES {
             let disk = world.get_disk_mut(node);
             disk.cached_catalog = Rc::new(catalog.restrict_scope(CatalogScope::Node(node)));
+            disk.recovered_version = catalog.get_version();
         }
         world.catalog = Rc::new(catalog);
     }

@@ -8,6 +8,7 @@ use walbroker_core::TimelineId;
 use walbroker_core::catalog::Change;
 use walbroker_core::log_node::{
     Action, DiskVerification, LogNode, NodeIdentity, SessionId, Startup, TICK_INTERVAL,
+    read_catalog_position,
 };
 use walbroker_core::progress::{Incarnation, NodeRole, Progress};
 
@@ -75,8 +76,16 @@ impl LogNodeProcess {
             world.settings.log_node,
             world.disks[&id].cached_catalog.clone(),
         );
-        let mut node = LogNode::recover(environment.now, settings, startup, &catalog)
-            .expect("stored metadata");
+        let position = read_catalog_position(startup.identity.cluster, &startup.stored);
+        let is_store_recovered = (position.expect("stored metadata"))
+            .is_some_and(|position| position.version < world.disks[&id].recovered_version);
+        let recover = if is_store_recovered {
+            LogNode::recover_after_restore
+        } else {
+            LogNode::recover
+        };
+        let mut node =
+            recover(environment.now, settings, startup, &catalog).expect("stored metadata");
         if marker.is_none() {
             let disk = world.get_disk_mut(id);
             disk.unsynced_batch = node.poll_write_batch().expect("a new generation is stored");
