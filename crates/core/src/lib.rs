@@ -17,6 +17,8 @@ mod generations;
 
 pub mod fleet;
 
+pub mod health;
+
 mod history;
 
 mod ids;

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Interval, MissedTickBehavior};
 use walbroker_client::progress::{Participant, ProgressClient, Reporter};
@@ -20,10 +20,11 @@ use walbroker_core::{Instant, TimelineId};
 use walbroker_log_store::StoreError;
 use walbroker_proto::log::{ResponseSender, SessionEvent, SessionEvents};
 use walbroker_remote_store::CatalogClient;
-use walbroker_service::ServiceContext;
+use walbroker_service::{Inspection, ServiceContext};
 
 use crate::LogNodeSettings;
 use crate::disk::Disk;
+use crate::health::HealthHooks;
 use crate::metrics::Metrics;
 use crate::startup::RecoveredNode;
 use crate::tasks::{ReadBatch, Storage};
@@ -45,6 +46,7 @@ pub(crate) struct EventLoop<'a> {
     tasks: JoinSet<Vec<Completion>>,
     read_batch: ReadBatch,
     publications: Vec<(TimelineId, Progress)>,
+    health: HealthHooks<'a>,
     ticks: Interval,
     pacer: TurnPacer,
     drain_start_time: Option<Instant>,
@@ -58,6 +60,7 @@ impl<'a> EventLoop<'a> {
         recovered: RecoveredNode,
         client_events: SessionEvents,
         node_events: SessionEvents,
+        inspections: mpsc::Receiver<Inspection>,
     ) -> anyhow::Result<Self> {
         let RecoveredNode {
             node,
@@ -100,6 +103,7 @@ impl<'a> EventLoop<'a> {
             storage: Storage::new(identity, disk.reader.clone(), catalog.clone()),
             catalog,
             catalog_versions,
+            health: HealthHooks::new(settings, &metrics.health, inspections),
             disk,
             tasks: JoinSet::new(),
             read_batch: ReadBatch::default(),
@@ -149,6 +153,7 @@ impl<'a> EventLoop<'a> {
     fn handle_sync(&mut self, result: Result<(), StoreError>) -> anyhow::Result<()> {
         result?;
         self.metrics.syncs.inc();
+        self.health.finish_write(self.clock.now());
         self.node
             .handle_write_synced(self.clock.now(), self.disk.get_usage());
         Ok(())
@@ -171,6 +176,7 @@ impl<'a> EventLoop<'a> {
                 let catalog = self.catalog_versions.borrow_and_update().clone();
                 self.node.handle_catalog(self.clock.now(), &catalog);
             }
+            Some(inspection) = self.health.inspections.recv() => self.health.answer_inspection(self.clock.now(), &mut self.node, inspection),
             _ = self.ticks.tick() => {
                 self.disk.publish_stall(self.node.is_writing());
                 self.node.handle_tick(self.clock.now(), self.disk.get_usage());
@@ -227,7 +233,9 @@ impl<'a> EventLoop<'a> {
         }
         self.start_read_batch();
         self.context.event_log.flush_events();
+        self.health.track_changes(&self.clock, &self.node);
         if let Some(operations) = self.node.poll_write_batch() {
+            self.health.start_write();
             self.disk.start_write(operations);
         }
         while let Some((session, responses)) = self.node.poll_responses() {

@@ -5,6 +5,7 @@ mod block_repair;
 mod directories;
 mod disk;
 mod event_loop;
+mod health;
 mod memory;
 mod metrics;
 mod peer_reader;
@@ -21,12 +22,13 @@ use bytesize::ByteSize;
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_client::{StoreGuard, add_catalog_services};
 use walbroker_core::admission::AdmissionError;
+use walbroker_core::health::Cause;
 use walbroker_core::progress::NodeRole;
 use walbroker_log_store::StoreError;
 use walbroker_proto::Routes;
 use walbroker_proto::log::create_log_service;
 use walbroker_remote_store::HistoryFile;
-use walbroker_service::{NodeServer, ServiceContext, check_memory_limit};
+use walbroker_service::{HealthMonitor, NodeServer, ServiceContext, check_memory_limit};
 
 use crate::event_loop::EventLoop;
 use crate::metrics::Metrics;
@@ -126,9 +128,10 @@ async fn run_incarnation(
         return Ok(());
     };
     let (mut server, guard, recovered) = started?;
-    let shutdown = context.shutdown.clone();
+    let (shutdown, health) = (context.shutdown.clone(), context.health.clone());
     let guard_task = AbortOnDropHandle::new(tokio::spawn(async move {
         let Err(error) = guard.run_checks().await;
+        health.set_condition(Cause::WrongStore, Some(error.to_string()));
         // Draining saves each commit position, up to which `--recover-store` uploads.
         shutdown.cancel();
         error
@@ -136,6 +139,8 @@ async fn run_incarnation(
     let garbage_collector = recovered.catalog.run_garbage_collector();
     let _garbage_task = AbortOnDropHandle::new(tokio::spawn(garbage_collector));
     let _repair_tasks = start_repair_tasks(settings, context, metrics, &recovered);
+    let (health_service, inspections, _monitor_tasks) =
+        HealthMonitor::start(context, &settings.fleet, recovered.catalog.clone());
     let service = create_log_service(context.transport.clone());
     let mut event_loop = EventLoop::new(
         settings,
@@ -144,9 +149,10 @@ async fn run_incarnation(
         recovered,
         service.client_events,
         service.node_events,
+        inspections,
     )?;
     event_loop.set_stall_flag(server.get_stall_flag());
-    server.set_routes(service.routes);
+    server.set_routes(service.routes.add_service(health_service));
     context.readiness.set_ready(true);
     let result = tokio::select! {
         biased;
@@ -176,10 +182,13 @@ fn start_repair_tasks(
         settings.to_replacement_settings(),
         peers,
         metrics.replacement.clone(),
+        context.health.clone(),
     );
-    let tasks = async {
+    let health = context.health.clone();
+    let tasks = async move {
         if let ((), Err(error)) = tokio::join!(block_repair, replacement) {
-            tracing::error!(%error, "automatic replacement has stopped");
+            let detail = format!("the task has stopped: {error}");
+            health.set_condition(Cause::ReplacementBlocked, Some(detail));
         }
     };
     AbortOnDropHandle::new(tokio::spawn(

@@ -8,6 +8,7 @@ use walbroker_core::log_node::{Event, NodeStatistics, UploadOutcome};
 use walbroker_log_store::Usage;
 use walbroker_service::add_metric;
 
+use crate::health::HealthMetrics;
 use crate::replacement::ReplacementMetrics;
 
 type Gauge = prometheus_client::metrics::gauge::Gauge<f64, AtomicU64>;
@@ -61,6 +62,7 @@ pub(crate) struct Metrics {
     pub(crate) corruptions: Counter,
     pub(crate) repairs: Counter,
     pub(crate) replacement: ReplacementMetrics,
+    pub(crate) health: HealthMetrics,
     pub(crate) syncs: Counter,
     gauges: [Gauge; GAUGES.len()],
     appended_bytes: Counter,
@@ -88,6 +90,7 @@ impl Metrics {
                 "Times that corrupt blocks were repaired from peers",
             ),
             replacement: ReplacementMetrics::new(registry),
+            health: HealthMetrics::new(registry),
             syncs: add_metric(registry, "syncs", "Group commits"),
             appended_bytes: add_metric(registry, "appended_bytes", "Log bytes appended"),
             written_bytes: add_metric(

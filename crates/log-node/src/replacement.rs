@@ -13,7 +13,8 @@ use walbroker_core::catalog::Catalog;
 use walbroker_core::fleet::{
     ROUND_INTERVAL, ReplacementBlocker, ReplacementSettings, ReplacementStatus, Replacer,
 };
-use walbroker_service::add_metric;
+use walbroker_core::health::Cause;
+use walbroker_service::{ProcessHealth, add_metric};
 
 use crate::peer_reader::PeerReader;
 
@@ -60,6 +61,7 @@ pub(crate) async fn replace_dead_nodes(
     settings: ReplacementSettings,
     mut peers: PeerReader,
     metrics: ReplacementMetrics,
+    health: ProcessHealth,
 ) -> Result<(), JoinError> {
     let (clock, mut replacer) = (Clock::start(), Replacer::new(peers.identity.node, settings));
     let (mut logged_status, mut has_sessions) = (ReplacementStatus::default(), false);
@@ -67,6 +69,8 @@ pub(crate) async fn replace_dead_nodes(
         let catalog = peers.catalog.get_catalog();
         let status = replacer.get_status();
         metrics.record_status(status, &catalog);
+        let detail = status.blocker.map(|blocker| blocker.to_string());
+        health.set_condition(Cause::ReplacementBlocked, detail);
         if *status != logged_status {
             logged_status = status.clone();
             log_status(status);

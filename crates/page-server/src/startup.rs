@@ -14,7 +14,7 @@ use walbroker_core::progress::{Incarnation, NodeRole};
 use walbroker_proto::Routes;
 use walbroker_proto::v1::pages_server::PagesServer;
 use walbroker_remote_store::{CatalogClient, RemoteStore, make_path_private, retry_transient};
-use walbroker_service::{NodeServer, ServiceContext, check_memory_limit};
+use walbroker_service::{HealthMonitor, NodeServer, ServiceContext, check_memory_limit};
 
 use crate::PageServerSettings;
 use crate::applied_log::AppliedLog;
@@ -149,9 +149,14 @@ pub async fn run_page_server(
         background,
     ));
     let (service, commands) = PageService::new(shared.clone(), settings.cache_size.as_u64());
-    server.set_routes(Routes::new(PagesServer::new(service)));
-    let event_loop = Server::new(shared, replay, consumer, applied_log)
-        .run_event_loop(commands, TurnPacer::new(settings.fleet.batch_interval));
+    let (health_service, inspections, _monitor_tasks) =
+        HealthMonitor::start(&context, &settings.fleet, catalog.clone());
+    server.set_routes(Routes::new(PagesServer::new(service)).add_service(health_service));
+    let event_loop = Server::new(shared, replay, consumer, applied_log).run_event_loop(
+        commands,
+        inspections,
+        TurnPacer::new(settings.fleet.batch_interval),
+    );
     let result = tokio::select! {
         result = event_loop => result,
         result = server.wait_for_failure() => result,

@@ -6,6 +6,8 @@ pub mod catalog;
 
 mod common;
 
+mod health;
+
 pub mod log;
 
 mod transport;

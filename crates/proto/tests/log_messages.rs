@@ -234,6 +234,7 @@ impl Samples {
                 retained_bytes,
                 limit_bytes,
                 blocker,
+                cause: (retained_bytes % 2 == 1).then(|| cause.to_string().into()),
             },
             Refusal::StaleEpoch(stream_epoch),
             Refusal::Behind { term, commit_lsn },

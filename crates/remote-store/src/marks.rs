@@ -53,6 +53,7 @@ pub struct Confirmations {
     request: Notify,
     /// Until when the last confirmation also covers the writes that begin after it.
     confirmation: watch::Sender<Option<Instant>>,
+    wait_start_time: parking_lot::Mutex<Option<Instant>>,
 }
 
 impl Confirmations {
@@ -71,6 +72,12 @@ impl Confirmations {
     pub fn confirm_store(&self, check_duration: Duration) {
         let expiry = Instant::now() + check_duration.min(CONFIRMATION_TIMEOUT / 2);
         self.confirmation.send_replace(Some(expiry));
+        self.wait_start_time.lock().take();
+    }
+
+    /// Returns for how long writes have been waiting for a confirmation.
+    pub fn get_wait_duration(&self) -> Duration {
+        (self.wait_start_time.lock()).map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     /// Requests a confirmation at once. The future completes with it, or with a recent one.
@@ -78,6 +85,9 @@ impl Confirmations {
         let mut receiver = self.confirmation.subscribe();
         let is_required =
             self.is_required.load(Relaxed) && *receiver.borrow() < Some(Instant::now());
+        if is_required {
+            self.wait_start_time.lock().get_or_insert_with(Instant::now);
+        }
         self.request.notify_one();
         async move {
             if is_required {

@@ -44,15 +44,18 @@ pub struct ServiceContext {
     /// Cancelled by SIGTERM or Ctrl-C. The node then drains and returns.
     pub shutdown: CancellationToken,
     pub event_log: EventLog,
+    pub health: crate::ProcessHealth,
     node_routes: Arc<Mutex<Router>>,
 }
 
 impl ServiceContext {
     /// Creates a context without signal handlers, endpoints or event log, for an embedded node.
     pub fn new(transport: Transport) -> Self {
+        let mut registry = Registry::with_prefix("walbroker");
         Self {
             transport,
-            metrics: Arc::new(Mutex::new(Registry::with_prefix("walbroker"))),
+            health: crate::ProcessHealth::new(&mut registry),
+            metrics: Arc::new(Mutex::new(registry)),
             readiness: Readiness::default(),
             shutdown: CancellationToken::new(),
             event_log: EventLog::default(),

@@ -67,6 +67,8 @@ pub(super) struct Context {
     pub(super) tails: TailTable,
     pub(super) needs_catalog: bool,
     pub(super) is_draining: bool,
+    pub(super) refusal_cause: Option<Box<str>>,
+    pub(super) refusal_counts: super::RefusalCounts,
     last_id: u64,
 }
 
@@ -106,6 +108,8 @@ impl Context {
             tails: TailTable::default(),
             needs_catalog: false,
             is_draining: false,
+            refusal_cause: None,
+            refusal_counts: Default::default(),
             last_id: first_id,
         }
     }
@@ -154,6 +158,7 @@ impl Context {
         tag: RequestTag,
         refusal: Refusal,
     ) {
+        self.refusal_counts.add_refusal(&refusal);
         self.send_reply(
             session,
             timeline,

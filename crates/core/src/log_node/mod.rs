@@ -10,6 +10,7 @@ mod dispatch;
 mod exclusion;
 mod fetches;
 mod health;
+mod inspection;
 mod metadata;
 mod offload;
 mod recovery;
@@ -31,6 +32,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub use self::actions::*;
 use self::context::Context;
+pub use self::inspection::RefusalCounts;
 pub use self::metadata::MetadataError;
 use self::metadata::{NodeMetadata, encode_metadata};
 use self::offload::Offloader;

@@ -73,12 +73,15 @@ pub enum Refusal {
     #[error("malformed request: {0}")]
     Malformed(String),
     #[error(
-        "the timeline retains {retained_bytes} bytes, and the log node's free disk space and limits allow it {limit_bytes}: {blocker}"
+        "the timeline retains {retained_bytes} bytes, and the log node's free disk space and limits allow it {limit_bytes}: {}",
+        cause.as_deref().map_or_else(|| blocker.to_string(), str::to_owned)
     )]
     RetentionExceeded {
         retained_bytes: u64,
         limit_bytes: u64,
         blocker: TrimBlocker,
+        /// A fault of the node that is behind `blocker`, such as a full disk or a failing store.
+        cause: Option<Box<str>>,
     },
     #[error("the stream epoch is stale: the current epoch is ({}, {})", .0.claim, .0.counter)]
     StaleEpoch(StreamEpoch),

@@ -1,5 +1,6 @@
 //! The event loop, which owns the replay state and the log consumer.
 
+mod health;
 mod reads;
 mod shards;
 
@@ -17,6 +18,7 @@ use walbroker_core::consumer::ConsumerEvent;
 use walbroker_core::page::{DrainState, Replay};
 use walbroker_core::progress::NodeLoad;
 use walbroker_core::{Instant, ShardId};
+use walbroker_service::Inspection;
 
 pub(crate) use self::reads::PageRead;
 use self::reads::WaitingReads;
@@ -85,12 +87,14 @@ impl Server {
     pub(crate) async fn run_event_loop(
         mut self,
         mut commands: mpsc::Receiver<Command>,
+        mut inspections: mpsc::Receiver<Inspection>,
         mut pacer: TurnPacer,
     ) -> anyhow::Result<()> {
         let peer_monitor = self.shared.spawn_task(monitor_peers(self.shared.clone()));
         let mut catalog_updates = self.shared.catalog.subscribe();
         let mut ticker = tokio::time::interval(TICK_INTERVAL);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut problem_times = health::ProblemTimes::default();
         self.apply_catalog()?;
         loop {
             tokio::select! {
@@ -107,6 +111,9 @@ impl Server {
                     self.handle_shard_event(shard, worker, event)?;
                 }
                 Ok(()) = catalog_updates.changed() => self.apply_catalog()?,
+                Some(inspection) = inspections.recv() => {
+                    _ = inspection.reply.send(self.inspect_health(&mut problem_times));
+                }
                 _ = ticker.tick() => {
                     self.handle_tick();
                     if self.advance_drain(peer_monitor.is_finished()) {

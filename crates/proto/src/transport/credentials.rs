@@ -18,6 +18,8 @@ pub(super) const KEY_FILE: &str = "key.pem";
 /// Has no `Debug` implementation, because it holds a private key.
 pub(super) struct Credentials {
     pub(super) identity: Identity,
+    /// When the certificate's chain or the last of the authorities expires.
+    pub(super) expiry_unix_seconds: Option<i64>,
     chain: Vec<CertificateDer<'static>>,
     authority: Certificate,
     certified_key: tonic::transport::Identity,
@@ -34,12 +36,16 @@ impl Credentials {
             .ok()
             .and_then(|certificate| Identity::from_certificate(&certificate))
             .ok_or_else(|| TransportError::NoIdentity(directory.join(CERTIFICATE_FILE)))?;
+        let authority = read_file(AUTHORITY_FILE)?;
         let credentials = Self {
             identity,
+            expiry_unix_seconds: (iter_expiries(&certificate))
+                .chain(iter_expiries(&authority).max())
+                .min(),
             chain: CertificateDer::pem_slice_iter(&certificate)
                 .flatten()
                 .collect(),
-            authority: Certificate::from_pem(read_file(AUTHORITY_FILE)?),
+            authority: Certificate::from_pem(authority),
             certified_key: tonic::transport::Identity::from_pem(certificate, read_file(KEY_FILE)?),
         };
         // Reports an unusable key or authority at startup instead of at the first connection.
@@ -87,4 +93,12 @@ impl Credentials {
             .domain_name(server.to_dns_name())
             .timeout(CONNECT_TIMEOUT)
     }
+}
+
+fn iter_expiries(pem: &[u8]) -> impl Iterator<Item = i64> {
+    CertificateDer::pem_slice_iter(pem).filter_map(|certificate| {
+        let certificate = certificate.ok()?;
+        let (_, parsed) = x509_parser::parse_x509_certificate(&certificate).ok()?;
+        Some(parsed.validity().not_after.timestamp())
+    })
 }

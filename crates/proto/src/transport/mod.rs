@@ -123,6 +123,12 @@ impl Transport {
             .map_or(Identity::Unrestricted, |credentials| credentials.identity)
     }
 
+    /// Returns for how many more seconds this process's certificate is valid, or `None` without TLS.
+    pub fn get_certificate_seconds(&self) -> Option<i64> {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Some(self.credentials.as_ref()?.expiry_unix_seconds? - now.as_secs() as i64)
+    }
+
     /// Refuses to start a node with an invalid or foreign certificate. No client would accept it, yet
     /// its registration would displace the node that has its id.
     pub fn require_identity(&self, expected: Identity) -> Result<(), TransportError> {

@@ -1,11 +1,13 @@
 //! Applies a [`RetryBudget`] to every request of a process.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::PutOptions;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
+use walbroker_core::health::StoreFailure;
 use walbroker_core::retry_budget::{Admission, BudgetedRequest, RetryBudget, TRIAL_INTERVAL};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -20,6 +22,8 @@ pub(super) const RETRY_TIMEOUT_FACTOR: u32 = 2;
 pub(super) const MAX_WAIT_COUNT: u32 = 4;
 /// Some stores limit the rate of writes to one key, and a whole fleet probes after an outage.
 const PROBE_KEY_COUNT: u8 = 64;
+/// A failure that no request repeats for this long has ended, as when an upload lease moved away.
+const FAILURE_LIFETIME: Duration = Duration::from_secs(15);
 
 /// A store can fail one of these and serve the others, as a full or read-only one does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +38,20 @@ pub(super) enum RequestKind {
 struct ClassState {
     budget: RetryBudget,
     last_error: String,
+    /// The first and last time of an unbroken series of failures.
+    failure_times: Option<(Instant, Instant)>,
+}
+
+impl ClassState {
+    fn record_failure(&mut self, error: &StoreError) {
+        let now = Instant::now();
+        let first_time = self.get_failure_times().map_or(now, |(first, _)| first);
+        (self.last_error, self.failure_times) = (error.to_string(), Some((first_time, now)));
+    }
+
+    fn get_failure_times(&self) -> Option<(Instant, Instant)> {
+        (self.failure_times).filter(|(_, last)| last.elapsed() < FAILURE_LIFETIME)
+    }
 }
 
 /// One budget for each kind of request and first component of its key.
@@ -65,6 +83,19 @@ impl RequestBudgets {
 }
 
 impl RemoteStore {
+    /// Returns the longest current series of failures among the kinds of requests.
+    pub fn find_failure(&self) -> Option<StoreFailure> {
+        let classes = self.shared.budgets.classes.lock();
+        let failures = classes.values().filter_map(|class| {
+            let (first_time, last_time) = class.get_failure_times()?;
+            Some(StoreFailure {
+                duration: last_time - first_time,
+                last_error: class.last_error.clone(),
+            })
+        });
+        failures.max_by_key(|failure| failure.duration)
+    }
+
     /// Runs `send` once the budget admits it, or fails with [`StoreError::Suspended`]. `send`
     /// receives the factor for its timeout.
     pub(super) async fn send_within_budget<T, F: Future<Output = Result<T, StoreError>>>(
@@ -83,7 +114,10 @@ impl RemoteStore {
         let is_large_retry =
             body_bytes > MAX_SMALL_BODY_BYTES && admission != Admission::Send { is_retry: false };
         if is_large_retry && admission == Admission::Trial {
-            Box::pin(self.send_trial_probe(key)).await?;
+            let budgets = &self.shared.budgets;
+            (Box::pin(self.send_trial_probe(key)).await).inspect_err(|error| {
+                budgets.update_class(kind, key, |class, _| class.record_failure(error));
+            })?;
         }
         let timeout_factor = if is_large_retry {
             RETRY_TIMEOUT_FACTOR
@@ -96,8 +130,9 @@ impl RemoteStore {
         });
         self.shared.budgets.update_class(kind, key, |class, now| {
             class.budget.record_result(now, request, failure.is_none());
-            if let Some(error) = failure {
-                class.last_error = error.to_string();
+            match failure {
+                Some(error) => class.record_failure(error),
+                None => class.failure_times = None,
             }
         });
         result

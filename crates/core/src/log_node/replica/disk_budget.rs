@@ -55,6 +55,7 @@ impl Replica {
             retained_bytes,
             limit_bytes,
             blocker,
+            cause: context.refusal_cause.clone(),
         })
     }
 

@@ -4,6 +4,7 @@ mod catch_up;
 mod commit_times;
 mod confirmation;
 mod disk_budget;
+mod inspection;
 mod lease;
 mod lifecycle;
 mod progress;

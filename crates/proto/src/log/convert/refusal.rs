@@ -66,10 +66,12 @@ impl Convert<Reason> for Refusal {
                 retained_bytes,
                 limit_bytes,
                 blocker,
+                cause,
             } => Reason::RetentionExceeded(log_refusal::RetentionExceeded {
                 retained_bytes,
                 limit_bytes,
                 blocker: blocker.into_wire(),
+                cause: cause.map(Into::into),
             }),
             Self::StaleEpoch(epoch) => Reason::StaleEpoch(epoch.into_wire()),
             Self::Behind { term, commit_lsn } => Reason::Behind(log_refusal::Behind {
@@ -102,6 +104,7 @@ impl Convert<Reason> for Refusal {
                 retained_bytes: inner.retained_bytes,
                 limit_bytes: inner.limit_bytes,
                 blocker: Convert::from_wire(inner.blocker)?,
+                cause: inner.cause.map(Into::into),
             },
             Reason::StaleEpoch(epoch) => Self::StaleEpoch(Convert::from_wire(epoch)?),
             Reason::Behind(inner) => Self::Behind {

@@ -1,0 +1,132 @@
+//! Every cause of a finding, with its state and remedy.
+
+use super::HealthState;
+use crate::protocol::Alarm;
+
+macro_rules! define_causes {
+    ($($variant:ident, $name:literal, $state:ident, $summary:literal, $remedy:literal;)*) => {
+        /// Why a node, a timeline or the fleet is not healthy.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Cause {
+            $(#[doc = $summary] $variant,)*
+        }
+
+        impl Cause {
+            /// Every cause.
+            pub const ALL: &[Self] = &[$(Self::$variant),*];
+
+            /// Returns the name, state, summary and remedy.
+            pub(super) fn get_definition(self) -> (&'static str, HealthState, &'static str, &'static str) {
+                match self {
+                    $(Self::$variant => ($name, HealthState::$state, $summary, $remedy),)*
+                }
+            }
+        }
+    };
+}
+
+define_causes! {
+    NoQuorum, "no_quorum", Critical,
+    "no quorum, so appends cannot commit",
+    "Start or reconnect the log nodes that are down. A commit needs two verified replicas.";
+    AwaitingVerification, "awaiting_verification", Critical,
+    "no quorum until an unverified replica has reconciled, so appends cannot commit",
+    "Start the log nodes that are down: an unverified replica waits for its peers. If a peer's disk is lost, run `walbroker node remove` on that peer.";
+    SegmentMismatch, "segment_mismatch", Critical,
+    "alarm: a stored segment differs from the committed log, so trimming is stopped",
+    "The replicas have the right bytes. Find what wrote the segment that starts at the uploaded LSN, then delete that object.";
+    LogLost, "log_lost", Critical,
+    "alarm: every replica ends below a committed LSN, so the timeline is stopped",
+    "Two disks were lost. Copy what you need from the stored segments, and delete the timeline.";
+    AppendsRefused, "appends_refused", Critical,
+    "appends are refused, because the log cannot be trimmed",
+    "Resolve the node's other findings, or the blocker that `walbroker timeline status` names.";
+    DiskFilled, "disk_filled", Critical,
+    "other files fill the file system of the data directory",
+    "Delete or move the other files, or grow the file system. The node then recovers by itself.";
+    DiskStalled, "disk_stalled", Critical,
+    "a disk write does not complete",
+    "Check the device and its free space, or replace the machine.";
+    StoreFailing, "store_failing", Critical,
+    "requests to the object store fail",
+    "Check the store, the route to it and the node's credentials. Uploads and trimming then resume by themselves.";
+    StoreUnconfirmed, "store_unconfirmed", Critical,
+    "uploads and checkpoints wait, because no other log node confirms this node's object store",
+    "Give every node the same store and store_endpoint, and start the log nodes that are down.";
+    WrongStore, "wrong_store", Critical,
+    "the node exits, because its object store is a copy or was restored from a backup",
+    "Correct the node's store and store_endpoint, or follow 'Recover from a restored bucket' in docs/operations.md.";
+    ClockSkew, "clock_skew", Critical,
+    "the object store refuses requests, because the node's clock is too far off",
+    "Synchronize the machine's clock, for example with NTP.";
+    UploadLate, "upload_late", Critical,
+    "a committed segment has waited over 30 s for its upload",
+    "Check the object store's errors and bandwidth. `walbroker timeline top --by upload-lag` lists the timelines.";
+    CertificateExpired, "certificate_expired", Critical,
+    "a TLS certificate has expired, so new connections fail",
+    "Issue a new one with `walbroker certs create`, and restart the process.";
+    Unreachable, "unreachable", Critical,
+    "the node runs, but other nodes cannot reach it at its catalog address",
+    "Check the firewall and the route, or restart the node with a correct advertise address.";
+    StreamsPaused, "streams_paused", Critical,
+    "the page server is at its memory_limit, so reads of its busiest timelines wait",
+    "Check its checkpoints to the object store, raise memory_limit, or add a page server.";
+    ShardsUnclaimed, "shards_unclaimed", Critical,
+    "the page server cannot claim shards that it owns",
+    "Check its access to the object store.";
+    NoSource, "no_source", Critical,
+    "the page server reaches no log node",
+    "Check the log nodes, and the network between them and the page server.";
+    NoPageServer, "no_page_server", Critical,
+    "every page server is down, so reads and trimming are stopped",
+    "Start a page server.";
+    ReplacementBlocked, "replacement_blocked", Critical,
+    "the replicas of dead log nodes cannot be replaced",
+    "Start the missing log nodes, or add log nodes with free space outside the surviving replicas' racks.";
+    NodeDown, "down", Degraded,
+    "the node is down or cut off",
+    "Start it, and read its log if it exits. To retire it, run `walbroker node remove`.";
+    Excluded, "excluded", Degraded,
+    "the node is excluded from quorums, because it was silent",
+    "It counts again by itself once its peers reach it. Otherwise its replicas are replaced after replacement_timeout.";
+    Unverified, "unverified", Degraded,
+    "replicas are unverified, and neither vote nor serve until they have reconciled",
+    "Wait, and keep their peers running. Do not restart another rack meanwhile.";
+    DiskPressure, "disk_pressure", Degraded,
+    "the log uses over 60% of its disk budget, so the node is close to refusing writers",
+    "Run `walbroker timeline top`, then `walbroker timeline status` on the largest timelines.";
+    StoreSlow, "store_slow", Degraded,
+    "the object store is slower than the writers, which are slowed to its rate",
+    "Raise the bandwidth to the store, or add log nodes.";
+    CheckpointStalled, "checkpoint_stalled", Degraded,
+    "a checkpoint has not committed for a minute, so log nodes cannot trim",
+    "Check the page server's access to the object store.";
+    CertificateExpiring, "certificate_expiring", Degraded,
+    "a TLS certificate expires within 30 days",
+    "Issue a new one with `walbroker certs create`, and restart the process.";
+    NotReporting, "not_reporting", Unknown,
+    "the node's health is unknown, because its report is missing",
+    "If this lasts, check the node's broker setting and its route to the broker. Version 0.2.0 sends no report.";
+    NoBroker, "no_broker", Unknown,
+    "the fleet's health is unknown, because no broker gives a diagnosis",
+    "Start a broker of this release. Without a broker, commits and streams continue, but trimming pauses.";
+    IncompleteView, "incomplete_view", Unknown,
+    "the broker's view is incomplete",
+    "Wait a few seconds. If this lasts, run `walbroker status`, which also reads the catalog.";
+}
+
+impl Cause {
+    /// Returns the value of the `cause` field in JSON and of the label in metrics.
+    pub fn get_name(self) -> &'static str {
+        self.get_definition().0
+    }
+}
+
+impl From<Alarm> for Cause {
+    fn from(alarm: Alarm) -> Self {
+        match alarm {
+            Alarm::SegmentMismatch => Self::SegmentMismatch,
+            Alarm::LogLost => Self::LogLost,
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! What a node tells the brokers about its health, about once a second.
+
+use serde::{Deserialize, Serialize};
+
+use super::Finding;
+use crate::catalog::{Catalog, CatalogScope, NodeSpec, NodeState, TimelineSpec};
+use crate::progress::NodeRole;
+use crate::{CatalogVersion, ClusterId, NodeId, RackKey, StreamEpoch, TimelineId};
+
+const PROBED_NODE_COUNT: usize = 3;
+
+/// It travels as JSON, so a later field needs `#[serde(default)]`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NodeReport {
+    pub cluster: ClusterId,
+    pub node: NodeId,
+    pub catalog_version: CatalogVersion,
+    /// The cluster's, if the node's catalog holds every timeline.
+    pub timeline_count: Option<u64>,
+    pub replica_count: u64,
+    pub findings: Vec<Finding>,
+    /// Those of the timelines that the receiver has asked about, and a bounded sample of the rest.
+    pub timeline_findings: Vec<TimelineFinding>,
+    pub probes: Vec<Probe>,
+    /// Present if the broker has asked for it.
+    pub roster: Option<Roster>,
+    /// The node's replicas of the timelines that the broker has asked about.
+    pub replicas: Vec<ReplicaDetail>,
+}
+
+fn count_timelines(catalog: &Catalog) -> Option<u64> {
+    (catalog.get_scope() == CatalogScope::All).then(|| catalog.get_timeline_count() as u64)
+}
+
+impl NodeReport {
+    /// Creates a report without findings.
+    pub fn new(node: NodeId, catalog: &Catalog) -> Self {
+        Self {
+            cluster: catalog.get_cluster_id(),
+            node,
+            catalog_version: catalog.get_version(),
+            timeline_count: count_timelines(catalog),
+            replica_count: catalog.get_replica_count(node) as u64,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the findings on the node's replica of `timeline`.
+    pub fn list_timeline_findings(&self, timeline: TimelineId) -> Vec<Finding> {
+        let entries = self.timeline_findings.iter();
+        let entries = entries.filter(|entry| entry.timeline == timeline);
+        entries.map(|entry| entry.finding.clone()).collect()
+    }
+}
+
+/// A problem of one replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimelineFinding {
+    pub timeline: TimelineId,
+    pub finding: Finding,
+}
+
+/// The result of connecting to another node at its catalog address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    pub node: NodeId,
+    pub address: String,
+    pub error: Option<String>,
+}
+
+/// What a replica knows beyond its progress report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaDetail {
+    pub spec: TimelineSpec,
+    pub consumer_node: Option<NodeId>,
+    pub stream_epoch: StreamEpoch,
+    pub is_streaming: bool,
+}
+
+/// The nodes that should be running. A broker has no catalog, so it learns them from the nodes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    pub version: CatalogVersion,
+    /// `None` if the catalog holds only some timelines.
+    pub timeline_count: Option<u64>,
+    /// Ordered by id.
+    pub nodes: Vec<RosterEntry>,
+    /// Their processes may still run.
+    pub removed_nodes: Vec<NodeId>,
+}
+
+/// A node of the catalog that is not removed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RosterEntry {
+    pub spec: NodeSpec,
+    pub is_excluded: bool,
+}
+
+impl Roster {
+    /// Lists the nodes of `catalog`.
+    pub fn new(catalog: &Catalog) -> Self {
+        let (removed, nodes): (Vec<_>, Vec<_>) =
+            (catalog.iter_nodes()).partition(|spec| spec.state == NodeState::Removed);
+        let create_entry = |spec: &NodeSpec| RosterEntry {
+            spec: spec.clone(),
+            is_excluded: spec.role == NodeRole::LogNode
+                && catalog.get_exclusion_unix_seconds(spec.id).is_some(),
+        };
+        Self {
+            version: catalog.get_version(),
+            timeline_count: count_timelines(catalog),
+            nodes: nodes.into_iter().map(create_entry).collect(),
+            removed_nodes: removed.iter().map(|spec| spec.id).collect(),
+        }
+    }
+
+    /// Returns the nodes whose addresses `prober` tests. They are spread over a ring that is ordered
+    /// by rack, so that every node has probers in other racks.
+    pub fn list_probed_nodes(&self, prober: NodeId) -> Vec<&NodeSpec> {
+        let mut ring: Vec<_> = self.nodes.iter().map(|entry| &entry.spec).collect();
+        ring.sort_by_cached_key(|spec| RackKey::new(&spec.rack));
+        let Some(index) = ring.iter().position(|spec| spec.id == prober) else {
+            return Vec::new();
+        };
+        let step = (ring.len() / (PROBED_NODE_COUNT + 1)).max(1);
+        (1..ring.len().min(PROBED_NODE_COUNT + 1))
+            .map(|number| ring[(index + number * step) % ring.len()])
+            .collect()
+    }
+}

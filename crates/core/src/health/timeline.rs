@@ -1,0 +1,217 @@
+//! The health of one timeline.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::activities::Activities;
+use super::fleet::stops_node;
+use super::{Blockers, Cause, Diagnosis, Finding, FleetHealth, HealthBoard, HealthState};
+use crate::broker::TimelineView;
+use crate::catalog::{ConsumerSpec, TimelineSpec};
+use crate::progress::{LeasePromise, NodeRole, Progress};
+use crate::{Instant, Lsn, NodeId, StreamEpoch, Term};
+
+const REPLICA_COUNT: usize = 3;
+
+/// The causes that a node's report sums over its replicas. Each replica has its own finding.
+const REPLICA_CAUSES: [Cause; 4] = [
+    Cause::SegmentMismatch,
+    Cause::LogLost,
+    Cause::AppendsRefused,
+    Cause::Unverified,
+];
+
+/// What is known about one replica.
+#[derive(Clone, Debug, Default)]
+pub struct ReplicaObservation {
+    /// `None` if the replica has not answered.
+    pub progress: Option<Progress>,
+    /// The highest streaming lease, and whether the replica streams under it.
+    pub stream: Option<(StreamEpoch, bool)>,
+    pub node_findings: Vec<Finding>,
+    /// The node's findings on this timeline.
+    pub own_findings: Vec<Finding>,
+}
+
+/// What is known about one timeline, from its nodes or from a broker.
+#[derive(Clone, Debug, Default)]
+pub struct TimelineObservation {
+    /// A broker lacks it until a replica has described the timeline.
+    pub spec: Option<TimelineSpec>,
+    pub replicas: BTreeMap<NodeId, ReplicaObservation>,
+    /// `None` if the consumer has not answered.
+    pub applied_lsn: Option<Lsn>,
+    /// The findings on the timeline's page server.
+    pub consumer_findings: Vec<Finding>,
+}
+
+/// The state of one replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaHealth {
+    pub node: NodeId,
+    pub state: HealthState,
+    /// Of the worst finding.
+    pub cause: Option<String>,
+}
+
+/// The diagnosis of a timeline. `None` means unknown.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimelineHealth {
+    #[serde(flatten)]
+    pub diagnosis: Diagnosis,
+    pub replicas: Vec<ReplicaHealth>,
+    pub term: Option<Term>,
+    pub is_sealed: bool,
+    /// Replicas may discard the log below it.
+    pub trim_lsn: Option<Lsn>,
+    pub upload_lease: Option<LeasePromise>,
+    pub stream_epoch: Option<StreamEpoch>,
+    pub stream_source: Option<NodeId>,
+    pub blockers: Blockers,
+}
+
+/// Returns why a timeline cannot commit, given which sets of its replicas form a quorum.
+pub(super) fn find_quorum_cause(are_available: bool, are_verified: bool) -> Option<Cause> {
+    match (are_available, are_verified) {
+        (_, true) => None,
+        (true, false) => Some(Cause::AwaitingVerification),
+        (false, false) => Some(Cause::NoQuorum),
+    }
+}
+
+/// Diagnoses a timeline. It inherits the findings of its nodes, which explain its own.
+pub fn diagnose_timeline(observation: &TimelineObservation) -> TimelineHealth {
+    let quorum_finding = diagnose_quorum(observation);
+    let mut findings = Vec::from_iter(quorum_finding.clone());
+    let mut replicas = Vec::new();
+    for (&node, replica) in &observation.replicas {
+        let diagnosis: Diagnosis = replica.list_findings(node).collect();
+        replicas.push(ReplicaHealth {
+            node,
+            state: diagnosis.state,
+            cause: diagnosis.findings.first().map(|it| it.cause.clone()),
+        });
+        findings.extend(diagnosis.findings);
+    }
+    findings.extend(observation.consumer_findings.iter().cloned());
+    if replicas.len() < REPLICA_COUNT {
+        let detail = format!("{} of {REPLICA_COUNT} replicas report", replicas.len());
+        findings.push(Finding::new(Cause::IncompleteView, detail));
+    }
+    let activities = Activities::new(observation);
+    let term = activities.iter_progress().map(|it| it.term).max();
+    let (diagnosis, is_sealed) = (
+        findings.into_iter().collect(),
+        term.is_some_and(Term::is_sealed),
+    );
+    TimelineHealth {
+        blockers: activities.find_blockers(&diagnosis, is_sealed),
+        diagnosis,
+        replicas,
+        term,
+        is_sealed,
+        trim_lsn: activities.get_trim_lsn(),
+        upload_lease: activities.get_upload_lease(),
+        stream_epoch: activities.get_stream_epoch(),
+        stream_source: activities.find_stream_source(),
+    }
+}
+
+fn diagnose_quorum(observation: &TimelineObservation) -> Option<Finding> {
+    let replicas = &observation.replicas;
+    let count_replicas = |is_included: fn(&ReplicaObservation) -> bool| {
+        replicas.values().filter(|it| is_included(it)).count()
+    };
+    let has_quorum = |is_included: fn(&ReplicaObservation) -> bool| match observation.spec {
+        Some(spec) => (spec.membership).has_quorum(|it| replicas.get(&it).is_none_or(is_included)),
+        None => {
+            let unknown_count = REPLICA_COUNT.saturating_sub(replicas.len());
+            count_replicas(is_included) + unknown_count > REPLICA_COUNT / 2
+        }
+    };
+    let is_available = |it: &ReplicaObservation| !it.is_unavailable();
+    let may_vote = |it: &ReplicaObservation| !it.is_unavailable() && !it.is_unverified();
+    let cause = find_quorum_cause(has_quorum(is_available), has_quorum(may_vote))?;
+    let (count, total) = (count_replicas(may_vote), replicas.len().max(REPLICA_COUNT));
+    let detail = format!("{count} of {total} replicas can vote");
+    Some(Finding::new(cause, detail))
+}
+
+impl ReplicaObservation {
+    pub(super) fn is_unavailable(&self) -> bool {
+        self.node_findings.iter().any(stops_node)
+    }
+
+    fn is_unverified(&self) -> bool {
+        self.progress.is_some_and(|progress| !progress.is_verified)
+    }
+
+    fn list_findings(&self, node: NodeId) -> impl Iterator<Item = Finding> {
+        let is_summed = |it: &&Finding| REPLICA_CAUSES.iter().any(|&cause| it.has_cause(cause));
+        let mut findings: Vec<_> = (self.node_findings.iter().filter(|it| !is_summed(it)))
+            .chain(&self.own_findings)
+            .cloned()
+            .collect();
+        if self.is_unverified() {
+            findings.push(Finding::new(Cause::Unverified, ""));
+        }
+        if self.progress.is_none() && findings.is_empty() {
+            let detail = "a replica has not reported its positions";
+            findings.push(Finding::new(Cause::IncompleteView, detail));
+        }
+        findings.into_iter().map(move |it| it.with_node(node))
+    }
+}
+
+impl TimelineObservation {
+    /// Collects what a broker knows about the timeline of `view`.
+    pub fn from_broker(
+        now: Instant,
+        board: &HealthBoard,
+        fleet: &FleetHealth,
+        view: &TimelineView,
+    ) -> Self {
+        let mut observation = Self::default();
+        let mut consumer_node = None;
+        for report in view.reports.iter().map(|view| view.report) {
+            if report.role == NodeRole::LogNode {
+                let replica = observation.replicas.entry(report.node).or_default();
+                replica.progress = Some(report.progress);
+            } else if Some(report.progress.commit_lsn) >= observation.applied_lsn {
+                observation.applied_lsn = Some(report.progress.commit_lsn);
+                consumer_node = Some(report.node);
+            }
+        }
+        for (&node, replica) in &mut observation.replicas {
+            let Some(report) = board.get_current_report(now, node) else {
+                continue;
+            };
+            replica.own_findings = report.list_timeline_findings(view.timeline);
+            if let Some(detail) = report
+                .replicas
+                .iter()
+                .find(|it| it.spec.id == view.timeline)
+            {
+                replica.stream = Some((detail.stream_epoch, detail.is_streaming));
+                let known_version = observation.spec.map(|spec| spec.membership.version);
+                if known_version < Some(detail.spec.membership.version) {
+                    (observation.spec, consumer_node) = (Some(detail.spec), detail.consumer_node);
+                }
+            }
+        }
+        if let Some(spec) = observation.spec {
+            (observation.replicas).retain(|&node, _| spec.membership.contains(node));
+            for node in spec.membership.iter_nodes() {
+                observation.replicas.entry(node).or_default();
+            }
+            consumer_node.take_if(|_| matches!(spec.consumer, ConsumerSpec::External(_)));
+        }
+        let get_findings = |node| Some(fleet.get_node(node)?.diagnosis.findings.clone());
+        for (&node, replica) in &mut observation.replicas {
+            replica.node_findings = get_findings(node).unwrap_or_default();
+        }
+        observation.consumer_findings = consumer_node.and_then(get_findings).unwrap_or_default();
+        observation
+    }
+}

@@ -1,0 +1,70 @@
+//! What a log node tells its health monitor. Nothing here runs for an append or a report.
+
+use super::LogNode;
+use crate::health::{Cause, Finding, LogNodeFacts};
+use crate::protocol::Refusal;
+use crate::{Instant, TimelineId};
+
+/// The findings that explain a refusal better than the replica's positions do.
+const ROOT_CAUSES: [Cause; 4] = [
+    Cause::DiskFilled,
+    Cause::ClockSkew,
+    Cause::StoreFailing,
+    Cause::StoreUnconfirmed,
+];
+
+impl LogNode {
+    /// Visits every replica, and describes those of `timelines`. The caller fills in
+    /// `configured_budget_bytes`.
+    pub fn inspect_health(&self, now: Instant, timelines: &[TimelineId]) -> LogNodeFacts {
+        let (context, statistics) = (&self.context, self.get_statistics());
+        let stall_start = (context.disk.get_write_start()).filter(|_| context.is_disk_stalled());
+        LogNodeFacts {
+            load: statistics.load,
+            configured_budget_bytes: statistics.load.disk_budget_bytes,
+            stalled_write_duration: stall_start.map(|start| now - start),
+            max_upload_wait: statistics.max_upload_wait,
+            is_upload_limited: context.uploads.get_limit().is_some(),
+            replica_problems: (self.replicas.values())
+                .flat_map(|replica| replica.iter_problems(context))
+                .collect(),
+            replicas: (timelines.iter())
+                .filter_map(|timeline| Some(self.replicas.get(timeline)?.build_detail()))
+                .collect(),
+        }
+    }
+
+    /// Lets refusals name the root cause among the node's current `findings`.
+    pub fn handle_findings(&mut self, findings: &[Finding]) {
+        let root_finding = (ROOT_CAUSES.iter())
+            .find_map(|&cause| findings.iter().find(|finding| finding.has_cause(cause)));
+        self.context.refusal_cause = root_finding.map(|finding| {
+            let (node, summary) = (self.context.node, &finding.summary);
+            format!("on log node {node}, {summary}").into()
+        });
+    }
+
+    /// Returns how many appends the node has refused for retention, and delayed.
+    pub fn get_refusal_counts(&self) -> RefusalCounts {
+        self.context.refusal_counts
+    }
+
+    /// Returns whether a change waits for the next group commit.
+    pub fn has_unwritten_changes(&self) -> bool {
+        !self.context.disk.open_batch.timelines.is_empty()
+    }
+}
+
+/// Totals since the node started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RefusalCounts {
+    pub retention_count: u64,
+    pub backpressure_count: u64,
+}
+
+impl RefusalCounts {
+    pub(super) fn add_refusal(&mut self, refusal: &Refusal) {
+        self.retention_count += u64::from(matches!(refusal, Refusal::RetentionExceeded { .. }));
+        self.backpressure_count += u64::from(matches!(refusal, Refusal::Backpressure));
+    }
+}

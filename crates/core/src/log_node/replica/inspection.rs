@@ -1,0 +1,33 @@
+//! What a replica tells the node's health monitor.
+
+use super::Replica;
+use crate::TimelineId;
+use crate::health::{Cause, ReplicaDetail};
+use crate::log_node::context::Context;
+use crate::protocol::Refusal;
+
+/// Larger than the appends that a nearly full node still accepts from quiet timelines.
+const TEST_APPEND_BYTES: u64 = 64 << 10;
+
+impl Replica {
+    pub(in crate::log_node) fn iter_problems(
+        &self,
+        context: &Context,
+    ) -> impl Iterator<Item = (TimelineId, Cause, String)> + use<> {
+        let timeline = self.spec.id;
+        let alarm = (self.alarm).map(|alarm| (timeline, alarm.into(), String::new()));
+        let refusal = (self.check_retention(context, TEST_APPEND_BYTES).err())
+            .filter(|refusal| matches!(refusal, Refusal::RetentionExceeded { .. }))
+            .map(|refusal| (timeline, Cause::AppendsRefused, refusal.to_string()));
+        alarm.into_iter().chain(refusal)
+    }
+
+    pub(in crate::log_node) fn build_detail(&self) -> ReplicaDetail {
+        ReplicaDetail {
+            spec: self.spec,
+            consumer_node: self.consumer_node,
+            stream_epoch: self.stream_epoch,
+            is_streaming: self.is_streaming(),
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! The event loop's part in health reports, and the metrics of what writers experience.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use tokio::sync::mpsc;
+use walbroker_client::Clock;
+use walbroker_core::Instant;
+use walbroker_core::health::{LogNodeFacts, ProcessFacts};
+use walbroker_core::log_node::{LogNode, RefusalCounts};
+use walbroker_service::{Inspection, add_metric};
+
+use crate::LogNodeSettings;
+
+pub(crate) struct HealthMetrics {
+    commit_latency: Histogram,
+    refused_appends: Counter,
+    delayed_appends: Counter,
+}
+
+impl HealthMetrics {
+    pub(crate) fn new(registry: &mut Registry) -> Self {
+        let commit_latency = Histogram::new(exponential_buckets(1e-4, 2.0, 17));
+        registry.register(
+            "commit_latency_seconds",
+            "Time from the first change of a group commit until the node acknowledges it",
+            commit_latency.clone(),
+        );
+        Self {
+            commit_latency,
+            refused_appends: add_metric(
+                registry,
+                "refused_appends",
+                "Appends refused because the log cannot be trimmed",
+            ),
+            delayed_appends: add_metric(
+                registry,
+                "delayed_appends",
+                "Appends that writers must resend because of backpressure",
+            ),
+        }
+    }
+}
+
+pub(crate) struct HealthHooks<'a> {
+    pub(crate) inspections: mpsc::Receiver<Inspection>,
+    metrics: &'a HealthMetrics,
+    configured_budget_bytes: u64,
+    exported_refusals: RefusalCounts,
+    /// When the next group commit, and the one being written, got its first change.
+    open_batch_time: Option<Instant>,
+    written_batch_time: Option<Instant>,
+}
+
+impl<'a> HealthHooks<'a> {
+    pub(crate) fn new(
+        settings: &LogNodeSettings,
+        metrics: &'a HealthMetrics,
+        inspections: mpsc::Receiver<Inspection>,
+    ) -> Self {
+        let capacity_bytes = rustix::fs::statvfs(&settings.data_directory)
+            .map_or(u64::MAX, |it| it.f_blocks.saturating_mul(it.f_frsize));
+        Self {
+            inspections,
+            metrics,
+            configured_budget_bytes: settings.get_disk_budget_bytes().min(capacity_bytes),
+            exported_refusals: RefusalCounts::default(),
+            open_batch_time: None,
+            written_batch_time: None,
+        }
+    }
+
+    /// Called in each turn, before the node's write batch is polled.
+    pub(crate) fn track_changes(&mut self, clock: &Clock, node: &LogNode) {
+        if self.open_batch_time.is_none() && node.has_unwritten_changes() {
+            self.open_batch_time = Some(clock.now());
+        }
+    }
+
+    pub(crate) fn start_write(&mut self) {
+        self.written_batch_time = self.open_batch_time.take();
+    }
+
+    pub(crate) fn finish_write(&mut self, now: Instant) {
+        if let Some(time) = self.written_batch_time.take() {
+            let latency = (now - time).as_secs_f64();
+            self.metrics.commit_latency.observe(latency);
+        }
+    }
+
+    pub(crate) fn answer_inspection(
+        &mut self,
+        now: Instant,
+        node: &mut LogNode,
+        query: Inspection,
+    ) {
+        node.handle_findings(&query.findings);
+        let (metrics, counts) = (self.metrics, node.get_refusal_counts());
+        let exported = std::mem::replace(&mut self.exported_refusals, counts);
+        (metrics.refused_appends).inc_by(counts.retention_count - exported.retention_count);
+        (metrics.delayed_appends).inc_by(counts.backpressure_count - exported.backpressure_count);
+        let facts = LogNodeFacts {
+            configured_budget_bytes: self.configured_budget_bytes,
+            ..node.inspect_health(now, &query.timelines)
+        };
+        _ = query.reply.send(ProcessFacts {
+            log_node: Some(facts),
+            ..ProcessFacts::default()
+        });
+    }
+}

@@ -1,0 +1,37 @@
+//! What a page server tells its health monitor.
+
+use std::time::Duration;
+
+use walbroker_core::Instant;
+use walbroker_core::health::{PageServerFacts, ProcessFacts};
+
+use super::Server;
+
+/// Since when every inspection has found each problem.
+#[derive(Default)]
+pub(super) struct ProblemTimes {
+    paused: Option<Instant>,
+    unclaimed: Option<Instant>,
+    isolated: Option<Instant>,
+}
+
+impl Server {
+    pub(super) fn inspect_health(&self, times: &mut ProblemTimes) -> ProcessFacts {
+        let now = self.clock.now();
+        let track_problem = |start_time: &mut Option<Instant>, is_present: bool| {
+            *start_time = is_present.then(|| start_time.unwrap_or(now));
+            start_time.map_or(Duration::ZERO, |time| now - time)
+        };
+        let has_unclaimed_shard = self.list_claimed_shards().len() < self.shards.len();
+        let facts = PageServerFacts {
+            paused_duration: track_problem(&mut times.paused, self.replay.get_paused_count() > 0),
+            unclaimed_duration: track_problem(&mut times.unclaimed, has_unclaimed_shard),
+            isolated_duration: track_problem(&mut times.isolated, self.consumer.is_isolated()),
+            pending_checkpoint_duration: self.replay.get_pending_duration(now),
+        };
+        ProcessFacts {
+            page_server: Some(facts),
+            ..ProcessFacts::default()
+        }
+    }
+}

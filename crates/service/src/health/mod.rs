@@ -1,0 +1,69 @@
+//! A node's health monitor: it diagnoses the node, probes others, and reports to the brokers.
+
+mod metrics;
+mod monitor;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tokio::sync::{oneshot, watch};
+use walbroker_core::TimelineId;
+use walbroker_core::health::{Cause, Finding, ProcessFacts};
+
+use self::metrics::ProblemCollector;
+pub use self::monitor::HealthMonitor;
+
+/// A request to the node's event loop, about once a second for each broker.
+pub struct Inspection {
+    /// The timelines whose replicas the answer must describe.
+    pub timelines: Vec<TimelineId>,
+    /// The result of the previous inspection.
+    pub findings: Vec<Finding>,
+    /// Takes the facts of the node's role. The monitor adds those that all nodes have.
+    pub reply: oneshot::Sender<ProcessFacts>,
+}
+
+/// The current findings of a process, which its metrics and log show.
+#[derive(Clone, Debug, Default)]
+pub struct ProcessHealth {
+    conditions: watch::Sender<BTreeMap<Cause, String>>,
+    findings: Arc<Mutex<Vec<Finding>>>,
+}
+
+impl ProcessHealth {
+    pub(crate) fn new(registry: &mut Registry) -> Self {
+        let health = Self::default();
+        registry.register_collector(Box::new(ProblemCollector(health.clone())));
+        health
+    }
+
+    /// Adds `cause` to the node's findings, or removes it if `detail` is `None`. The brokers hear
+    /// of it at once, so a draining node can still say why it exits.
+    pub fn set_condition(&self, cause: Cause, detail: Option<String>) {
+        self.conditions.send_if_modified(|conditions| match detail {
+            Some(detail) => conditions.insert(cause, detail).is_none(),
+            None => conditions.remove(&cause).is_some(),
+        });
+    }
+
+    /// Exports `findings`, and logs each that has appeared or ended.
+    pub fn set_findings(&self, findings: Vec<Finding>) {
+        let previous = std::mem::replace(&mut *self.findings.lock(), findings.clone());
+        let is_absent = |finding: &Finding, others: &[Finding]| {
+            !(others.iter()).any(|it| it.cause == finding.cause && it.node == finding.node)
+        };
+        for finding in findings.iter().filter(|it| is_absent(it, &previous)) {
+            tracing::warn!(cause = finding.cause, remedy = finding.remedy, "{finding}");
+        }
+        for finding in previous.iter().filter(|it| is_absent(it, &findings)) {
+            let node = finding.node.map(|node| node.0);
+            tracing::info!(cause = finding.cause, node, "the problem has ended");
+        }
+    }
+
+    fn get_findings(&self) -> Vec<Finding> {
+        self.findings.lock().clone()
+    }
+}

@@ -1,0 +1,207 @@
+//! The tasks of a health monitor, and the `NodeHealth` service, which works without a broker.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tonic::{Code, Request, Response, Status};
+use walbroker_core::catalog::NodeSpec;
+use walbroker_core::health::{
+    NodeReport, Probe, REPORT_INTERVAL, ReportReceipt, Roster, diagnose_process,
+};
+use walbroker_core::{NodeId, TimelineId};
+use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
+use walbroker_proto::v1::node_client::NodeClient;
+use walbroker_proto::v1::node_health_server::{NodeHealth, NodeHealthServer};
+use walbroker_proto::v1::{GetNodeHealthRequest, HealthDocument, IdentifyProcessRequest};
+use walbroker_proto::{Identity, Transport, format_error_chain};
+use walbroker_remote_store::CatalogClient;
+
+use super::{Inspection, ProcessHealth};
+use crate::{FleetSettings, ServiceContext};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// A node that has just started or moved must soon stop counting as unreachable.
+const PROBE_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A handle to the monitor of one log node or page server.
+#[derive(Clone)]
+pub struct HealthMonitor {
+    transport: Transport,
+    node: NodeId,
+    health: ProcessHealth,
+    catalog: CatalogClient,
+    inspections: mpsc::Sender<Inspection>,
+    probes: Arc<Mutex<Vec<Probe>>>,
+}
+
+impl HealthMonitor {
+    /// Starts the monitor, which runs until the returned tasks are dropped. The node's event loop
+    /// answers the returned inspections.
+    pub fn start(
+        context: &ServiceContext,
+        settings: &FleetSettings,
+        catalog: CatalogClient,
+    ) -> (
+        NodeHealthServer<Self>,
+        mpsc::Receiver<Inspection>,
+        JoinSet<()>,
+    ) {
+        let (inspections, receiver) = mpsc::channel(1);
+        let monitor = Self {
+            transport: context.transport.clone(),
+            node: settings.id,
+            health: context.health.clone(),
+            catalog,
+            inspections,
+            probes: Arc::default(),
+        };
+        let mut tasks = JoinSet::new();
+        for address in &settings.brokers {
+            tasks.spawn(monitor.clone().send_reports(address.clone()));
+        }
+        tasks.spawn(monitor.clone().probe_nodes());
+        (NodeHealthServer::new(monitor), receiver, tasks)
+    }
+
+    /// Returns the node's last findings, without asking the event loop.
+    fn get_last_report(&self) -> NodeReport {
+        NodeReport {
+            findings: self.health.get_findings(),
+            ..NodeReport::new(self.node, &self.catalog.get_catalog())
+        }
+    }
+
+    /// Diagnoses the node. Returns `None` if its event loop does not answer.
+    async fn build_report(&self, timelines: Vec<TimelineId>) -> Option<NodeReport> {
+        let (reply, answer) = oneshot::channel();
+        let inspection = Inspection {
+            timelines,
+            findings: self.health.get_findings(),
+            reply,
+        };
+        let exchange = async {
+            self.inspections.send(inspection).await.ok()?;
+            answer.await.ok()
+        };
+        let mut facts = timeout(REQUEST_TIMEOUT, exchange).await.ok()??;
+        let store = self.catalog.get_store();
+        facts.certificate_seconds = self.transport.get_certificate_seconds();
+        facts.store_failure = store.find_failure();
+        facts.unconfirmed_duration = store.get_confirmations().get_wait_duration();
+        facts.conditions = self
+            .health
+            .conditions
+            .borrow()
+            .clone()
+            .into_iter()
+            .collect();
+        let (findings, timeline_findings) = diagnose_process(&facts);
+        let findings = findings.into_iter().map(|it| it.with_node(self.node));
+        self.health.set_findings(findings.collect());
+        Some(NodeReport {
+            timeline_findings,
+            probes: self.probes.lock().clone(),
+            replicas: facts.log_node.map(|it| it.replicas).unwrap_or_default(),
+            ..self.get_last_report()
+        })
+    }
+
+    async fn send_reports(self, address: String) {
+        // The progress client reports a malformed address.
+        let connect = || {
+            self.transport
+                .create_lazy_channel(&address, Identity::Broker)
+        };
+        let (mut channel, mut receipt) = (None, None::<ReportReceipt>);
+        let mut conditions = self.health.conditions.subscribe();
+        loop {
+            let request = receipt.take().unwrap_or(ReportReceipt {
+                needs_roster: true,
+                watched_timelines: Vec::new(),
+            });
+            if let Some(mut report) = self.build_report(request.watched_timelines).await
+                && let Some(current) = channel.take().or_else(|| connect().ok())
+            {
+                let catalog = self.catalog.get_catalog();
+                report.roster = request.needs_roster.then(|| Roster::new(&catalog));
+                let mut client = FleetHealthClient::new(current.clone());
+                let call = client.report_health(HealthDocument::from_value(&report));
+                // A connection to a machine that has lost power would hang for minutes.
+                if let Ok(result) = timeout(REQUEST_TIMEOUT, call).await {
+                    channel = Some(current);
+                    receipt = result.and_then(|it| it.get_ref().parse_value()).ok();
+                }
+            }
+            if !receipt.as_ref().is_some_and(|it| it.needs_roster) {
+                _ = timeout(REPORT_INTERVAL, conditions.changed()).await;
+            }
+        }
+    }
+
+    async fn probe_nodes(self) {
+        loop {
+            let roster = Roster::new(&self.catalog.get_catalog());
+            let specs = roster.list_probed_nodes(self.node);
+            let probes = join_all(specs.into_iter().map(async |spec| Probe {
+                node: spec.id,
+                address: spec.address.clone(),
+                error: match timeout(REQUEST_TIMEOUT, self.probe_node(spec)).await {
+                    Ok(result) => result.err().map(|it| format_error_chain(it.as_ref())),
+                    Err(_) => Some(format!("no answer within {REQUEST_TIMEOUT:?}")),
+                },
+            }));
+            let probes = probes.await;
+            let interval = match probes.iter().any(|probe| probe.error.is_some()) {
+                true => PROBE_RETRY_INTERVAL,
+                false => PROBE_INTERVAL,
+            };
+            *self.probes.lock() = probes;
+            sleep(interval).await;
+        }
+    }
+
+    /// Uses a new connection, because old ones survive a firewall rule or an expired certificate.
+    async fn probe_node(&self, spec: &NodeSpec) -> anyhow::Result<()> {
+        let identity = Identity::from_node(spec.role, spec.id);
+        let channel = self
+            .transport
+            .connect_channel(&spec.address, identity)
+            .await?;
+        let mut client = NodeClient::new(channel);
+        match client.identify_process(IdentifyProcessRequest {}).await {
+            Ok(answer) if answer.get_ref().node == spec.id.0 => Ok(()),
+            Ok(answer) => anyhow::bail!("node {} answers there", answer.get_ref().node),
+            // Version 0.2.0 lacks the service.
+            Err(status) if status.code() == Code::Unimplemented => Ok(()),
+            Err(status) => anyhow::bail!("{}", status.message()),
+        }
+    }
+}
+
+#[tonic::async_trait]
+impl NodeHealth for HealthMonitor {
+    async fn get_node_health(
+        &self,
+        request: Request<GetNodeHealthRequest>,
+    ) -> Result<Response<HealthDocument>, Status> {
+        let identity = self.transport.get_identity(&request)?;
+        let report = if matches!(identity, Identity::Writer(_) | Identity::Consumer(..)) {
+            // It costs the event loop nothing, and names no other tenant's timeline.
+            let mut report = self.get_last_report();
+            (report.timeline_count, report.replica_count) = (None, 0);
+            (report.findings.iter_mut()).for_each(|finding| finding.detail.clear());
+            report
+        } else {
+            let timelines = request.get_ref().timeline.parse().into_iter().collect();
+            (self.build_report(timelines).await)
+                .ok_or_else(|| Status::unavailable("the node's event loop does not answer"))?
+        };
+        Ok(Response::new(HealthDocument::from_value(&report)))
+    }
+}
