@@ -36,6 +36,8 @@ pub struct BatchExtension {
     pub is_scoped: bool,
     /// The commit requests that the batch completes, so that a repeated request is recognized.
     pub request_ids: Vec<u128>,
+    /// Set by the recovery of a restored store: the version of the lost history that it has reached.
+    pub content_version: Option<CatalogVersion>,
     pub archival: Option<Archival>,
     pub changes: ExtensionChanges,
 }
@@ -88,6 +90,7 @@ impl Catalog {
                 predecessor: previous.batch_id,
                 is_scoped: matches!(self.scope, CatalogScope::Node(_)),
                 request_ids: Vec::new(),
+                content_version: self.find_recovered_version(),
                 archival: self.compute_archival(previous),
                 changes: self.extension.compute_changes(&previous.extension),
             },
@@ -123,6 +126,8 @@ impl Catalog {
             let is_complete = next.batch_id.is_some() || next.version == CatalogVersion(0);
             next.batch_id = batch.id.filter(|_| is_complete);
             next.version = batch.version;
+            next.last_recovery =
+                (batch.extension.content_version).map(|content| (batch.version, content));
             next.nodes
                 .extend(batch.nodes.iter().map(|node| (node.id, node.clone())));
             next.shards

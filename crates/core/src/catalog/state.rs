@@ -61,6 +61,8 @@ pub struct Catalog {
     pub(super) nodes: OrdMap<NodeId, NodeSpec>,
     pub(super) shards: OrdMap<ShardId, ShardSpec>,
     pub(super) tombstones: OrdSet<TimelineId>,
+    /// A version, and its [`super::BatchExtension::content_version`].
+    pub(super) last_recovery: Option<(CatalogVersion, CatalogVersion)>,
     pub(super) archive: Option<Arc<TombstoneArchive>>,
     pub(super) timelines: OrdMap<TimelineId, TimelineSpec>,
     counts: TimelineCounts,

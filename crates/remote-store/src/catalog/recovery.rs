@@ -54,12 +54,17 @@ impl RemoteStore {
         let mut is_merged = false;
         loop {
             let mut batch = if is_merged {
-                catalog.plan_batch([])?
+                let mut padding = catalog.plan_batch([])?;
+                padding.extension.content_version = Some(catalog.get_content_version());
+                padding
             } else {
                 let timelines = known.iter_timelines().map(|spec| spec.id).collect();
                 (self.load_tombstones(&catalog, timelines).await?).plan_recovery(known)
             };
-            if batch.is_empty() && catalog.get_version() > known.get_version() {
+            if batch.is_empty()
+                && catalog.get_version() > known.get_version()
+                && catalog.get_content_version() >= known.get_content_version()
+            {
                 self.write_snapshot(&catalog).await?;
                 return Ok(catalog);
             }
