@@ -1,7 +1,21 @@
-//! The catalog, for commands that need no session with a node.
+//! The catalog, for commands that need no session with a log node.
 
-use walbroker_remote_store::{CatalogClient, CatalogScope, RemoteStore, StoreSettings};
+use walbroker_client::{Client, ClientSettings};
+use walbroker_remote_store::CatalogClient;
 
-pub(crate) async fn open_catalog(store: &StoreSettings) -> anyhow::Result<CatalogClient> {
-    Ok(CatalogClient::open(RemoteStore::open_existing(store)?, CatalogScope::All, None).await?)
+/// Opens the catalog with every timeline that the caller may see.
+pub(crate) async fn open_catalog(settings: &ClientSettings) -> anyhow::Result<CatalogClient> {
+    let client = Client::connect_to_fleet(settings).await?;
+    Ok(client.get_catalog_client().clone())
+}
+
+/// Opens the catalog for changes. Through the nodes, it holds no timeline.
+pub(crate) async fn open_catalog_as_administrator(
+    settings: &ClientSettings,
+) -> anyhow::Result<CatalogClient> {
+    walbroker_proto::Transport::new(&settings.transport)?.require_administrator()?;
+    Ok(Client::connect(settings)
+        .await?
+        .get_catalog_client()
+        .clone())
 }

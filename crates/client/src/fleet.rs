@@ -68,7 +68,10 @@ impl FleetClient {
         self.catalog
             .set_node_states(nodes, NodeState::Removed)
             .await?;
-        self.catalog.delete_removed_tails().await?;
+        // Otherwise the log nodes' next full sweep deletes them.
+        if self.catalog.find_store().is_some() {
+            self.catalog.delete_removed_tails().await?;
+        }
         Ok(progress)
     }
 
@@ -77,7 +80,7 @@ impl FleetClient {
         &self,
         report_progress: impl FnMut(&FleetProgress),
     ) -> Result<FleetProgress, FleetError> {
-        self.catalog.refresh_catalog().await?;
+        self.catalog.look_up_all_timelines().await?;
         self.run_rounds(FleetGoal::Rebalance, &[], report_progress)
             .await
     }

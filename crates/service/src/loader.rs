@@ -17,6 +17,7 @@ use crate::{DEFAULT_CLUSTER_DIRECTORY, PROFILE_FILE_NAME, Profile};
 const CONFIG_ID: &str = "config";
 /// The id of the argument that marks any other command as a client.
 const STORE_ID: &str = "store";
+const NODES_ID: &str = "nodes";
 const PROFILE_ID: &str = "profile";
 
 /// The settings could not be loaded.
@@ -26,7 +27,7 @@ pub enum SettingsError {
     #[error(transparent)]
     Arguments(#[from] clap::Error),
     #[error(
-        "no cluster is selected: pass --store or --profile, or run `walbroker cluster up` in this directory"
+        "no cluster is selected: pass --nodes, --store or --profile, or run `walbroker cluster up` in this directory"
     )]
     NoCluster,
     #[error("cannot read settings from {path}")]
@@ -59,7 +60,7 @@ pub enum SettingsError {
 /// variable `WALBROKER_SOME_FLAG` or by the key `some_flag` in that file.
 ///
 /// Any other command that has `--store` gets `--profile`, which names a [`Profile`]. If neither is
-/// set, the profile of the local cluster in the default directory applies. Its `--store*` and
+/// set, the profile of the local cluster in the default directory applies. Its `--nodes`, `--store*` and
 /// `--broker` flags get environment variables too.
 pub fn load_settings<P: Parser>(
     arguments: impl IntoIterator<Item = impl Into<OsString>>,
@@ -91,12 +92,15 @@ fn add_setting_sources(command: Command) -> Command {
         add_environment_variables(command, |_| true)
     } else if has_argument(&command, STORE_ID) {
         let help = format!(
-            "TOML file with store, store_endpoint, broker and tls_directory [default without --store: {DEFAULT_CLUSTER_DIRECTORY}/{PROFILE_FILE_NAME}]"
+            "TOML file with nodes, store, store_endpoint, broker and tls_directory [default without --nodes or --store: {DEFAULT_CLUSTER_DIRECTORY}/{PROFILE_FILE_NAME}]"
         );
         let profile = Arg::new(PROFILE_ID)
             .long(PROFILE_ID)
             .env("WALBROKER_PROFILE");
-        add_environment_variables(command, |key| key.starts_with(STORE_ID) || key == "broker").arg(
+        add_environment_variables(command, |key| {
+            key.starts_with(STORE_ID) || key == NODES_ID || key == "broker"
+        })
+        .arg(
             profile
                 .value_name("FILE")
                 .value_parser(clap::value_parser!(PathBuf))
@@ -183,12 +187,13 @@ fn read_entries(
     matches: &ArgMatches,
 ) -> Result<Option<(PathBuf, Table)>, SettingsError> {
     let get_path = |id| has_argument(command, id).then(|| matches.get_one::<PathBuf>(id).cloned());
+    let is_set = |id| has_argument(command, id) && matches.contains_id(id);
     let default_profile = Path::new(DEFAULT_CLUSTER_DIRECTORY).join(PROFILE_FILE_NAME);
     let path = match (get_path(CONFIG_ID), get_path(PROFILE_ID)) {
         (Some(Some(path)), _) => return read_file(&path).map(|table| Some((path, table))),
         (_, Some(Some(path))) => path,
-        // An explicit store must never be combined with the local cluster's other settings.
-        (_, Some(None)) if !matches.contains_id(STORE_ID) => {
+        // An explicit cluster must never be combined with the local cluster's other settings.
+        (_, Some(None)) if !is_set(STORE_ID) && !is_set(NODES_ID) => {
             if !default_profile.exists() {
                 return Err(SettingsError::NoCluster);
             }
@@ -198,6 +203,10 @@ fn read_entries(
     };
     let mut table =
         Table::try_from(read_file::<Profile>(&path)?).expect("the profile was parsed from TOML");
+    // Nodes take precedence over a store, but a profile must not override a flag.
+    if is_set(STORE_ID) {
+        table.remove(NODES_ID);
+    }
     table.retain(|key, _| iter_settings(command).any(|(name, _)| name == key));
     Ok(Some((path, table)))
 }

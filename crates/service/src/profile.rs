@@ -14,6 +14,8 @@ pub const PROFILE_FILE_NAME: &str = "client.toml";
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Profile {
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub nodes: Vec<String>,
     pub store: Option<String>,
     pub store_endpoint: Option<String>,
     pub broker: Vec<String>,

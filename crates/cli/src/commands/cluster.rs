@@ -236,16 +236,17 @@ fn print_cluster(cluster: &LocalCluster, output: OutputArguments) -> anyhow::Res
         })
         .collect();
     let profile = cluster.get_profile_path().display().to_string();
+    let log_nodes = cluster.get_log_node_addresses().join(",");
     let live_page = format!(
         "http://{}/",
         cluster.get_node(NodeName::Broker(1)).metrics_address
     );
-    output.print_value(&json!({"profile": profile, "live_page": live_page, "nodes": nodes}), |_| {
+    output.print_value(&json!({"profile": profile, "log_nodes": log_nodes, "live_page": live_page, "nodes": nodes}), |_| {
         let rows = cluster.iter_nodes().map(|node| {
             let pid = format_optional(node.get_pid());
             format!("{}\t{pid}\t{}\t{}", node.name, node.address, node.metrics_address)
         });
         let table = format_table("NODE\tPID\tADDRESS\tMETRICS", rows);
-        format!("{table}\n\nLive page: {live_page}\nClient profile: {profile}\nThe cluster is ready. Ctrl-C stops it.")
+        format!("{table}\n\nLive page: {live_page}\nClient profile: {profile}\nWithout the store: --nodes {log_nodes}\nThe cluster is ready. Ctrl-C stops it.")
     })
 }

@@ -6,11 +6,12 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::Context;
 use bytesize::ByteSize;
 use serde::Serialize;
+use walbroker_client::ClientSettings;
 use walbroker_client::fleet::{FleetClient, FleetProgress, FleetStatus, MoveLimits};
 use walbroker_core::catalog::{Catalog, NodeSpec, NodeState};
 use walbroker_core::{NodeId, RackKey};
-use walbroker_proto::{Transport, TransportSettings};
-use walbroker_remote_store::{CatalogClient, StoreSettings};
+use walbroker_proto::Transport;
+use walbroker_remote_store::CatalogClient;
 
 use crate::catalog::open_catalog;
 use crate::output::{OutputArguments, format_optional, format_role, format_table};
@@ -33,15 +34,13 @@ pub(crate) enum NodeCommand {
         selection: NodeSelection,
         #[command(flatten)]
         catalog: CatalogArguments,
-        #[command(flatten)]
-        transport: TransportSettings,
     },
 }
 
 #[derive(clap::Args)]
 pub(crate) struct CatalogArguments {
     #[command(flatten)]
-    store: StoreSettings,
+    client: ClientSettings,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -78,8 +77,6 @@ pub(crate) struct MoveArguments {
     stall_timeout: humantime::Duration,
     #[command(flatten)]
     catalog: CatalogArguments,
-    #[command(flatten)]
-    transport: TransportSettings,
 }
 
 #[derive(Serialize)]
@@ -101,12 +98,8 @@ pub(crate) async fn run_node_command(command: NodeCommand) -> anyhow::Result<()>
             &arguments.open_client().await?.get_catalog(),
             arguments.output,
         ),
-        NodeCommand::Activate {
-            selection,
-            catalog,
-            transport,
-        } => {
-            Transport::new(&transport)?.require_administrator()?;
+        NodeCommand::Activate { selection, catalog } => {
+            Transport::new(&catalog.client.transport)?.require_administrator()?;
             let client = catalog.open_client().await?;
             let nodes = selection.resolve_nodes(&client.get_catalog())?;
             client.set_node_states(&nodes, NodeState::Active).await?;
@@ -142,7 +135,7 @@ pub(crate) async fn run_rebalance(arguments: MoveArguments) -> anyhow::Result<()
 
 impl CatalogArguments {
     async fn open_client(&self) -> anyhow::Result<CatalogClient> {
-        open_catalog(&self.store).await
+        open_catalog(&self.client).await
     }
 }
 
@@ -154,7 +147,7 @@ impl MoveArguments {
                 .context("--max-rate must be above 0")?,
             stall_timeout: *self.stall_timeout,
         };
-        let transport = Transport::new(&self.transport)?;
+        let transport = Transport::new(&self.catalog.client.transport)?;
         transport.require_administrator()?;
         Ok(FleetClient::new(transport, catalog, limits))
     }

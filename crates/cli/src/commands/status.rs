@@ -70,7 +70,7 @@ struct NodeStatus<'a> {
 }
 
 pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let client = Client::connect(&arguments.client).await?;
+    let client = Client::connect_to_fleet(&arguments.client).await?;
     let catalog = client.get_catalog_client().get_catalog();
     let request = GetFleetRequest {
         cluster: catalog.get_cluster_id().to_string(),

@@ -57,6 +57,8 @@ define_scenario_tests! {
     #[ignore] power_loss_loses_no_record: "power-loss",
     #[ignore] streams_leave_a_rack_that_is_cut_off_from_writers: "slow-source",
     #[ignore] old_disk_does_not_vote: "old-disk",
+    #[ignore] log_nodes_without_the_store_commit_to_new_timelines: "new-timelines-without-store",
+    #[ignore] page_server_with_a_wrong_clock_gets_new_timelines: "skewed-clock",
     #[ignore] rival_writer_fences_its_predecessor: "rival-writer",
     #[ignore] superseded_holder_stops_uploading: "contested-lease",
     #[ignore] stuck_node_loses_its_streams_and_leases: "stuck-node",

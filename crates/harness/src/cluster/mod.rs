@@ -136,6 +136,8 @@ impl LocalCluster {
     fn write_profile(&self) -> anyhow::Result<()> {
         let store = self.get_store_settings();
         let profile = Profile {
+            // With the store, commands also work while the nodes are stopped.
+            nodes: Vec::new(),
             store: store.store,
             store_endpoint: store.store_endpoint,
             broker: self.get_broker_addresses(),

@@ -4,14 +4,14 @@ use anyhow::{anyhow, ensure};
 use bytesize::ByteSize;
 use serde::Serialize;
 use serde_json::json;
+use walbroker_client::ClientSettings;
 use walbroker_core::catalog::{
     Catalog, Change, ConsumerSpec, TimelineLink, TimelineRequest, TimelineSpec,
 };
 use walbroker_core::{Lsn, NodeId, SegmentSize, TenantId, TimelineId};
-use walbroker_proto::{Transport, TransportSettings};
-use walbroker_remote_store::{MAX_CHANGES_PER_COMMIT, StoreSettings};
+use walbroker_remote_store::MAX_CHANGES_PER_COMMIT;
 
-use crate::catalog::open_catalog;
+use crate::catalog::{open_catalog, open_catalog_as_administrator};
 use crate::output::{OutputArguments, format_optional, format_table};
 
 #[derive(clap::Args)]
@@ -35,9 +35,7 @@ pub(crate) struct CreateArguments {
     #[arg(long, value_name = "ID")]
     external_consumer: Option<NodeId>,
     #[command(flatten)]
-    store: StoreSettings,
-    #[command(flatten)]
-    transport: TransportSettings,
+    client: ClientSettings,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -51,7 +49,7 @@ pub(crate) struct ListArguments {
     #[arg(long, value_name = "ID")]
     node: Option<NodeId>,
     #[command(flatten)]
-    store: StoreSettings,
+    client: ClientSettings,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -65,9 +63,7 @@ pub(crate) struct DeleteArguments {
     #[arg(long)]
     discard_predecessor: bool,
     #[command(flatten)]
-    store: StoreSettings,
-    #[command(flatten)]
-    transport: TransportSettings,
+    client: ClientSettings,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -125,7 +121,6 @@ fn parse_segment_size(text: &str) -> anyhow::Result<SegmentSize> {
 }
 
 pub(super) async fn create_timelines(arguments: CreateArguments) -> anyhow::Result<()> {
-    Transport::new(&arguments.transport)?.require_administrator()?;
     let create_request = |_| TimelineRequest {
         tenant: arguments.tenant,
         segment_size: arguments.segment_size,
@@ -134,7 +129,7 @@ pub(super) async fn create_timelines(arguments: CreateArguments) -> anyhow::Resu
         ..TimelineRequest::new(arguments.id.unwrap_or_else(generate_timeline_id))
     };
     let requests: Vec<_> = (0..arguments.count).map(create_request).collect();
-    let client = open_catalog(&arguments.store).await?;
+    let client = open_catalog_as_administrator(&arguments.client).await?;
     let specs = client.create_timelines(&requests).await?;
     let catalog = client.get_catalog();
     let entries: Vec<_> = specs
@@ -151,7 +146,7 @@ pub(super) async fn create_timelines(arguments: CreateArguments) -> anyhow::Resu
 }
 
 pub(super) async fn list_timelines(arguments: ListArguments) -> anyhow::Result<()> {
-    let catalog = open_catalog(&arguments.store).await?.get_catalog();
+    let catalog = open_catalog(&arguments.client).await?.get_catalog();
     if let Some(node) = arguments.node {
         ensure!(
             catalog.get_node(node).is_some(),
@@ -176,7 +171,6 @@ pub(super) async fn list_timelines(arguments: ListArguments) -> anyhow::Result<(
 }
 
 pub(super) async fn delete_timelines(mut arguments: DeleteArguments) -> anyhow::Result<()> {
-    Transport::new(&arguments.transport)?.require_administrator()?;
     arguments.timelines.sort_unstable();
     arguments.timelines.dedup();
     let build_change = if arguments.discard_predecessor {
@@ -186,9 +180,9 @@ pub(super) async fn delete_timelines(mut arguments: DeleteArguments) -> anyhow::
     };
     // A successor has a higher id than its predecessor, and must be deleted first.
     let timelines = arguments.timelines.iter().rev().copied();
-    open_catalog(&arguments.store)
+    open_catalog_as_administrator(&arguments.client)
         .await?
-        .commit_changes(|_| Ok(timelines.clone().map(build_change).collect()))
+        .commit_unconditionally(timelines.map(build_change).collect())
         .await?;
     arguments
         .output

@@ -1,6 +1,7 @@
 mod changes;
 mod placement;
 mod scopes;
+mod sharing;
 
 use super::*;
 use crate::NodeId;

@@ -1,0 +1,43 @@
+# The catalog through the nodes
+
+## Problem
+
+Every process loaded the whole catalog from the store and polled it once a second. Log nodes without the store did not
+learn of new timelines (commits waited 15 s), every writer needed store credentials, and commits were serial: 30
+rebooted nodes took 17 s on a store with 200 ms latency. Options marked "argued" were not built.
+
+## Propagation
+
+| Option | Verdict |
+|---|---|
+| Pass batches over the replication sessions | Argued: those exist only between nodes that share timelines, and a batch of 10 MB would delay commits. |
+| Through the broker | Argued: it may be down, and its view is soft state. |
+| A tree | Argued: one frozen node delays its subtree until a timeout. |
+| Flood a graph of three pseudo-random rings | Built. Each node gets a batch up to six times, and no timeout is on the path. At 420 nodes with one rack of six frozen, a unit test reaches all within 8 hops. |
+
+The first design had one-way subscriptions. After a rolling restart, a committer's followers would all sit on
+substitutes, and its batches would reach nobody. Links are therefore symmetric.
+
+Routing commits to the nodes that a catalog lists is dangerous: a restored copy of the bucket lists the production
+nodes, and is a prefix of their chain, so no hash tells them apart. Links and proposals name the store's location.
+
+## Commits
+
+The store's conditional create stays the only arbiter, so the committer is a preference and needs no election. It no
+longer reads before it writes, because a successful create proves that its version was the latest. That leaves one
+store round trip per commit instead of two.
+
+- **Compare the whole version** (argued): at 40 commits a second, a shard move or an exclusion would never win.
+  Conditions therefore ignore other timelines.
+- **Request ids alone** were the first design. They miss a request that was answered "refused" or "no effect": it is in
+  no batch, so a thawed node could apply its copy later, and delete a timeline that was created in between. Every
+  proposal now conflicts with later changes of what it changes.
+- Changes travel as JSON, so a new kind of change needs no wire code, and a release that lacks it refuses it by name.
+
+## Cost
+
+Each log node now holds every timeline, where it held only its own. That lets any node answer any client, and any node
+take over as committer without loading anything. Holding the whole catalog on a few nodes only would need a redirect in
+`WatchCatalog`, which already answers `UNAVAILABLE` on a node with a partial catalog. It is not built.
+
+`LogNode::handle_catalog` scanned every replica twice per version. It now walks the difference between two versions.
