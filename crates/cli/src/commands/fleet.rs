@@ -50,7 +50,7 @@ pub(crate) struct CatalogArguments {
 pub(crate) struct NodeSelection {
     /// Ids of log nodes or page servers
     #[arg(value_name = "NODE")]
-    nodes: Vec<NodeId>,
+    node_ids: Vec<NodeId>,
     /// Select the log nodes and page servers of this rack
     #[arg(long, value_name = "RACK")]
     all_in_rack: Option<String>,
@@ -156,7 +156,7 @@ impl MoveArguments {
 impl NodeSelection {
     fn resolve_nodes(self, catalog: &Catalog) -> anyhow::Result<Vec<NodeId>> {
         let Some(rack) = self.all_in_rack else {
-            return Ok(self.nodes);
+            return Ok(self.node_ids);
         };
         let nodes: Vec<_> = catalog
             .iter_nodes()

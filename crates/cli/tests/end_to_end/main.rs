@@ -3,7 +3,7 @@
 //! The clusters use the directory store. If `WALBROKER_TEST_S3_ENDPOINT` is set, they use the bucket
 //! `walbroker-test` there, with `AWS_ACCESS_KEY_ID` and `AWS_SECRET_ACCESS_KEY`.
 
-mod catalog_service;
+pub mod catalog_service;
 mod page_server;
 
 mod bad_input;

@@ -30,6 +30,7 @@ impl LogNode {
         for report in std::mem::take(&mut self.deferred_reports).values() {
             self.route_report(report);
         }
+        self.release_early_requests();
     }
 
     fn apply_consumers(&mut self, catalog: &Catalog) {

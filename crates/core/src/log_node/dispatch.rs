@@ -1,5 +1,7 @@
 //! Routing of sessions, requests, peer replies and broker reports to replicas.
 
+use std::time::Duration;
+
 use super::context::Context;
 use super::disk_queue::{BatchNumber, Output};
 use super::replica::Replica;
@@ -11,7 +13,11 @@ use crate::protocol::{
     Candidacy, Hello, Refusal, Refused, ReplyBody, Request, RequestBody, Response,
     STREAM_WINDOW_BYTES, SessionError, SessionRole,
 };
-use crate::{Instant, NodeId};
+use crate::{Instant, NodeId, TimelineId};
+
+/// Beyond either limit, a request for an unknown timeline is refused, and its sender retries.
+const MAX_EARLY_REQUEST_COUNT: usize = 4096;
+const EARLY_REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl LogNode {
     /// Accepts or refuses an incoming session.
@@ -105,6 +111,12 @@ impl LogNode {
                 self.add_credit(session, byte_count);
                 continue;
             }
+            if self.is_early_request(timeline, &body) {
+                self.context.needs_catalog = true;
+                let request = (now, session, Request { timeline, body });
+                self.context.sessions.early_requests.push(request);
+                continue;
+            }
             let (context, tag) = (&mut self.context, body.get_tag());
             let replica = self
                 .replicas
@@ -120,11 +132,40 @@ impl LogNode {
             });
             if let Err(refusal) = result {
                 context.needs_catalog |= refusal == Refusal::UnknownTimeline;
-                // Waiting for the node's metadata orders this after a deleted replica's last replies.
-                let reply = ReplyBody::Refused(Box::new(Refused { tag, refusal }));
-                context.emit_after(
-                    BatchNumber::default(),
-                    Output::Reply(session, timeline, reply),
+                refuse_request(context, session, timeline, Refused { tag, refusal });
+            }
+        }
+    }
+
+    /// A consumer can learn of a new timeline moments before its replicas do. A refusal
+    /// would cost it a retry delay, so its subscription waits for the catalog instead.
+    fn is_early_request(&self, timeline: TimelineId, body: &RequestBody) -> bool {
+        use RequestBody::{Subscribe, Unsubscribe};
+        let limit = match body {
+            Subscribe(_) => MAX_EARLY_REQUEST_COUNT,
+            // It must not overtake a subscription that waits.
+            Unsubscribe(_) => 2 * MAX_EARLY_REQUEST_COUNT,
+            _ => return false,
+        };
+        self.context.sessions.early_requests.len() < limit && !self.replicas.contains_key(&timeline)
+    }
+
+    /// Handles the early requests whose timeline has appeared, and refuses the expired ones.
+    pub(super) fn release_early_requests(&mut self) {
+        let now = self.context.now;
+        for entry in std::mem::take(&mut self.context.sessions.early_requests) {
+            let (arrival_time, session, request) = entry;
+            if self.replicas.contains_key(&request.timeline) {
+                self.handle_requests(now, session, vec![request]);
+            } else if now - arrival_time < EARLY_REQUEST_TIMEOUT {
+                (self.context.sessions.early_requests).push((arrival_time, session, request));
+            } else {
+                let (tag, refusal) = (request.body.get_tag(), Refusal::UnknownTimeline);
+                refuse_request(
+                    &mut self.context,
+                    session,
+                    request.timeline,
+                    Refused { tag, refusal },
                 );
             }
         }
@@ -226,6 +267,20 @@ impl LogNode {
             self.update_replica(timeline, Replica::resume_stream);
         }
     }
+}
+
+fn refuse_request(
+    context: &mut Context,
+    session: SessionId,
+    timeline: TimelineId,
+    refused: Refused,
+) {
+    // Waiting for the node's metadata orders this after a deleted replica's last replies.
+    let reply = ReplyBody::Refused(Box::new(refused));
+    context.emit_after(
+        BatchNumber::default(),
+        Output::Reply(session, timeline, reply),
+    );
 }
 
 fn authorize_request(

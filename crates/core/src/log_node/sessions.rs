@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::SessionId;
-use crate::protocol::{Heartbeat, Hello, Response, STREAM_WINDOW_BYTES, SessionRole};
+use crate::protocol::{Heartbeat, Hello, Request, Response, STREAM_WINDOW_BYTES, SessionRole};
 use crate::{Instant, TimelineId};
 
 /// A busy session still needs the load that heartbeats carry.
@@ -29,6 +29,8 @@ pub(super) struct Session {
 pub(super) struct Sessions {
     sessions: FxHashMap<SessionId, Session>,
     ready_sessions: VecDeque<SessionId>,
+    /// Requests for timelines that the node does not yet know, with their arrival times.
+    pub(super) early_requests: Vec<(Instant, SessionId, Request)>,
 }
 
 impl Sessions {

@@ -51,6 +51,7 @@ impl LogNode {
         self.evict_cache();
         // Outputs would accumulate behind the stalled write.
         if !self.context.is_disk_stalled() {
+            self.release_early_requests();
             self.visit_replicas();
             self.maintain_tails();
             self.context.maintain_exclusions();
