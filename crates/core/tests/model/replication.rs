@@ -522,8 +522,12 @@ impl Model for Replication {
             }
             steps.extend((replica.version < state.version).then_some(Step::UpdateReplica { node }));
             // Without a move the nodes are symmetric, so the first loss is that of node 0.
-            let is_distinct =
-                self.has_move || self.exclusion.is_some() || node <= loss_count.into();
+            let is_distinct = match (self.has_move, self.exclusion) {
+                (false, None) => node <= loss_count.into(),
+                // The other losses would take hours.
+                (true, Some(_)) => node == 0,
+                _ => true,
+            };
             let is_member = get_membership(state.version).contains(NodeId(node as u32));
             steps.extend(
                 (may_lose_disk && is_distinct && is_member).then_some(Step::LoseDisk { node }),

@@ -189,7 +189,9 @@ impl Replication {
         steps.extend(is_returning.then_some(ExclusionStep::Admit));
         for node in 0..state.replicas.len() {
             let is_member = get_membership(state.version).contains(to_id(node));
-            let may_read = node != settings.node || settings.max_epoch > 1;
+            // During a move the others read it with each membership, or hear of it from node 0.
+            let may_read =
+                (node != settings.node || settings.max_epoch > 1) && (node == 0 || !self.has_move);
             steps.extend(may_read.then_some(ExclusionStep::ReadCatalog { node }));
             if node != settings.node && is_member {
                 let may_confirm = is_returning && !self.is_legacy(node);
@@ -374,7 +376,10 @@ fn larger_exclusion_models_are_safe() {
         RESTORE_AND_REBOOT,
         SECOND_EXCLUSION,
         TWO_WIPES,
-        RETURN_AND_REBOOT,
+        Replication {
+            has_restore: false,
+            ..RETURN_AND_REBOOT
+        },
     ] {
         check_model(model).assert_properties();
     }

@@ -8,7 +8,7 @@ use super::fixture::SECOND;
 use super::{add_fault, create_cut, expect_violations, get_time_at, stall_delivery};
 use crate::checker::ViolationKind::{self, *};
 use crate::checker::evidence::{Evidence, TimelinePlacement};
-use crate::history::{AppendFailure, FailureCause, Read, ReadResult};
+use crate::history::{AppendFailure, FailureCause, Read, ReadResult, RunEvent};
 use crate::scenario::FaultKind::{self, *};
 use crate::scenario::TimelineClass;
 
@@ -328,4 +328,19 @@ fn fault_of_a_former_node_excuses_nothing() {
         move_timeline(evidence, [2, 3, 4], 1001);
         delay_commit(evidence);
     });
+}
+
+#[test]
+fn reboot_beside_a_long_absent_node_excuses_only_5_seconds() {
+    for (absence_start, commit_time, expected) in
+        [(1, 19, &[LateCommit][..]), (1, 17, &[]), (3, 19, &[])]
+    {
+        expect_violations(expected, |evidence| {
+            add_fault(evidence, Kill {}, "log-node:0", absence_start..25);
+            let id = evidence.run_events.len() as u64;
+            add_fault(evidence, PowerLoss {}, "log-node:1", 12..13);
+            (evidence.run_events).push((get_time_at(26), RunEvent::FaultRecovered { id }));
+            (evidence.timelines[0].commit_waits).push(get_time_at(12)..get_time_at(commit_time));
+        });
+    }
 }

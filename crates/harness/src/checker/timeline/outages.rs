@@ -11,7 +11,12 @@ use super::TimelineCheck;
 use crate::checker::evidence::TimelinePlacement;
 use crate::checker::windows::{Endpoint, FaultWindow, StoreAccess};
 use crate::history::Micros;
-use crate::scenario::Role;
+use crate::scenario::{FaultKind, Role};
+
+/// After this long, the peers of an absent log node no longer need its answer when they reboot.
+const EXCLUSION_DELAY: Micros = 10_000_000;
+/// From when such a peer serves until its timelines commit again.
+const REBOOT_TIMEOUT: Micros = 5_000_000;
 
 /// A timeline's nodes and the faults in effect, during a period in which neither changes.
 struct Conditions<'a> {
@@ -135,10 +140,42 @@ impl TimelineCheck<'_> {
             })
     }
 
+    /// Returns when commits must have resumed, if `reboot` is the power loss of a replica whose
+    /// peer has been absent for long enough, and nothing but further reboots has happened since.
+    pub(super) fn find_reboot_deadline(&self, reboot: &FaultWindow) -> Option<Micros> {
+        let deadline = reboot.serving_time + REBOOT_TIMEOUT;
+        let replicas = &self.evidence.get_placement(reboot.start)?.replicas;
+        let is_reboot = |fault: &FaultWindow| fault.kind == FaultKind::PowerLoss {};
+        if !is_reboot(reboot) || !reboot.has_any_node(replicas) {
+            return None;
+        }
+        let mut faults = (self.windows.faults.iter()).filter(|fault| fault.has_any_node(replicas));
+        let absence = faults.clone().find(|fault| {
+            matches!(
+                fault.kind,
+                FaultKind::Kill {} | FaultKind::Pause {} | FaultKind::PowerLoss {}
+            ) && fault.start + EXCLUSION_DELAY <= reboot.start
+                && fault.heal_time >= deadline
+        })?;
+        let is_harmless = |fault: &FaultWindow| {
+            std::ptr::eq(fault, absence)
+                || fault.recovery_time < absence.start
+                || fault.start > deadline
+                || (is_reboot(fault) && fault.start >= absence.start + EXCLUSION_DELAY)
+        };
+        faults.all(is_harmless).then_some(deadline)
+    }
+
+    fn get_outage(&self, fault: &FaultWindow) -> Range<Micros> {
+        let outage = fault.get_outage();
+        let deadline = self.find_reboot_deadline(fault);
+        outage.start..outage.end.min(deadline.unwrap_or(Micros::MAX))
+    }
+
     /// Returns the periods in which `is_working` is false, in order of time.
     fn find_outages(&self, is_working: impl Fn(&Conditions<'_>) -> bool) -> Vec<Range<Micros>> {
         let faults = &self.windows.faults;
-        let mut times: Vec<_> = (faults.iter().map(FaultWindow::get_outage))
+        let mut times: Vec<_> = (faults.iter().map(|fault| self.get_outage(fault)))
             .flat_map(|outage| [outage.start, outage.end])
             .chain(
                 self.evidence
@@ -152,7 +189,7 @@ impl TimelineCheck<'_> {
         let periods = times.array_windows().map(|&[start, end]| start..end);
         let outages = periods.filter(|period| {
             let faults: Vec<_> = (faults.iter())
-                .filter(|fault| fault.get_outage().contains(&period.start))
+                .filter(|fault| self.get_outage(fault).contains(&period.start))
                 .collect();
             !faults.is_empty()
                 && (self.evidence.get_placement(period.start))
