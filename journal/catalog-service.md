@@ -34,6 +34,28 @@ store round trip per commit instead of two.
   proposal now conflicts with later changes of what it changes.
 - Changes travel as JSON, so a new kind of change needs no wire code, and a release that lacks it refuses it by name.
 
+## From a creation to its first record
+
+`cargo bench --bench catalog` in the `dev` profile, 25 ms store latency, load average 45 to 60 from other work. Each row
+is one process run with two measurements, not alternated, so differences at 500 a second are mostly noise.
+
+| Variant | 20 a second, p50 / p99, ms | 500 a second, p50 / p99, ms |
+|---|---|---|
+| A request for an unknown timeline is refused | 54-115 / 151-158 | 147-181 / 220-265 |
+| Subscriptions and votes wait up to 100 ms for the batch | 54-58 / 76-87 | 121-155 / 184-318 |
+| Only subscriptions wait (kept) | 40-53 / 71-76 | 59-60 / 90-91 |
+
+A page server applies a batch before the log nodes have synced their caches, so it often subscribed too early and retried
+after 100 ms. With waiting votes, seed 54 of `no_sequence_of_writer_requests_disables_a_timeline_or_loses_a_commit`
+broke P1. The cause is not known. A delayed vote should be harmless, so the changed schedule may have exposed an older
+fault.
+
+The goal was 50 ms beyond the store write at p99. That is about met at 20 a second, and missed by 15 ms at 500, where a
+creation waits for the previous write. Overlapping two writes (argued) could leave a gap in the chain.
+
+Thirty rebooted nodes are ready after 3.5 to 3.9 s. The two scenarios with a lost store have a worst commit of 283 ms
+and a worst stall of 86 ms.
+
 ## Cost
 
 Each log node now holds every timeline, where it held only its own. That lets any node answer any client, and any node
