@@ -13,7 +13,7 @@ use walbroker_harness::cluster::NodeName;
 use walbroker_proto::Identity;
 use walbroker_proto::log::open_session;
 
-use crate::support::{TIMEOUT, TestCluster, expect_failure, wait_until};
+use crate::support::{TIMEOUT, TestCluster, create_timelines, expect_failure, wait_until};
 
 const TIMELINE: TimelineId = TimelineId { high: 0, low: 1 };
 const NODE: NodeId = NodeId(1);
@@ -88,6 +88,63 @@ async fn corrupt_block_is_repaired_from_a_peer_without_a_new_generation() {
     assert_eq!(fetch_metric(&cluster, NODE, "corruptions_total").await, 0.0);
     let catalog = client.get_catalog_client().refresh_catalog().await.unwrap();
     assert_eq!(catalog.get_node(NODE).unwrap().generation.0, 1);
+}
+
+#[tokio::test]
+async fn dead_node_is_replaced_once_a_node_can_take_its_replicas() {
+    let mut cluster = TestCluster::start(|settings| {
+        settings.use_tls = true;
+        settings.log_node_arguments = vec!["--replacement-timeout=1s".to_owned()];
+    })
+    .await;
+    let client = cluster.connect_client().await;
+    let specs = create_timelines(&client, 5, 1 << 20).await;
+    for spec in &specs {
+        let writer = client.open_writer(spec.id).await.unwrap();
+        writer.append(spec.id.to_string()).await.unwrap();
+    }
+    let (dead, spare) = (NodeId(3), NodeId(4));
+    wait_until(
+        "the node has announced that it can be excluded",
+        async || {
+            client
+                .get_catalog_client()
+                .get_catalog()
+                .is_excludable(dead)
+        },
+    )
+    .await;
+    let dead_node = cluster.get_node_mut(NodeName::LogNode(dead));
+    dead_node.kill_process().unwrap();
+    wait_until("the alert's metric is set", async || {
+        fetch_metric(&cluster, NODE, "replacement_blocked").await == 1.0
+    })
+    .await;
+    wait_until("status names the cause", async || {
+        let status = cluster.run_command(&["status"]).await;
+        status.contains("silent log nodes (3) have 5 replicas, which cannot be replaced")
+    })
+    .await;
+
+    cluster
+        .add_node(NodeName::LogNode(spare), "rack-3")
+        .unwrap();
+    cluster.start_node(NodeName::LogNode(spare)).await.unwrap();
+    wait_until("the dead node has no replica", async || {
+        let catalog = client.get_catalog_client().refresh_catalog().await.unwrap();
+        catalog.get_replica_count(dead) == 0
+    })
+    .await;
+    for spec in &specs {
+        wait_until("the new replica has the log", async || {
+            let reply = client
+                .get_reader()
+                .read_replica(spare, spec.id, Lsn(0), 99)
+                .await;
+            reply.is_ok_and(|reply| reply.data == spec.id.to_string())
+        })
+        .await;
+    }
 }
 
 /// To the survivor, this is a real loss of two disks that held a commit which it had only heard of.

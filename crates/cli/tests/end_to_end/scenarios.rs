@@ -80,6 +80,7 @@ define_scenario_tests! {
     #[ignore] rolling_restart_fails_no_append: "rolling-restart",
     #[ignore] added_nodes_receive_replicas_and_shards: "fleet-growth",
     #[ignore] drained_nodes_hand_over_replicas_and_shards: "fleet-drain",
+    #[ignore] dead_node_is_replaced_without_a_command: "dead-node",
     #[ignore] dead_and_live_nodes_are_removed: "fleet-shrink",
 }
 

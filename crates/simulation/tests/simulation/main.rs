@@ -5,6 +5,7 @@ mod disk_pressure;
 mod exclusion;
 mod faulty_clients;
 mod recovery;
+mod replacement;
 mod scenario;
 mod seals;
 mod seeds;
