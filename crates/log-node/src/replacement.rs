@@ -32,7 +32,7 @@ pub(crate) struct ReplacementMetrics {
 
 impl ReplacementMetrics {
     pub(crate) fn new(registry: &mut Registry) -> Self {
-        Self {
+        let metrics = Self {
             dead_replicas: add_metric(
                 registry,
                 "dead_replicas",
@@ -43,15 +43,22 @@ impl ReplacementMetrics {
                 "replacement_blocked",
                 "1 while this node cannot replace the replicas of dead nodes, by cause",
             ),
-        }
+        };
+        // A family is exported only once it has a series.
+        metrics.record_blocker(None);
+        metrics
     }
 
     fn record_status(&self, status: &ReplacementStatus, catalog: &Catalog) {
         let counts = (status.dead_nodes.iter()).map(|&node| catalog.get_replica_count(node));
         self.dead_replicas.set(counts.sum::<usize>() as i64);
+        self.record_blocker(status.blocker);
+    }
+
+    fn record_blocker(&self, current: Option<ReplacementBlocker>) {
         for (blocker, label) in BLOCKER_LABELS {
             let gauge = self.blocked.get_or_create(&[("cause", label)]);
-            gauge.set((status.blocker == Some(blocker)).into());
+            gauge.set((current == Some(blocker)).into());
         }
     }
 }
