@@ -44,3 +44,10 @@ what that member calls committed.
 
 Resetting a stored `witnessed_lsn` automatically at the upgrade was rejected: after a reboot, a false one looks exactly
 like a real loss. `timeline repair` leaves that decision to the operator.
+
+## What 60 seeds missed
+
+The faulty client passed 60 seeds, and then failed 30 of 2,400. In 29 it had won a term with a candidacy that fences
+nobody, and had appended. The open writer reopened, adopted those bytes and acknowledged them as its own. A writer now
+checks that it wrote the last adopted byte, and the test runs 600 seeds. In the remaining seed a rebooted replica raised
+the alarm for a false claim that no election had refuted yet.

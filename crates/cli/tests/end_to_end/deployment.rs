@@ -51,7 +51,9 @@ async fn example_configs_start_nodes_that_export_every_alerted_metric() {
     assert!(names.len() > 10);
     for name in names {
         assert!(
-            metrics.contains(&format!("\n{name} ")),
+            [" ", "{"]
+                .iter()
+                .any(|end| metrics.contains(&format!("\n{name}{end}"))),
             "no node exports {name}"
         );
     }

@@ -27,11 +27,11 @@ fn check_timeline_is_usable(simulation: &mut Simulation) {
 #[test]
 fn no_sequence_of_writer_requests_disables_a_timeline_or_loses_a_commit() {
     let mut commit_count = 0;
-    for seed in 0..60 {
+    for seed in 0..600 {
         println!("seed {seed}");
         let mut simulation = start_scenario(seed);
         simulation.start_node(FAULTY_WRITER);
-        write_beside_faulty_client(&mut simulation, 1 + seed as u32 * 3);
+        write_beside_faulty_client(&mut simulation, 1 + seed as u32 % 60 * 3);
         simulation.stop_node(FAULTY_WRITER, Shutdown::Crash);
         commit_count += simulation.get_count("writer.Committed");
         simulation.stop_node(WRITER, Shutdown::Crash);

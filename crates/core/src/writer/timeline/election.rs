@@ -1,9 +1,9 @@
 //! Winning a term, and choosing the log that it adopts.
 
 use super::{Phase, TimelineWriter};
-use crate::Term;
 use crate::protocol::{Candidacy, ReplicaState, TermPromise};
 use crate::writer::{Context, WriterError};
+use crate::{Lsn, Term};
 
 /// A voter can witness the commits of a later term, so one election whose best log is too short
 /// does not prove a loss. The next election meets that term.
@@ -65,6 +65,15 @@ impl TimelineWriter {
             return Ok(());
         }
         self.short_election_count = 0;
+        // A faulty client can append in a term whose candidacy fenced nobody. Continuing after its
+        // bytes would acknowledge them in place of the buffered ones.
+        if matches!(self.candidacy, Candidacy::Reopen(_)) && end_lsn > self.commit_lsn {
+            let term = best.history.get_position(Lsn(end_lsn.0 - 1)).last_log_term;
+            if !self.led_terms.contains(&term) {
+                return Err(WriterError::Fenced { term });
+            }
+        }
+        self.led_terms.push(self.term);
         let timeout = context.settings.adoption_timeout;
         let history = best.history.start_term(self.term, end_lsn);
         self.phase = Phase::Leading {

@@ -66,6 +66,8 @@ pub(super) struct TimelineWriter {
     pub(super) is_sealer: bool,
     membership: Membership,
     term: Term,
+    /// The terms in which it may have written the bytes above `commit_lsn`.
+    led_terms: Vec<Term>,
     phase: Phase,
     replicas: [Replica; Membership::MAX_NODE_COUNT],
     /// The chunks that end above `commit_lsn`, each with its LSN.
@@ -88,6 +90,7 @@ impl TimelineWriter {
             is_sealer: false,
             membership: spec.membership,
             term: Term(0),
+            led_terms: Vec::new(),
             phase: Phase::Abandoned,
             replicas: Default::default(),
             buffer: VecDeque::new(),
@@ -380,6 +383,9 @@ impl TimelineWriter {
     fn release_buffer(&mut self, context: &mut Context, commit_lsn: Lsn) {
         context.buffered_bytes -= commit_lsn - self.commit_lsn;
         self.commit_lsn = commit_lsn;
+        if self.led_terms.len() > 1 {
+            self.led_terms = vec![self.term];
+        }
         self.throttle = Throttle::Inactive;
         while self
             .buffer
