@@ -198,6 +198,11 @@ pub struct StreamEpoch {
     pub counter: u64,
 }
 
+impl StreamEpoch {
+    /// On a shard's timeline, the claim of a follower: it neither fences nor is fenced.
+    pub const FOLLOWER_CLAIM: u64 = 0;
+}
+
 /// The byte count is outside the range of [`SegmentSize`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("invalid segment_size {0}: expected a power of two from 1 KiB to 64 MiB")]

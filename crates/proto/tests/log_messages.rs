@@ -153,7 +153,12 @@ impl Samples {
                 commit_lsn,
                 data,
             }),
-            RequestBody::Subscribe(Subscribe { epoch, lsn, term }),
+            RequestBody::Subscribe(Subscribe {
+                epoch,
+                lsn,
+                term,
+                max_copy_rate: Some(lsn.0 as u32).filter(|rate| rate % 2 == 0),
+            }),
             RequestBody::Unsubscribe(epoch),
             RequestBody::Credit(request_id),
             RequestBody::Recover(term),

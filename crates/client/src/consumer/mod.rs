@@ -114,12 +114,26 @@ impl LogConsumer {
     /// durable.
     pub fn add_timeline(&mut self, spec: &TimelineSpec, claim: u64, lsn: Lsn, term: Term) {
         self.consumer.add_timeline(spec, claim, lsn, term);
+        self.register_timeline(spec);
+    }
+
+    /// Continues the timeline's stream under another claim: see [`Consumer::change_claim`].
+    pub fn change_claim(&mut self, spec: &TimelineSpec, claim: u64) {
+        self.consumer.change_claim(spec, claim);
+        self.register_timeline(spec);
+    }
+
+    fn register_timeline(&mut self, spec: &TimelineSpec) {
         if let Some(current) = self.applied_catalog.get_timeline(spec.id) {
             self.consumer
                 .update_membership(spec.id, &current.membership);
         }
-        self.progress.register_timeline(spec.id, Some(spec.tenant));
-        self.progress.replay_reports(spec.id);
+        if self.consumer.is_follower(spec.id) {
+            self.progress.unregister_timeline(spec.id);
+        } else {
+            self.progress.register_timeline(spec.id, Some(spec.tenant));
+            self.progress.replay_reports(spec.id);
+        }
     }
 
     /// Ends the timeline's stream. No later batch has a chunk of it.

@@ -261,6 +261,7 @@ impl Stream {
             epoch: context.allocate_epoch(self.claim),
             lsn: self.lsn,
             term: self.term,
+            max_copy_rate: None,
         };
         self.candidate = Some(context.grant_lease(self.timeline, node, request));
         if self.source.is_none() {

@@ -83,12 +83,32 @@ impl Consumer {
 
     /// Streams the timeline from `lsn`, replacing any earlier stream of it. `claim` fences the
     /// consumers with lower claims. `term` is that of the last applied chunk, or zero.
+    ///
+    /// On a shard's timeline, [`crate::StreamEpoch::FOLLOWER_CLAIM`] makes this consumer a follower:
+    /// it is never fenced, fences nobody and publishes no progress.
     pub fn add_timeline(&mut self, spec: &TimelineSpec, claim: u64, lsn: Lsn, term: Term) {
         self.remove_timeline(spec.id);
         self.context.connect_nodes(spec.membership.iter_nodes());
         let mut stream = Stream::new(self.context.now, spec, claim, lsn, term);
         stream.review_source(&mut self.context);
         self.streams.insert(spec.id, stream);
+    }
+
+    /// Continues the timeline's stream under another claim, as when a follower becomes the owner.
+    /// Chunks of the previous claim may still follow.
+    pub fn change_claim(&mut self, spec: &TimelineSpec, claim: u64) {
+        if let Some(stream) = self.streams.get_mut(&spec.id) {
+            stream.revoke_leases(&mut self.context);
+            let counted_node = stream.counted_node;
+            *stream = Stream::new(self.context.now, spec, claim, stream.lsn, stream.term);
+            stream.counted_node = counted_node;
+            stream.review_source(&mut self.context);
+        }
+    }
+
+    /// Returns whether the timeline is streamed as a follower.
+    pub fn is_follower(&self, timeline: TimelineId) -> bool {
+        self.streams.get(&timeline).is_some_and(|it| it.is_follower)
     }
 
     /// Ends the timeline's stream and discards its queued chunks.
@@ -233,7 +253,9 @@ impl Consumer {
     pub fn take_progress(&mut self) -> impl Iterator<Item = (TimelineId, Progress)> {
         std::mem::take(&mut self.publishable_timelines)
             .into_iter()
-            .filter_map(|timeline| Some((timeline, self.streams.get(&timeline)?.get_progress())))
+            .filter_map(|timeline| self.streams.get(&timeline))
+            .filter(|stream| !stream.is_follower)
+            .map(|stream| (stream.timeline, stream.get_progress()))
     }
 
     /// Returns the log node that streams the timeline.
@@ -341,7 +363,8 @@ impl Consumer {
             };
             stream.poll_baseline_lsn = stream.get_highest_commit_lsn();
             for node in stream.replicas.map(|replica| replica.node) {
-                if stream.source.is_some_and(|source| source.node != node)
+                if !stream.is_follower
+                    && stream.source.is_some_and(|source| source.node != node)
                     && !self.reporting_nodes.contains(&node)
                     && context.detector.is_responsive(node)
                 {

@@ -3,7 +3,7 @@
 use super::context::{Context, Lease};
 use super::lag::LagProbe;
 use super::{ChangeReason, Chunk, ConsumerEvent};
-use crate::catalog::TimelineSpec;
+use crate::catalog::{ConsumerSpec, TimelineSpec};
 use crate::progress::Progress;
 use crate::protocol::{Refusal, StreamData};
 use crate::{Instant, Lsn, Membership, MembershipVersion, NodeId, StreamEpoch, Term, TimelineId};
@@ -32,6 +32,7 @@ pub(super) enum StreamState {
 pub(super) struct Stream {
     pub(super) timeline: TimelineId,
     pub(super) claim: u64,
+    pub(super) is_follower: bool,
     pub(super) start_time: Instant,
     pub(super) membership_version: MembershipVersion,
     pub(super) replicas: [Replica; 3],
@@ -63,6 +64,8 @@ impl Stream {
         Self {
             timeline: spec.id,
             claim,
+            is_follower: claim == StreamEpoch::FOLLOWER_CLAIM
+                && matches!(spec.consumer, ConsumerSpec::Shard(_)),
             start_time: now,
             membership_version: spec.membership.version,
             replicas: spec.membership.members.map(|node| Replica {
@@ -207,7 +210,7 @@ impl Stream {
         self.end_lease(context, epoch, ChangeReason::Refused);
         self.mark_attempted(node);
         match refusal {
-            Refusal::StaleEpoch(epoch) if epoch.claim > self.claim => {
+            Refusal::StaleEpoch(epoch) if epoch.claim > self.claim && !self.is_follower => {
                 self.state = StreamState::Fenced;
                 self.revoke_leases(context);
                 context.events.push(ConsumerEvent::Fenced {

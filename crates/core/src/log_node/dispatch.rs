@@ -6,6 +6,7 @@ use super::context::Context;
 use super::disk_queue::{BatchNumber, Output};
 use super::replica::Replica;
 use super::{LogNode, SessionId};
+use crate::catalog::ConsumerSpec;
 use crate::links::LinkEvent;
 use crate::page::HANDOVER_TIMEOUT;
 use crate::progress::{NodeRole, Report};
@@ -127,7 +128,18 @@ impl LogNode {
                     let move_time = self.former_owners.get(&(replica.spec.consumer, node));
                     move_time.is_some_and(|&move_time| now - move_time < HANDOVER_TIMEOUT)
                 };
-                authorize_request(replica, context, role, &body, is_former_owner)?;
+                let is_page_server = |node| {
+                    let spec = self
+                        .applied_catalog
+                        .as_ref()
+                        .and_then(|it| it.get_node(node));
+                    spec.is_some_and(|spec| spec.role == NodeRole::PageServer)
+                };
+                let is_permitted_consumer = |node| {
+                    is_former_owner(node)
+                        || (is_follower_request(replica, &body) && is_page_server(node))
+                };
+                authorize_request(replica, context, role, &body, is_permitted_consumer)?;
                 dispatch_request(replica, context, session, role, body)
             });
             if let Err(refusal) = result {
@@ -255,8 +267,8 @@ impl LogNode {
         true
     }
 
-    fn add_credit(&mut self, session: SessionId, byte_count: u64) {
-        let Some(session) = self.context.sessions.get_session_mut(session) else {
+    fn add_credit(&mut self, id: SessionId, byte_count: u64) {
+        let Some(session) = self.context.sessions.get_session_mut(id) else {
             return;
         };
         session.credit_bytes = session
@@ -264,7 +276,9 @@ impl LogNode {
             .saturating_add(byte_count)
             .min(STREAM_WINDOW_BYTES);
         for timeline in std::mem::take(&mut session.waiting_streams) {
-            self.update_replica(timeline, Replica::resume_stream);
+            self.update_replica(timeline, |replica, context| {
+                replica.resume_stream(context, id)
+            });
         }
     }
 }
@@ -288,7 +302,7 @@ fn authorize_request(
     context: &mut Context,
     role: SessionRole,
     body: &RequestBody,
-    is_former_owner: impl Fn(NodeId) -> bool,
+    is_permitted_consumer: impl Fn(NodeId) -> bool,
 ) -> Result<(), Refusal> {
     let unassigned_node = match (role, body) {
         (
@@ -315,7 +329,7 @@ fn authorize_request(
         // A shard's previous owner ends its stream. The request affects only its own session.
         (SessionRole::Consumer { .. }, RequestBody::Unsubscribe(_)) => None,
         (SessionRole::Consumer { node, .. }, _)
-            if replica.consumer_node != Some(node) && !is_former_owner(node) =>
+            if replica.consumer_node != Some(node) && !is_permitted_consumer(node) =>
         {
             Some(node)
         }
@@ -328,6 +342,16 @@ fn authorize_request(
         )));
     }
     Ok(())
+}
+
+/// Any page server may follow a shard. It could assign itself that shard anyway, and a check of the
+/// named follower would race with every shard move.
+fn is_follower_request(replica: &Replica, body: &RequestBody) -> bool {
+    match body {
+        RequestBody::Subscribe(subscribe) => replica.is_follower_epoch(subscribe.epoch),
+        RequestBody::Recover(_) => matches!(replica.spec.consumer, ConsumerSpec::Shard(_)),
+        _ => false,
+    }
 }
 
 fn is_seal_request(body: &RequestBody) -> bool {

@@ -18,6 +18,7 @@ mod replica;
 mod sessions;
 mod settings;
 mod stored_history;
+mod streams;
 mod sweep;
 mod tail_table;
 mod transfers;

@@ -174,11 +174,7 @@ impl LogNode {
         if slice + 1 == TICKS_PER_SWEEP as usize {
             debug_assert_eq!(
                 self.context.stream_count as usize,
-                (self
-                    .replicas
-                    .values()
-                    .filter(|replica| replica.is_streaming()))
-                .count()
+                (self.replicas.values().map(Replica::get_stream_count)).sum::<usize>()
             );
             self.sweep.statistics = std::mem::take(&mut self.sweep.partial_statistics);
             self.context.uncommitted_bytes = self.sweep.statistics.uncommitted_bytes;

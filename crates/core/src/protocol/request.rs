@@ -126,6 +126,10 @@ pub struct Subscribe {
     pub lsn: Lsn,
     /// The highest elected term that the consumer has seen.
     pub term: Term,
+    /// Makes the replica a standby, which sends bytes only from memory and while the timeline commits
+    /// at most this many per second. Otherwise it skips them and sends a notice: an empty message
+    /// at its `commit_lsn`. Version 0.2.0 ignores it.
+    pub max_copy_rate: Option<u32>,
 }
 
 /// Reads committed bytes without a lease. Answered by [`super::ReplyBody::Read`].

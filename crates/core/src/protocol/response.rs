@@ -146,14 +146,15 @@ pub struct Flushed {
     pub flush_lsn: Lsn,
 }
 
-/// Committed bytes at `lsn`, contiguous with the previous message of the same `epoch`.
+/// Committed bytes at `lsn`, contiguous with the previous message of the same `epoch`, except
+/// for a standby's notice: see [`super::Subscribe::max_copy_rate`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct StreamData {
     pub epoch: StreamEpoch,
     /// The elected term whose log the source follows.
     pub term: Term,
     pub lsn: Lsn,
-    /// The end of the source's committed and flushed prefix.
+    /// The end of the source's committed prefix.
     pub commit_lsn: Lsn,
     pub data: Bytes,
 }

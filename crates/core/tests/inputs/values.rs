@@ -116,7 +116,7 @@ generate_structs! {
     Vote { membership_version, term, writer, candidacy }
     Elected { membership_version, writer, candidacy, history }
     Append { membership_version, term, lsn, commit_lsn, data }
-    Subscribe { epoch, lsn, term }
+    Subscribe { epoch, lsn, term, max_copy_rate }
     Read { request_id, lsn, max_bytes }
     Fetch { history, commit_lsn, end_lsn, max_bytes }
     LeaseRequest { request_id, membership_version, epoch, is_probe, incarnation }

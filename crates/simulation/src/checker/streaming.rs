@@ -86,21 +86,18 @@ impl StreamEpochs {
                     timeline,
                     body: ReplyBody::Data(message),
                 } => {
+                    if !message.data.is_empty() {
+                        world.check_committed("a stream", *timeline, message.lsn, &message.data);
+                    }
+                    if message.epoch.claim == StreamEpoch::FOLLOWER_CLAIM {
+                        continue;
+                    }
                     // The epochs of a faulty consumer expire.
                     assert!(
                         self.0.get(timeline) <= Some(&message.epoch)
                             || world.history.misused_timelines.contains(timeline),
                         "P3: node {node} streams {timeline} under the stale {:?}",
                         message.epoch
-                    );
-                    let end_lsn = message.lsn + message.data.len() as u64;
-                    let is_flushed = world.disks[&node]
-                        .logs
-                        .get(timeline)
-                        .is_none_or(|log| log.get_end_lsn() >= end_lsn);
-                    assert!(
-                        is_flushed,
-                        "P3: node {node} streams {timeline} at {end_lsn}, beyond its disk"
                     );
                     epochs.push((*timeline, message.epoch));
                 }

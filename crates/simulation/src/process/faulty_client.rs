@@ -182,7 +182,12 @@ fn draw_consumer_request(random: &mut Random, state: &ReplicaState) -> RequestBo
             max_bytes: byte_count as u32,
         }),
         4 => RequestBody::ResetWitness(lsn),
-        _ => RequestBody::Subscribe(Subscribe { epoch, lsn, term }),
+        _ => RequestBody::Subscribe(Subscribe {
+            epoch,
+            lsn,
+            term,
+            max_copy_rate: Some(lsn.0 as u32).filter(|rate| rate % 2 == 0),
+        }),
     }
 }
 

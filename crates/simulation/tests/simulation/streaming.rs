@@ -58,6 +58,10 @@ fn failed_source_is_replaced_while_the_subscription_is_silent() {
         simulation.add_fault(build_fault(source));
         simulation.commit_bytes(100);
         simulation.wait_for_delivery();
+        // A replica with a stalled disk delivers from memory until it notices the stall.
+        simulation.wait_until(10, |simulation| {
+            simulation.get_source(TIMELINE) != Some(source)
+        });
         assert_ne!(simulation.get_source(TIMELINE), Some(source));
         simulation.commit_bytes(SEGMENT_BYTES);
         simulation.check_recovery();

@@ -26,8 +26,8 @@ impl Replica {
         ReplicaDetail {
             spec: self.spec,
             consumer_node: self.consumer_node,
-            stream_epoch: self.stream_epoch,
-            is_streaming: self.is_streaming(),
+            stream_epoch: self.streams.get_epoch(),
+            is_streaming: self.streams.is_leased(),
         }
     }
 }

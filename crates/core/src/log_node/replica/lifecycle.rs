@@ -5,18 +5,18 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::streaming::EpochHolder;
 use super::{Replica, Witness};
 use crate::catalog::TimelineSpec;
 use crate::log_node::Action;
 use crate::log_node::context::Context;
 use crate::log_node::disk_queue::Output;
 use crate::log_node::metadata::{ReplicaMetadata, encode_metadata};
+use crate::log_node::streams::Streams;
 use crate::progress::LeasePromise;
 use crate::protocol::{Alarm, Refusal};
 use crate::rules::{Acceptor, LeaseGrantor, Reconciliation, Takeover, UnverifiedCause};
 use crate::storage::{TailId, WriteOperation};
-use crate::{LeaseEpoch, Lsn, Membership, StreamEpoch, TermHistory};
+use crate::{LeaseEpoch, Lsn, Membership, TermHistory};
 
 impl Replica {
     /// Creates the replica of a timeline that the disk does not hold.
@@ -100,12 +100,7 @@ impl Replica {
             peer_promised_term: Default::default(),
             gap: None,
             catch_up: None,
-            stream_epoch: StreamEpoch {
-                claim: metadata.stream_claim,
-                counter: 0,
-            },
-            epoch_holder: EpochHolder::Absent { since: context.now },
-            stream: None,
+            streams: Streams::new(context.now, metadata.stream_claim),
             grantor: LeaseGrantor::new(
                 metadata.lease,
                 context.now,
@@ -134,7 +129,7 @@ impl Replica {
             uploaded_lsn: self.uploaded_lsn,
             page_durable_lsn: self.page_durable_lsn,
             witnessed_lsn: self.witnessed.lsn,
-            stream_claim: self.stream_epoch.claim,
+            stream_claim: self.streams.get_epoch().claim,
             extents: self.extents.clone(),
             takeover: self.get_completed_takeover(),
         })
@@ -200,7 +195,7 @@ impl Replica {
         if self.is_stored {
             self.queue_write(context, WriteOperation::Delete { timeline });
         }
-        self.end_stream(context, Refusal::UnknownTimeline);
+        (self.streams).end_streams(context, timeline, &Refusal::UnknownTimeline);
         self.detach_writer(context);
         self.take_election(context);
         context.replica_count -= 1;
@@ -236,7 +231,7 @@ impl Replica {
             self.spec.membership,
         )));
         self.save_metadata(context);
-        self.end_stream(context, Refusal::Unverified);
+        (self.streams).end_streams(context, self.spec.id, &Refusal::Unverified);
         self.request_catch_up(context);
         if let Some(catch_up) = &mut self.catch_up {
             catch_up.peer_grant_expiry = None;

@@ -23,19 +23,19 @@ use self::catch_up::CatchUp;
 use self::confirmation::PendingElection;
 pub(super) use self::reads::refuse_read;
 use self::replication::Gap;
-use self::streaming::{EpochHolder, Stream};
 use self::upload::Backlog;
 use super::chunks::ChunkQueue;
 use super::context::{CacheEntry, Context};
 use super::disk_queue::{BatchNumber, Output};
 use super::metadata::TailExtent;
+use super::streams::Streams;
 use super::{Action, Event, SessionId};
 use crate::catalog::TimelineSpec;
 use crate::progress::Progress;
 use crate::protocol::{Alarm, Refusal};
 use crate::rules::{Acceptor, LeaseGrantor, Reconciliation, Takeover};
 use crate::storage::WriteOperation;
-use crate::{Instant, LeaseEpoch, Lsn, NodeId, StreamEpoch, Term};
+use crate::{Instant, LeaseEpoch, Lsn, NodeId, Term};
 
 /// The memory that a cached append uses besides its data: queue entries and wire framing.
 const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 160;
@@ -90,9 +90,7 @@ pub(super) struct Replica {
     gap: Option<Box<Gap>>,
     catch_up: Option<Box<CatchUp>>,
 
-    stream_epoch: StreamEpoch,
-    epoch_holder: EpochHolder,
-    stream: Option<Stream>,
+    streams: Streams,
 
     grantor: LeaseGrantor,
     /// The last epoch that a quorum granted to this process, and when that grant expires.
@@ -134,7 +132,7 @@ impl Replica {
             ^ self.flush_lsn.0
             ^ self.witnessed.lsn.0
             ^ self.grantor.promise.epoch.0
-            ^ u64::from(self.stream.is_some())
+            ^ self.streams.get_count() as u64
             ^ u64::from(self.published.is_some())
             ^ u64::from(self.backlog.is_some())
             ^ u64::from(self.is_stored)
@@ -168,7 +166,7 @@ impl Replica {
     }
 
     fn serve_committed(&mut self, context: &mut Context) {
-        self.advance_stream(context);
+        self.advance_streams(context);
         self.maintain_upload(context);
     }
 

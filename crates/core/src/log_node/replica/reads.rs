@@ -113,7 +113,7 @@ impl Replica {
                     "the driver returned a partial read"
                 );
                 self.deliver_read(context, &read, data);
-                self.advance_stream(context);
+                self.advance_streams(context);
             }
             // The bytes were trimmed or offloaded during the read, and are now elsewhere.
             Err(_) if self.plan_read(read.range.clone()) != *plan => {

@@ -1,85 +1,51 @@
-//! The stream of committed bytes to the timeline's consumer.
-
-use std::time::Duration;
+//! Which bytes of the log the replica's streams may send.
 
 use bytes::Bytes;
 
 use super::Replica;
+use crate::catalog::ConsumerSpec;
 use crate::log_node::SessionId;
 use crate::log_node::context::Context;
+use crate::log_node::streams::{StreamHeader, StreamRange};
 use crate::log_node::transfers::ReadPurpose;
-use crate::protocol::{Refusal, ReplyBody, RequestTag, STREAM_WINDOW_BYTES, StreamData, Subscribe};
-use crate::{Instant, Lsn, StreamEpoch};
-
-/// Larger messages leave half of a session's window to smaller ones, so that timelines that are
-/// catching up cannot delay the live ones on the same session.
-const MAX_LIVE_MESSAGE_BYTES: u64 = 64 << 10;
-
-/// An epoch excludes lower ones for this long after its session has ended. Without a limit, one
-/// subscription with a false claim would exclude the timeline's consumer permanently.
-const EPOCH_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// Who subscribed with the replica's `stream_epoch`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum EpochHolder {
-    Session(SessionId),
-    Absent { since: Instant },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Flow {
-    Idle,
-    Reading,
-    /// Listed in the session's `waiting_streams`.
-    AwaitingCredit,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Stream {
-    session: SessionId,
-    next_lsn: Lsn,
-    flow: Flow,
-}
+use crate::protocol::{Refusal, Subscribe};
+use crate::{Lsn, StreamEpoch};
 
 impl Replica {
+    /// Returns whether a subscription with `epoch` is a follower's.
+    pub(in crate::log_node) fn is_follower_epoch(&self, epoch: StreamEpoch) -> bool {
+        epoch.claim == StreamEpoch::FOLLOWER_CLAIM
+            && matches!(self.spec.consumer, ConsumerSpec::Shard(_))
+    }
+
     pub(in crate::log_node) fn handle_subscribe(
         &mut self,
         context: &mut Context,
         session: SessionId,
         subscribe: Subscribe,
     ) -> Result<(), Refusal> {
-        let Subscribe { epoch, lsn, term } = subscribe;
-        self.check_readable(lsn)?;
-        let is_expired = matches!(self.epoch_holder, EpochHolder::Absent { since } if context.now - since >= EPOCH_TIMEOUT);
-        if epoch < self.stream_epoch && !is_expired {
-            return Err(Refusal::StaleEpoch(self.stream_epoch));
+        self.check_readable(subscribe.lsn)?;
+        let is_follower = self.is_follower_epoch(subscribe.epoch);
+        if !is_follower {
+            self.streams.check_epoch(context.now, subscribe.epoch)?;
         }
         if context.is_draining {
             return Err(Refusal::Unavailable("it is shutting down".to_owned()));
         }
-        let own_term = self.acceptor.history.get_term();
-        if own_term < term || self.flush_lsn < lsn {
+        let header = self.get_stream_header();
+        if header.term < subscribe.term || self.acceptor.end_lsn < subscribe.lsn {
             self.request_catch_up(context);
             return Err(Refusal::Behind {
-                term: own_term,
-                commit_lsn: self.get_readable_lsn(),
+                term: header.term,
+                commit_lsn: header.commit_lsn,
             });
         }
-        if self.stream.is_some_and(|stream| stream.session != session) {
-            self.end_stream(context, Refusal::StaleEpoch(epoch));
-        }
-        if std::mem::replace(&mut self.stream_epoch, epoch).claim != epoch.claim {
+        let claim = self.streams.get_epoch().claim;
+        (self.streams).open_stream(context, header, session, subscribe, is_follower);
+        if self.streams.get_epoch().claim != claim {
             self.save_positions(context);
         }
-        self.epoch_holder = EpochHolder::Session(session);
-        context.stream_count += u32::from(self.stream.is_none());
-        self.stream = Some(Stream {
-            session,
-            next_lsn: lsn,
-            flow: Flow::Reading,
-        });
-        self.send_stream_data(context, session, epoch, lsn, Bytes::new());
-        self.advance_stream(context);
+        self.advance_streams(context);
         Ok(())
     }
 
@@ -89,9 +55,7 @@ impl Replica {
         session: SessionId,
         epoch: StreamEpoch,
     ) {
-        if epoch == self.stream_epoch {
-            self.close_stream(context, session);
-        }
+        self.streams.close_stream(context, session, epoch);
     }
 
     pub(in crate::log_node) fn handle_consumer_exit(
@@ -99,77 +63,30 @@ impl Replica {
         context: &mut Context,
         session: SessionId,
     ) {
-        self.close_stream(context, session);
-        if self.epoch_holder == EpochHolder::Session(session) {
-            self.epoch_holder = EpochHolder::Absent { since: context.now };
-        }
+        self.streams.close_session(context, session);
     }
 
-    fn close_stream(&mut self, context: &mut Context, session: SessionId) {
-        let closed = self.stream.take_if(|stream| stream.session == session);
-        context.stream_count -= u32::from(closed.is_some());
+    pub(in crate::log_node) fn get_stream_count(&self) -> usize {
+        self.streams.get_count()
     }
 
-    pub(in crate::log_node) fn is_streaming(&self) -> bool {
-        self.stream.is_some()
-    }
-
-    /// Continues a stream that was removed from its session's `waiting_streams`.
-    pub(in crate::log_node) fn resume_stream(&mut self, context: &mut Context) {
-        if let Some(stream) = self
-            .stream
-            .as_mut()
-            .filter(|stream| stream.flow == Flow::AwaitingCredit)
-        {
-            stream.flow = Flow::Idle;
-            self.advance_stream(context);
-        }
-    }
-
-    pub(super) fn end_stream(&mut self, context: &mut Context, refusal: Refusal) {
-        if let Some(stream) = self.stream.take() {
-            context.stream_count -= 1;
-            context.send_refusal(
-                stream.session,
-                self.spec.id,
-                RequestTag::Stream(self.stream_epoch),
-                refusal,
-            );
-        }
+    /// Continues a stream that was removed from the `waiting_streams` of `session`.
+    pub(in crate::log_node) fn resume_stream(&mut self, context: &mut Context, session: SessionId) {
+        self.streams.resume_stream(session);
+        self.advance_streams(context);
     }
 
     /// Sends committed bytes until they or the credit run out, or a read must wait for storage.
-    pub(super) fn advance_stream(&mut self, context: &mut Context) {
-        while let Some(mut stream) = self.stream
-            && stream.flow != Flow::Reading
-            && stream.next_lsn < self.get_readable_lsn()
-            && let Some(session) = context.sessions.get_session_mut(stream.session)
-        {
-            let range = self.limit_range(stream.next_lsn..self.get_readable_lsn(), u64::MAX);
-            let byte_count = range.end - range.start;
-            let reserved_bytes = if byte_count > MAX_LIVE_MESSAGE_BYTES {
-                STREAM_WINDOW_BYTES / 2
-            } else {
-                0
-            };
-            if session.credit_bytes < byte_count + reserved_bytes {
-                if std::mem::replace(&mut stream.flow, Flow::AwaitingCredit) == Flow::Idle {
-                    session.waiting_streams.push(self.spec.id);
-                }
-                self.stream = Some(stream);
-                return;
+    pub(super) fn advance_streams(&mut self, context: &mut Context) {
+        for index in 0..self.streams.get_count() {
+            while let Some(lsn) = self.streams.get_next_lsn(index)
+                && lsn < self.acceptor.commit_lsn
+                && let (header, next) = (self.get_stream_header(), self.find_stream_range(lsn))
+                && let Some((session, epoch)) =
+                    self.streams.reserve_range(context, header, index, &next)
+            {
+                self.start_read(context, session, next.range, ReadPurpose::Stream(epoch));
             }
-            session.credit_bytes -= byte_count;
-            self.stream = Some(Stream {
-                flow: Flow::Reading,
-                ..stream
-            });
-            self.start_read(
-                context,
-                stream.session,
-                range,
-                ReadPurpose::Stream(self.stream_epoch),
-            );
         }
     }
 
@@ -182,30 +99,29 @@ impl Replica {
         lsn: Lsn,
         data: Bytes,
     ) -> u64 {
-        let (term, commit_lsn) = (self.acceptor.history.get_term(), self.get_readable_lsn());
-        let is_expected = |stream: &&mut Stream| {
-            (stream.session, stream.next_lsn) == (session, lsn) && epoch == self.stream_epoch
+        let header = self.get_stream_header();
+        (self.streams).send_data(context, header, (session, epoch), lsn, data)
+    }
+
+    /// Cached bytes need not wait for this replica's disk: they are committed, so a quorum has them.
+    fn find_stream_range(&self, lsn: Lsn) -> StreamRange {
+        let is_cached = (self.cache.get_range()).is_some_and(|range| range.contains(&lsn));
+        let end_lsn = if is_cached {
+            self.acceptor.commit_lsn
+        } else {
+            self.get_readable_lsn()
         };
-        let Some(stream) = self.stream.as_mut().filter(is_expected) else {
-            return 0;
-        };
-        let byte_count = data.len() as u64;
-        *stream = Stream {
-            session,
-            next_lsn: lsn + byte_count,
-            flow: Flow::Idle,
-        };
-        context.send_reply(
-            session,
-            self.spec.id,
-            ReplyBody::Data(StreamData {
-                epoch,
-                term,
-                lsn,
-                commit_lsn,
-                data,
-            }),
-        );
-        byte_count
+        StreamRange {
+            range: self.limit_range(lsn..end_lsn, u64::MAX),
+            is_cached,
+        }
+    }
+
+    fn get_stream_header(&self) -> StreamHeader {
+        StreamHeader {
+            timeline: self.spec.id,
+            term: self.acceptor.history.get_term(),
+            commit_lsn: self.acceptor.commit_lsn,
+        }
     }
 }

@@ -17,7 +17,7 @@ convert_structs! {
     Vote => log_request::Vote { membership_version, term, writer, candidacy }
     Elected => log_request::Elected { membership_version, writer, candidacy, history }
     Append => log_request::Append { membership_version, term, lsn, commit_lsn, data }
-    Subscribe => log_request::Subscribe { epoch, lsn, term }
+    Subscribe => log_request::Subscribe { epoch, lsn, term, max_copy_rate }
     Read => log_request::Read { request_id, lsn, max_bytes }
     Fetch => log_request::Fetch { history, commit_lsn, end_lsn, max_bytes }
     LeaseRequest => log_request::Lease { request_id, membership_version, epoch, is_probe, incarnation }
