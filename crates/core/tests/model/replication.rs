@@ -468,7 +468,7 @@ impl Model for Replication {
             },
         };
         let replicas = vec![replica; 3 + usize::from(self.has_move)];
-        vec![State {
+        let mut state = State {
             replicas,
             writers: vec![writer; self.terms.len()],
             generations: Default::default(),
@@ -476,7 +476,23 @@ impl Model for Replication {
             snapshot: None,
             loss_count: 0,
             reboot_count: 0,
-        }]
+        };
+        // With an exclusion, the writer leads and the move has begun. More would take too long.
+        if self.has_move && self.exclusion.is_some() {
+            let votes = [0, 1].map(|node| Step::Vote { writer: 0, node });
+            let announcements = [0, 1, 2].map(|node| Step::Announce { writer: 0, node });
+            let count = Step::CountQuorum {
+                writer: 0,
+                mask: 0b11,
+            };
+            for step in votes.into_iter().chain([count]).chain(announcements) {
+                state = self.next_state(&state, step).unwrap();
+            }
+            (state.version, state.writers[0].version) = (2, 2);
+            (state.replicas.iter_mut()).for_each(|replica| replica.version = 2);
+            state.replicas[JOINING].start_reconciliation(JOINING, UnverifiedCause::Joining);
+        }
+        vec![state]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -524,7 +540,7 @@ impl Model for Replication {
             // Without a move the nodes are symmetric, so the first loss is that of node 0.
             let is_distinct = match (self.has_move, self.exclusion) {
                 (false, None) => node <= loss_count.into(),
-                // The other losses would take hours.
+                // The other losses would take too long.
                 (true, Some(_)) => node == 0,
                 _ => true,
             };

@@ -371,18 +371,19 @@ fn exclusion_is_safe_during_a_move() {
 #[test]
 #[ignore = "takes several minutes"]
 fn larger_exclusion_models_are_safe() {
-    for model in [
-        WIPE,
-        RESTORE_AND_REBOOT,
-        SECOND_EXCLUSION,
-        TWO_WIPES,
-        Replication {
-            has_restore: false,
-            ..RETURN_AND_REBOOT
-        },
-    ] {
+    for model in [WIPE, RESTORE_AND_REBOOT, SECOND_EXCLUSION, TWO_WIPES] {
         check_model(model).assert_properties();
     }
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn return_is_safe_across_a_reboot_and_a_wipe() {
+    check_model(Replication {
+        has_restore: false,
+        ..RETURN_AND_REBOOT
+    })
+    .assert_properties();
 }
 
 #[test]

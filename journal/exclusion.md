@@ -1,0 +1,94 @@
+# Excluding an absent replica
+
+## The problem
+
+A rebooted replica A needed both peers, because A and B may have committed a record that C lacks, and A's disk may be an
+old copy. With B dead, the timeline stopped although two disks were intact. After a fleet-wide power loss, `node remove`
+of a machine that never booted stalled for the same reason.
+
+The cure is to make C complete beforehand, which needs clients to stop counting B. Clients of 0.2.0 understand only a
+higher generation or membership version.
+
+## How to fence B
+
+All but the last were rejected on paper, so they have no numbers.
+
+| Option | Why not |
+|---|---|
+| A two-member membership version | One catalog entry per timeline: 100,000 for a rack, and as many again at its return. A 0.2.0 client needs three distinct members. |
+| A acknowledges only what C has | It adds a hop to every append while a node is down. |
+| B acknowledges only under a lease | Retention would depend on clocks. |
+| Advance B's disk generation | Tail objects, the marker and the duplicate-id check all hang on it, and a paused B would have to restart unverified. |
+| **An epoch in the upper half of the generation that sessions carry** | Chosen. |
+
+An odd epoch is an exclusion, and the next even one belongs to the same disk. The number describes itself, so the
+existing generation tables spread it in one round trip, through 0.2.0 nodes too. B's return voids all takeovers at once,
+because each names the generation for which it was made: no replica has to drop one durably.
+
+## Who may verify whom
+
+The first design let A be verified by a verified C, or by an unverified C if both hold a takeover. One rule
+covers both, as the model confirms: A needs C's takeover, whatever C's state. At most one disk is lost. If it is C's, A lacks nothing.
+
+A takeover names its partner and survives membership changes. During a move A needs every answer but B's, and only the
+quorum {A, B} rests on the takeover.
+
+## What it costs
+
+If B returns while the store is down *and* A is already dead, B and C do not commit. They did before. This cannot be
+avoided: otherwise "B and C commit, B dies, C is restored, A boots" looks exactly like "A and C reboot beside a dead B".
+If A lives long enough to store B's new generation, or the store works, B counts again.
+
+## Wrong exclusions
+
+They are safe, but each makes a working node reopen its sessions. With silence as the only condition, one cut link would
+do that every 4 s, and the smaller side of a partition would exclude the whole fleet. Hence the second witness, the veto,
+the rack count and the doubling timeout.
+
+## Declaring a disk lost
+
+The declaration needs no fence: if A's disk is intact, A has all its own promises whatever B does. So the only danger is
+A's disk, and A ignores the declaration if it found that disk empty, corrupt or superseded. What remains is an
+undetectably old copy together with a removal of B, which is two disk faults.
+
+## Model checks
+
+Each has one exclusion and one disk loss. It has one writer and one byte unless it says otherwise.
+
+| Model | States | In CI |
+|---|---|---|
+| Two bytes; two rivals for one term; a restore | 398,171; 471,591; 163,136 | yes |
+| Corruption and a reboot; a declaration and a reboot | 1,036,788; 874,984 | yes |
+| A return, with or without the catalog; the same with a 0.2.0 peer | 1,124,065; 132,321 | yes |
+| Leases, 2 epochs | 371,590 | yes |
+| Two terms; a restore and a reboot | 2,848,136; 3,870,940 | no |
+| A return with two wipes, with a reboot, and with a second exclusion | 8,711,313; 34,236,670; 25,266,701 | no |
+| The second half of a move, with a staying or the leaving member excluded | 4,857,084; 7,366,957 | no |
+
+All are safe. A whole move with an exclusion, and a return with both a restore and a reboot, were stopped unfinished
+after several minutes. The simulation samples them.
+
+Each of 13 removed rules gives a violation, two of them in the lease model.
+
+## Measurements
+
+One run each of the small `reboot-beside-dead-rack`, in a debug build on a busy machine. Power is off for 1 s.
+
+| Load | Longest commit |
+|---|---|
+| 400 timelines | 2.1 s |
+| The same with writers of 0.2.0 | 2.5 s |
+| 13,400 timelines, mostly idle: 6,700 replicas a node | 2.4 s |
+
+## Mistakes
+
+- The first single-writer models were nearly vacuous. "A member holds every commit" was satisfied by the excluded node,
+  and only a second writer's election exposed a loss. Two removed rules caused no violation, which revealed it. The
+  property "every verified quorum holds every commit" closed the hole.
+- An isolated node ended its own exclusion when a move gave it a new peer, whose silence counts from zero. That voided
+  its peers' takeovers. A peer is now responsive only with an open session.
+- Adding status messages shifted the simulation's random numbers, and exposed two older faults. A restarted node stopped
+  listing late tail objects too early if its clock ran fast. A writer reported a lost log after three short quorums,
+  although the third vote had the bytes.
+- The simulation dropped a connection attempt to a host without power, and waited 4 s for it. TCP repeats it, and the real
+  transport's longest gap is 3 s. With the old behaviour 3 of 100 seeds missed the 5 s limit.
