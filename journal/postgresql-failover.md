@@ -56,14 +56,19 @@ The divergence therefore lies above its `restart_lsn`, which is exactly the WAL 
 A standby makes a restart point on a timer or when it reads a new segment, and only at a checkpoint record that it has
 replayed. A retention limit withholds those very segments. Forcing restart points would need a SQL connection, and would
 still deadlock once checkpoints are further apart than the limit. `restore-wal` prefers the object store anyway, so the
-retained copy had no reader. A PostgreSQL timeline now trims what is uploaded, and commits resumed 2 s after the outage.
+retained copy had no reader. The first fix therefore trimmed whatever was uploaded, and commits resumed 2 s after the outage.
+
+That broke P1 for a standby that reports, and rested on a guess from the timeline's id. It was replaced by two rules. With a
+consumer, trimming waits for the restart point, and stored WAL counts toward the disk budget but not toward
+`timeline_retention`. A timeline that is created with no consumer trims what is uploaded. "No consumer" is a reserved
+external id and not a new variant, because 0.2.0 must be able to decode every batch.
 
 ## Recognizing a PostgreSQL timeline
 
 A catalog flag would miss those of 0.2.0, and the first page header is absent from an empty timeline. The rule uses the
 spec: the id's format, an external consumer, segments of at least 1 MiB and a start above 0. About one random id in
 87,000 has that format, so `timeline create` never generates one. A library user's timeline that meets every condition
-trims earlier, stays readable from the store, and is refused by `timeline append`.
+may retain more, and is refused by `timeline append`.
 
 ## TLS
 

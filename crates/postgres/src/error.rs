@@ -95,7 +95,9 @@ pub enum PostgresError {
     InvalidFileName(String),
     #[error("WAL file {name} precedes the timeline's start at LSN {}: take the base backup after `walbroker postgres init`", format_lsn(*start_lsn))]
     BeforeStart { name: String, start_lsn: Lsn },
-    #[error("timeline {0} belongs to a page server, not to an external consumer")]
+    #[error(
+        "timeline {0} has no external consumer: only one that was created with --consumer takes restart points"
+    )]
     NotExternal(TimelineId),
     #[error("no quorum of replicas confirmed the restart point within {timeout:?}: {brokers}")]
     Unconfirmed { timeout: Duration, brokers: String },

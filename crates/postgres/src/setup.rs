@@ -11,9 +11,10 @@ use crate::{PostgresError, PrimarySettings};
 /// How to create a primary's timeline.
 #[derive(Clone, Debug, clap::Args)]
 pub struct TimelineSettings {
-    /// Node id under which the standby reports; no log node or page server may have it
+    /// Node id under which a standby reports its restart point, up to which log nodes then trim; no
+    /// log node or page server may have it [default: none, and WAL is trimmed once it is stored]
     #[arg(long, value_name = "ID")]
-    pub consumer: NodeId,
+    pub consumer: Option<NodeId>,
     /// Owner of the timeline
     #[arg(long, value_name = "ID", default_value = "0")]
     pub tenant: TenantId,
@@ -48,7 +49,9 @@ pub async fn create_timeline(
         None if settings.independent => None,
         None => find_predecessor(client, &server, settings.tenant).await?,
     };
-    let consumer = ConsumerSpec::External(settings.consumer);
+    let consumer = settings
+        .consumer
+        .map_or(ConsumerSpec::NONE, ConsumerSpec::External);
     if let Some(predecessor) = predecessor {
         let successor = Successor {
             client,

@@ -26,8 +26,11 @@ pub async fn report_restart_point(
 ) -> Result<Lsn, PostgresError> {
     let timeline = timeline.with_postgres_timeline(parse_timeline_number(restart_file)?);
     let spec = client.find_timeline(timeline).await?;
-    let ConsumerSpec::External(node) = spec.consumer else {
-        return Err(PostgresError::NotExternal(timeline));
+    let node = match spec.consumer {
+        ConsumerSpec::NONE | ConsumerSpec::Shard(_) => {
+            return Err(PostgresError::NotExternal(timeline));
+        }
+        ConsumerSpec::External(node) => node,
     };
     let file = WalFileName::parse(restart_file, spec.segment_size)?;
     let lsn = spec.segment_size.get_range(file.segment).start;

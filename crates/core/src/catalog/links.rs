@@ -65,18 +65,6 @@ impl TimelineSpec {
             && self.segment_size.to_bytes() >= 1 << 20
             && self.start_lsn > Lsn(0)
     }
-
-    /// Returns the LSN below which the consumer needs the log only from the object store.
-    ///
-    /// PostgreSQL restores from there, and cannot be asked for a checkpoint. Waiting for its
-    /// restart point would block the commits whose WAL triggers the next one.
-    pub fn get_released_lsn(&self, page_durable_lsn: Lsn, commit_lsn: Lsn) -> Lsn {
-        if self.is_postgres() {
-            commit_lsn
-        } else {
-            page_durable_lsn
-        }
-    }
 }
 
 impl Catalog {

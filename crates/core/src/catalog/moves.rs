@@ -192,7 +192,7 @@ impl<'a, F: Fn(NodeId) -> bool> Planner<'a, F> {
             return None;
         }
         let used_racks = staying.map(|node| self.rack_indexes.get(&node).copied());
-        let consumer = self.catalog.get_consumer_node(spec.consumer)?;
+        let consumer = self.catalog.get_neighbourhood_id(spec.id, spec.consumer)?;
         let candidates = match reach {
             Reach::Neighbourhood => self
                 .neighbourhoods

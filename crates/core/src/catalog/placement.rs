@@ -155,15 +155,13 @@ impl<'a> Placement<'a> {
         request: &TimelineRequest,
         consumer: ConsumerSpec,
     ) -> Result<[NodeId; 3], CatalogError> {
-        let consumer_node = match consumer {
-            ConsumerSpec::Shard(shard) => {
-                self.catalog
-                    .get_shard(shard)
-                    .ok_or(CatalogError::UnknownShard(shard))?
-                    .owner
-            }
-            ConsumerSpec::External(node) => node,
-        };
+        if let ConsumerSpec::Shard(shard) = consumer
+            && self.catalog.get_shard(shard).is_none()
+        {
+            return Err(CatalogError::UnknownShard(shard));
+        }
+        let consumer_node = (self.catalog.get_neighbourhood_id(request.id, consumer))
+            .expect("a known shard has an owner");
         let mut candidates: SmallVec<[(f64, RingNode); 24]> = self
             .neighbourhoods
             .entry(consumer_node)

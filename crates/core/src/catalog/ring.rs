@@ -8,12 +8,14 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashSet;
 
-use super::{Catalog, CatalogError};
+use super::{Catalog, CatalogError, ConsumerSpec};
 use crate::progress::NodeRole;
 use crate::{NodeId, RackKey, TimelineId};
 
 /// The window length. With 6 racks it holds 3 nodes of each, and gives a log node 30 peers.
 const NEIGHBOURHOOD_SIZE: usize = 18;
+/// Timelines without a consumer are hashed to this many windows, which cover any ring.
+const CONSUMERLESS_NEIGHBOURHOOD_COUNT: u64 = 1024;
 
 /// An active log node.
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +24,21 @@ pub(super) struct RingNode {
     pub(super) rack_index: usize,
     /// The node's index in the ring.
     pub(super) index: usize,
+}
+
+impl Catalog {
+    /// Returns the id in whose neighbourhood a timeline's replicas belong, unless its shard is unknown.
+    pub(super) fn get_neighbourhood_id(
+        &self,
+        timeline: TimelineId,
+        consumer: ConsumerSpec,
+    ) -> Option<NodeId> {
+        if consumer != ConsumerSpec::NONE {
+            return self.get_consumer_node(consumer);
+        }
+        let index = timeline.hash_with_node(NodeId(0)) % CONSUMERLESS_NEIGHBOURHOOD_COUNT;
+        Some(NodeId(u32::MAX - index as u32))
+    }
 }
 
 #[derive(Debug)]

@@ -72,6 +72,12 @@ pub enum ConsumerSpec {
     External(NodeId),
 }
 
+impl ConsumerSpec {
+    /// No consumer: the replicas trim each segment once it is stored. It is a reserved external id,
+    /// so that version 0.2.0 can read such a timeline.
+    pub const NONE: Self = Self::External(NodeId(u32::MAX));
+}
+
 /// A timeline. Only `membership` changes after creation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TimelineSpec {
@@ -84,4 +90,15 @@ pub struct TimelineSpec {
     /// The holder of upload lease epoch 1.
     pub first_uploader: NodeId,
     pub consumer: ConsumerSpec,
+}
+
+impl TimelineSpec {
+    /// Returns the LSN below which no consumer holds back trimming.
+    pub fn get_released_lsn(&self, page_durable_lsn: Lsn, commit_lsn: Lsn) -> Lsn {
+        if self.consumer == ConsumerSpec::NONE {
+            commit_lsn
+        } else {
+            page_durable_lsn
+        }
+    }
 }

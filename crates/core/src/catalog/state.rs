@@ -247,6 +247,7 @@ impl Catalog {
     pub fn get_consumer_node(&self, consumer: ConsumerSpec) -> Option<NodeId> {
         match consumer {
             ConsumerSpec::Shard(shard) => self.get_shard(shard).map(|shard| shard.owner),
+            ConsumerSpec::NONE => None,
             ConsumerSpec::External(node) => Some(node),
         }
     }

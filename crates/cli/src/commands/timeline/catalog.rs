@@ -34,6 +34,9 @@ pub(crate) struct CreateArguments {
     /// Node id of a program that consumes the log instead of a page server
     #[arg(long, value_name = "ID")]
     external_consumer: Option<NodeId>,
+    /// Stream to nobody, and trim each segment once it is in the object store
+    #[arg(long, conflicts_with = "external_consumer")]
+    no_consumer: bool,
     #[command(flatten)]
     client: ClientSettings,
     #[command(flatten)]
@@ -125,7 +128,8 @@ pub(super) async fn create_timelines(arguments: CreateArguments) -> anyhow::Resu
         tenant: arguments.tenant,
         segment_size: arguments.segment_size,
         start_lsn: arguments.start_lsn,
-        consumer: arguments.external_consumer.map(ConsumerSpec::External),
+        consumer: (arguments.external_consumer.map(ConsumerSpec::External))
+            .or(arguments.no_consumer.then_some(ConsumerSpec::NONE)),
         ..TimelineRequest::new(arguments.id.unwrap_or_else(generate_timeline_id))
     };
     let requests: Vec<_> = (0..arguments.count).map(create_request).collect();

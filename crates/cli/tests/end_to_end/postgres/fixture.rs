@@ -93,8 +93,13 @@ pub(super) fn format_file_name(segment_index: u64) -> String {
 
 impl Fixture {
     pub(super) async fn start() -> Self {
+        Self::start_with(&["init", "--consumer=5000"], &[]).await
+    }
+
+    pub(super) async fn start_with(init_arguments: &[&str], log_node_arguments: &[&str]) -> Self {
         let mut cluster = TestCluster::create(|settings| {
-            (settings.page_server_count, settings.store) = (0, None)
+            (settings.page_server_count, settings.store) = (0, None);
+            (settings.log_node_arguments).extend(log_node_arguments.iter().map(|&it| it.into()));
         })
         .await;
         // The server's user runs the binary and reads the store.
@@ -108,7 +113,7 @@ impl Fixture {
         let timeline = read_output(&mut build_primary_command(
             &cluster,
             &primary,
-            &["init", "--consumer=5000"],
+            init_arguments,
         ))
         .await
         .unwrap();

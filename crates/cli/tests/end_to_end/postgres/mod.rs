@@ -140,9 +140,28 @@ async fn outage_blocks_commits_and_aborts_recovery() {
     );
 }
 
+/// Commits more WAL than `timeline_retention`, with no restart point from any standby.
+async fn write_beyond_retention(init_arguments: &[&str]) -> Fixture {
+    let fixture = Fixture::start_with(init_arguments, &["--timeline-retention=4MiB"]).await;
+    fixture.insert_rows(200_000).await;
+    wait_until("twice the retention limit is stored", async || {
+        fixture.get_progress(NodeId(1)).await.uploaded_lsn - fixture.spec.start_lsn > 8 << 20
+    })
+    .await;
+    fixture
+}
+
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn standby_reports_its_restart_point_and_takes_over() {
+async fn missing_restart_point_blocks_trimming_and_no_commit() {
+    let fixture = write_beyond_retention(&["init", "--consumer=5000"]).await;
+    let start_lsn = fixture.get_progress(NodeId(1)).await.start_lsn;
+    assert_eq!(start_lsn, fixture.spec.start_lsn);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn standby_releases_the_log_and_takes_over() {
     let mut fixture = Fixture::start().await;
     let mut standby = fixture.create_backup("standby.signal").await;
     let cleanup_command = fixture.format_shell_command("report-durable", "%r --timeout 90s");
@@ -169,14 +188,14 @@ async fn standby_reports_its_restart_point_and_takes_over() {
         .spec
         .segment_size
         .round_down(redo_lsn.parse().unwrap());
-    assert!(fixture.get_progress(NodeId(1)).await.page_durable_lsn < expected_lsn);
+    assert!(fixture.get_progress(NodeId(1)).await.start_lsn < expected_lsn);
     standby.run_query("CHECKPOINT").await.unwrap();
     for node in fixture.spec.membership.members {
         wait_until(
-            "the replica has received exactly the restart point",
+            "the replica has trimmed exactly to the restart point",
             async || {
                 let progress = fixture.get_progress(node).await;
-                progress.uploaded_lsn > expected_lsn && progress.page_durable_lsn == expected_lsn
+                progress.uploaded_lsn > expected_lsn && progress.start_lsn == expected_lsn
             },
         )
         .await;
@@ -357,9 +376,8 @@ async fn primary_shuts_down_without_a_quorum_and_resumes_with_one() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn uploaded_wal_is_trimmed_without_a_restart_point() {
-    let fixture = Fixture::start().await;
-    fixture.insert_rows(100_000).await;
+async fn uploaded_wal_is_trimmed_without_a_consumer() {
+    let fixture = write_beyond_retention(&["init"]).await;
     let timeline = fixture.spec.id.to_string();
     for arguments in [
         &["timeline", "append", &timeline, "x"][..],

@@ -125,6 +125,26 @@ fn reference_fleet_is_even_and_local() {
 }
 
 #[test]
+fn timelines_without_a_consumer_spread_over_the_fleet_and_can_move() {
+    let mut catalog = build_catalog(90, 6, 0, 0);
+    let build_request = |id: u128| TimelineRequest {
+        consumer: Some(ConsumerSpec::NONE),
+        ..TimelineRequest::new(id.into())
+    };
+    create_timelines(
+        &mut catalog,
+        &Vec::from_iter((1..=30_000).map(build_request)),
+    )
+    .unwrap();
+    let replica_counts = (0..90).map(|id| catalog.get_replica_count(NodeId(id)));
+    assert_even(compute_range(replica_counts), 0.1);
+
+    catalog.apply_changes([register_log_node(90, 0)]).unwrap();
+    execute_plans(&mut catalog, |catalog| catalog.plan_rebalance(|_| true));
+    assert!(catalog.get_replica_count(NodeId(90)) > 900);
+}
+
+#[test]
 fn other_fleets_are_even_and_have_bounded_peers() {
     for (log_node_count, rack_count, page_server_count) in [
         (3, 3, 1),

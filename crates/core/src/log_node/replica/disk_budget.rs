@@ -43,14 +43,15 @@ impl Replica {
             return Err(Refusal::Backpressure);
         }
         let complete_lsn = self.spec.segment_size.round_down(self.acceptor.commit_lsn);
-        let blocker =
-            if self.uploaded_lsn < complete_lsn && self.uploaded_lsn <= self.get_released_lsn() {
-                TrimBlocker::Upload
-            } else if self.get_released_lsn() < self.acceptor.commit_lsn {
-                TrimBlocker::Checkpoint
-            } else {
-                TrimBlocker::IncompleteSegment
-            };
+        let is_freed_by_upload = self.uploaded_lsn <= self.get_released_lsn()
+            || (self.spec.is_postgres() && retained_bytes >= self.get_timeline_limit(context));
+        let blocker = if self.uploaded_lsn < complete_lsn && is_freed_by_upload {
+            TrimBlocker::Upload
+        } else if self.get_released_lsn() < self.acceptor.commit_lsn {
+            TrimBlocker::Checkpoint
+        } else {
+            TrimBlocker::IncompleteSegment
+        };
         Err(Refusal::RetentionExceeded {
             retained_bytes,
             limit_bytes,
@@ -75,7 +76,16 @@ impl Replica {
     }
 
     fn get_timeline_limit(&self, context: &Context) -> u64 {
-        (context.settings.timeline_retention_bytes).max(2 * self.spec.segment_size.to_bytes())
+        // A PostgreSQL standby cannot be asked for a checkpoint, and makes its next restart point
+        // only after more WAL. What is stored already therefore counts only toward the disk budget.
+        let exempt_bytes = if self.spec.is_postgres() {
+            self.uploaded_lsn.min(self.acceptor.end_lsn) - self.start_lsn
+        } else {
+            0
+        };
+        (context.settings.timeline_retention_bytes)
+            .max(2 * self.spec.segment_size.to_bytes())
+            .saturating_add(exempt_bytes)
     }
 
     fn get_retention_limit(&self, context: &Context, added_bytes: u64) -> u64 {
