@@ -4,6 +4,7 @@ mod catalog;
 mod client;
 mod clock;
 mod consumer;
+mod cpu_usage;
 mod error;
 pub mod fleet;
 mod pacer;
@@ -17,7 +18,7 @@ mod writer;
 
 pub use catalog::add_catalog_services;
 pub use client::{Client, ClientSettings};
-pub use clock::Clock;
+pub use clock::{Clock, reset_timer};
 pub use consumer::{ConsumerArguments, ConsumerBatch, ConsumerError, LogConsumer};
 pub use error::{ClientError, ReplicaError, ReplicaErrors};
 pub use pacer::Pacer;

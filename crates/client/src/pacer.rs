@@ -1,123 +1,147 @@
-//! Makes sends immediate when idle and batched under load.
+//! Decides from the measured load how long an event loop lets its input accumulate.
 
-use std::pin::Pin;
+use std::hash::BuildHasher;
 use std::time::Duration;
 
-use tokio::time::{Instant, Sleep};
+use rustc_hash::FxBuildHasher;
+use tokio::time::Instant;
+use walbroker_core::TimelineId;
 
-/// Limits the rate at which an event loop sends batches, each of which costs a system call here
-/// and a wake-up in the receiver. A flush is deferred by at most one interval.
+use crate::cpu_usage::CpuMeter;
+
+const WINDOW: Duration = Duration::from_millis(250);
+
+/// The interval grows from zero to its maximum over this range of processor utilization. Below it,
+/// a wake-up takes a core that nothing else needs.
+const MIN_UTILIZATION: f64 = 0.08;
+const FULL_UTILIZATION: f64 = 0.2;
+
+/// The limit on the interval, as a share of the mean time between two messages of one timeline. A
+/// writer that waits for each commit shortens that time whenever the interval shrinks, so the
+/// interval of such writers falls to zero.
+const MAX_GAP_SHARE: f64 = 0.25;
+
+/// With fewer messages per interval, polling saves no wake-up.
+const MIN_MESSAGE_COUNT: f64 = 3.0;
+
+/// The resolution of the runtime's timers.
+const MIN_INTERVAL: Duration = Duration::from_millis(1);
+
+/// After an iteration of this size, wake-ups are negligible and a pause would fill the sockets.
+const BULK_BYTES: usize = 512 << 10;
+
+/// The size of the bitmap that counts distinct timelines. It is accurate up to about 50,000.
+const BIT_COUNT: usize = 8192;
+
+/// Spaces the iterations of an event loop.
 ///
-/// ```no_run
-/// # use std::time::Duration;
-/// # use walbroker_client::{Pacer, SessionPool};
-/// # async fn run_loop(mut pool: SessionPool, mut links: walbroker_core::links::Links) {
-/// let mut pacer = Pacer::new(Duration::from_millis(4));
-/// loop {
-///     pacer.run_flush(|| pool.execute_commands(&mut links));
-///     tokio::select! {
-///         (node, event) = pool.next_event() => { /* may queue requests in `links` */ }
-///         () = pacer.wait_for_deferred_flush() => {}
-///     }
-/// }
-/// # }
-/// ```
+/// A wake-up or a system call costs as much as dozens of small messages. While
+/// [`Self::get_deadline`] returns a time, the loop therefore ignores its sockets until then, and
+/// handles everything that has arrived in one iteration. Otherwise it answers each packet at once.
+/// That is the case on a machine with idle cores, at a low message rate, and for writers that wait
+/// for each commit.
 #[derive(Debug)]
 pub struct Pacer {
+    max_interval: Duration,
     interval: Duration,
-    /// How far each batch advances `ready_time`.
-    batch_cost: Duration,
-    ready_time: Instant,
-    is_deferred: bool,
-    timer: Pin<Box<Sleep>>,
+    iteration_time: Instant,
+    iteration_bytes: usize,
+    window_time: Instant,
+    message_count: u64,
+    /// A bit for the hash of each timeline of the window.
+    timelines: Box<[u64; BIT_COUNT / 64]>,
+    /// Exists while the traffic would permit an interval.
+    cpu: Option<CpuMeter>,
 }
 
 impl Pacer {
-    /// Allows one flush per `interval` under sustained load. Needs a tokio runtime.
-    pub fn new(interval: Duration) -> Self {
-        Self::with_batch_budget(interval, 1)
-    }
-
-    /// Allows `batch_budget` batches per `interval`, or one flush if that sends more. An exchange
-    /// with a few peers then stays immediate at a rate at which one with many peers is batched.
-    pub fn with_batch_budget(interval: Duration, batch_budget: u32) -> Self {
+    /// Creates a pacer that delays no input by more than `max_interval`.
+    pub fn new(max_interval: Duration) -> Self {
         let now = Instant::now();
         Self {
-            interval,
-            batch_cost: interval / batch_budget.max(1),
-            ready_time: now,
-            is_deferred: false,
-            timer: Box::pin(tokio::time::sleep_until(now)),
+            max_interval,
+            interval: Duration::ZERO,
+            iteration_time: now,
+            iteration_bytes: 0,
+            window_time: now,
+            message_count: 0,
+            timelines: Box::new([0; _]),
+            cpu: None,
         }
     }
 
-    /// Calls `flush`, which returns the number of batches that it sent, unless the budget is spent.
-    /// In that case it returns false, and the caller retries after [`Self::wait_for_deferred_flush`].
-    pub fn run_flush(&mut self, flush: impl FnOnce() -> usize) -> bool {
-        let now = Instant::now();
-        self.is_deferred = now < self.ready_time;
-        if self.is_deferred {
-            return false;
-        }
-        let batch_count = u32::try_from(flush()).unwrap_or(u32::MAX);
-        let cost = self
-            .batch_cost
-            .saturating_mul(batch_count)
-            .min(self.interval);
-        // Idle time earns at most one interval of credit.
-        let credit = (now - self.ready_time).min(self.interval);
-        self.ready_time = now + cost - credit;
-        true
-    }
-
-    /// Completes when a deferred flush may run, and never if none is deferred. Cancel-safe.
-    pub async fn wait_for_deferred_flush(&mut self) {
-        if !self.is_deferred {
-            return std::future::pending().await;
-        }
-        if self.timer.deadline() != self.ready_time {
-            self.timer.as_mut().reset(self.ready_time);
-        }
-        self.timer.as_mut().await;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::FutureExt;
-
-    use super::*;
-
-    const INTERVAL: Duration = Duration::from_millis(10);
-
-    /// Attempts a flush of `batch_count` batches every millisecond for a second.
-    async fn count_flushes(mut pacer: Pacer, batch_count: usize) -> usize {
-        let mut flush_count = 0;
-        for _ in 0..1000 {
-            flush_count += usize::from(pacer.run_flush(|| batch_count));
-            tokio::time::advance(Duration::from_millis(1)).await;
-        }
-        flush_count
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn flush_rate_follows_the_batch_budget() {
-        assert_eq!(count_flushes(Pacer::new(INTERVAL), 1).await, 100);
-        assert_eq!(count_flushes(Pacer::new(INTERVAL), 0).await, 1000);
-        for (batch_count, expected) in [(3, 1000), (15, 200), (90, 100)] {
-            let pacer = Pacer::with_batch_budget(INTERVAL, 30);
-            assert_eq!(count_flushes(pacer, batch_count).await, expected);
+    /// Starts an iteration.
+    pub fn start_iteration(&mut self, now: Instant) {
+        // A late timer does not postpone the following iterations.
+        let deadline = self.iteration_time + self.interval;
+        let is_on_time = (deadline..deadline + self.interval / 2).contains(&now);
+        self.iteration_time = if is_on_time { deadline } else { now };
+        self.iteration_bytes = 0;
+        if now - self.window_time >= WINDOW {
+            let limit = self.finish_window(now);
+            let utilization = self.cpu.as_mut().map_or(0.0, CpuMeter::measure_utilization);
+            self.cpu = (!limit.is_zero()).then(|| self.cpu.take().unwrap_or_else(CpuMeter::new));
+            self.update_interval(limit, utilization);
         }
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn only_a_deferred_flush_wakes_the_caller() {
-        let (mut pacer, start_time) = (Pacer::new(INTERVAL), Instant::now());
-        assert!(pacer.run_flush(|| 1));
-        assert!(pacer.wait_for_deferred_flush().now_or_never().is_none());
-        assert!(!pacer.run_flush(|| 1));
-        pacer.wait_for_deferred_flush().await;
-        assert_eq!(start_time.elapsed(), INTERVAL);
-        assert!(pacer.run_flush(|| 1));
+    /// Counts received messages, by their timelines, and their total size.
+    pub fn record_messages(
+        &mut self,
+        timelines: impl Iterator<Item = TimelineId>,
+        byte_count: usize,
+    ) {
+        self.iteration_bytes += byte_count;
+        for timeline in timelines {
+            let bit = FxBuildHasher.hash_one(timeline) as usize % BIT_COUNT;
+            self.timelines[bit / 64] |= 1 << (bit % 64);
+            self.message_count += 1;
+        }
+    }
+
+    /// Returns when the next iteration is due, or `None` if it is due whenever input arrives.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let is_bulk = self.iteration_bytes >= BULK_BYTES;
+        (self.interval >= MIN_INTERVAL).then(|| {
+            self.iteration_time
+                + if is_bulk {
+                    Duration::ZERO
+                } else {
+                    self.interval
+                }
+        })
+    }
+
+    /// Returns the current time between two iterations.
+    pub fn get_interval(&self) -> Duration {
+        self.get_deadline()
+            .map_or(Duration::ZERO, |_| self.interval)
+    }
+
+    /// Returns the longest interval that suits the traffic of the window.
+    fn finish_window(&mut self, now: Instant) -> Duration {
+        let duration = now - std::mem::replace(&mut self.window_time, now);
+        let message_count = std::mem::take(&mut self.message_count) as f64;
+        let zero_count: u32 = self.timelines.iter().map(|word| word.count_zeros()).sum();
+        self.timelines.fill(0);
+        // Linear counting: the expected share of zero bits is exp(-timeline_count / BIT_COUNT).
+        let bit_count = BIT_COUNT as f64;
+        let timeline_count = bit_count * (bit_count / f64::from(zero_count.max(1))).ln();
+        let gap = duration.mul_f64(timeline_count / message_count.max(1.0));
+        let limit = gap.mul_f64(MAX_GAP_SHARE).min(self.max_interval);
+        let is_useful = message_count * limit.div_duration_f64(duration) >= MIN_MESSAGE_COUNT;
+        if is_useful && limit >= MIN_INTERVAL {
+            limit
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    fn update_interval(&mut self, limit: Duration, utilization: f64) {
+        let scarcity = (utilization - MIN_UTILIZATION) / (FULL_UTILIZATION - MIN_UTILIZATION);
+        let target = self.max_interval.mul_f64(scarcity.clamp(0.0, 1.0));
+        // The interval changes the utilization, so a full step in each window would oscillate.
+        let weight = if target > self.interval { 0.5 } else { 0.125 };
+        self.interval = (self.interval.mul_f64(1.0 - weight) + target.mul_f64(weight)).min(limit);
     }
 }

@@ -1,10 +1,12 @@
-//! The thread that writes batches to the log store.
+//! Writes batches to the log store: small ones on the event loop's thread, and the others on a
+//! thread of their own, so that the loop receives the next batch meanwhile.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use walbroker_core::log_node::DiskUsage;
 use walbroker_core::storage::WriteOperation;
@@ -16,6 +18,42 @@ const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How soon a node without writes learns of corruption that a read or the scrubber has found.
 const FAILURE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Up to this size, two wake-ups take longer than receiving the next batch in parallel would save.
+const MAX_INLINE_BYTES: usize = 256 << 10;
+/// What an operation counts toward [`MAX_INLINE_BYTES`] besides its log bytes.
+const OPERATION_BYTES: usize = 128;
+/// On a slower disk, writing on the loop's thread would delay streams and reads. A loop that would
+/// pause anyway tolerates half of its pause.
+const MAX_INLINE_DURATION: Duration = Duration::from_millis(1);
+
+type WriteResult = Result<(), StoreError>;
+
+struct SharedStore {
+    /// `None` after a failure: the store is dropped before its error is reported, so that it can
+    /// be reopened.
+    store: Mutex<Option<LogStore>>,
+    results: mpsc::UnboundedSender<WriteResult>,
+}
+
+/// A write that the caller of [`Disk::start_write`] must execute.
+pub(crate) struct InlineWrite {
+    shared: Arc<SharedStore>,
+    operations: Vec<WriteOperation>,
+}
+
+impl InlineWrite {
+    /// Returns `None` if the store has failed earlier, which [`Disk::wait_for_sync`] reports.
+    pub(crate) fn execute_write(&mut self) -> Option<WriteResult> {
+        self.shared
+            .write_batch(std::mem::take(&mut self.operations))
+    }
+
+    /// Passes `result` to [`Disk::wait_for_sync`].
+    pub(crate) fn report_result(self, result: Option<WriteResult>) {
+        self.shared.report_result(result);
+    }
+}
+
 /// Writes one batch at a time.
 pub(crate) struct Disk {
     pub(crate) reader: LogReader,
@@ -23,28 +61,34 @@ pub(crate) struct Disk {
     /// Set while a write has lasted for [`HANG_TIMEOUT`].
     pub(crate) stall_flag: Arc<AtomicBool>,
     last_write_time: Instant,
+    is_last_write_small: bool,
+    /// The moving average of the duration of small writes.
+    write_duration: Duration,
+    shared: Arc<SharedStore>,
     budget_bytes: u64,
     batches: SyncSender<Vec<WriteOperation>>,
-    results: mpsc::Receiver<Result<(), StoreError>>,
+    results: mpsc::UnboundedReceiver<WriteResult>,
 }
 
 impl Disk {
     pub(crate) fn start(store: LogStore, budget_bytes: u64) -> Self {
         let (reader, repairer) = (store.create_reader(), store.create_repairer());
         let (batches, batch_receiver) = sync_channel(1);
-        let (result_sender, results) = mpsc::channel(1);
-        let owner = std::thread::current();
-        std::thread::spawn(move || {
-            // The store is dropped before its error is reported, so that it can be reopened.
-            if let Err(error) = write_batches(store, batch_receiver, &result_sender, &owner) {
-                result_sender.blocking_send(Err(error)).ok();
-            }
+        let (result_sender, results) = mpsc::unbounded_channel();
+        let shared = Arc::new(SharedStore {
+            store: Mutex::new(Some(store)),
+            results: result_sender,
         });
+        let thread_shared = shared.clone();
+        std::thread::spawn(move || thread_shared.write_batches(batch_receiver));
         Self {
             reader,
             repairer,
             stall_flag: Arc::default(),
             last_write_time: Instant::now(),
+            is_last_write_small: false,
+            write_duration: Duration::ZERO,
+            shared,
             budget_bytes,
             batches,
             results,
@@ -56,34 +100,37 @@ impl Disk {
         self.stall_flag.store(is_stalled, Relaxed);
     }
 
-    pub(crate) fn start_write(&mut self, operations: Vec<WriteOperation>) {
-        self.last_write_time = Instant::now();
-        self.batches
-            .try_send(operations)
-            .expect("the previous write has succeeded");
-    }
-
-    /// Waits until the started write is durable. Cancel-safe.
-    pub(crate) async fn wait_for_sync(&mut self) -> Result<(), StoreError> {
-        self.results
-            .recv()
-            .await
-            .expect("the disk thread reports its error before it exits")
-    }
-
-    /// Blocks the thread that called [`Self::start`] until the started write is durable. Returns
-    /// `None` after `timeout`.
-    pub(crate) fn block_until_synced(
+    /// Starts to write, or returns the write if the caller's thread does it at a lower cost.
+    /// `pause` is the time between two iterations of the caller's loop.
+    pub(crate) fn start_write(
         &mut self,
-        timeout: Duration,
-    ) -> Option<Result<(), StoreError>> {
-        let start_time = Instant::now();
-        loop {
-            match self.results.try_recv() {
-                Ok(result) => return Some(result),
-                Err(_) => std::thread::park_timeout(timeout.checked_sub(start_time.elapsed())?),
-            }
+        operations: Vec<WriteOperation>,
+        pause: Duration,
+    ) -> Option<InlineWrite> {
+        self.last_write_time = Instant::now();
+        let sizes = operations.iter().map(|operation| match operation {
+            WriteOperation::Append { data, .. } => OPERATION_BYTES + data.len(),
+            _ => OPERATION_BYTES,
+        });
+        self.is_last_write_small = sizes.sum::<usize>() <= MAX_INLINE_BYTES;
+        if self.is_last_write_small && self.write_duration <= MAX_INLINE_DURATION.max(pause / 2) {
+            let shared = self.shared.clone();
+            return Some(InlineWrite { shared, operations });
         }
+        (self.batches.try_send(operations)).expect("the previous write has ended");
+        None
+    }
+
+    /// Records that the started write is durable.
+    pub(crate) fn finish_write(&mut self) {
+        if self.is_last_write_small {
+            self.write_duration = (self.write_duration * 15 + self.last_write_time.elapsed()) / 16;
+        }
+    }
+
+    /// Waits until the started write is durable, or the store fails. Cancel-safe.
+    pub(crate) async fn wait_for_sync(&mut self) -> WriteResult {
+        (self.results.recv().await).expect("`shared` holds a sender")
     }
 
     pub(crate) fn get_usage(&self) -> DiskUsage {
@@ -101,30 +148,44 @@ pub(crate) fn measure_usage(reader: &LogReader, budget_bytes: u64) -> DiskUsage 
     }
 }
 
-fn write_batches(
-    mut store: LogStore,
-    batches: Receiver<Vec<WriteOperation>>,
-    results: &mpsc::Sender<Result<(), StoreError>>,
-    owner: &std::thread::Thread,
-) -> Result<(), StoreError> {
-    loop {
-        let operations = match batches.recv_timeout(FAILURE_POLL_INTERVAL) {
-            Ok(operations) => operations,
-            Err(RecvTimeoutError::Disconnected) => return Ok(()),
-            Err(RecvTimeoutError::Timeout) => {
-                store.check_failure()?;
-                continue;
-            }
-        };
-        // While this retries, the node counts as stalled and its roles move to its peers.
-        while let Err(error) = store.write_batch(operations.clone()) {
-            if !matches!(error, StoreError::DiskFull { .. }) || results.is_closed() {
-                return Err(error);
-            }
-            tracing::error!(%error, "waiting for disk space");
-            std::thread::sleep(DISK_FULL_RETRY_DELAY);
+impl SharedStore {
+    fn write_batches(&self, batches: Receiver<Vec<WriteOperation>>) {
+        loop {
+            self.report_result(match batches.recv_timeout(FAILURE_POLL_INTERVAL) {
+                Ok(operations) => self.write_batch(operations),
+                // Closing the store may wait for the disk, which must not delay the loop's exit.
+                Err(RecvTimeoutError::Disconnected) => return drop(self.store.lock().take()),
+                Err(RecvTimeoutError::Timeout) => {
+                    (self.use_store(|store| store.check_failure())).filter(Result::is_err)
+                }
+            });
         }
-        results.blocking_send(Ok(())).ok();
-        owner.unpark();
+    }
+
+    fn write_batch(&self, operations: Vec<WriteOperation>) -> Option<WriteResult> {
+        self.use_store(|store| {
+            // While this retries, the node counts as stalled and its roles move to its peers.
+            while let Err(error) = store.write_batch(operations.clone()) {
+                if !matches!(error, StoreError::DiskFull { .. }) || self.results.is_closed() {
+                    return Err(error);
+                }
+                tracing::error!(%error, "waiting for disk space");
+                std::thread::sleep(DISK_FULL_RETRY_DELAY);
+            }
+            Ok(())
+        })
+    }
+
+    fn use_store(&self, call: impl FnOnce(&mut LogStore) -> WriteResult) -> Option<WriteResult> {
+        let mut store = self.store.lock();
+        let result = call(store.as_mut()?);
+        store.take_if(|_| result.is_err());
+        Some(result)
+    }
+
+    fn report_result(&self, result: Option<WriteResult>) {
+        if let Some(result) = result {
+            _ = self.results.send(result);
+        }
     }
 }

@@ -1,42 +1,47 @@
 //! Feeds inputs to the state machine and carries out its outputs.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use futures::FutureExt;
-use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Interval, MissedTickBehavior};
+use tokio::time::Sleep;
 use walbroker_client::progress::{Participant, ProgressClient, Reporter};
-use walbroker_client::{Clock, SessionPool, TurnPacer};
+use walbroker_client::{Clock, Pacer, SessionPool, reset_timer};
 use walbroker_core::admission::AdmissionError;
 use walbroker_core::catalog::Catalog;
 use walbroker_core::log_node::{
     Action, Completion, Event, LogNode, NodeIdentity, SessionId, TICK_INTERVAL,
 };
 use walbroker_core::progress::{NodeRole, Progress};
+use walbroker_core::protocol::{Request, SessionRole};
 use walbroker_core::{Instant, TimelineId};
 use walbroker_log_store::StoreError;
-use walbroker_proto::log::{ResponseSender, SessionEvent, SessionEvents};
+use walbroker_proto::log::{BatchItem, PendingInput, ServerEvent, SessionServer};
 use walbroker_remote_store::CatalogClient;
 use walbroker_service::{Inspection, ServiceContext};
 
 use crate::LogNodeSettings;
-use crate::disk::Disk;
+use crate::disk::{Disk, InlineWrite};
 use crate::health::HealthHooks;
 use crate::metrics::Metrics;
 use crate::startup::RecoveredNode;
 use crate::tasks::{ReadBatch, Storage};
 
-pub(crate) struct EventLoop<'a> {
+/// The limit on what one iteration reads of one session.
+const MAX_SESSION_BYTES: usize = 4 << 20;
+/// The limit on the completions, reports and other inputs without a socket in one iteration.
+const MAX_INPUT_COUNT: usize = 1024;
+
+/// [`crate::loop_thread`] alternates [`Self::flush_outputs`] and [`Self::run_iteration`].
+pub(crate) struct EventLoop {
     node: LogNode,
     clock: Clock,
-    context: &'a ServiceContext,
-    metrics: &'a Metrics,
-    client_events: SessionEvents,
-    node_events: SessionEvents,
-    sessions: FxHashMap<SessionId, ResponseSender>,
+    context: ServiceContext,
+    metrics: Arc<Metrics>,
+    sessions: SessionServer,
     peers: SessionPool,
     progress: ProgressClient,
     catalog: CatalogClient,
@@ -46,20 +51,20 @@ pub(crate) struct EventLoop<'a> {
     tasks: JoinSet<Vec<Completion>>,
     read_batch: ReadBatch,
     publications: Vec<(TimelineId, Progress)>,
-    health: HealthHooks<'a>,
-    ticks: Interval,
-    pacer: TurnPacer,
+    health: HealthHooks,
+    tick_time: tokio::time::Instant,
+    timer: Option<Pin<Box<Sleep>>>,
+    pacer: Pacer,
     drain_start_time: Option<Instant>,
 }
 
-impl<'a> EventLoop<'a> {
+impl EventLoop {
     pub(crate) fn new(
         settings: &LogNodeSettings,
-        context: &'a ServiceContext,
-        metrics: &'a Metrics,
+        context: &ServiceContext,
+        metrics: &Arc<Metrics>,
         recovered: RecoveredNode,
-        client_events: SessionEvents,
-        node_events: SessionEvents,
+        sessions: SessionServer,
         inspections: mpsc::Receiver<Inspection>,
     ) -> anyhow::Result<Self> {
         let RecoveredNode {
@@ -84,16 +89,12 @@ impl<'a> EventLoop<'a> {
         let mut catalog_versions = catalog.subscribe();
         // The catalog may have advanced since the node was recovered.
         catalog_versions.mark_changed();
-        let mut ticks = tokio::time::interval(TICK_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Self {
             node,
             clock,
-            context,
-            metrics,
-            client_events,
-            node_events,
-            sessions: FxHashMap::default(),
+            context: context.clone(),
+            metrics: metrics.clone(),
+            sessions,
             peers: SessionPool::new(context.transport.clone(), catalog.subscribe(), options),
             progress: ProgressClient::start(
                 &context.transport,
@@ -103,13 +104,14 @@ impl<'a> EventLoop<'a> {
             storage: Storage::new(identity, disk.reader.clone(), catalog.clone()),
             catalog,
             catalog_versions,
-            health: HealthHooks::new(settings, &metrics.health, inspections),
+            health: HealthHooks::new(settings, metrics.health.clone(), inspections),
             disk,
             tasks: JoinSet::new(),
             read_batch: ReadBatch::default(),
             publications: Vec::new(),
-            ticks,
-            pacer: TurnPacer::new(settings.fleet.batch_interval),
+            tick_time: tokio::time::Instant::now(),
+            timer: None,
+            pacer: Pacer::new(settings.fleet.batch_interval),
             drain_start_time: None,
         })
     }
@@ -118,40 +120,43 @@ impl<'a> EventLoop<'a> {
         self.disk.stall_flag = flag;
     }
 
-    pub(crate) async fn run_until_drained(&mut self) -> anyhow::Result<()> {
-        while !(self.context.shutdown.is_cancelled() && self.advance_drain()) {
-            self.flush_outputs()?;
-            self.acknowledge_within_turn().await?;
-            self.pacer.finish_turn().await;
-            self.handle_next_input().await?;
-            // No other task runs meanwhile, so this ends, and one group commit covers all of it.
-            self.handle_ready_events();
-            while let Some(result) = self.handle_next_input().now_or_never() {
-                result?;
+    /// Waits until input is due and handles all of it, so that one group commit covers it.
+    pub(crate) async fn run_iteration(&mut self) -> anyhow::Result<()> {
+        if let Some(deadline) = self.pacer.get_deadline() {
+            self.sessions.suspend_wakeups();
+            self.peers.suspend_wakeups();
+            let deadline = deadline.min(self.tick_time + TICK_INTERVAL / 2);
+            if deadline > tokio::time::Instant::now() {
+                tokio::select! {
+                    biased;
+                    // Acknowledgements do not wait for the next iteration.
+                    result = self.disk.wait_for_sync() => return self.handle_sync(result),
+                    () = reset_timer(&mut self.timer, deadline) => {}
+                }
+            }
+        } else if !(self.sessions.has_backlog() && self.node.accepts_writes()) {
+            self.handle_next_input(true).await?;
+        }
+        let now = tokio::time::Instant::now();
+        self.pacer.start_iteration(now);
+        self.read_sessions();
+        for _ in 0..MAX_INPUT_COUNT {
+            let input = tokio::task::unconstrained(self.handle_next_input(false));
+            match input.now_or_never() {
+                Some(result) => result?,
+                None => break,
             }
         }
-        Ok(())
-    }
-
-    /// Spends the pacer's sleep waiting for the write in progress, so that its acknowledgements do
-    /// not wait for the next turn. They still take one message per turn and session.
-    async fn acknowledge_within_turn(&mut self) -> anyhow::Result<()> {
-        if !self.node.is_writing() || self.pacer.get_sleep_duration().is_none() {
-            return Ok(());
-        }
-        // The connection tasks write this turn's output.
-        tokio::task::yield_now().await;
-        if let Some(timeout) = self.pacer.get_sleep_duration()
-            && let Some(result) = self.disk.block_until_synced(timeout)
-        {
-            self.handle_sync(result)?;
-            self.flush_outputs()?;
+        if now >= self.tick_time {
+            self.tick_time = now + TICK_INTERVAL;
+            self.handle_tick();
         }
         Ok(())
     }
 
-    fn handle_sync(&mut self, result: Result<(), StoreError>) -> anyhow::Result<()> {
+    pub(crate) fn handle_sync(&mut self, result: Result<(), StoreError>) -> anyhow::Result<()> {
         result?;
+        self.disk.finish_write();
         self.metrics.syncs.inc();
         self.health.finish_write(self.clock.now());
         self.node
@@ -159,12 +164,12 @@ impl<'a> EventLoop<'a> {
         Ok(())
     }
 
-    /// Cancel-safe.
-    async fn handle_next_input(&mut self) -> anyhow::Result<()> {
+    /// With `is_idle`, it also returns when a session has input or a tick is due. Cancel-safe.
+    async fn handle_next_input(&mut self, is_idle: bool) -> anyhow::Result<()> {
         tokio::select! {
-            Some(event) = self.client_events.next_event(), if self.node.accepts_writes() => self.handle_session_event(event),
-            Some(event) = self.node_events.next_event() => self.handle_session_event(event),
-            (peer, event) = self.peers.next_event() => self.node.handle_link_event(self.clock.now(), peer, event),
+            () = self.sessions.wait_for_input(), if is_idle => {}
+            () = self.peers.wait_for_events(), if is_idle => {}
+            () = async { reset_timer(&mut self.timer, self.tick_time).await }, if is_idle => {}
             result = self.disk.wait_for_sync() => self.handle_sync(result)?,
             Some(completions) = self.tasks.join_next() => {
                 for completion in completions? {
@@ -177,79 +182,67 @@ impl<'a> EventLoop<'a> {
                 self.node.handle_catalog(self.clock.now(), &catalog);
             }
             Some(inspection) = self.health.inspections.recv() => self.health.answer_inspection(self.clock.now(), &mut self.node, inspection),
-            _ = self.ticks.tick() => {
-                self.disk.publish_stall(self.node.is_writing());
-                self.node.handle_tick(self.clock.now(), self.disk.get_usage());
-                self.metrics.record_statistics(&self.node.get_statistics(), &self.disk.reader.get_usage());
-            }
         }
         Ok(())
     }
 
-    /// Takes everything that has arrived, so that one group commit covers it.
-    fn handle_ready_events(&mut self) {
-        while self.node.accepts_writes()
-            && let Some(event) = self.client_events.try_next_event()
-        {
-            self.handle_session_event(event);
-        }
-        while let Some(event) = self.node_events.try_next_event() {
-            self.handle_session_event(event);
-        }
+    fn handle_tick(&mut self) {
+        self.disk.publish_stall(self.node.is_writing());
+        self.node
+            .handle_tick(self.clock.now(), self.disk.get_usage());
+        (self.metrics)
+            .record_statistics(&self.node.get_statistics(), &self.disk.reader.get_usage());
+    }
+
+    fn read_sessions(&mut self) {
+        self.peers.receive_events();
         while let Some((peer, event)) = self.peers.try_next_event() {
             self.node.handle_link_event(self.clock.now(), peer, event);
         }
-    }
-
-    fn handle_session_event(&mut self, event: SessionEvent) {
-        match event {
-            SessionEvent::Requests { session, requests } => {
-                self.node
-                    .handle_requests(self.clock.now(), SessionId(session), requests)
+        self.sessions.start_iteration();
+        while let Some(event) = (self.sessions).next_event(|input| may_read(&self.node, input)) {
+            let now = self.clock.now();
+            match event {
+                ServerEvent::Requests { session, requests } => {
+                    let byte_count = requests.iter().map(Request::get_size_bound).sum();
+                    let timelines = requests.iter().map(|request| request.timeline);
+                    self.pacer.record_messages(timelines, byte_count);
+                    self.node.handle_requests(now, SessionId(session), requests)
+                }
+                ServerEvent::Opened { session, hello } => {
+                    if let Err(error) = self.node.open_session(now, SessionId(session), &hello) {
+                        self.sessions.refuse_session(session, error);
+                    }
+                }
+                ServerEvent::Closed { session } => self.node.close_session(SessionId(session)),
             }
-            SessionEvent::Opened {
-                session,
-                hello,
-                responses,
-            } => match self
-                .node
-                .open_session(self.clock.now(), SessionId(session), &hello)
-            {
-                Ok(()) => drop(self.sessions.insert(SessionId(session), responses)),
-                Err(error) => responses.refuse_session(error),
-            },
-            SessionEvent::Closed { session } => self.close_session(SessionId(session)),
         }
     }
 
-    fn close_session(&mut self, session: SessionId) {
-        self.sessions.remove(&session);
-        self.node.close_session(session);
-    }
-
-    fn flush_outputs(&mut self) -> anyhow::Result<()> {
+    /// Carries out the node's outputs. The caller executes the returned write, passes its result to
+    /// [`Self::handle_sync`] and flushes again.
+    pub(crate) fn flush_outputs(&mut self) -> anyhow::Result<Option<InlineWrite>> {
         while let Some(action) = self.node.poll_action() {
             self.execute_action(action)?;
         }
         self.start_read_batch();
         self.context.event_log.flush_events();
         self.health.track_changes(&self.clock, &self.node);
-        if let Some(operations) = self.node.poll_write_batch() {
+        let write = self.node.poll_write_batch().and_then(|operations| {
             self.health.start_write();
-            self.disk.start_write(operations);
-        }
+            self.disk.start_write(operations, self.pacer.get_interval())
+        });
         while let Some((session, responses)) = self.node.poll_responses() {
-            if self.sessions[&session].send_batch(responses).is_err() {
-                self.close_session(session);
+            if !self.sessions.send_responses(session.0, responses) {
+                self.node.close_session(session);
             }
         }
         self.peers.execute_commands(self.node.links_mut());
         if !self.publications.is_empty() {
-            self.pacer.record_activity(self.publications.len());
             self.progress.publish_batch(&self.publications);
             self.publications.clear();
         }
-        Ok(())
+        Ok(write)
     }
 
     fn execute_action(&mut self, action: Action) -> anyhow::Result<()> {
@@ -278,7 +271,7 @@ impl<'a> EventLoop<'a> {
                 tracing::info!("returning from an exclusion");
                 sessions
                     .iter()
-                    .for_each(|session| drop(self.sessions.remove(session)));
+                    .for_each(|session| self.sessions.close_session(session.0));
                 let (transport, options) = (
                     self.context.transport.clone(),
                     self.node.get_session_options(),
@@ -321,8 +314,11 @@ impl<'a> EventLoop<'a> {
         }
     }
 
-    /// Starts draining if necessary, and returns whether the node may exit.
-    fn advance_drain(&mut self) -> bool {
+    /// Starts draining after the shutdown signal, and returns whether the node may exit.
+    pub(crate) fn advance_drain(&mut self) -> bool {
+        if !self.context.shutdown.is_cancelled() {
+            return false;
+        }
         let now = self.clock.now();
         let start_time = *self.drain_start_time.get_or_insert_with(|| {
             self.context.readiness.set_ready(false);
@@ -331,4 +327,9 @@ impl<'a> EventLoop<'a> {
         });
         self.node.may_exit(now - start_time)
     }
+}
+
+fn may_read(node: &LogNode, input: PendingInput) -> bool {
+    let is_client = matches!(input.role, SessionRole::Client { .. });
+    input.byte_count < MAX_SESSION_BYTES && (!is_client || node.accepts_writes())
 }

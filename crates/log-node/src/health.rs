@@ -12,6 +12,7 @@ use walbroker_service::{Inspection, add_metric};
 
 use crate::LogNodeSettings;
 
+#[derive(Clone)]
 pub(crate) struct HealthMetrics {
     commit_latency: Histogram,
     refused_appends: Counter,
@@ -42,9 +43,9 @@ impl HealthMetrics {
     }
 }
 
-pub(crate) struct HealthHooks<'a> {
+pub(crate) struct HealthHooks {
     pub(crate) inspections: mpsc::Receiver<Inspection>,
-    metrics: &'a HealthMetrics,
+    metrics: HealthMetrics,
     configured_budget_bytes: u64,
     exported_refusals: RefusalCounts,
     /// When the next group commit, and the one being written, got its first change.
@@ -52,10 +53,10 @@ pub(crate) struct HealthHooks<'a> {
     written_batch_time: Option<Instant>,
 }
 
-impl<'a> HealthHooks<'a> {
+impl HealthHooks {
     pub(crate) fn new(
         settings: &LogNodeSettings,
-        metrics: &'a HealthMetrics,
+        metrics: HealthMetrics,
         inspections: mpsc::Receiver<Inspection>,
     ) -> Self {
         let capacity_bytes = rustix::fs::statvfs(&settings.data_directory)
@@ -95,7 +96,7 @@ impl<'a> HealthHooks<'a> {
         query: Inspection,
     ) {
         node.handle_findings(&query.findings);
-        let (metrics, counts) = (self.metrics, node.get_refusal_counts());
+        let (metrics, counts) = (&self.metrics, node.get_refusal_counts());
         let exported = std::mem::replace(&mut self.exported_refusals, counts);
         (metrics.refused_appends).inc_by(counts.retention_count - exported.retention_count);
         (metrics.delayed_appends).inc_by(counts.backpressure_count - exported.backpressure_count);

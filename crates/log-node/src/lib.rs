@@ -6,6 +6,7 @@ mod directories;
 mod disk;
 mod event_loop;
 mod health;
+mod loop_thread;
 mod memory;
 mod metrics;
 mod peer_reader;
@@ -16,6 +17,7 @@ mod startup;
 mod store_recovery;
 mod tasks;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -26,7 +28,7 @@ use walbroker_core::health::Cause;
 use walbroker_core::progress::NodeRole;
 use walbroker_log_store::StoreError;
 use walbroker_proto::Routes;
-use walbroker_proto::log::create_log_service;
+use walbroker_proto::log::SessionServer;
 use walbroker_remote_store::HistoryFile;
 use walbroker_service::{HealthMonitor, NodeServer, ServiceContext, check_memory_limit};
 
@@ -51,7 +53,7 @@ pub async fn run_log_node(
     settings.to_core_settings().validate_timeouts()?;
     check_memory_limit(MIN_MEMORY, "a log node")?;
     directories::prepare_directories(&settings)?;
-    let metrics = Metrics::new(&mut context.metrics.lock());
+    let metrics = Arc::new(Metrics::new(&mut context.metrics.lock()));
     let _memory_task = AbortOnDropHandle::new(tokio::spawn(memory::release_free_memory()));
     let mut retry_delay = MIN_RETRY_DELAY;
     loop {
@@ -85,7 +87,7 @@ pub async fn run_log_node(
 async fn run_incarnation(
     settings: &LogNodeSettings,
     context: &ServiceContext,
-    metrics: &Metrics,
+    metrics: &Arc<Metrics>,
 ) -> anyhow::Result<()> {
     let listener = context
         .transport
@@ -93,6 +95,7 @@ async fn run_incarnation(
         .await?;
     let registration =
         (settings.fleet).build_registration(NodeRole::LogNode, listener.local_addr()?)?;
+    let (sessions, session_routes) = SessionServer::new(context.transport.clone());
     let starting = async {
         let history = HistoryFile::open(&settings.data_directory, &settings.store)?;
         let inputs = startup::open_inputs(settings, &history).await?;
@@ -108,7 +111,7 @@ async fn run_incarnation(
             Some(history),
         );
         let early_routes = add_catalog_services(
-            Routes::new(guard.create_service()),
+            Routes::new(guard.create_service()).accept_framed(session_routes.framed),
             &catalog,
             &transport,
             &settings.store,
@@ -141,22 +144,14 @@ async fn run_incarnation(
     let _repair_tasks = start_repair_tasks(settings, context, metrics, &recovered);
     let (health_service, inspections, _monitor_tasks) =
         HealthMonitor::start(context, &settings.fleet, recovered.catalog.clone());
-    let service = create_log_service(context.transport.clone());
-    let mut event_loop = EventLoop::new(
-        settings,
-        context,
-        metrics,
-        recovered,
-        service.client_events,
-        service.node_events,
-        inspections,
-    )?;
+    let mut event_loop =
+        EventLoop::new(settings, context, metrics, recovered, sessions, inspections)?;
     event_loop.set_stall_flag(server.get_stall_flag());
-    server.set_routes(service.routes.add_service(health_service));
+    server.set_routes(session_routes.grpc.add_service(health_service));
     context.readiness.set_ready(true);
     let result = tokio::select! {
         biased;
-        result = event_loop.run_until_drained() => result,
+        result = loop_thread::run_event_loop(event_loop) => result,
         result = server.wait_for_failure() => result,
     };
     // The next incarnation binds the same address.

@@ -45,6 +45,7 @@ impl TestServer {
             routes,
             client_events,
             node_events,
+            ..
         } = create_log_service(transport.clone());
         let listener = transport
             .bind_listener(([127, 0, 0, 1], 0).into())

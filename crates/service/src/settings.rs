@@ -65,8 +65,9 @@ pub struct FleetSettings {
         required = true
     )]
     pub brokers: Vec<String>,
-    /// Longest time for which a node with thousands of active timelines delays work to batch it
-    #[arg(long, value_name = "DURATION", default_value = "2ms", value_parser = parse_batch_interval)]
+    /// Longest time for which a node delays input to batch it, while it has many active timelines
+    /// and the processors are busy. A page server uses half of it
+    #[arg(long, value_name = "DURATION", default_value = "8ms", value_parser = parse_batch_interval)]
     pub batch_interval: Duration,
 }
 

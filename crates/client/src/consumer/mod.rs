@@ -4,6 +4,7 @@ mod arguments;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Interval, MissedTickBehavior};
@@ -17,6 +18,8 @@ use walbroker_proto::{Transport, TransportError};
 pub use self::arguments::ConsumerArguments;
 use crate::progress::{Participant, ProgressClient, Reporter, Updates};
 use crate::{Clock, SessionPool};
+
+const DEFAULT_BATCH_INTERVAL: Duration = Duration::from_millis(4);
 
 /// Why a [`LogConsumer`] cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -78,7 +81,6 @@ pub struct LogConsumer {
     applied_catalog: Arc<Catalog>,
     clock: Clock,
     ticker: Interval,
-    publication_count: usize,
 }
 
 impl LogConsumer {
@@ -98,15 +100,16 @@ impl LogConsumer {
         };
         let mut ticker = tokio::time::interval(TICK_INTERVAL);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut sessions = SessionPool::new(transport.clone(), catalog.clone(), options);
+        sessions.set_batch_interval(DEFAULT_BATCH_INTERVAL);
         Ok(Self {
             consumer: Consumer::new(settings)?,
             progress: ProgressClient::start(&transport, broker_addresses, participant)?,
-            sessions: SessionPool::new(transport, catalog.clone(), options),
+            sessions,
             catalog,
             applied_catalog,
             clock: Clock::start(),
             ticker,
-            publication_count: 0,
         })
     }
 
@@ -162,9 +165,15 @@ impl LogConsumer {
         self.consumer.is_isolated()
     }
 
-    /// Returns how many progress changes were published since the last call, for a [`crate::TurnPacer`].
+    /// Sets the longest time for which chunks wait to be batched, 4 ms by default. They wait only
+    /// if many timelines are active and the machine's processors are busy.
+    pub fn set_batch_interval(&mut self, max_interval: Duration) {
+        self.sessions.set_batch_interval(max_interval);
+    }
+
+    #[doc(hidden)]
     pub fn take_publication_count(&mut self) -> usize {
-        std::mem::take(&mut self.publication_count)
+        0
     }
 
     /// Returns the log nodes that ask for a checkpoint because of disk pressure.
@@ -183,7 +192,6 @@ impl LogConsumer {
             self.sessions.execute_commands(self.consumer.links_mut());
             let progress: Vec<_> = self.consumer.take_progress().collect();
             if !progress.is_empty() {
-                self.publication_count += progress.len();
                 self.progress.publish_batch(&progress);
             }
             let batch = ConsumerBatch {
@@ -196,6 +204,7 @@ impl LogConsumer {
             tokio::select! {
                 biased;
                 _ = self.ticker.tick() => {
+                    self.sessions.receive_events();
                     self.drain_link_events();
                     self.handle_tick();
                 }

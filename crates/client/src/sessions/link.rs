@@ -6,17 +6,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tonic::{Code, Status};
 use walbroker_core::NodeId;
 use walbroker_core::catalog::Catalog;
-use walbroker_core::protocol::{Hello, Request, Response};
-use walbroker_proto::log::{BatchSender, ResponseReceiver, open_session};
+use walbroker_core::protocol::{Hello, Response};
+use walbroker_proto::log::{OpenError, ResponseReceiver, open_framed_session, open_session};
 use walbroker_proto::{Identity, Transport, format_error_chain};
 
-use super::silence::SilenceTimer;
-use super::{PoolEvent, SessionOptions};
+use super::{Connection, PoolEvent, SessionOptions};
 use crate::catalog::wait_for_catalog;
 
 /// The limit on connecting, the hello and the first response together.
@@ -69,7 +68,6 @@ pub(super) struct LinkContext {
     /// Has an entry for each link task, which is `None` while its session is open.
     pub(super) errors: Mutex<FxHashMap<NodeId, Option<LinkError>>>,
     pub(super) requested_nodes: watch::Sender<FxHashSet<NodeId>>,
-    pub(super) start_time: Instant,
 }
 
 impl LinkContext {
@@ -146,29 +144,39 @@ impl Link<'_> {
     }
 
     async fn run_session(&mut self) -> Result<Infallible, LinkError> {
-        let (sender, mut receiver, mut responses) =
+        let (connection, receiver, responses) =
             tokio::time::timeout(OPEN_TIMEOUT, self.connect_session())
                 .await
                 .map_err(|_| LinkError::Timeout(OPEN_TIMEOUT))??;
         self.context.errors.lock().insert(self.node, None);
-        self.send_event(PoolEvent::Opened(sender)).await;
+        let (failure_sender, failure) = oneshot::channel();
+        self.send_event(PoolEvent::Opened(connection, failure_sender, responses))
+            .await;
         self.is_open = true;
-        let timeout = self.context.options.silence_timeout;
-        let mut silence = SilenceTimer::new(timeout, self.context.start_time);
+        tokio::select! {
+            error = failure => Err(error.unwrap_or(LinkError::Unused)),
+            result = self.forward_responses(receiver) => result,
+        }
+    }
+
+    /// The pool reads a framed session itself.
+    async fn forward_responses(
+        &self,
+        receiver: Option<ResponseReceiver>,
+    ) -> Result<Infallible, LinkError> {
+        let Some(mut receiver) = receiver else {
+            return std::future::pending().await;
+        };
         loop {
-            self.send_event(PoolEvent::Responses(responses)).await;
-            responses = tokio::select! {
-                biased;
-                batch = receiver.next_batch() => batch?,
-                () = silence.wait_for_timeout() => return Err(LinkError::Timeout(timeout)),
-            };
+            self.send_event(PoolEvent::Responses(receiver.next_batch().await?))
+                .await;
         }
     }
 
     /// Returns the session with its first responses, which show that the log node accepted it.
     async fn connect_session(
         &self,
-    ) -> Result<(BatchSender<Request>, ResponseReceiver, Vec<Response>), LinkError> {
+    ) -> Result<(Connection, Option<ResponseReceiver>, Vec<Response>), LinkError> {
         let LinkContext {
             transport,
             catalog,
@@ -181,8 +189,23 @@ impl Link<'_> {
             role: options.role,
             heartbeat_interval: options.heartbeat_interval,
         };
+        let server = Identity::LogNode(self.node);
+        match open_framed_session(transport, self.address, hello).await {
+            Ok((socket, response)) => {
+                return Ok((Connection::Framed(socket), None, vec![response]));
+            }
+            Err(OpenError::Unsupported) => {}
+            Err(OpenError::Connection(error)) => {
+                let cause = format!("cannot connect to {server} at {}: {error}", self.address);
+                return Err(LinkError::Connection(cause));
+            }
+            Err(OpenError::Handshake(error)) => {
+                return Err(LinkError::Handshake(error.to_string()));
+            }
+            Err(OpenError::Refused(status)) => return Err(status.into()),
+        }
         let channel = transport
-            .connect_channel(self.address, Identity::LogNode(self.node))
+            .connect_channel(self.address, server)
             .await
             .map_err(|error| LinkError::Connection(format_error_chain(&error)))?;
         let (sender, mut receiver) =
@@ -193,7 +216,7 @@ impl Link<'_> {
                     error => error,
                 })?;
         let responses = receiver.next_batch().await?;
-        Ok((sender, receiver, responses))
+        Ok((Connection::Grpc(sender), Some(receiver), responses))
     }
 
     async fn close_session(&mut self, error: LinkError) {

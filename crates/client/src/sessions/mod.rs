@@ -1,52 +1,94 @@
 //! The driver of [`walbroker_core::links`]: one session per log node.
 
 mod link;
-mod silence;
 
+use std::collections::VecDeque;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{mpsc, watch};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, Sleep};
 use walbroker_core::NodeId;
 use walbroker_core::catalog::Catalog;
 pub use walbroker_core::links::SessionOptions;
 use walbroker_core::links::{LinkCommand, LinkEvent, Links};
 use walbroker_core::protocol::{Request, Response};
-use walbroker_proto::Transport;
-use walbroker_proto::log::BatchSender;
+use walbroker_proto::log::{BatchSender, SocketSet};
+use walbroker_proto::{Socket, Transport};
 
 use self::link::LinkContext;
 pub use self::link::LinkError;
+use crate::{Pacer, reset_timer};
 
-/// The limit on unhandled response batches. At the limit, sessions stop reading.
+/// The limit on unhandled response batches of gRPC sessions. At the limit, they stop reading.
 const MAX_EVENT_COUNT: usize = 128;
 
+/// The limit on what one iteration reads of one session.
+const MAX_READ_BYTES: usize = 2 << 20;
+
+/// A session times out after this many checks without input. Checks happen only after the sockets
+/// were read, so a pause of this process, however long, counts as one.
+const SILENCE_CHECK_COUNT: u32 = 8;
+
+enum Connection {
+    Framed(Socket),
+    /// For log nodes of version 0.2.0.
+    Grpc(BatchSender<Request>),
+}
+
+/// A message from a link task.
 enum PoolEvent {
-    Opened(BatchSender<Request>),
+    Opened(Connection, oneshot::Sender<LinkError>, Vec<Response>),
     Responses(Vec<Response>),
     Closed,
 }
 
+struct Session {
+    /// `None` for a framed session.
+    grpc_requests: Option<BatchSender<Request>>,
+    /// Makes the link task open the next session.
+    failure: oneshot::Sender<LinkError>,
+    silent_check_count: u32,
+    /// Whether the caller has received the `Opened` event.
+    is_announced: bool,
+}
+
 /// Keeps a session open with each log node that its [`Links`] has asked for, at the address in the
 /// current catalog. Dropping the pool closes the sessions.
+///
+/// Tasks open the sessions, but the caller's own calls read and write them. A session therefore
+/// makes progress only while [`Self::wait_for_events`] or [`Self::next_event`] is polled, or
+/// [`Self::receive_events`] is called.
 pub struct SessionPool {
     context: Arc<LinkContext>,
-    events: mpsc::Receiver<(NodeId, PoolEvent)>,
-    /// The sessions whose `Opened` event, and not yet `Closed` event, the caller has received.
-    senders: FxHashMap<NodeId, BatchSender<Request>>,
+    link_events: mpsc::Receiver<(NodeId, PoolEvent)>,
+    sockets: SocketSet<Response, Request>,
+    ready_ids: Vec<u64>,
+    sessions: FxHashMap<NodeId, Session>,
+    events: VecDeque<(NodeId, LinkEvent)>,
+    pacer: Pacer,
+    /// Whether commands were executed since the last iteration.
+    has_flushed: bool,
+    silence_check_time: Instant,
+    /// Created by the first wait, so that it belongs to the waiting thread's runtime.
+    timer: Option<Pin<Box<Sleep>>>,
     tasks: JoinSet<()>,
+    runtime: Handle,
 }
 
 impl SessionPool {
-    /// Creates a pool with no sessions.
+    /// Creates a pool with no sessions, whose tasks run on the current runtime.
     pub fn new(
         transport: Transport,
         catalog: watch::Receiver<Arc<Catalog>>,
         options: SessionOptions,
     ) -> Self {
-        let (sender, events) = mpsc::channel(MAX_EVENT_COUNT);
+        let (sender, link_events) = mpsc::channel(MAX_EVENT_COUNT);
         let context = LinkContext {
             transport,
             catalog,
@@ -54,19 +96,38 @@ impl SessionPool {
             events: sender,
             errors: Mutex::default(),
             requested_nodes: watch::Sender::default(),
-            start_time: tokio::time::Instant::now(),
         };
         Self {
             context: Arc::new(context),
-            events,
-            senders: FxHashMap::default(),
+            link_events,
+            sockets: SocketSet::default(),
+            ready_ids: Vec::new(),
+            sessions: FxHashMap::default(),
+            events: VecDeque::new(),
+            pacer: Pacer::new(Duration::ZERO),
+            has_flushed: false,
+            silence_check_time: Instant::now(),
+            timer: None,
             tasks: JoinSet::new(),
+            runtime: Handle::current(),
         }
+    }
+
+    /// Lets the pool delay responses by up to `max_interval` to batch them: see [`Pacer`].
+    pub fn set_batch_interval(&mut self, max_interval: Duration) {
+        self.pacer = Pacer::new(max_interval);
+    }
+
+    /// Returns false if the pool is batching and has executed commands in this iteration. A caller
+    /// that defers its commands for that reason retries after [`Self::wait_for_events`].
+    pub fn is_flush_due(&self) -> bool {
+        !self.has_flushed || self.pacer.get_deadline().is_none()
     }
 
     /// Executes every pending command of `links` without waiting, and returns the number of batches
     /// sent. Every event that the pool has returned must already be applied to `links`.
     pub fn execute_commands(&mut self, links: &mut Links) -> usize {
+        self.has_flushed = true;
         let mut batch_count = 0;
         while let Some((node, command)) = links.poll_command() {
             match command {
@@ -85,18 +146,73 @@ impl SessionPool {
 
     /// Waits for the next event. Cancel-safe.
     pub async fn next_event(&mut self) -> (NodeId, LinkEvent) {
-        let (node, event) = self
-            .events
-            .recv()
-            .await
-            .expect("the pool's context holds a sender");
-        self.accept_event(node, event)
+        loop {
+            if let Some(event) = self.try_next_event() {
+                return event;
+            }
+            self.wait_for_events().await;
+        }
     }
 
-    /// Returns the next event if one is ready.
+    /// Returns the next event that has been received.
     pub fn try_next_event(&mut self) -> Option<(NodeId, LinkEvent)> {
-        let (node, event) = self.events.try_recv().ok()?;
-        Some(self.accept_event(node, event))
+        let (node, event) = self.events.pop_front()?;
+        if let (LinkEvent::Opened, Some(session)) = (&event, self.sessions.get_mut(&node)) {
+            // An earlier session's event may have waited for so long that another one has opened.
+            let is_reopening = |entry: &(_, _)| *entry == (node, LinkEvent::Opened);
+            session.is_announced = !self.events.iter().any(is_reopening);
+        }
+        Some((node, event))
+    }
+
+    /// Waits until the next iteration is due, and receives its events, of which there may be none.
+    /// Cancel-safe.
+    pub async fn wait_for_events(&mut self) {
+        if !self.events.is_empty() {
+            return;
+        }
+        let deadline = self.pacer.get_deadline();
+        if deadline.map_or(self.sockets.has_ready_sessions(), |it| it <= Instant::now()) {
+            // The runtime's other tasks must run although input never ends.
+            tokio::task::yield_now().await;
+        } else if let Some(deadline) = deadline {
+            self.sockets.suspend_wakeups();
+            reset_timer(&mut self.timer, deadline).await;
+        } else {
+            let timer = reset_timer(&mut self.timer, self.silence_check_time);
+            tokio::select! {
+                biased;
+                () = self.sockets.wait_for_input() => {}
+                Some((node, event)) = self.link_events.recv() => self.handle_link_event(node, event),
+                () = timer, if !self.sessions.is_empty() => {}
+            }
+        }
+        self.has_flushed = false;
+        self.pacer.start_iteration(Instant::now());
+        self.receive_events();
+    }
+
+    /// Receives what has arrived, without waiting, for [`Self::try_next_event`].
+    pub fn receive_events(&mut self) {
+        for _ in 0..MAX_EVENT_COUNT {
+            match self.link_events.try_recv() {
+                Ok((node, event)) => self.handle_link_event(node, event),
+                Err(_) => break,
+            }
+        }
+        let mut ids = std::mem::take(&mut self.ready_ids);
+        self.sockets.poll_sockets(&mut ids);
+        for id in ids.drain(..) {
+            self.read_session(NodeId(id as u32));
+        }
+        self.ready_ids = ids;
+        self.check_silence();
+    }
+
+    /// Keeps packets from waking the runtime, for a caller that paces its own loop.
+    pub fn suspend_wakeups(&mut self) {
+        self.sockets.suspend_wakeups();
+        self.timer = None;
     }
 
     /// Returns why the pool has no session with `node`, if it has asked for one and has none.
@@ -109,35 +225,111 @@ impl SessionPool {
             .requested_nodes
             .send_if_modified(|nodes| nodes.insert(node));
         self.context.errors.lock().entry(node).or_insert_with(|| {
-            self.tasks.spawn(self.context.clone().run_link(node));
+            (self.tasks).spawn_on(self.context.clone().run_link(node), &self.runtime);
             Some(LinkError::Connecting)
         });
     }
 
     /// A failure needs no report, because the session's `Closed` event follows.
-    fn send_batch(&self, node: NodeId, requests: Vec<Request>) -> bool {
-        self.senders
+    fn send_batch(&mut self, node: NodeId, requests: Vec<Request>) -> bool {
+        match self
+            .sessions
             .get(&node)
-            .is_some_and(|sender| sender.send_batch(requests).is_ok())
+            .filter(|session| session.is_announced)
+        {
+            None => false,
+            Some(Session {
+                grpc_requests: Some(sender),
+                ..
+            }) => sender.send_batch(requests).is_ok(),
+            Some(_) => (self.sockets.send_items(node.0.into(), requests))
+                .map_err(|status| self.fail_session(node, status.into()))
+                .is_ok(),
+        }
     }
 
     /// Iterates over the nodes with an open session.
     pub fn iter_open_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.senders.keys().copied()
+        (self.sessions.iter()).filter_map(|(&node, session)| session.is_announced.then_some(node))
     }
 
-    fn accept_event(&mut self, node: NodeId, event: PoolEvent) -> (NodeId, LinkEvent) {
-        let event = match event {
-            PoolEvent::Opened(sender) => {
-                self.senders.insert(node, sender);
-                LinkEvent::Opened
+    fn handle_link_event(&mut self, node: NodeId, event: PoolEvent) {
+        match event {
+            PoolEvent::Opened(connection, failure, responses) => {
+                let mut session = Session {
+                    grpc_requests: None,
+                    failure,
+                    silent_check_count: 0,
+                    is_announced: false,
+                };
+                match connection {
+                    Connection::Framed(socket) => {
+                        self.sockets.insert_session(node.0.into(), socket)
+                    }
+                    Connection::Grpc(sender) => session.grpc_requests = Some(sender),
+                }
+                self.sessions.insert(node, session);
+                self.events.push_back((node, LinkEvent::Opened));
+                self.push_responses(node, responses, 0);
             }
-            PoolEvent::Responses(responses) => LinkEvent::Responses(responses),
-            PoolEvent::Closed => {
-                self.senders.remove(&node);
-                LinkEvent::Closed
+            PoolEvent::Responses(responses) => self.push_responses(node, responses, 0),
+            PoolEvent::Closed => drop(self.remove_session(node)),
+        }
+    }
+
+    fn read_session(&mut self, node: NodeId) {
+        let mut byte_count = 0;
+        while byte_count < MAX_READ_BYTES {
+            let received = match self.sockets.read_items(node.0.into()) {
+                Ok(received) => received,
+                Err(status) => return self.fail_session(node, status.into()),
+            };
+            byte_count += received.byte_count;
+            self.push_responses(node, received.items, received.byte_count);
+            if !received.has_more {
+                return;
             }
-        };
-        (node, event)
+        }
+        self.sockets.defer_session(node.0.into());
+    }
+
+    fn push_responses(&mut self, node: NodeId, responses: Vec<Response>, byte_count: usize) {
+        let timelines = responses.iter().filter_map(Response::get_timeline);
+        self.pacer.record_messages(timelines, byte_count);
+        if let Some(session) = self.sessions.get_mut(&node)
+            && !responses.is_empty()
+        {
+            session.silent_check_count = 0;
+            (self.events).push_back((node, LinkEvent::Responses(responses)));
+        }
+    }
+
+    fn check_silence(&mut self) {
+        let (now, timeout) = (Instant::now(), self.context.options.silence_timeout);
+        if now < self.silence_check_time {
+            return;
+        }
+        self.silence_check_time = now + timeout / SILENCE_CHECK_COUNT;
+        let silent_nodes = self.sessions.iter_mut().filter_map(|(&node, session)| {
+            session.silent_check_count += 1;
+            (session.silent_check_count > SILENCE_CHECK_COUNT).then_some(node)
+        });
+        for node in Vec::from_iter(silent_nodes) {
+            self.fail_session(node, LinkError::Timeout(timeout));
+        }
+    }
+
+    fn fail_session(&mut self, node: NodeId, error: LinkError) {
+        if let Some(session) = self.remove_session(node) {
+            (self.context.errors.lock()).insert(node, Some(error.clone()));
+            _ = session.failure.send(error);
+        }
+    }
+
+    fn remove_session(&mut self, node: NodeId) -> Option<Session> {
+        let session = self.sessions.remove(&node)?;
+        self.sockets.close_session(node.0.into(), None);
+        self.events.push_back((node, LinkEvent::Closed));
+        Some(session)
     }
 }

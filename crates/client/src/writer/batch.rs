@@ -17,16 +17,13 @@ use walbroker_proto::{Identity, Transport};
 use walbroker_remote_store::CatalogClient;
 
 use crate::catalog::TimelineLookups;
-use crate::{ClientError, Clock, Pacer, ReplicaError, ReplicaErrors, SessionOptions, SessionPool};
+use crate::{ClientError, Clock, ReplicaError, ReplicaErrors, SessionOptions, SessionPool};
 
 /// The limit on the bytes of one append.
 pub const MAX_APPEND_BYTES: usize = 64 << 20;
 
 // A slow quorum must apply backpressure before a full send queue closes its sessions.
 const _: () = assert!(MAX_BUFFER_BYTES <= Request::MAX_QUEUED_BYTES as u64 * 3 / 4);
-
-/// Bounds the work between two flushes.
-const MAX_LINK_EVENTS_PER_TURN: usize = 256;
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -35,18 +32,16 @@ const ROLE: SessionRole = SessionRole::Client { tenant: None };
 /// The tuning of a [`BatchWriter`].
 #[derive(Clone, Copy, Debug)]
 pub struct WriterOptions {
-    /// The longest that a send is deferred under load: see [`Pacer::with_batch_budget`].
+    /// The longest that sends and acknowledgements wait to be batched. The writer waits only if it
+    /// has many active timelines and the machine's processors are busy.
     pub flush_interval: Duration,
-    /// The batches per `flush_interval` that are sent without delay.
-    pub batch_budget: u32,
     pub settings: WriterSettings,
 }
 
 impl Default for WriterOptions {
     fn default() -> Self {
         Self {
-            flush_interval: Duration::from_millis(2),
-            batch_budget: 96,
+            flush_interval: Duration::from_millis(8),
             settings: WriterSettings::default(),
         }
     }
@@ -80,7 +75,6 @@ impl Default for WriterOptions {
 pub struct BatchWriter {
     writer: Writer,
     pool: SessionPool,
-    pacer: Pacer,
     clock: Clock,
     identity: Identity,
     catalog_updates: watch::Receiver<Arc<Catalog>>,
@@ -99,15 +93,14 @@ impl BatchWriter {
         options: WriterOptions,
     ) -> Self {
         let catalog = catalog_updates.borrow_and_update().clone();
+        let identity = transport.get_own_identity();
+        let session_options = SessionOptions::for_client(ROLE);
+        let mut pool = SessionPool::new(transport, catalog_updates.clone(), session_options);
+        pool.set_batch_interval(options.flush_interval);
         Self {
             writer: Writer::new(options.settings),
-            identity: transport.get_own_identity(),
-            pool: SessionPool::new(
-                transport,
-                catalog_updates.clone(),
-                SessionOptions::for_client(ROLE),
-            ),
-            pacer: Pacer::with_batch_budget(options.flush_interval, options.batch_budget),
+            identity,
+            pool,
             clock: Clock::start(),
             catalog_updates,
             catalog,
@@ -198,8 +191,9 @@ impl BatchWriter {
     pub async fn next_events(&mut self) -> Vec<(TimelineId, WriterEvent)> {
         loop {
             self.writer.handle_tick(self.clock.now());
-            self.pacer
-                .run_flush(|| self.pool.execute_commands(self.writer.links_mut()));
+            if self.pool.is_flush_due() {
+                self.pool.execute_commands(self.writer.links_mut());
+            }
             self.collect_events();
             if self.events.is_empty() {
                 self.wait_for_input().await;
@@ -270,15 +264,12 @@ impl BatchWriter {
             Some(timelines) = OptionFuture::from(self.lookups.as_mut().map(TimelineLookups::next_timelines)) => {
                 self.open_looked_up_timelines(timelines)
             }
-            first_event = self.pool.next_event() => {
+            () = self.pool.wait_for_events() => {
                 let now = self.clock.now();
-                let later_events = std::iter::from_fn(|| self.pool.try_next_event());
-                let events = std::iter::once(first_event).chain(later_events);
-                for (node, event) in events.take(MAX_LINK_EVENTS_PER_TURN) {
+                while let Some((node, event)) = self.pool.try_next_event() {
                     self.writer.handle_link_event(now, node, event);
                 }
             }
-            () = self.pacer.wait_for_deferred_flush() => {}
             () = tokio::time::sleep_until(self.clock.to_deadline(deadline.unwrap_or_default())),
                 if deadline.is_some() => {}
         }

@@ -102,11 +102,7 @@ pub async fn run_writer(settings: WriterProcessSettings) -> Result<()> {
         &evidence_directory.join(format!("writer-{writer_index}-{process_number}.history")),
     )?;
     let seed = mix_seed(plan.scenario.seed, !process_number);
-    // Beyond the batch budget, commit announcements wait for the next tick's appends.
-    let options = WriterOptions {
-        flush_interval: plan.scenario.load.tick,
-        ..WriterOptions::default()
-    };
+    let options = WriterOptions::default();
     let owned = (0..)
         .zip(&manifest.writer_indexes)
         .filter(|(_, owner)| **owner == writer_index);

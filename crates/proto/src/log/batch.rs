@@ -15,7 +15,7 @@ pub const MAX_MESSAGE_BYTES: usize = 2 * MAX_CHUNK_BYTES;
 
 /// The limit on a batch of several items. Every session keeps a buffer as large as its largest
 /// batch, and a system call is already negligible at this size.
-const TARGET_BATCH_BYTES: usize = 128 << 10;
+pub(super) const TARGET_BATCH_BYTES: usize = 128 << 10;
 
 // Upper bounds on the encoded fixed-size fields of each kind of item.
 const ITEM_BYTES: usize = 96;
@@ -43,6 +43,12 @@ pub trait BatchItem: Sized {
 /// Removes the next batch from `items` and returns it with its size bound, or `None` if `items` is
 /// empty. The batch is within [`MAX_MESSAGE_BYTES`] unless it is a single item above that limit.
 pub fn take_batch<T: BatchItem>(items: &mut VecDeque<T>) -> Option<(T::Batch, usize)> {
+    let (item_count, byte_count) = measure_batch(items);
+    (item_count > 0).then(|| (T::encode_batch(items.drain(..item_count)), byte_count))
+}
+
+/// Returns the item count and the size bound of the next batch of `items`.
+pub(super) fn measure_batch<T: BatchItem>(items: &VecDeque<T>) -> (usize, usize) {
     let (mut item_count, mut byte_count) = (0, 0);
     for item_bytes in items.iter().map(T::get_size_bound) {
         if item_count > 0 && byte_count + item_bytes > TARGET_BATCH_BYTES {
@@ -51,7 +57,7 @@ pub fn take_batch<T: BatchItem>(items: &mut VecDeque<T>) -> Option<(T::Batch, us
         item_count += 1;
         byte_count += item_bytes;
     }
-    (item_count > 0).then(|| (T::encode_batch(items.drain(..item_count)), byte_count))
+    (item_count, byte_count)
 }
 
 fn get_history_item_bytes(history: &TermHistory) -> usize {

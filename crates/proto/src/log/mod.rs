@@ -1,13 +1,22 @@
-//! Sessions with a log node: the conversions of `log.proto`, and both ends of its one RPC.
+//! Sessions with a log node: the conversions of `log.proto`, and both ends of a session, framed or
+//! over gRPC.
 
 mod batch;
 mod client;
 mod convert;
+mod frame;
+mod opening;
 mod queue;
 mod server;
+mod session_server;
+mod socket_set;
 
 pub use batch::{BatchItem, MAX_MESSAGE_BYTES, take_batch};
 pub use client::{ResponseReceiver, open_session};
 pub use convert::{Convert, MalformedMessage};
+pub use frame::{FrameItem, decode_frames, encode_frames};
+pub use opening::{OpenError, open_framed_session};
 pub use queue::{BatchSender, SessionClosed};
 pub use server::{LogService, ResponseSender, SessionEvent, SessionEvents, create_log_service};
+pub use session_server::{PendingInput, ServerEvent, SessionRoutes, SessionServer};
+pub use socket_set::{Received, SocketSet};

@@ -1,6 +1,7 @@
 //! The byte-bounded send queue of one direction of a session.
 
 use std::collections::VecDeque;
+use std::collections::vec_deque::Drain;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
@@ -9,20 +10,74 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tonic::Status;
 
-use super::{BatchItem, take_batch};
+use super::BatchItem;
+use super::batch::measure_batch;
 
 /// The session is closed, and the items were discarded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the session is closed")]
 pub struct SessionClosed;
 
+/// Items that wait for their connection.
 #[derive(Debug)]
-struct Queue<T> {
+pub(super) struct ItemQueue<T> {
     items: VecDeque<T>,
     byte_count: usize,
     /// The largest single send since the queue was last empty. It is exempt from the limit, or a
     /// writer that resends its whole buffer on each new session could overflow every one of them.
     exempt_bytes: usize,
+}
+
+impl<T> Default for ItemQueue<T> {
+    fn default() -> Self {
+        Self {
+            items: VecDeque::new(),
+            byte_count: 0,
+            exempt_bytes: 0,
+        }
+    }
+}
+
+impl<T: BatchItem> ItemQueue<T> {
+    /// Fails if `items` would exceed [`BatchItem::MAX_QUEUED_BYTES`].
+    pub(super) fn push_items(&mut self, items: Vec<T>) -> Result<(), Status> {
+        let byte_count: usize = items.iter().map(T::get_size_bound).sum();
+        if self.items.is_empty() || byte_count > self.exempt_bytes {
+            self.exempt_bytes = byte_count;
+        }
+        if self.byte_count + byte_count > T::MAX_QUEUED_BYTES + self.exempt_bytes {
+            return Err(Status::resource_exhausted(format!(
+                "the session's send queue exceeded its limit of {} bytes",
+                T::MAX_QUEUED_BYTES
+            )));
+        }
+        self.byte_count += byte_count;
+        if self.items.is_empty() {
+            self.items = items.into();
+        } else {
+            self.items.extend(items);
+        }
+        Ok(())
+    }
+
+    /// Passes the next batch to `encode`, unless the queue is empty.
+    pub(super) fn take_batch<Batch>(
+        &mut self,
+        encode: impl FnOnce(Drain<'_, T>, usize) -> Batch,
+    ) -> Option<Batch> {
+        let (item_count, byte_count) = measure_batch(&self.items);
+        self.byte_count -= byte_count;
+        (item_count > 0).then(|| encode(self.items.drain(..item_count), byte_count))
+    }
+
+    pub(super) fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+}
+
+#[derive(Debug)]
+struct Queue<T> {
+    items: ItemQueue<T>,
     waker: Option<Waker>,
     /// `None` once the queue is closed. The stream is not polled while the peer reads nothing, so
     /// the closure needs a signal of its own.
@@ -34,8 +89,7 @@ struct Queue<T> {
 impl<T> Queue<T> {
     fn close(&mut self, status: Status) {
         if let Some(signal) = self.close_signal.take() {
-            self.items = VecDeque::new();
-            self.byte_count = 0;
+            self.items = ItemQueue::default();
             self.close_status = Some(status.clone());
             _ = signal.send(status);
             self.wake_stream();
@@ -54,11 +108,10 @@ impl<T: BatchItem> Queue<T> {
         if self.close_signal.is_none() {
             return Poll::Ready(self.close_status.take().map(Err));
         }
-        let Some((batch, byte_count)) = take_batch(&mut self.items) else {
+        let Some(batch) = self.items.take_batch(|items, _| T::encode_batch(items)) else {
             self.waker = Some(context.waker().clone());
             return Poll::Pending;
         };
-        self.byte_count -= byte_count;
         Poll::Ready(Some(Ok(batch)))
     }
 }
@@ -71,25 +124,13 @@ pub struct BatchSender<T>(Arc<Mutex<Queue<T>>>);
 impl<T: BatchItem> BatchSender<T> {
     /// Queues `items`, or closes the session if that would exceed [`BatchItem::MAX_QUEUED_BYTES`].
     pub fn send_batch(&self, items: Vec<T>) -> Result<(), SessionClosed> {
-        let byte_count: usize = items.iter().map(T::get_size_bound).sum();
         let mut queue = self.0.lock();
-        if queue.items.is_empty() || byte_count > queue.exempt_bytes {
-            queue.exempt_bytes = byte_count;
-        }
-        if queue.byte_count + byte_count > T::MAX_QUEUED_BYTES + queue.exempt_bytes {
-            queue.close(Status::resource_exhausted(format!(
-                "the session's send queue exceeded its limit of {} bytes",
-                T::MAX_QUEUED_BYTES
-            )));
-        }
         if queue.close_signal.is_none() {
             return Err(SessionClosed);
         }
-        queue.byte_count += byte_count;
-        if queue.items.is_empty() {
-            queue.items = items.into();
-        } else {
-            queue.items.extend(items);
+        if let Err(status) = queue.items.push_items(items) {
+            queue.close(status);
+            return Err(SessionClosed);
         }
         queue.wake_stream();
         Ok(())
@@ -97,7 +138,7 @@ impl<T: BatchItem> BatchSender<T> {
 
     /// Returns the bytes that wait for the connection, so that the caller can defer bulk data.
     pub fn get_queued_bytes(&self) -> usize {
-        self.0.lock().byte_count
+        self.0.lock().items.get_byte_count()
     }
 }
 
@@ -129,9 +170,7 @@ pub(super) fn create_queue<T: BatchItem>()
 -> QueueEnds<T, impl Stream<Item = Result<T::Batch, Status>>> {
     let (close_signal, closed) = oneshot::channel();
     let queue = Arc::new(Mutex::new(Queue {
-        items: VecDeque::new(),
-        byte_count: 0,
-        exempt_bytes: 0,
+        items: ItemQueue::default(),
         waker: None,
         close_signal: Some(close_signal),
         close_status: None,

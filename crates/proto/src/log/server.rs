@@ -16,7 +16,7 @@ use crate::v1::log_server::{Log, LogServer};
 use crate::v1::{LogRequestBatch, LogResponseBatch};
 use crate::{Routes, Transport};
 
-const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The limit on the bytes in one [`SessionEvents`]. At the limit, sessions stop reading and HTTP/2
 /// flow control stops their senders.
@@ -31,14 +31,18 @@ pub type ResponseSender = BatchSender<Response>;
 impl ResponseSender {
     /// Ends the session with the status code that `log.proto` assigns to `error`.
     pub fn refuse_session(self, error: SessionError) {
-        let code = match error {
-            SessionError::WrongCluster { .. } => Code::FailedPrecondition,
-            SessionError::WrongNode { .. } => Code::NotFound,
-            SessionError::StaleGeneration { .. } => Code::Aborted,
-            SessionError::TooManySessions { .. } => Code::ResourceExhausted,
-        };
-        self.close_session(Status::new(code, error.to_string()));
+        self.close_session(convert_session_error(error));
     }
+}
+
+pub(super) fn convert_session_error(error: SessionError) -> Status {
+    let code = match error {
+        SessionError::WrongCluster { .. } => Code::FailedPrecondition,
+        SessionError::WrongNode { .. } => Code::NotFound,
+        SessionError::StaleGeneration { .. } => Code::Aborted,
+        SessionError::TooManySessions { .. } => Code::ResourceExhausted,
+    };
+    Status::new(code, error.to_string())
 }
 
 /// Each session yields `Opened`, any number of `Requests`, and `Closed`, even if the log node
@@ -139,23 +143,26 @@ pub struct LogService {
     pub client_events: SessionEvents,
     /// Consumers and peers.
     pub node_events: SessionEvents,
+    pub(super) next_session: Arc<AtomicU64>,
 }
 
 /// Creates the service of a log node that listens on `transport`.
 pub fn create_log_service(transport: Transport) -> LogService {
     let (clients, client_events) = create_event_channel();
     let (nodes, node_events) = create_event_channel();
+    let next_session = Arc::new(AtomicU64::new(1));
     let acceptor = SessionAcceptor {
         transport,
         clients,
         nodes,
-        next_session: AtomicU64::new(1),
+        next_session: next_session.clone(),
     };
     let server = LogServer::new(acceptor).max_decoding_message_size(MAX_MESSAGE_BYTES);
     LogService {
         routes: Routes::new(server),
         client_events,
         node_events,
+        next_session,
     }
 }
 
@@ -163,7 +170,7 @@ struct SessionAcceptor {
     transport: Transport,
     clients: EventSender,
     nodes: EventSender,
-    next_session: AtomicU64,
+    next_session: Arc<AtomicU64>,
 }
 
 #[tonic::async_trait]

@@ -8,6 +8,7 @@ use rustls_pki_types::CertificateDer;
 use rustls_pki_types::pem::PemObject;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Server, ServerTlsConfig};
 
+use super::socket_configs::SocketConfigs;
 use super::verifier::NodeVerifier;
 use super::{CONNECT_TIMEOUT, Identity, TransportError};
 
@@ -20,6 +21,7 @@ pub(super) struct Credentials {
     pub(super) identity: Identity,
     /// When the certificate's chain or the last of the authorities expires.
     pub(super) expiry_unix_seconds: Option<i64>,
+    pub(super) socket_configs: SocketConfigs,
     chain: Vec<CertificateDer<'static>>,
     authority: Certificate,
     certified_key: tonic::transport::Identity,
@@ -37,24 +39,26 @@ impl Credentials {
             .and_then(|certificate| Identity::from_certificate(&certificate))
             .ok_or_else(|| TransportError::NoIdentity(directory.join(CERTIFICATE_FILE)))?;
         let authority = read_file(AUTHORITY_FILE)?;
+        let key = read_file(KEY_FILE)?;
+        let chain = Vec::from_iter(CertificateDer::pem_slice_iter(&certificate).flatten());
+        let build_error = |source| TransportError::InvalidCredentials {
+            directory: directory.to_owned(),
+            source,
+        };
         let credentials = Self {
+            socket_configs: SocketConfigs::new(&authority, &chain, &key).map_err(build_error)?,
             identity,
             expiry_unix_seconds: (iter_expiries(&certificate))
                 .chain(iter_expiries(&authority).max())
                 .min(),
-            chain: CertificateDer::pem_slice_iter(&certificate)
-                .flatten()
-                .collect(),
+            chain,
             authority: Certificate::from_pem(authority),
-            certified_key: tonic::transport::Identity::from_pem(certificate, read_file(KEY_FILE)?),
+            certified_key: tonic::transport::Identity::from_pem(certificate, key),
         };
         // Reports an unusable key or authority at startup instead of at the first connection.
         Server::builder()
             .tls_config(credentials.build_server_config())
-            .map_err(|source| TransportError::InvalidCredentials {
-                directory: directory.to_owned(),
-                source,
-            })?;
+            .map_err(|source| build_error(source.into()))?;
         Ok(credentials)
     }
 

@@ -61,6 +61,15 @@ impl Identity {
         names.next().is_none().then_some(identity)
     }
 
+    /// Returns the client that has presented the verified `chain`.
+    pub(super) fn from_peer_chain(chain: Option<&[CertificateDer<'_>]>) -> Result<Self, Status> {
+        (chain.and_then(|chain| Self::from_certificate(chain.first()?))).ok_or_else(|| {
+            Status::unauthenticated(
+                "the client certificate does not name exactly one walbroker identity",
+            )
+        })
+    }
+
     /// Returns the role with which this identity may open a session that claims `role`. The claim
     /// of a writer or an external consumer is narrowed to its own tenant.
     pub fn authorize_role(self, role: SessionRole) -> Result<SessionRole, Status> {

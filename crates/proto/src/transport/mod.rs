@@ -3,9 +3,12 @@
 mod accept;
 mod authority;
 mod credentials;
+mod handshake;
 mod identity;
 mod routes;
 mod server;
+mod socket;
+mod socket_configs;
 mod verifier;
 
 use std::error::Error;
@@ -21,8 +24,11 @@ use tonic::transport::{Channel, Endpoint};
 pub use accept::accept_connection;
 pub use authority::{AuthorityError, CertificateAuthority};
 use credentials::Credentials;
+pub use handshake::FramedAcceptor;
+pub(crate) use handshake::{Handshake, finish_handshake};
 pub use identity::{Identity, ParseIdentityError};
 pub use routes::{DeferredRoutes, GrpcService, Routes};
+pub use socket::Socket;
 
 /// The limit on a TCP handshake, and separately on a TLS handshake.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -61,7 +67,7 @@ pub enum TransportError {
     #[error("invalid TLS files in {}", directory.display())]
     InvalidCredentials {
         directory: PathBuf,
-        source: tonic::transport::Error,
+        source: Box<dyn Error + Send + Sync>,
     },
     #[error(
         "clients would reject cert.pem in tls_directory: it must be valid now and be issued by ca.pem"

@@ -12,6 +12,8 @@ use tonic::service::interceptor::{InterceptedService, Interceptor};
 use tonic_reflection::pb::{v1, v1alpha};
 use tonic_reflection::server::Builder;
 
+use super::FramedAcceptor;
+
 const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
 /// Some walbroker services, with health checks and reflection.
@@ -21,6 +23,7 @@ pub struct Routes {
     names: Vec<&'static str>,
     /// Health checks and reflection come with the [`DeferredRoutes`].
     is_deferred: bool,
+    pub(super) framed: Option<FramedAcceptor>,
 }
 
 /// Completes the result of [`Routes::defer_remaining_services`].
@@ -83,6 +86,14 @@ impl Routes {
         self
     }
 
+    /// Passes the connections of framed sessions to `acceptor`. It has no effect on the routes
+    /// of [`DeferredRoutes::set_routes`].
+    #[must_use]
+    pub fn accept_framed(mut self, acceptor: FramedAcceptor) -> Self {
+        self.framed = Some(acceptor);
+        self
+    }
+
     /// Makes every request that these services do not match wait for further routes.
     pub fn defer_remaining_services(self) -> (Self, DeferredRoutes) {
         let (sender, receiver) = watch::channel(None::<tonic::service::Routes>);
@@ -104,6 +115,7 @@ impl Routes {
             services: router.into(),
             names: Vec::new(),
             is_deferred: true,
+            framed: self.framed,
         };
         let early_names = self.names;
         (

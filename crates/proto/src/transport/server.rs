@@ -6,7 +6,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::stream;
+use futures::{StreamExt, future, stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
@@ -14,9 +14,10 @@ use tonic::transport::Server;
 use tonic::transport::server::{Connected, TcpConnectInfo};
 use tonic::{Request, Status};
 
+use super::handshake::PREFACE_START;
 use super::{
-    CONNECTION_WINDOW_BYTES, Identity, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_FRAME_BYTES,
-    Routes, STREAM_WINDOW_BYTES, Transport, TransportError, accept_connection,
+    CONNECTION_WINDOW_BYTES, FramedAcceptor, Identity, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT,
+    MAX_FRAME_BYTES, Routes, STREAM_WINDOW_BYTES, Transport, TransportError, accept_connection,
 };
 
 /// The limit on one connection's concurrent requests. A client queues further ones itself.
@@ -63,14 +64,18 @@ impl Transport {
         }
         let (draining, closed) = (CancellationToken::new(), CancellationToken::new());
         let _close_on_drop = closed.clone().drop_guard();
-        let connections = stream::unfold((listener, closed), |(listener, closed)| async move {
-            let (stream, _) = accept_connection(&listener).await;
-            let connection = stream.set_nodelay(true).map(|()| Connection {
-                stream,
-                closed: Box::pin(closed.child_token().cancelled_owned()),
-            });
-            Some((connection, (listener, closed)))
+        let streams = stream::unfold(listener, |listener| async move {
+            Some((accept_connection(&listener).await.0, listener))
         });
+        let framed = routes.framed.clone();
+        let connections = streams
+            .map(|stream| route_connection(stream, framed.clone()))
+            .buffer_unordered(usize::MAX)
+            .filter_map(future::ready)
+            .map(|stream| {
+                let closed = Box::pin(closed.child_token().cancelled_owned());
+                io::Result::Ok(Connection { stream, closed })
+            });
         let serving = server
             .add_routes(routes.into_services())
             .serve_with_incoming_shutdown(connections, draining.cancelled());
@@ -90,15 +95,24 @@ impl Transport {
         if self.credentials.is_none() {
             return Ok(Identity::Unrestricted);
         }
-        request
-            .peer_certs()
-            .and_then(|chain| Identity::from_certificate(chain.first()?))
-            .ok_or_else(|| {
-                Status::unauthenticated(
-                    "the client certificate does not name exactly one walbroker identity",
-                )
-            })
+        Identity::from_peer_chain(request.peer_certs().as_deref().map(Vec::as_slice))
     }
+}
+
+/// Returns `stream` if it is for the gRPC server.
+async fn route_connection(stream: TcpStream, framed: Option<FramedAcceptor>) -> Option<TcpStream> {
+    stream.set_nodelay(true).ok()?;
+    let Some(FramedAcceptor(accept_framed)) = framed else {
+        return Some(stream);
+    };
+    let mut first_byte = [0];
+    let peeking = tokio::time::timeout(KEEPALIVE_INTERVAL, stream.peek(&mut first_byte));
+    peeking.await.ok()?.ok()?;
+    if first_byte != [PREFACE_START] {
+        return Some(stream);
+    }
+    accept_framed(stream).await;
+    None
 }
 
 fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {

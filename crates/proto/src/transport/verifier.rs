@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::{DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
-use rustls_pki_types::pem::PemObject;
+use rustls::{DigitallySignedStruct, Error, SignatureScheme};
 use rustls_pki_types::{CertificateDer, ServerName, UnixTime};
 
 use super::Identity;
+use super::socket_configs::parse_roots;
 
 /// Accepts any log node or page server that the authority has certified.
 #[derive(Debug)]
@@ -17,8 +17,7 @@ pub(super) struct NodeVerifier(Arc<WebPkiServerVerifier>);
 impl NodeVerifier {
     /// Returns `None` if `authority_pem` holds no usable certificate.
     pub(super) fn new(authority_pem: &[u8]) -> Option<Self> {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(authority_pem).flatten());
+        let roots = parse_roots(authority_pem);
         let provider = rustls::crypto::aws_lc_rs::default_provider();
         WebPkiServerVerifier::builder_with_provider(roots.into(), provider.into())
             .build()

@@ -1,0 +1,75 @@
+//! The start of a framed session, which runs in a task so that no event loop waits for it.
+
+use std::io;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tonic::Status;
+use walbroker_core::protocol::{Hello, Response};
+
+use super::frame::{FrameItem, FrameWriter, LENGTH_BYTES, read_frame_size};
+use super::{decode_frames, encode_frames};
+use crate::transport::{Handshake, finish_handshake};
+use crate::{Identity, Socket, Transport};
+
+/// Why a framed session did not open.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The server needs [`super::open_session`].
+    #[error("the server accepts no framed session")]
+    Unsupported,
+    #[error(transparent)]
+    Connection(io::Error),
+    /// The connection failed after the server had accepted the preface.
+    #[error(transparent)]
+    Handshake(#[from] io::Error),
+    #[error(transparent)]
+    Refused(#[from] Status),
+}
+
+/// Opens a session with the log node at `address`, and returns it with its first response.
+pub async fn open_framed_session(
+    transport: &Transport,
+    address: &str,
+    hello: Hello,
+) -> Result<(Socket, Response), OpenError> {
+    let connecting = transport.connect_framed(address, Identity::LogNode(hello.target));
+    let stream = connecting.await.map_err(OpenError::Connection)?;
+    let mut stream = stream.ok_or(OpenError::Unsupported)?;
+    stream.write_all(&encode_frames([hello])).await?;
+    stream.flush().await?;
+    let response = read_item(&mut stream).await?;
+    Ok((finish_handshake(stream)?, response))
+}
+
+/// Returns the session of an accepted connection, with its role authorized.
+pub(super) async fn accept_framed_session(
+    transport: &Transport,
+    stream: TcpStream,
+) -> Result<(Socket, Hello), OpenError> {
+    let (mut stream, identity) = transport.accept_framed(stream).await?;
+    let hello = read_item(&mut stream).await.and_then(|hello: Hello| {
+        let role = identity?.authorize_role(hello.role)?;
+        Ok(Hello { role, ..hello })
+    });
+    if let Err(OpenError::Refused(status)) = &hello {
+        let mut writer = FrameWriter::default();
+        writer.write_status(status);
+        stream.write_all(&writer.chunks[0]).await?;
+        stream.flush().await?;
+    }
+    let hello = hello?;
+    Ok((finish_handshake(stream)?, hello))
+}
+
+/// Reads one frame and no byte beyond it.
+async fn read_item<T: FrameItem>(stream: &mut Handshake) -> Result<T, OpenError> {
+    let mut input = vec![0; LENGTH_BYTES];
+    stream.read_exact(&mut input).await?;
+    let size = read_frame_size(&input)?.expect("the length field is complete");
+    let mut body = stream.take((size - LENGTH_BYTES) as u64);
+    body.read_to_end(&mut input).await?;
+    let mut items = Vec::new();
+    decode_frames(&mut input, &mut items)?;
+    Ok((items.pop()).ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))?)
+}

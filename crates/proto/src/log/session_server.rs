@@ -1,0 +1,327 @@
+//! A log node's incoming sessions, framed and gRPC alike, as its event loop reads them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::FutureExt;
+use rustc_hash::FxHashMap;
+use tokio::sync::mpsc;
+use tonic::Status;
+use walbroker_core::protocol::{Hello, Request, Response, SessionError, SessionRole};
+
+use super::opening::accept_framed_session;
+use super::server::{HELLO_TIMEOUT, convert_session_error};
+use super::{
+    BatchItem, ResponseSender, SessionEvent, SessionEvents, SocketSet, create_log_service,
+};
+use crate::{FramedAcceptor, Routes, Socket, Transport};
+
+/// The limit on sessions that have passed their handshake and wait for the event loop.
+const MAX_ACCEPTED_COUNT: usize = 256;
+
+/// Each session yields `Opened`, any number of `Requests`, and `Closed` unless the caller has
+/// closed it. Session numbers are never reused.
+#[derive(Debug)]
+pub enum ServerEvent {
+    /// `hello.role` is authenticated, and narrowed to the tenant that the certificate names.
+    Opened {
+        session: u64,
+        hello: Hello,
+    },
+    /// The log bytes share their receive buffer: copy small ones that are kept for long.
+    Requests {
+        session: u64,
+        requests: Vec<Request>,
+    },
+    Closed {
+        session: u64,
+    },
+}
+
+/// What [`SessionServer::next_event`] is about to read.
+#[derive(Clone, Copy, Debug)]
+pub struct PendingInput {
+    pub session: u64,
+    pub role: SessionRole,
+    /// What this iteration has read of the session. One read adds up to 128 KiB, or one message.
+    pub byte_count: usize,
+}
+
+struct Session {
+    role: SessionRole,
+    /// `None` for a framed session.
+    grpc_responses: Option<ResponseSender>,
+    /// The last iteration that read the session, and its bytes.
+    usage: (u64, usize),
+}
+
+/// The gRPC sessions of one class, which share a queue.
+struct GrpcClass {
+    events: SessionEvents,
+    head: Option<SessionEvent>,
+}
+
+impl GrpcClass {
+    async fn wait_for_head(&mut self) {
+        if self.head.is_none() {
+            self.head = self.events.next_event().await;
+            if self.head.is_some() {
+                return;
+            }
+        }
+        std::future::pending().await
+    }
+}
+
+/// The routes that feed a [`SessionServer`].
+#[derive(Debug)]
+pub struct SessionRoutes {
+    pub grpc: Routes,
+    /// For [`Routes::accept_framed`].
+    pub framed: FramedAcceptor,
+}
+
+/// The sessions of a log node. An iteration of its event loop calls [`Self::start_iteration`], and
+/// then [`Self::next_event`] until that returns `None`.
+pub struct SessionServer {
+    sockets: SocketSet<Request, Response>,
+    accepted: mpsc::Receiver<(u64, Socket, Hello)>,
+    next_accepted: Option<(u64, Socket, Hello)>,
+    /// Nodes, then clients.
+    grpc_classes: [GrpcClass; 2],
+    sessions: FxHashMap<u64, Session>,
+    /// The framed sessions that this iteration has yet to read: nodes, then clients.
+    ready_classes: [VecDeque<u64>; 2],
+    iteration: u64,
+}
+
+impl SessionServer {
+    /// Creates the server of a log node that listens on `transport`.
+    pub fn new(transport: Transport) -> (Self, SessionRoutes) {
+        let service = create_log_service(transport.clone());
+        let (sender, accepted) = mpsc::channel(MAX_ACCEPTED_COUNT);
+        let accept_connection = move |stream| {
+            let (transport, sender) = (transport.clone(), sender.clone());
+            let session = service.next_session.fetch_add(1, Ordering::Relaxed);
+            let accepting = async move {
+                match accept_framed_session(&transport, stream).await {
+                    Ok((socket, hello)) => _ = sender.send((session, socket, hello)).await,
+                    Err(error) => tracing::debug!(%error, "cannot accept a session"),
+                }
+            };
+            let accepting = tokio::time::timeout(HELLO_TIMEOUT, accepting);
+            accepting.map(drop).boxed()
+        };
+        let server = Self {
+            sockets: SocketSet::default(),
+            accepted,
+            next_accepted: None,
+            grpc_classes: [service.node_events, service.client_events]
+                .map(|events| GrpcClass { events, head: None }),
+            sessions: FxHashMap::default(),
+            ready_classes: Default::default(),
+            iteration: 0,
+        };
+        let routes = SessionRoutes {
+            grpc: service.routes,
+            framed: FramedAcceptor(Arc::new(accept_connection)),
+        };
+        (server, routes)
+    }
+
+    /// Waits for input that no iteration has seen. Cancel-safe.
+    pub async fn wait_for_input(&mut self) {
+        let [nodes, clients] = &mut self.grpc_classes;
+        tokio::select! {
+            biased;
+            () = self.sockets.wait_for_input() => {}
+            () = nodes.wait_for_head() => {}
+            () = clients.wait_for_head() => {}
+            Some(accepted) = self.accepted.recv(), if self.next_accepted.is_none() => {
+                self.next_accepted = Some(accepted)
+            }
+        }
+    }
+
+    /// See [`SocketSet::suspend_wakeups`].
+    pub fn suspend_wakeups(&mut self) {
+        self.sockets.suspend_wakeups();
+    }
+
+    /// Returns whether the last iteration has left input unread.
+    pub fn has_backlog(&self) -> bool {
+        self.sockets.has_ready_sessions()
+            || self.grpc_classes.iter().any(|class| class.head.is_some())
+    }
+
+    /// Finds the sessions that have input, and continues blocked writes.
+    pub fn start_iteration(&mut self) {
+        self.iteration += 1;
+        let [nodes, clients] = &mut self.ready_classes;
+        self.sockets.poll_sockets(clients);
+        clients.retain(|id| {
+            let is_client = matches!(self.sessions[id].role, SessionRole::Client { .. });
+            nodes.extend((!is_client).then_some(id));
+            is_client
+        });
+    }
+
+    /// Returns the next event of this iteration. It reads the sessions of nodes before those of
+    /// clients, and the sessions of each class in rotation.
+    ///
+    /// A session for which `may_read` returns false is left for the next iteration, in which it
+    /// comes first in its class, and flow control stops its peer. The gRPC sessions of a class share
+    /// one queue, so they wait together. `may_read` must bound [`PendingInput::byte_count`].
+    pub fn next_event(
+        &mut self,
+        mut may_read: impl FnMut(PendingInput) -> bool,
+    ) -> Option<ServerEvent> {
+        for class in 0..2 {
+            let event = (self.read_framed_class(class, &mut may_read))
+                .or_else(|| self.read_grpc_class(class, &mut may_read));
+            if event.is_some() {
+                return event;
+            }
+        }
+        let (session, socket, hello) =
+            (self.next_accepted.take()).or_else(|| self.accepted.try_recv().ok())?;
+        self.sockets.insert_session(session, socket);
+        Some(self.insert_session(session, hello, None))
+    }
+
+    /// Sends without waiting. Returns false, and closes the session, if its peer reads too slowly.
+    pub fn send_responses(&mut self, session: u64, responses: Vec<Response>) -> bool {
+        let grpc_responses = (self.sessions.get(&session)).map(|state| &state.grpc_responses);
+        let result = match grpc_responses {
+            Some(Some(sender)) => (sender.send_batch(responses))
+                .map_err(|error| Status::unavailable(error.to_string())),
+            _ => self.sockets.send_items(session, responses),
+        };
+        (result.map_err(|status| self.end_session(session, status))).is_ok()
+    }
+
+    /// Returns the bytes that wait for the session's connection.
+    pub fn get_queued_bytes(&self, session: u64) -> usize {
+        match (self.sessions.get(&session)).map(|state| &state.grpc_responses) {
+            Some(Some(sender)) => sender.get_queued_bytes(),
+            _ => self.sockets.get_queued_bytes(session),
+        }
+    }
+
+    /// Ends the session with the status code that `log.proto` assigns to `error`.
+    pub fn refuse_session(&mut self, session: u64, error: SessionError) {
+        self.end_session(session, convert_session_error(error));
+    }
+
+    /// Ends the session and discards its unsent responses.
+    pub fn close_session(&mut self, session: u64) {
+        self.end_session(session, Status::unavailable("the session was closed"));
+    }
+
+    fn end_session(&mut self, session: u64, status: Status) {
+        let Some(state) = self.sessions.remove(&session) else {
+            return;
+        };
+        match state.grpc_responses {
+            Some(sender) => sender.close_session(status),
+            None => {
+                let cause = status.message();
+                tracing::debug!(session, role = ?state.role, cause, "session closed");
+                self.sockets.close_session(session, Some(&status))
+            }
+        }
+    }
+
+    fn insert_session(
+        &mut self,
+        session: u64,
+        hello: Hello,
+        grpc_responses: Option<ResponseSender>,
+    ) -> ServerEvent {
+        let state = Session {
+            role: hello.role,
+            grpc_responses,
+            usage: (0, 0),
+        };
+        self.sessions.insert(session, state);
+        ServerEvent::Opened { session, hello }
+    }
+
+    fn read_framed_class(
+        &mut self,
+        class: usize,
+        may_read: &mut impl FnMut(PendingInput) -> bool,
+    ) -> Option<ServerEvent> {
+        loop {
+            let session = self.ready_classes[class].pop_front()?;
+            let Some(state) = self.sessions.get_mut(&session) else {
+                continue;
+            };
+            if !may_read(state.start_read(session, self.iteration)) {
+                self.sockets.defer_session(session);
+                continue;
+            }
+            match self.sockets.read_items(session) {
+                Ok(received) => {
+                    state.usage.1 += received.byte_count;
+                    self.ready_classes[class].extend(received.has_more.then_some(session));
+                    if !received.items.is_empty() {
+                        let requests = received.items;
+                        return Some(ServerEvent::Requests { session, requests });
+                    }
+                }
+                Err(status) => {
+                    self.end_session(session, status);
+                    return Some(ServerEvent::Closed { session });
+                }
+            }
+        }
+    }
+
+    fn read_grpc_class(
+        &mut self,
+        class: usize,
+        may_read: &mut impl FnMut(PendingInput) -> bool,
+    ) -> Option<ServerEvent> {
+        loop {
+            let GrpcClass { events, head } = &mut self.grpc_classes[class];
+            match head.take().or_else(|| events.try_next_event())? {
+                SessionEvent::Opened {
+                    session,
+                    hello,
+                    responses,
+                } => return Some(self.insert_session(session, hello, Some(responses))),
+                SessionEvent::Requests { session, requests } => {
+                    let Some(state) = self.sessions.get_mut(&session) else {
+                        continue;
+                    };
+                    if !may_read(state.start_read(session, self.iteration)) {
+                        *head = Some(SessionEvent::Requests { session, requests });
+                        return None;
+                    }
+                    state.usage.1 += requests.iter().map(Request::get_size_bound).sum::<usize>();
+                    return Some(ServerEvent::Requests { session, requests });
+                }
+                SessionEvent::Closed { session } => {
+                    if self.sessions.remove(&session).is_some() {
+                        return Some(ServerEvent::Closed { session });
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Session {
+    fn start_read(&mut self, session: u64, iteration: u64) -> PendingInput {
+        if self.usage.0 != iteration {
+            self.usage = (iteration, 0);
+        }
+        PendingInput {
+            session,
+            role: self.role,
+            byte_count: self.usage.1,
+        }
+    }
+}

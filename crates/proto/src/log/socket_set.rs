@@ -1,0 +1,266 @@
+//! The framed sessions of one event loop, which reads and writes their sockets on its own thread.
+
+use std::collections::vec_deque::Drain;
+use std::io::{self, ErrorKind};
+use std::marker::PhantomData;
+use std::os::fd::{AsRawFd, RawFd};
+use std::time::Duration;
+
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
+use rustc_hash::FxHashMap;
+use tokio::io::unix::AsyncFd;
+use tonic::Status;
+
+use super::frame::{FrameItem, FrameWriter, read_frame_size};
+use super::queue::ItemQueue;
+use super::{BatchItem, decode_frames};
+use crate::Socket;
+
+/// The size of one read. Small items pin the buffer of their read for as long as they live.
+const READ_BYTES: usize = 128 << 10;
+const MAX_EVENT_COUNT: usize = 1024;
+
+struct Session<Output> {
+    socket: Socket,
+    /// An incomplete frame.
+    input: Vec<u8>,
+    queue: ItemQueue<Output>,
+    writer: FrameWriter,
+    /// Set while the session is in `ready_ids`, or the caller has taken it from there.
+    is_ready: bool,
+    /// The peer has closed its end, so a short read does not mean that nothing more is to be read.
+    is_closing: bool,
+    is_write_blocked: bool,
+    /// Reported after the items that precede it.
+    failure: Option<Status>,
+}
+
+impl<Output: BatchItem + FrameItem> Session<Output> {
+    fn write_output(&mut self) {
+        while !self.is_closing {
+            match self.socket.write_chunks(&mut self.writer.chunks) {
+                Ok(is_complete) => {
+                    self.is_write_blocked = !is_complete;
+                    let encode = |items: Drain<'_, _>, size| self.writer.write_items(items, size);
+                    if !is_complete || self.queue.take_batch(encode).is_none() {
+                        return;
+                    }
+                }
+                // The next reads yield the peer's status frame, if any, and then the failure.
+                Err(_) => self.is_closing = true,
+            }
+        }
+    }
+}
+
+/// The result of [`SocketSet::read_items`].
+#[derive(Debug)]
+pub struct Received<Input> {
+    pub items: Vec<Input>,
+    pub byte_count: usize,
+    /// The caller must read the session again, now or after [`SocketSet::defer_session`].
+    pub has_more: bool,
+}
+
+/// Sessions that receive `Input` and send `Output`, under ids that the caller chooses.
+///
+/// The sockets are in a poller of their own. The runtime watches it only between
+/// [`Self::wait_for_input`] and [`Self::suspend_wakeups`], so a loop that polls at intervals is not
+/// woken by each packet.
+pub struct SocketSet<Input, Output> {
+    /// Declared before `poller`, whose descriptor it must not outlive.
+    registration: Option<AsyncFd<RawFd>>,
+    /// Created with the first session.
+    poller: Option<Poll>,
+    events: Events,
+    sessions: FxHashMap<u64, Session<Output>>,
+    ready_ids: Vec<u64>,
+    scratch: Box<[u8]>,
+    input: PhantomData<fn() -> Input>,
+}
+
+impl<Input, Output> Default for SocketSet<Input, Output> {
+    fn default() -> Self {
+        Self {
+            registration: None,
+            poller: None,
+            events: Events::with_capacity(MAX_EVENT_COUNT),
+            sessions: FxHashMap::default(),
+            ready_ids: Vec::new(),
+            scratch: vec![0; READ_BYTES].into(),
+            input: PhantomData,
+        }
+    }
+}
+
+impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
+    /// Adds a session under an `id` that no other session of the set has.
+    pub fn insert_session(&mut self, id: u64, socket: Socket) {
+        let result = self.register_socket(id, &socket);
+        let session = Session {
+            socket,
+            input: Vec::new(),
+            queue: ItemQueue::default(),
+            writer: FrameWriter::default(),
+            // The handshake may have left plaintext in the TLS layer.
+            is_ready: true,
+            is_closing: false,
+            is_write_blocked: false,
+            failure: result.err().map(Status::from),
+        };
+        self.sessions.insert(id, session);
+        self.ready_ids.push(id);
+    }
+
+    /// Closes the session and discards its unsent items. The peer learns `status` unless the socket
+    /// is full.
+    pub fn close_session(&mut self, id: u64, status: Option<&Status>) {
+        let Some(mut session) = self.sessions.remove(&id) else {
+            return;
+        };
+        if let Some(status) = status {
+            session.writer.write_status(status);
+            _ = session.socket.write_chunks(&mut session.writer.chunks);
+        }
+        if let Some(poller) = &self.poller {
+            _ = (poller.registry()).deregister(&mut SourceFd(&session.socket.as_raw_fd()));
+        }
+        self.ready_ids.retain(|&ready_id| ready_id != id);
+    }
+
+    /// Writes `items` to the socket now, and queues what it does not accept. An error means that the
+    /// queue would exceed [`BatchItem::MAX_QUEUED_BYTES`], and the caller must close the session.
+    pub fn send_items(&mut self, id: u64, items: Vec<Output>) -> Result<(), Status> {
+        let Some(session) = self.sessions.get_mut(&id) else {
+            return Ok(());
+        };
+        session.queue.push_items(items)?;
+        if !session.is_write_blocked {
+            session.write_output();
+        }
+        if session.is_closing && !std::mem::replace(&mut session.is_ready, true) {
+            self.ready_ids.push(id);
+        }
+        Ok(())
+    }
+
+    /// Returns the bytes that wait for the session's socket.
+    pub fn get_queued_bytes(&self, id: u64) -> usize {
+        (self.sessions.get(&id)).map_or(0, |session| session.queue.get_byte_count())
+    }
+
+    /// Continues blocked writes, and appends the sessions that have input to `ids`. The caller must
+    /// pass each of them to [`Self::read_items`] or [`Self::defer_session`].
+    pub fn poll_sockets(&mut self, ids: &mut impl Extend<u64>) {
+        self.collect_events();
+        ids.extend(self.ready_ids.drain(..));
+    }
+
+    /// Makes the next [`Self::poll_sockets`] return a session that still has input. TCP stops the
+    /// peer meanwhile.
+    pub fn defer_session(&mut self, id: u64) {
+        if self.sessions.contains_key(&id) {
+            self.ready_ids.push(id);
+        }
+    }
+
+    /// Reads the session's socket once. After an error, the caller must close the session.
+    pub fn read_items(&mut self, id: u64) -> Result<Received<Input>, Status> {
+        let session = (self.sessions.get_mut(&id))
+            .ok_or_else(|| Status::unavailable("the session was closed"))?;
+        if let Some(status) = session.failure.take() {
+            return Err(status);
+        }
+        let (input, mut items) = (&mut session.input, Vec::new());
+        let initial_bytes = input.len();
+        let missing_bytes = read_frame_size(input)?.map_or(0, |size| size - initial_bytes);
+        let read = (session.socket).read_bytes(&mut self.scratch, input, missing_bytes);
+        let byte_count = input.len() - initial_bytes;
+        match decode_frames(input, &mut items).and(read.map_err(convert_read_error)) {
+            Ok(has_more) => session.is_ready = has_more || session.is_closing,
+            Err(status) => session.failure = Some(status),
+        }
+        Ok(Received {
+            items,
+            byte_count,
+            has_more: session.is_ready,
+        })
+    }
+
+    /// Returns whether [`Self::poll_sockets`] is known to have a session.
+    pub fn has_ready_sessions(&self) -> bool {
+        !self.ready_ids.is_empty()
+    }
+
+    /// Waits for input on a session that has none yet, and continues blocked writes meanwhile.
+    /// Cancel-safe.
+    pub async fn wait_for_input(&mut self) {
+        let ready_count = self.ready_ids.len();
+        while self.ready_ids.len() == ready_count {
+            let Some(poller) = &self.poller else {
+                return std::future::pending().await;
+            };
+            let registration = self.registration.get_or_insert_with(|| {
+                let interest = tokio::io::Interest::READABLE;
+                // SAFETY: `poller` is never replaced, and is dropped after `registration`.
+                unsafe { AsyncFd::register_with_interest(poller.as_raw_fd(), interest) }
+                    .expect("the runtime accepts one more descriptor")
+            });
+            match registration.readable().await {
+                Ok(mut guard) => guard.clear_ready(),
+                // The runtime is shutting down.
+                Err(_) => std::future::pending().await,
+            }
+            self.collect_events();
+        }
+    }
+
+    /// Keeps packets from waking the runtime until the next [`Self::wait_for_input`].
+    pub fn suspend_wakeups(&mut self) {
+        self.registration = None;
+    }
+
+    fn register_socket(&mut self, id: u64, socket: &Socket) -> io::Result<()> {
+        let poller = match &self.poller {
+            Some(poller) => poller,
+            None => self.poller.insert(Poll::new()?),
+        };
+        let (source, interests) = (socket.as_raw_fd(), Interest::READABLE | Interest::WRITABLE);
+        (poller.registry()).register(&mut SourceFd(&source), Token(id as usize), interests)
+    }
+
+    fn collect_events(&mut self) {
+        while let Some(poller) = &mut self.poller {
+            let result = poller.poll(&mut self.events, Some(Duration::ZERO));
+            let mut event_count = 0;
+            for event in &self.events {
+                event_count += 1;
+                let id = event.token().0 as u64;
+                let Some(session) = self.sessions.get_mut(&id) else {
+                    continue;
+                };
+                if event.is_writable() && session.is_write_blocked {
+                    session.write_output();
+                }
+                session.is_closing |= event.is_read_closed() || event.is_error();
+                if (event.is_readable() || session.is_closing)
+                    && !std::mem::replace(&mut session.is_ready, true)
+                {
+                    self.ready_ids.push(id);
+                }
+            }
+            let is_interrupted = result.is_err_and(|error| error.kind() == ErrorKind::Interrupted);
+            if event_count < MAX_EVENT_COUNT && !is_interrupted {
+                return;
+            }
+        }
+    }
+}
+
+fn convert_read_error(error: io::Error) -> Status {
+    match error.kind() {
+        ErrorKind::UnexpectedEof => Status::unavailable("the peer ended the session"),
+        _ => Status::unavailable(format!("the connection failed: {error}")),
+    }
+}

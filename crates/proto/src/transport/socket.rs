@@ -1,0 +1,149 @@
+//! A connection that an event loop reads and writes itself, without a task or HTTP/2.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::net::TcpStream;
+use std::os::fd::{AsRawFd, RawFd};
+
+use bytes::{Buf, Bytes};
+
+const MAX_WRITE_SLICE_COUNT: usize = 64;
+
+/// A non-blocking TCP connection, with TLS if its [`super::Transport`] has it.
+#[derive(Debug)]
+pub struct Socket {
+    stream: TcpStream,
+    tls: Option<Box<rustls::Connection>>,
+}
+
+impl Socket {
+    pub(super) fn new(
+        stream: tokio::net::TcpStream,
+        tls: Option<rustls::Connection>,
+    ) -> io::Result<Self> {
+        let mut tls = tls.map(Box::new);
+        // `write_chunks` encrypts only what it is about to send.
+        (tls.iter_mut()).for_each(|connection| connection.set_buffer_limit(None));
+        // Releases the connection of a vanished peer, as HTTP/2 pings do.
+        #[cfg(target_os = "linux")]
+        rustix::net::sockopt::set_tcp_user_timeout(
+            &stream,
+            (super::KEEPALIVE_INTERVAL + super::KEEPALIVE_TIMEOUT).as_millis() as u32,
+        )?;
+        let stream = stream.into_std()?;
+        Ok(Self { stream, tls })
+    }
+
+    /// Appends to `input` what has arrived, and returns whether more may have. It reads at most
+    /// `scratch.len()` bytes, or `missing_bytes` if that is more.
+    pub(crate) fn read_bytes(
+        &mut self,
+        scratch: &mut [u8],
+        input: &mut Vec<u8>,
+        missing_bytes: usize,
+    ) -> io::Result<bool> {
+        if self.tls.is_none() && missing_bytes >= scratch.len() / 4 {
+            // The rest of a large frame goes straight to its final buffer.
+            input.reserve_exact(missing_bytes);
+            let result = (&self.stream).take(missing_bytes as u64).read_to_end(input);
+            return match ignore_would_block(result)? {
+                Some(byte_count) if byte_count < missing_bytes => {
+                    Err(ErrorKind::UnexpectedEof.into())
+                }
+                byte_count => Ok(byte_count.is_some()),
+            };
+        }
+        let byte_count = ignore_would_block(self.stream.read(scratch));
+        let received = &scratch[..byte_count.as_ref().map_or(0, |count| count.unwrap_or(0))];
+        match &mut self.tls {
+            None => input.extend_from_slice(received),
+            Some(connection) => {
+                input.reserve(received.len().max(missing_bytes));
+                decrypt_bytes(connection, received, input)?
+            }
+        }
+        match byte_count? {
+            Some(0) => Err(ErrorKind::UnexpectedEof.into()),
+            byte_count => Ok(byte_count == Some(scratch.len())),
+        }
+    }
+
+    /// Removes from `chunks` what the connection accepts. Returns false if it must be called again
+    /// once the socket is writable.
+    pub(crate) fn write_chunks(&mut self, chunks: &mut VecDeque<Bytes>) -> io::Result<bool> {
+        let result = match &mut self.tls {
+            None => write_plaintext(&mut self.stream, chunks),
+            Some(connection) => write_ciphertext(connection, &mut self.stream, chunks),
+        };
+        Ok(ignore_would_block(result)?.is_some())
+    }
+}
+
+impl AsRawFd for Socket {
+    fn as_raw_fd(&self) -> RawFd {
+        self.stream.as_raw_fd()
+    }
+}
+
+fn ignore_would_block<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Also returns the plaintext that the handshake's last read has left in `connection`.
+fn decrypt_bytes(
+    connection: &mut rustls::Connection,
+    mut ciphertext: &[u8],
+    plaintext: &mut Vec<u8>,
+) -> io::Result<()> {
+    loop {
+        let state = connection.process_new_packets().map_err(io::Error::other)?;
+        let start = plaintext.len();
+        plaintext.resize(start + state.plaintext_bytes_to_read(), 0);
+        connection.reader().read_exact(&mut plaintext[start..])?;
+        if ciphertext.is_empty() {
+            return Ok(());
+        }
+        if connection.read_tls(&mut ciphertext)? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+    }
+}
+
+fn write_plaintext(stream: &mut TcpStream, chunks: &mut VecDeque<Bytes>) -> io::Result<()> {
+    while let Some(first) = chunks.front() {
+        let mut byte_count = if chunks.len() == 1 {
+            stream.write(first)?
+        } else {
+            let slices = chunks.iter().take(MAX_WRITE_SLICE_COUNT);
+            stream.write_vectored(&Vec::from_iter(slices.map(|chunk| IoSlice::new(chunk))))?
+        };
+        while let Some(chunk) = chunks.pop_front_if(|chunk| chunk.len() <= byte_count) {
+            byte_count -= chunk.len();
+        }
+        if let Some(chunk) = chunks.front_mut() {
+            chunk.advance(byte_count);
+        }
+    }
+    Ok(())
+}
+
+fn write_ciphertext(
+    connection: &mut rustls::Connection,
+    stream: &mut TcpStream,
+    chunks: &mut VecDeque<Bytes>,
+) -> io::Result<()> {
+    loop {
+        while connection.wants_write() {
+            connection.write_tls(stream)?;
+        }
+        if chunks.is_empty() {
+            return Ok(());
+        }
+        for chunk in chunks.drain(..) {
+            connection.writer().write_all(&chunk)?;
+        }
+    }
+}
