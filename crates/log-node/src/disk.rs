@@ -80,7 +80,9 @@ impl Disk {
             results: result_sender,
         });
         let thread_shared = shared.clone();
-        std::thread::spawn(move || thread_shared.write_batches(batch_receiver));
+        let thread = std::thread::Builder::new().name("log-writer".into());
+        (thread.spawn(move || thread_shared.write_batches(batch_receiver)))
+            .expect("the process can start a thread");
         Self {
             reader,
             repairer,

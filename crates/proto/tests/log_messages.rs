@@ -11,7 +11,10 @@ use walbroker_core::progress::{Incarnation, LeasePromise, NodeLoad, Progress};
 use walbroker_core::protocol::*;
 use walbroker_core::rules::Exclusion;
 use walbroker_core::*;
-use walbroker_proto::log::{BatchItem, Convert, MAX_MESSAGE_BYTES, MalformedMessage, take_batch};
+use walbroker_proto::log::{
+    BatchItem, Convert, FrameItem, MAX_MESSAGE_BYTES, MalformedMessage, decode_frames,
+    encode_frames, take_batch,
+};
 use walbroker_proto::v1;
 
 /// Fills one message of every kind from the same few numbers.
@@ -359,9 +362,22 @@ impl Samples {
     }
 }
 
-fn assert_round_trip<T: BatchItem<Batch: Message + Default> + Clone + Debug + PartialEq>(
-    items: Vec<T>,
-) {
+trait TestItem: BatchItem<Batch: Message + Default> + FrameItem + Clone + Debug + PartialEq {}
+impl TestItem for Request {}
+impl TestItem for Response {}
+
+/// The frames arrive in parts of `part_bytes`, as TCP may deliver them.
+fn assert_frames_round_trip<T: TestItem>(items: &[T], part_bytes: usize) {
+    let (mut input, mut decoded) = (Vec::new(), Vec::<T>::new());
+    for part in encode_frames(items.iter().cloned()).chunks(part_bytes) {
+        input.extend(part);
+        decode_frames(&mut input, &mut decoded).unwrap();
+    }
+    assert!(input.is_empty() && decoded == items);
+}
+
+fn assert_round_trip<T: TestItem>(items: Vec<T>) {
+    assert_frames_round_trip(&items, 61);
     for item in &items {
         let byte_count = T::encode_batch([item.clone()].into_iter()).encoded_len();
         assert!(
@@ -379,16 +395,20 @@ fn assert_round_trip<T: BatchItem<Batch: Message + Default> + Clone + Debug + Pa
 }
 
 /// Whatever survives the corruption must itself be a valid message.
-fn decode_corrupted<T: BatchItem<Batch: Message + Default> + Clone + Debug + PartialEq>(
-    items: Vec<T>,
-    edits: &[(usize, u8)],
-) {
-    for item in items {
-        let mut encoded = T::encode_batch([item].into_iter()).encode_to_vec();
+fn decode_corrupted<T: TestItem>(items: Vec<T>, edits: &[(usize, u8)]) {
+    let corrupt_bytes = |mut encoded: Vec<u8>| {
         let byte_count = encoded.len();
         for (index, byte) in edits {
             encoded[index % byte_count] = *byte;
         }
+        encoded
+    };
+    for item in items {
+        let (mut frames, mut decoded) = (encode_frames([item.clone()]), Vec::<T>::new());
+        frames = corrupt_bytes(frames);
+        _ = decode_frames(&mut frames, &mut decoded);
+        assert_round_trip(decoded);
+        let encoded = corrupt_bytes(T::encode_batch([item].into_iter()).encode_to_vec());
         if let Ok(Ok(items)) = Message::decode(&encoded[..]).map(T::decode_batch) {
             assert_round_trip(items);
         }

@@ -135,6 +135,9 @@ fn get_reply_bytes(body: &ReplyBody) -> usize {
             Refusal::Malformed(cause) | Refusal::Unavailable(cause) => {
                 LARGE_ITEM_BYTES + 2 * cause.len()
             }
+            Refusal::RetentionExceeded {
+                cause: Some(cause), ..
+            } => LARGE_ITEM_BYTES + 2 * cause.len(),
             _ => LARGE_ITEM_BYTES,
         },
     }
