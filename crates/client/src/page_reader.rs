@@ -1,23 +1,26 @@
-//! Reads pages from the page server that owns a timeline's shard.
+//! Reads pages from the page servers that own and follow a timeline's shard.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tonic::transport::Channel;
 use tonic::{Code, Status};
 use walbroker_core::catalog::{Catalog, ConsumerSpec};
-use walbroker_core::page::HANDOVER_OVERLAP_DURATION;
+use walbroker_core::page::ReadHedging;
 use walbroker_core::{Lsn, NodeId, ShardId, TimelineId};
 use walbroker_proto::v1::GetPageRequest;
 use walbroker_proto::v1::pages_client::PagesClient;
 use walbroker_proto::{Identity, Transport, TransportError, format_error_chain};
 use walbroker_remote_store::{CatalogClient, StoreError};
 
+use crate::Clock;
 use crate::catalog::wait_for_catalog;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -25,6 +28,15 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// How long the reader waits beyond its timeout for the server's error, which names the cause.
 const RESPONSE_MARGIN: Duration = Duration::from_millis(100);
+
+/// One call of [`PageReader::get_page`].
+struct Read {
+    request: GetPageRequest,
+    timeout: Duration,
+    deadline: Instant,
+    /// Set when a request fails, so that the other servers are asked without the hedge delay.
+    has_failure: watch::Sender<bool>,
+}
 
 /// The content of a page at one LSN.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,15 +76,8 @@ struct Route {
     address: String,
 }
 
-struct RouteHistory {
-    current: Route,
-    /// The previous owner, and the time until which it is asked. It serves until its successor
-    /// streams, and any page that it returns is exact and satisfies `min_lsn`.
-    previous: Option<(Route, Instant)>,
-    last_read_time: Instant,
-}
-
-/// Reads pages, following shard moves and page server restarts. Clones share their connections.
+/// Reads pages, following shard moves and page server restarts. A read that the shard's owner does
+/// not answer within a few milliseconds goes to its follower too. Clones share their connections.
 ///
 /// ```no_run
 /// # use std::time::Duration;
@@ -93,7 +98,8 @@ pub struct PageReader {
     request_refresh: Arc<dyn Fn() + Send + Sync>,
     lookups: Option<CatalogClient>,
     channels: Arc<Mutex<HashMap<Route, Channel>>>,
-    route_histories: Arc<Mutex<HashMap<ShardId, RouteHistory>>>,
+    hedging: Arc<Mutex<ReadHedging>>,
+    clock: Clock,
 }
 
 impl PageReader {
@@ -105,7 +111,8 @@ impl PageReader {
             request_refresh: Arc::new(|| ()),
             lookups: None,
             channels: Arc::default(),
-            route_histories: Arc::default(),
+            hedging: Arc::default(),
+            clock: Clock::start(),
         }
     }
 
@@ -128,8 +135,8 @@ impl PageReader {
 
     /// Returns the page at an LSN of at least `min_lsn`, retrying for up to `timeout`.
     ///
-    /// Only `min_lsn` guarantees freshness: a page server that replays its log after a restart
-    /// answers a lower `min_lsn` with an older page than it did before.
+    /// Only `min_lsn` guarantees freshness: a follower, or a page server that replays its log after a
+    /// restart, can answer a lower `min_lsn` with an older page than an earlier read returned.
     pub async fn get_page(
         &self,
         timeline: TimelineId,
@@ -143,86 +150,127 @@ impl PageReader {
         {
             Box::pin(lookups.look_up_timelines(&[timeline])).await?;
         }
-        let mut catalog = self.catalog.clone();
-        let mut retry_delay = MIN_RETRY_DELAY;
-        loop {
-            let (shard, route) = find_route(&catalog.borrow(), timeline)?;
-            let node = route.node;
-            let request = GetPageRequest {
+        let read = Read {
+            request: GetPageRequest {
                 timeline: timeline.to_string(),
                 page_number,
                 min_lsn: min_lsn.0,
-                timeout_ms: (deadline - Instant::now()).as_millis().max(1) as u32,
+                timeout_ms: 0,
+            },
+            timeout,
+            deadline,
+            has_failure: watch::Sender::new(false),
+        };
+        let mut updates = self.catalog.clone();
+        loop {
+            let catalog = updates.borrow_and_update().clone();
+            let shard = find_shard(&catalog, timeline)?;
+            // A paused server never answers, so the catalog has to end its request.
+            let has_changed = |current: &Catalog| {
+                !current.has_same_fleet(&catalog) || current.get_timeline(timeline).is_none()
             };
-            let channel = self.get_channel(&route)?;
-            let result = tokio::select! {
-                result = send_request(channel, &request) => result,
-                Some(page) = self.read_previous_owner(shard, &route, &request) => Ok(page),
-                // A paused server never answers, so the catalog has to end the request.
-                () = wait_for_other_route(&mut catalog, timeline, &route) => continue,
-                () = sleep_until(deadline + RESPONSE_MARGIN) => Err(Status::unavailable("no response")),
+            tokio::select! {
+                result = self.read_shard(&catalog, shard, &read) => return result,
+                () = wait_for_catalog(&mut updates, has_changed) => {}
+            }
+        }
+    }
+
+    /// Returns the first page that a server of `shard` sends, or the owner's error.
+    async fn read_shard(
+        &self,
+        catalog: &Catalog,
+        shard: ShardId,
+        read: &Read,
+    ) -> Result<Page, PageReadError> {
+        let owner = catalog.get_consumer_node(ConsumerSpec::Shard(shard));
+        let start_time = self.clock.now();
+        let (servers, hedge_delay) = {
+            let mut hedging = self.hedging.lock();
+            (
+                hedging.list_servers(start_time, catalog, shard),
+                hedging.get_hedge_delay(),
+            )
+        };
+        let first = servers[0];
+        let mut attempts: FuturesUnordered<_> = (servers.into_iter())
+            .map(async |node| {
+                if node != first {
+                    let mut has_failure = read.has_failure.subscribe();
+                    let _ = timeout(hedge_delay, has_failure.wait_for(|is_set| *is_set)).await;
+                }
+                let address = catalog
+                    .get_node(node)
+                    .expect("a shard's servers are registered")
+                    .address
+                    .clone();
+                (
+                    node,
+                    self.read_server(Route { node, address }, read, Some(node) == owner)
+                        .await,
+                )
+            })
+            .collect();
+        loop {
+            match attempts
+                .next()
+                .await
+                .expect("the owner's attempt ends the loop")
+            {
+                (node, Ok(page)) => {
+                    (self.hedging.lock()).record_answer(self.clock.now(), start_time, first, node);
+                    return Ok(page);
+                }
+                (node, Err(error)) if Some(node) == owner => return Err(error),
+                (_, Err(_)) => _ = read.has_failure.send_replace(true),
+            }
+        }
+    }
+
+    /// Asks one server until it answers, refuses permanently, or the deadline passes.
+    async fn read_server(
+        &self,
+        route: Route,
+        read: &Read,
+        is_owner: bool,
+    ) -> Result<Page, PageReadError> {
+        let (node, mut retry_delay) = (route.node, MIN_RETRY_DELAY);
+        loop {
+            let request = GetPageRequest {
+                timeout_ms: (read.deadline - Instant::now()).as_millis().max(1) as u32,
+                ..read.request.clone()
             };
-            let status = match result {
-                Ok(page) => return Ok(page),
-                Err(status) if is_permanent(&status) => {
+            let response = send_request(self.get_channel(&route)?, request);
+            let status = match timeout_at(read.deadline + RESPONSE_MARGIN, response).await {
+                Ok(Ok(page)) => return Ok(page),
+                Ok(Err(status)) if is_permanent(&status) => {
                     return Err(PageReadError::Refused { node, status });
                 }
-                Err(status) => status,
+                Ok(Err(status)) => status,
+                Err(_) => Status::unavailable("no response"),
             };
+            read.has_failure.send_replace(true);
             if status.code() == Code::Unavailable {
                 // A new connection does not inherit the retransmission backoff of a cut one.
                 self.channels.lock().remove(&route);
             }
-            (self.request_refresh)();
-            if Instant::now() + retry_delay >= deadline {
+            if is_owner {
+                (self.request_refresh)();
+            }
+            if Instant::now() + retry_delay >= read.deadline {
                 let cause = std::error::Error::source(&status)
                     .map_or_else(|| status.message().to_owned(), format_error_chain);
+                // Another server may still answer in time.
+                sleep_until(read.deadline).await;
                 return Err(PageReadError::Timeout {
                     node,
-                    timeout,
+                    timeout: read.timeout,
                     cause,
                 });
             }
-            tokio::select! {
-                () = sleep(retry_delay) => retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY),
-                () = wait_for_other_route(&mut catalog, timeline, &route) => {}
-            }
+            sleep(retry_delay).await;
+            retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
         }
-    }
-
-    /// Returns `None` unless the shard has just moved to `route` and its previous owner answers.
-    async fn read_previous_owner(
-        &self,
-        shard: ShardId,
-        route: &Route,
-        request: &GetPageRequest,
-    ) -> Option<Page> {
-        let previous = self.record_route(shard, route)?;
-        send_request(self.get_channel(&previous).ok()?, request)
-            .await
-            .ok()
-    }
-
-    /// Returns the previous route of `shard` during a handover.
-    fn record_route(&self, shard: ShardId, route: &Route) -> Option<Route> {
-        let now = Instant::now();
-        let mut histories = self.route_histories.lock();
-        let history = histories.entry(shard).or_insert_with(|| RouteHistory {
-            current: route.clone(),
-            previous: None,
-            last_read_time: now,
-        });
-        if history.current != *route {
-            let previous = std::mem::replace(&mut history.current, route.clone());
-            let end_time = history.last_read_time + HANDOVER_OVERLAP_DURATION;
-            history.previous = (previous.node != route.node).then_some((previous, end_time));
-        }
-        history.last_read_time = now;
-        history.previous.take_if(|(_, end_time)| *end_time <= now);
-        history
-            .previous
-            .as_ref()
-            .map(|(previous, _)| previous.clone())
     }
 
     fn get_channel(&self, route: &Route) -> Result<Channel, TransportError> {
@@ -239,9 +287,9 @@ impl PageReader {
     }
 }
 
-async fn send_request(channel: Channel, request: &GetPageRequest) -> Result<Page, Status> {
+async fn send_request(channel: Channel, request: GetPageRequest) -> Result<Page, Status> {
     let response = PagesClient::new(channel)
-        .get_page(request.clone())
+        .get_page(request)
         .await?
         .into_inner();
     Ok(Page {
@@ -251,33 +299,12 @@ async fn send_request(channel: Channel, request: &GetPageRequest) -> Result<Page
     })
 }
 
-fn find_route(catalog: &Catalog, timeline: TimelineId) -> Result<(ShardId, Route), PageReadError> {
-    let spec = catalog
-        .get_timeline(timeline)
-        .ok_or(PageReadError::UnknownTimeline(timeline))?;
-    let ConsumerSpec::Shard(shard) = spec.consumer else {
-        return Err(PageReadError::ExternalConsumer(timeline));
-    };
-    let owner = catalog
-        .get_shard(shard)
-        .and_then(|shard| catalog.get_node(shard.owner))
-        .expect("every shard has a registered owner");
-    let route = Route {
-        node: owner.id,
-        address: owner.address.clone(),
-    };
-    Ok((shard, route))
-}
-
-async fn wait_for_other_route(
-    catalog: &mut watch::Receiver<Arc<Catalog>>,
-    timeline: TimelineId,
-    route: &Route,
-) {
-    let has_moved = |catalog: &Catalog| {
-        !find_route(catalog, timeline).is_ok_and(|(_, current)| current == *route)
-    };
-    wait_for_catalog(catalog, has_moved).await
+fn find_shard(catalog: &Catalog, timeline: TimelineId) -> Result<ShardId, PageReadError> {
+    match catalog.get_timeline(timeline).map(|spec| spec.consumer) {
+        Some(ConsumerSpec::Shard(shard)) => Ok(shard),
+        Some(ConsumerSpec::External(_)) => Err(PageReadError::ExternalConsumer(timeline)),
+        None => Err(PageReadError::UnknownTimeline(timeline)),
+    }
 }
 
 /// `NotFound` is transient, because the server's catalog may be older than the reader's.

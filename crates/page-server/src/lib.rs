@@ -4,13 +4,14 @@
 //! background runtime makes all store requests and probes, so that they never delay applying.
 
 mod applied_log;
+mod block_cache;
 mod metrics;
 mod page_loader;
 mod peers;
 mod server;
 mod service;
 mod settings;
-mod shard_worker;
+mod shard_tasks;
 mod shared;
 mod startup;
 

@@ -15,6 +15,8 @@ pub(crate) struct Metrics {
     pub(crate) timelines: Gauge,
     pub(crate) paused_timelines: Gauge,
     pub(crate) shards: Gauge,
+    pub(crate) followed_shards: Gauge,
+    pub(crate) followed_timelines: Gauge,
     pub(crate) unclaimed_shards: Gauge,
     pub(crate) delta_memory_bytes: Gauge,
     pub(crate) pending_checkpoint_seconds: Gauge,
@@ -26,17 +28,27 @@ pub(crate) struct Metrics {
     pub(crate) cache_misses: Counter,
     pub(crate) read_errors: Counter,
     pub(crate) read_duration_seconds: Histogram,
+    pub(crate) uncached_read_duration_seconds: Histogram,
 }
 
 impl Metrics {
     pub(crate) fn new(registry: &mut Registry) -> Self {
         let registry = registry.sub_registry_with_prefix("page_server");
-        let read_duration_seconds = Histogram::new(exponential_buckets(1e-4, 4.0, 10));
-        registry.register(
-            "read_duration_seconds",
-            "Duration of page reads, including the wait for min_lsn",
-            read_duration_seconds.clone(),
-        );
+        let [read_duration_seconds, uncached_read_duration_seconds] = [
+            (
+                "read_duration_seconds",
+                "Duration of page reads, including the wait for min_lsn",
+            ),
+            (
+                "uncached_read_duration_seconds",
+                "Duration of the page reads that missed the cache",
+            ),
+        ]
+        .map(|(name, help)| {
+            let histogram = Histogram::new(exponential_buckets(1e-4, 4.0, 10));
+            registry.register(name, help, histogram.clone());
+            histogram
+        });
         Self {
             applied_bytes: add_metric(registry, "applied_bytes", "Log bytes consumed"),
             applied_records: add_metric(registry, "applied_records", "Records applied"),
@@ -55,13 +67,23 @@ impl Metrics {
                 "source_outages",
                 "Times that no replica accepted a stream",
             ),
-            timelines: add_metric(registry, "timelines", "Timelines served"),
+            timelines: add_metric(registry, "timelines", "Timelines of claimed shards"),
             paused_timelines: add_metric(
                 registry,
                 "paused_timelines",
                 "Timelines paused by memory_limit",
             ),
             shards: add_metric(registry, "shards", "Shards claimed and served"),
+            followed_shards: add_metric(
+                registry,
+                "followed_shards",
+                "Shards served without a claim",
+            ),
+            followed_timelines: add_metric(
+                registry,
+                "followed_timelines",
+                "Timelines of followed shards",
+            ),
             unclaimed_shards: add_metric(
                 registry,
                 "unclaimed_shards",
@@ -93,6 +115,7 @@ impl Metrics {
             ),
             read_errors: add_metric(registry, "read_errors", "Page reads that returned an error"),
             read_duration_seconds,
+            uncached_read_duration_seconds,
         }
     }
 }

@@ -1,12 +1,11 @@
-//! Builds a page from checkpoint blocks and recent changes, through a bounded cache.
+//! Builds a page from checkpoint blocks and recent changes, through the block cache.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
+use walbroker_core::ShardId;
 use walbroker_core::page::{PAGE_SIZE, RecentPage, apply_delta};
 use walbroker_remote_store::StoreError;
 use walbroker_remote_store::checkpoints::{Block, BlockAddress, PageKey};
@@ -18,34 +17,22 @@ const MAX_BLOCK_REQUESTS: usize = 128;
 
 /// Everything that determines a page at `recent.lsn`, captured in one step of the event loop.
 pub(crate) struct PageSnapshot {
+    pub(crate) shard: ShardId,
     pub(crate) page: PageKey,
     /// Oldest first.
     pub(crate) blocks: Vec<BlockAddress>,
     pub(crate) recent: RecentPage,
 }
 
-#[derive(Clone)]
-struct BlockWeighter;
-
-impl Weighter<BlockAddress, Arc<Block>> for BlockWeighter {
-    fn weight(&self, _: &BlockAddress, block: &Arc<Block>) -> u64 {
-        (size_of::<(BlockAddress, Block)>() + block.get_memory_bytes()) as u64
-    }
-}
-
 pub(crate) struct PageLoader {
     shared: Arc<Shared>,
-    /// Blocks are immutable, so no entry needs invalidation.
-    cache: Cache<BlockAddress, Arc<Block>, BlockWeighter>,
     request_permits: Semaphore,
 }
 
 impl PageLoader {
-    pub(crate) fn new(shared: Arc<Shared>, cache_bytes: u64) -> Self {
-        let estimated_block_count = (cache_bytes >> 15).clamp(1, 1 << 16) as usize;
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
         Self {
             shared,
-            cache: Cache::with_weighter(estimated_block_count, cache_bytes, BlockWeighter),
             request_permits: Semaphore::new(MAX_BLOCK_REQUESTS),
         }
     }
@@ -53,10 +40,8 @@ impl PageLoader {
     pub(crate) async fn load_page(&self, snapshot: &PageSnapshot) -> Result<Bytes, StoreError> {
         let metrics = &self.shared.metrics;
         metrics.cache_lookups.inc_by(snapshot.blocks.len() as u64);
-        let get_block = |address| {
-            self.cache
-                .get_or_insert_async(address, self.fetch_block(address))
-        };
+        let get_block =
+            |address| (self.shared.block_cache).get_or_fetch(address, self.fetch_block(address));
         let blocks = try_join_all(snapshot.blocks.iter().map(get_block)).await?;
         let mut page = Box::new([0; PAGE_SIZE]);
         for delta in blocks
@@ -70,9 +55,7 @@ impl PageLoader {
     }
 
     async fn fetch_block(&self, address: &BlockAddress) -> Result<Arc<Block>, StoreError> {
-        let metrics = &self.shared.metrics;
-        metrics.cache_misses.inc();
-        metrics.cache_bytes.set(self.cache.weight() as i64);
+        self.shared.metrics.cache_misses.inc();
         let _permit = self.request_permits.acquire().await;
         let (store, address) = (self.shared.catalog.get_store().clone(), address.clone());
         self.shared

@@ -1,28 +1,34 @@
 //! Probes the other page servers, and commits the shard moves that [`PeerMonitor`] plans.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Channel;
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_client::HealthClient;
-use walbroker_core::NodeId;
 use walbroker_core::catalog::{Catalog, Change, NodeSpec};
 use walbroker_core::page::{PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, StoreProbe};
 use walbroker_core::progress::NodeRole;
+use walbroker_core::{NodeId, ShardId};
 use walbroker_proto::Identity;
 use walbroker_proto::v1::ProbeServerRequest;
 use walbroker_proto::v1::pages_client::PagesClient;
 
+use crate::server::Command;
 use crate::shared::Shared;
 
 /// After this long, the probes behind a plan are too old to act on.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A standby starts to follow within the sum of these two, which leaves half a second to replay.
+const OWNER_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const OWNER_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A connection is kept only while it answers, so a probe never waits for TCP's backoff.
 type Channels = HashMap<NodeId, Channel>;
@@ -37,6 +43,7 @@ enum MoveOutcome {
 
 struct Prober {
     shared: Arc<Shared>,
+    commands: mpsc::Sender<Command>,
     monitor: PeerMonitor,
     peer_channels: Channels,
     log_node_channels: Channels,
@@ -45,11 +52,12 @@ struct Prober {
 }
 
 /// Moves shards until the shutdown signal, then gives this server's shards to its live peers.
-pub(crate) async fn monitor_peers(shared: Arc<Shared>) {
+pub(crate) async fn monitor_peers(shared: Arc<Shared>, commands: mpsc::Sender<Command>) {
     let shutdown = shared.context.shutdown.clone();
     let mut prober = Prober {
         monitor: PeerMonitor::new(shared.node),
         shared,
+        commands,
         peer_channels: Channels::new(),
         log_node_channels: Channels::new(),
         store_probe: None,
@@ -79,35 +87,65 @@ pub(crate) async fn monitor_peers(shared: Arc<Shared>) {
     }
 }
 
+/// Tells a standby's event loop at once when one of `owners` misses a probe.
+pub(crate) async fn watch_owners(
+    shared: Arc<Shared>,
+    owners: watch::Receiver<BTreeSet<NodeId>>,
+    commands: mpsc::Sender<Command>,
+) {
+    let mut channels = Channels::new();
+    let mut ticker = tokio::time::interval(OWNER_PROBE_INTERVAL);
+    ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        ticker.tick().await;
+        let (catalog, owners) = (shared.catalog.get_catalog(), owners.borrow().clone());
+        probe_peers(
+            &shared,
+            &catalog,
+            &mut channels,
+            owners,
+            OWNER_PROBE_TIMEOUT,
+            &commands,
+        )
+        .await;
+    }
+}
+
 impl Prober {
     async fn run_round(&mut self) {
         let shared = &self.shared;
         let catalog = shared.catalog.get_catalog();
-        let peers = self.monitor.iter_peers(&catalog).collect();
+        let peers = self.monitor.list_peers(&catalog);
         let log_nodes = match self.monitor.needs_log_node_probes() {
             true => catalog.iter_active_nodes(NodeRole::LogNode).collect(),
             false => Vec::new(),
         };
         let (replies, log_node_replies) = tokio::join!(
-            probe_nodes(shared, &mut self.peer_channels, peers, |node, channel| {
-                probe_peer(&catalog, node, channel)
-            }),
+            probe_peers(
+                shared,
+                &catalog,
+                &mut self.peer_channels,
+                peers,
+                PROBE_INTERVAL,
+                &self.commands
+            ),
             probe_nodes(
                 shared,
                 &mut self.log_node_channels,
                 log_nodes,
+                PROBE_INTERVAL,
                 |_, channel| probe_log_node(channel)
             ),
         );
         shared
             .reachable_peers
-            .send_replace(Some(replies.iter().map(|(node, _)| *node).collect()));
+            .send_replace(replies.keys().copied().collect());
         let store_probe = match self.store_probe.take_if(|task| task.is_finished()) {
             Some(task) => task.await.ok(),
             None => None,
         };
         let round = ProbeRound {
-            replies: replies.into_iter().collect(),
+            replies,
             reachable_log_node_count: log_node_replies.len(),
             accepts_shards: shared.accepts_shards(),
             lacks_sources: shared.lacks_sources.load(Ordering::Relaxed),
@@ -148,11 +186,43 @@ impl Prober {
     }
 }
 
-/// Probes `nodes` in parallel, and returns the replies that arrive within the probe interval.
+/// Returns the replies of `peers`, and tells the event loop their manifests and who was silent.
+async fn probe_peers(
+    shared: &Shared,
+    catalog: &Catalog,
+    channels: &mut Channels,
+    peers: BTreeSet<NodeId>,
+    probe_timeout: Duration,
+    commands: &mpsc::Sender<Command>,
+) -> BTreeMap<NodeId, ProbeReply> {
+    let specs = peers
+        .iter()
+        .filter_map(|&peer| catalog.get_node(peer))
+        .collect();
+    let send_probe = |node, channel| probe_peer(catalog, node, channel);
+    let (mut replies, mut manifests) = (BTreeMap::new(), Vec::new());
+    for (peer, (reply, peer_manifests)) in
+        probe_nodes(shared, channels, specs, probe_timeout, send_probe).await
+    {
+        replies.insert(peer, reply);
+        manifests.extend(peer_manifests);
+    }
+    let silent_peers = peers.into_iter().filter(|peer| !replies.contains_key(peer));
+    for command in std::iter::once(Command::ReportManifests(manifests))
+        .chain(silent_peers.map(Command::ReportSilentPeer))
+    {
+        // The event loop aborts its tasks when it ends.
+        let _ = commands.send(command).await;
+    }
+    replies
+}
+
+/// Probes `nodes` in parallel, and returns the replies that arrive within `probe_timeout`.
 async fn probe_nodes<T, F: Future<Output = Option<T>>>(
     shared: &Shared,
     channels: &mut Channels,
     nodes: Vec<&NodeSpec>,
+    probe_timeout: Duration,
     send_probe: impl Fn(NodeId, Channel) -> F,
 ) -> Vec<(NodeId, T)> {
     let mut probes = Vec::new();
@@ -172,7 +242,7 @@ async fn probe_nodes<T, F: Future<Output = Option<T>>>(
                 .ok()
         };
         if let Some(channel) = channels.remove(&id).or_else(create_channel) {
-            let probe = timeout(PROBE_INTERVAL, send_probe(id, channel.clone()));
+            let probe = timeout(probe_timeout, send_probe(id, channel.clone()));
             probes.push(async move { Some(((id, channel), (id, probe.await.ok()??))) });
         }
     }
@@ -181,7 +251,11 @@ async fn probe_nodes<T, F: Future<Output = Option<T>>>(
     replies
 }
 
-async fn probe_peer(catalog: &Catalog, node: NodeId, channel: Channel) -> Option<ProbeReply> {
+async fn probe_peer(
+    catalog: &Catalog,
+    node: NodeId,
+    channel: Channel,
+) -> Option<(ProbeReply, Vec<(ShardId, u64)>)> {
     let request = ProbeServerRequest {
         catalog_version: catalog.get_version().0,
     };
@@ -193,11 +267,13 @@ async fn probe_peer(catalog: &Catalog, node: NodeId, channel: Channel) -> Option
     // Another process may have taken over the address of a dead peer.
     let is_expected_node =
         response.node == node.0 && response.cluster.parse() == Ok(catalog.get_cluster_id());
-    is_expected_node.then(|| ProbeReply {
+    let manifests = (response.shards.into_iter().map(ShardId)).zip(response.manifest_numbers);
+    let reply = ProbeReply {
         accepts_shards: response.accepts_shards,
         has_store_failure: response.has_store_failure,
         reachable_peers: response.reachable_peers.into_iter().map(NodeId).collect(),
-    })
+    };
+    is_expected_node.then(|| (reply, manifests.collect()))
 }
 
 async fn probe_log_node(channel: Channel) -> Option<()> {
@@ -212,7 +288,7 @@ async fn probe_store(shared: Arc<Shared>, peers: Vec<NodeId>) -> StoreProbe {
     let store = shared.catalog.get_store();
     let reads = (peers.into_iter())
         .map(async |peer| Some((peer, store.read_probe_nonce(peer).await.ok()??)));
-    let (write, nonces) = tokio::join!(store.probe_write(shared.node), join_all(reads));
+    let (write, nonces) = tokio::join!(store.probe_checkpoints(shared.node), join_all(reads));
     StoreProbe {
         is_writable: write.is_ok(),
         peer_nonces: nonces.into_iter().flatten().collect(),

@@ -18,7 +18,7 @@ use crate::server::{Command, PageRead, Reply};
 use crate::shared::Shared;
 
 /// Further reads are refused at once. It also bounds the command queue and the waiting reads.
-const MAX_CONCURRENT_READS: usize = 16_384;
+pub(crate) const MAX_CONCURRENT_READS: usize = 16_384;
 
 const DEFAULT_READ_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_READ_TIMEOUT: Duration = Duration::from_secs(60);
@@ -31,17 +31,13 @@ pub(crate) struct PageService {
 }
 
 impl PageService {
-    /// Returns the service and the commands that it sends to the event loop.
-    pub(crate) fn new(shared: Arc<Shared>, cache_bytes: u64) -> (Self, mpsc::Receiver<Command>) {
-        let (commands, receiver) = mpsc::channel(MAX_CONCURRENT_READS);
-        let loader = PageLoader::new(shared.clone(), cache_bytes);
-        let service = Self {
+    pub(crate) fn new(shared: Arc<Shared>, commands: mpsc::Sender<Command>) -> Self {
+        Self {
+            loader: PageLoader::new(shared.clone()),
             shared,
             commands,
-            loader,
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
-        };
-        (service, receiver)
+        }
     }
 
     async fn send_command<T>(
@@ -95,7 +91,8 @@ impl PageService {
             0 => DEFAULT_READ_TIMEOUT,
             timeout_ms => Duration::from_millis(timeout_ms.into()).min(MAX_READ_TIMEOUT),
         };
-        let (min_lsn, deadline) = (Lsn(request.min_lsn), Instant::now() + timeout);
+        let start_time = Instant::now();
+        let (min_lsn, deadline) = (Lsn(request.min_lsn), start_time + timeout);
         let snapshot = self
             .send_command(|reply| {
                 Command::ReadPage(PageRead {
@@ -107,14 +104,19 @@ impl PageService {
                 })
             })
             .await?;
-        let data = timeout_at(deadline, self.loader.load_page(&snapshot))
-            .await
+        let is_cached = self.shared.block_cache.has_blocks(&snapshot.blocks);
+        let result = timeout_at(deadline, self.loader.load_page(&snapshot)).await;
+        if !is_cached {
+            (self.shared.metrics.uncached_read_duration_seconds)
+                .observe(start_time.elapsed().as_secs_f64());
+        }
+        let data = result
             .map_err(|_| {
                 Status::deadline_exceeded(
                     "the object store did not return the page's blocks in time",
                 )
             })?
-            .map_err(|error| self.convert_store_error(&error))?;
+            .map_err(|error| self.convert_store_error(snapshot.shard, &error))?;
         Ok(v1::GetPageResponse {
             data,
             lsn: snapshot.recent.lsn.0,
@@ -122,9 +124,10 @@ impl PageService {
         })
     }
 
-    fn convert_store_error(&self, error: &StoreError) -> Status {
-        // A compaction, here or on a successor, has replaced the run since the snapshot.
+    fn convert_store_error(&self, shard: ShardId, error: &StoreError) -> Status {
+        // A compaction, here or on the owner, has replaced the run since the snapshot.
         if matches!(error, StoreError::NotFound { .. }) {
+            let _ = self.commands.try_send(Command::ReportMissingObject(shard));
             return Status::aborted(error.to_string());
         }
         self.shared.metrics.store_errors.inc();
@@ -159,7 +162,7 @@ impl Pages for PageService {
     ) -> Result<Response<v1::CheckpointShardResponse>, Status> {
         self.authorize_peer(&request)?;
         let shard = ShardId(request.get_ref().shard);
-        // The caller is usually the shard's new owner.
+        // The caller is usually the shard's new owner or follower.
         self.shared.catalog.request_refresh();
         self.send_command(|reply| Command::CheckpointShard(shard, reply))
             .await?;
@@ -182,12 +185,9 @@ impl Pages for PageService {
             node: self.shared.node.0,
             accepts_shards: self.shared.accepts_shards(),
             has_store_failure: self.shared.has_store_failure.load(Ordering::Relaxed),
-            reachable_peers: reachable_peers
-                .iter()
-                .flatten()
-                .map(|peer| peer.0)
-                .collect(),
-            shards: shards.iter().map(|shard| shard.0).collect(),
+            reachable_peers: reachable_peers.iter().map(|peer| peer.0).collect(),
+            shards: shards.iter().map(|(shard, _)| shard.0).collect(),
+            manifest_numbers: shards.iter().map(|(_, number)| *number).collect(),
         }))
     }
 }

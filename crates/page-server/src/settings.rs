@@ -28,9 +28,14 @@ pub struct PageServerSettings {
     /// Memory for changes that are not checkpointed; the busiest timelines pause as it fills
     #[arg(long, value_name = "SIZE", default_value = "512MiB")]
     pub memory_limit: ByteSize,
-    /// Memory for checkpoint blocks that page reads have fetched
+    /// Memory for checkpoint blocks that were recently written or read
     #[arg(long, value_name = "SIZE", default_value = "128MiB")]
     pub cache_size: ByteSize,
+    // It halves a page server's streams and replay, and makes the loss of a peer stall reads for up
+    // to a second. Use it where that is acceptable: see journal/followers.md.
+    /// Follow another page server's shards only while it is silent, instead of all the time
+    #[arg(long)]
+    pub no_followers: bool,
     /// File to which every applied log range is appended, for `walbroker check`
     #[arg(long, value_name = "FILE")]
     pub applied_log: Option<PathBuf>,

@@ -10,6 +10,7 @@ use walbroker_core::{Generation, NodeId};
 use walbroker_remote_store::CatalogClient;
 use walbroker_service::ServiceContext;
 
+use crate::block_cache::BlockCache;
 use crate::metrics::Metrics;
 
 /// Each compaction holds about 40 MiB.
@@ -24,6 +25,7 @@ pub(crate) struct Shared {
     /// timeline is a deleted one and never one that moved.
     pub(crate) catalog: CatalogClient,
     pub(crate) metrics: Metrics,
+    pub(crate) block_cache: BlockCache,
     /// Whether a checkpoint has been pending for too long.
     pub(crate) is_stalled: AtomicBool,
     /// See [`walbroker_core::page::ProbeRound::lacks_sources`].
@@ -34,8 +36,8 @@ pub(crate) struct Shared {
     pub(crate) has_store_error: AtomicBool,
     /// See [`walbroker_core::page::PeerMonitor::has_store_failure`].
     pub(crate) has_store_failure: AtomicBool,
-    /// The peers that answered the last probes, or `None` before the first round.
-    pub(crate) reachable_peers: watch::Sender<Option<BTreeSet<NodeId>>>,
+    /// The peers that answered the last probes.
+    pub(crate) reachable_peers: watch::Sender<BTreeSet<NodeId>>,
     pub(crate) compaction_permits: Semaphore,
     background: Handle,
 }
@@ -46,6 +48,7 @@ impl Shared {
         generation: Generation,
         context: ServiceContext,
         catalog: CatalogClient,
+        cache_bytes: u64,
         background: Handle,
     ) -> Self {
         let metrics = Metrics::new(&mut context.metrics.lock());
@@ -55,6 +58,7 @@ impl Shared {
             context,
             catalog,
             metrics,
+            block_cache: BlockCache::new(cache_bytes),
             is_stalled: AtomicBool::new(false),
             lacks_sources: AtomicBool::new(false),
             is_isolated: AtomicBool::new(false),

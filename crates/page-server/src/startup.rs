@@ -9,7 +9,7 @@ use walbroker_client::progress::Reporter;
 use walbroker_client::{LogConsumer, StoreGuard, TurnPacer, add_catalog_services};
 use walbroker_core::admission::{AdmissionError, DiskState};
 use walbroker_core::catalog::CatalogScope;
-use walbroker_core::page::Replay;
+use walbroker_core::page::ShardSettings;
 use walbroker_core::progress::{Incarnation, NodeRole};
 use walbroker_proto::Routes;
 use walbroker_proto::v1::pages_server::PagesServer;
@@ -57,7 +57,7 @@ pub async fn run_page_server(
     settings: PageServerSettings,
     context: ServiceContext,
 ) -> anyhow::Result<()> {
-    let replay = Replay::new(settings.to_replay_settings()?);
+    let replay = settings.to_replay_settings()?;
     let consumer_settings = settings.consumer.to_settings();
     consumer_settings.validate_timeouts()?;
     check_memory_limit(
@@ -146,17 +146,22 @@ pub async fn run_page_server(
         generation,
         context.clone(),
         catalog.clone(),
+        settings.cache_size.as_u64(),
         background,
     ));
-    let (service, commands) = PageService::new(shared.clone(), settings.cache_size.as_u64());
+    let shard_settings = ShardSettings {
+        node,
+        generation,
+        follows_always: !settings.no_followers,
+        replay,
+    };
+    let event_loop = Server::new(shared.clone(), shard_settings, consumer, applied_log);
+    let service = PageService::new(shared, event_loop.get_command_sender());
     let (health_service, inspections, _monitor_tasks) =
         HealthMonitor::start(&context, &settings.fleet, catalog.clone());
     server.set_routes(Routes::new(PagesServer::new(service)).add_service(health_service));
-    let event_loop = Server::new(shared, replay, consumer, applied_log).run_event_loop(
-        commands,
-        inspections,
-        TurnPacer::new(settings.fleet.batch_interval),
-    );
+    let event_loop =
+        event_loop.run_event_loop(inspections, TurnPacer::new(settings.fleet.batch_interval));
     let result = tokio::select! {
         result = event_loop => result,
         result = server.wait_for_failure() => result,

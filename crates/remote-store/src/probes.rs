@@ -4,7 +4,7 @@ use bytes::Bytes;
 use object_store::{PutMode, PutOptions};
 use walbroker_core::NodeId;
 
-use crate::keys::{PROBES_PREFIX, format_probe_key};
+use crate::keys::{CHECKPOINTS_PREFIX, PROBES_PREFIX, format_probe_key};
 use crate::{RemoteStore, StoreError};
 
 impl RemoteStore {
@@ -32,6 +32,16 @@ impl RemoteStore {
         let nonce = Bytes::from_owner(rand::random::<u64>().to_le_bytes());
         self.send_put(&format_probe_key(node), nonce, PutOptions::default())
             .await
+    }
+
+    /// Does [`Self::probe_write`], and also writes and reads an object among the checkpoints, because
+    /// access can be denied by prefix.
+    pub async fn probe_checkpoints(&self, node: NodeId) -> Result<(), StoreError> {
+        self.probe_write(node).await?;
+        let key = format!("{CHECKPOINTS_PREFIX}{}", format_probe_key(node));
+        self.send_put(&key, Bytes::from_static(b"probe"), PutOptions::default())
+            .await?;
+        self.read_object(&key).await.map(drop)
     }
 
     /// Returns the nonce of the last [`Self::probe_write`] of `node`, if there is one.

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Catalog, ShardSpec};
+use super::{Catalog, NodeState, ShardSpec};
 use crate::progress::NodeRole;
 use crate::{NodeId, RackKey, ShardId};
 
@@ -15,27 +15,36 @@ struct Server {
     id: NodeId,
     rack: RackKey,
     /// A failed or stopped server has lost its shards, which is all that the catalog says about it.
-    owns_shards: bool,
+    is_eligible: bool,
 }
 
 impl Catalog {
+    /// Returns whether both versions have equal nodes and shards, and therefore equal followers. It
+    /// skips the memory that they share.
+    pub fn has_same_fleet(&self, other: &Self) -> bool {
+        self.nodes == other.nodes && self.shards == other.shards
+    }
+
     /// Returns the follower of every shard that has one. The result depends only on the nodes and
     /// shards, which every scope holds. It takes time linear in their number, so callers keep it.
     ///
     /// A follower is active, owns a shard itself, and is outside the owner's rack if any such server is.
     pub fn compute_followers(&self) -> BTreeMap<ShardId, NodeId> {
         let owners: BTreeSet<_> = self.iter_shards().map(|shard| shard.owner).collect();
-        let ring: Vec<_> = (self.iter_active_nodes(NodeRole::PageServer))
-            .map(|node| Server {
-                id: node.id,
-                rack: RackKey::new(&node.rack),
-                owns_shards: owners.contains(&node.id),
-            })
-            .collect();
+        // Drained servers keep their position, so that a drain changes no other follower.
+        let ring: Vec<_> = (self
+            .iter_nodes()
+            .filter(|node| node.role == NodeRole::PageServer))
+        .map(|node| Server {
+            id: node.id,
+            rack: RackKey::new(&node.rack),
+            is_eligible: node.state == NodeState::Active && owners.contains(&node.id),
+        })
+        .collect();
         let find_follower = |shard: &ShardSpec| {
             let owner_rack = RackKey::new(&self.get_node(shard.owner)?.rack);
             let mut candidates = rank_servers(&ring, shard)
-                .filter(|server| server.owns_shards && server.id != shard.owner);
+                .filter(|server| server.is_eligible && server.id != shard.owner);
             let follower = (candidates.clone().find(|server| server.rack != owner_rack))
                 .or_else(|| candidates.next())?;
             Some((shard.id, follower.id))

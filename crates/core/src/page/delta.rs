@@ -5,6 +5,7 @@
 //! one patch over the whole page.
 
 use super::PAGE_SIZE;
+use crate::Lsn;
 
 const PATCH_HEADER_BYTES: usize = 4;
 
@@ -15,6 +16,8 @@ const MERGE_THRESHOLD_BYTES: usize = 2 * PAGE_SIZE;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PageDelta {
     encoded: Vec<u8>,
+    /// No record of the delta ends above it.
+    pub(super) end_lsn: Lsn,
 }
 
 impl PageDelta {
@@ -35,6 +38,11 @@ impl PageDelta {
             self.encoded.reserve(self.encoded.len());
         }
         write_patch(&mut self.encoded, offset.into(), data);
+    }
+
+    pub(super) fn append_delta(&mut self, newer: &Self) {
+        self.encoded.extend_from_slice(&newer.encoded);
+        self.end_lsn = newer.end_lsn;
     }
 
     /// Returns the encoded delta.

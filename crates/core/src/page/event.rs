@@ -8,7 +8,7 @@ use crate::{Lsn, ShardId, TimelineId};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum PageServerEvent {
-    /// Replay of the shard starts at `positions`.
+    /// The claim's checkpoint ends at `positions`. A former follower has already replayed beyond them.
     ShardClaimed {
         shard: ShardId,
         claim: u64,
@@ -21,7 +21,7 @@ pub enum PageServerEvent {
         manifest: u64,
         positions: Vec<(TimelineId, Lsn)>,
     },
-    /// The server no longer applies or serves the shard under `claim`.
+    /// The server has lost `claim`. It serves the shard for a little longer, or goes on as its follower.
     ShardReleased { shard: ShardId, claim: u64 },
     /// Any other entry, when the log is read. A page server never writes it.
     #[serde(other)]

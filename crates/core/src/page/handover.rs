@@ -5,13 +5,13 @@ use std::time::Duration;
 use crate::catalog::Catalog;
 use crate::{CatalogVersion, Generation, NodeId, ShardId};
 
-/// How long a successor waits for the previous owner's last checkpoint.
+/// How long a server that starts to replay a shard waits for the checkpoint that it has requested.
 pub const HANDOVER_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// How long a fenced owner serves the timelines that its successor has not taken, and how long
-/// readers ask both. The successor waits up to a second for a log node that is down, and the others
+/// How long a server serves a shard that it neither owns nor follows any more, and how long readers
+/// ask a previous owner. The successor waits up to a second for a log node that is down, and the others
 /// must read the new assignment.
-pub const HANDOVER_OVERLAP_DURATION: Duration = Duration::from_secs(2);
+pub(super) const HANDOVER_OVERLAP_DURATION: Duration = Duration::from_secs(2);
 
 /// How long a replaced owner serves on while it waits for its successor's claim.
 pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
@@ -30,7 +30,7 @@ pub struct DrainState {
     pub duration: Duration,
     /// Whether the server has assigned away every shard that a peer accepts.
     pub is_handover_committed: bool,
-    /// Whether it still serves a shard that is assigned to a successor.
+    /// Whether it still serves a shard that has a new owner or follower.
     pub has_moving_shard: bool,
     pub are_checkpoints_committed: bool,
 }
@@ -53,7 +53,7 @@ impl DrainState {
 /// A catalog at least that new knows every assignment and restart that the manifest's writer knew,
 /// so a superseded owner cannot claim the shard back. It also has each timeline of the checkpoint
 /// that is not deleted, so the claimant drops no live timeline.
-pub fn may_claim_shard(
+pub(super) fn may_claim_shard(
     catalog: &Catalog,
     shard: ShardId,
     node: NodeId,

@@ -6,22 +6,26 @@ mod compaction;
 mod delta;
 mod event;
 mod handover;
+mod hedging;
 mod ownership;
 mod record;
 mod replay;
+mod shards;
 
 pub use applied_log::{AppliedLogDecoder, AppliedLogEncoder, AppliedLogError, AppliedRange};
 pub use checkpoint::{Checkpoint, ReplayPosition, TimelineCheckpoint};
 pub use compaction::{RunSize, plan_compaction};
 pub use delta::{DeltaMerger, PageDelta, apply_delta, is_valid_delta};
 pub use event::PageServerEvent;
-pub use handover::{
-    DrainState, HANDOVER_CHECKPOINT_TIMEOUT, HANDOVER_OVERLAP_DURATION, HANDOVER_TIMEOUT,
-    may_claim_shard,
-};
+pub use handover::{DrainState, HANDOVER_CHECKPOINT_TIMEOUT, HANDOVER_TIMEOUT};
+pub use hedging::ReadHedging;
 pub use ownership::{PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, StoreProbe};
 pub use record::{MAX_RECORD_BYTES, RECORD_OVERHEAD_BYTES, Record, RecordDecoder, RecordError};
-pub use replay::{ApplyOutcome, CheckpointTicket, RecentPage, Replay, ReplaySettings};
+pub use replay::{ApplyOutcome, RecentPage, Replay, ReplaySettings};
+pub use shards::{
+    CheckpointRequest, CheckpointStatus, CheckpointView, PageLookup, ShardCommand, ShardSettings,
+    ShardTable, StoreTask, TaskEvent, TaskId,
+};
 
 /// The size of a page in bytes. A page that no record has changed is all zeros.
 pub const PAGE_SIZE: usize = 8192;

@@ -22,12 +22,15 @@ impl Server {
             *start_time = is_present.then(|| start_time.unwrap_or(now));
             start_time.map_or(Duration::ZERO, |time| now - time)
         };
-        let has_unclaimed_shard = self.list_claimed_shards().len() < self.shards.len();
+        let (replay, has_unclaimed_shard) = (
+            self.shards.get_replay(),
+            self.shards.count_unclaimed_shards() > 0,
+        );
         let facts = PageServerFacts {
-            paused_duration: track_problem(&mut times.paused, self.replay.get_paused_count() > 0),
+            paused_duration: track_problem(&mut times.paused, replay.get_paused_count(false) > 0),
             unclaimed_duration: track_problem(&mut times.unclaimed, has_unclaimed_shard),
             isolated_duration: track_problem(&mut times.isolated, self.consumer.is_isolated()),
-            pending_checkpoint_duration: self.replay.get_pending_duration(now),
+            pending_checkpoint_duration: replay.get_pending_duration(now),
         };
         ProcessFacts {
             page_server: Some(facts),

@@ -4,56 +4,60 @@ mod health;
 mod reads;
 mod shards;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 use tonic::Status;
 use walbroker_client::{Clock, ConsumerBatch, LogConsumer, TurnPacer};
-use walbroker_core::catalog::Catalog;
 use walbroker_core::consumer::ConsumerEvent;
-use walbroker_core::page::{DrainState, Replay};
+use walbroker_core::page::{DrainState, ShardSettings, ShardTable, TaskEvent, TaskId};
 use walbroker_core::progress::NodeLoad;
-use walbroker_core::{Instant, ShardId};
+use walbroker_core::{Instant, NodeId, ShardId};
+use walbroker_remote_store::checkpoints::ShardView;
 use walbroker_service::Inspection;
 
 pub(crate) use self::reads::PageRead;
 use self::reads::WaitingReads;
-use self::shards::ShardSlot;
+use self::shards::CheckpointWaiter;
 use crate::applied_log::AppliedLog;
-use crate::peers::monitor_peers;
-use crate::shard_worker::{ShardEvent, WorkerId};
+use crate::peers::{monitor_peers, watch_owners};
+use crate::service::MAX_CONCURRENT_READS;
+use crate::shard_tasks::ShardTask;
 use crate::shared::Shared;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
-/// A worker waits while the queue is full.
-const MAX_QUEUED_SHARD_EVENTS: usize = 256;
-
 pub(crate) type Reply<T> = oneshot::Sender<Result<T, Status>>;
 
-/// A request from the gRPC service.
+/// An input from the gRPC service or a background task. Its sender waits while the queue is full.
 pub(crate) enum Command {
     ReadPage(PageRead),
     CheckpointShard(ShardId, Reply<()>),
-    ListShards(Reply<Vec<ShardId>>),
+    /// Returns the claimed shards and their latest manifests.
+    ListShards(Reply<Vec<(ShardId, u64)>>),
+    ReportTask(TaskId, TaskEvent<ShardView>),
+    /// A peer's answer to [`Self::ListShards`].
+    ReportManifests(Vec<(ShardId, u64)>),
+    ReportSilentPeer(NodeId),
+    ReportMissingObject(ShardId),
 }
 
 pub(crate) struct Server {
     shared: Arc<Shared>,
     clock: Clock,
-    /// The version whose timelines `replay` has.
-    catalog: Arc<Catalog>,
-    replay: Replay,
+    shards: ShardTable<ShardView>,
+    is_standby: bool,
     consumer: LogConsumer,
     applied_log: AppliedLog,
-    shards: BTreeMap<ShardId, ShardSlot>,
-    worker_count: WorkerId,
-    shard_event_sender: mpsc::Sender<(ShardId, WorkerId, ShardEvent)>,
-    shard_events: mpsc::Receiver<(ShardId, WorkerId, ShardEvent)>,
+    tasks: BTreeMap<ShardId, ShardTask>,
+    command_sender: mpsc::Sender<Command>,
+    commands: mpsc::Receiver<Command>,
+    followed_owners: watch::Sender<BTreeSet<NodeId>>,
+    checkpoint_waiters: Vec<CheckpointWaiter>,
     waiting_reads: WaitingReads,
     read_count: u64,
     drain_start_time: Option<Instant>,
@@ -62,54 +66,68 @@ pub(crate) struct Server {
 impl Server {
     pub(crate) fn new(
         shared: Arc<Shared>,
-        replay: Replay,
+        settings: ShardSettings,
         consumer: LogConsumer,
         applied_log: AppliedLog,
     ) -> Self {
-        let (shard_event_sender, shard_events) = mpsc::channel(MAX_QUEUED_SHARD_EVENTS);
+        let (command_sender, commands) = mpsc::channel(MAX_CONCURRENT_READS);
         Self {
             clock: Clock::start(),
-            catalog: shared.catalog.get_catalog(),
             shared,
-            replay,
+            shards: ShardTable::new(settings),
+            is_standby: !settings.follows_always,
             consumer,
             applied_log,
-            shards: BTreeMap::new(),
-            worker_count: 0,
-            shard_event_sender,
-            shard_events,
+            tasks: BTreeMap::new(),
+            command_sender,
+            commands,
+            followed_owners: watch::Sender::default(),
+            checkpoint_waiters: Vec::new(),
             waiting_reads: WaitingReads::new(),
             read_count: 0,
             drain_start_time: None,
         }
     }
 
+    pub(crate) fn get_command_sender(&self) -> mpsc::Sender<Command> {
+        self.command_sender.clone()
+    }
+
     pub(crate) async fn run_event_loop(
         mut self,
-        mut commands: mpsc::Receiver<Command>,
         mut inspections: mpsc::Receiver<Inspection>,
         mut pacer: TurnPacer,
     ) -> anyhow::Result<()> {
-        let peer_monitor = self.shared.spawn_task(monitor_peers(self.shared.clone()));
-        let mut catalog_updates = self.shared.catalog.subscribe();
+        let shared = self.shared.clone();
+        let peer_monitor =
+            shared.spawn_task(monitor_peers(shared.clone(), self.get_command_sender()));
+        let _owner_watch = self.is_standby.then(|| {
+            let owners = self.followed_owners.subscribe();
+            shared.spawn_task(watch_owners(
+                shared.clone(),
+                owners,
+                self.get_command_sender(),
+            ))
+        });
+        let mut catalog_updates = shared.catalog.subscribe();
         let mut ticker = tokio::time::interval(TICK_INTERVAL);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut problem_times = health::ProblemTimes::default();
         self.apply_catalog()?;
         loop {
+            self.execute_shard_commands();
+            // The consumer publishes durable positions when it is polled, after this flush.
+            shared.context.event_log.flush_events();
             tokio::select! {
                 batch = self.consumer.next_batch() => {
                     self.handle_batch(batch);
-                    while let Ok(command) = commands.try_recv() {
+                    while let Ok(command) = self.commands.try_recv() {
                         self.handle_command(command);
                     }
                     pacer.record_activity(self.consumer.take_publication_count());
                     pacer.finish_turn().await;
                 }
-                Some(command) = commands.recv() => self.handle_command(command),
-                Some((shard, worker, event)) = self.shard_events.recv() => {
-                    self.handle_shard_event(shard, worker, event)?;
-                }
+                Some(command) = self.commands.recv() => self.handle_command(command),
                 Ok(()) = catalog_updates.changed() => self.apply_catalog()?,
                 Some(inspection) = inspections.recv() => {
                     _ = inspection.reply.send(self.inspect_health(&mut problem_times));
@@ -121,21 +139,16 @@ impl Server {
                     }
                 }
             }
-            // The consumer publishes durable positions in the next iteration, after this flush.
-            self.shared.context.event_log.flush_events();
         }
     }
 
     fn handle_batch(&mut self, batch: ConsumerBatch) {
         for chunk in &batch.chunks {
-            let outcome = self.replay.apply_chunk(chunk);
+            let outcome = self.shards.apply_chunk(chunk);
             let metrics = &self.shared.metrics;
             metrics.applied_bytes.inc_by(chunk.data.len() as u64);
             metrics.applied_records.inc_by(outcome.record_count as u64);
             metrics.skipped_bytes.inc_by(outcome.skipped_bytes as u64);
-            if outcome.must_pause {
-                self.consumer.set_paused(chunk.timeline, true);
-            }
             self.resume_reads(chunk.timeline, chunk.lsn + chunk.data.len() as u64);
         }
         self.applied_log.record_chunks(&batch.chunks);
@@ -152,72 +165,92 @@ impl Server {
                     self.shared.metrics.source_outages.inc();
                     tracing::debug!(%timeline, cause, "no replica accepts the stream");
                 }
-                ConsumerEvent::Fenced { timeline, .. } => self.handle_fenced_stream(*timeline),
+                ConsumerEvent::Fenced { timeline, .. } => self
+                    .shards
+                    .handle_fenced_stream(self.clock.now(), *timeline),
             }
         }
     }
 
     fn handle_command(&mut self, command: Command) {
+        let now = self.clock.now();
         match command {
             Command::ReadPage(read) => self.handle_read(read),
             Command::CheckpointShard(shard, reply) => self.request_checkpoint(shard, reply),
-            Command::ListShards(reply) => _ = reply.send(Ok(self.list_claimed_shards())),
+            Command::ListShards(reply) => {
+                _ = reply.send(Ok(self.shards.iter_served_shards(true).collect()))
+            }
+            Command::ReportTask(task, event) => self.handle_task_event(task, event),
+            Command::ReportManifests(manifests) => {
+                for (shard, number) in manifests {
+                    self.shards.handle_manifest_hint(now, shard, number);
+                }
+            }
+            Command::ReportSilentPeer(peer) => self.shards.handle_silent_peer(now, peer),
+            Command::ReportMissingObject(shard) => self.shards.handle_missing_object(now, shard),
         }
     }
 
     fn handle_tick(&mut self) {
         self.applied_log.flush_ranges();
         self.expire_reads();
-        self.resume_streams();
-        let claimed_shards = self.list_claimed_shards();
-        for &shard in &claimed_shards {
-            self.start_due_checkpoint(shard);
-        }
-        self.publish_status(claimed_shards.len());
+        (self.shards).handle_tick(self.clock.now(), self.consumer.get_checkpoint_requesters());
+        self.answer_checkpoint_waiters();
+        self.publish_status();
     }
 
-    fn resume_streams(&mut self) {
-        for timeline in self.replay.take_resumable_timelines() {
-            self.consumer.set_paused(timeline, false);
-        }
-    }
-
-    fn publish_status(&self, claimed_count: usize) {
+    fn publish_status(&self) {
         let Shared {
             metrics, context, ..
         } = &*self.shared;
-        let now = self.clock.now();
-        let pending_duration = self.replay.get_pending_duration(now);
-        let timeline_count = self.replay.get_timeline_count();
-        metrics.timelines.set(timeline_count as i64);
-        metrics
-            .paused_timelines
-            .set(self.replay.get_paused_count() as i64);
-        metrics.shards.set(claimed_count as i64);
-        metrics
-            .unclaimed_shards
-            .set((self.shards.len() - claimed_count) as i64);
-        metrics
-            .delta_memory_bytes
-            .set(self.replay.get_memory_bytes() as i64);
-        metrics
-            .pending_checkpoint_seconds
-            .set(pending_duration.as_secs() as i64);
+        let (now, replay) = (self.clock.now(), self.shards.get_replay());
+        let (timeline_count, paused_count) = (
+            replay.get_timeline_count(false),
+            replay.get_paused_count(false),
+        );
+        let unclaimed_count = self.shards.count_unclaimed_shards();
+        for (gauge, value) in [
+            (&metrics.timelines, timeline_count),
+            (&metrics.followed_timelines, replay.get_timeline_count(true)),
+            (
+                &metrics.paused_timelines,
+                paused_count + replay.get_paused_count(true),
+            ),
+            (
+                &metrics.shards,
+                self.shards.iter_served_shards(true).count(),
+            ),
+            (
+                &metrics.followed_shards,
+                self.shards.iter_served_shards(false).count(),
+            ),
+            (&metrics.unclaimed_shards, unclaimed_count),
+            (&metrics.delta_memory_bytes, replay.get_memory_bytes()),
+            (
+                &metrics.cache_bytes,
+                self.shared.block_cache.get_memory_bytes(),
+            ),
+            (
+                &metrics.pending_checkpoint_seconds,
+                replay.get_pending_duration(now).as_secs() as usize,
+            ),
+        ] {
+            gauge.set(value as i64);
+        }
         self.shared
             .is_stalled
-            .store(self.replay.is_stalled(now), Ordering::Relaxed);
+            .store(replay.is_stalled(now), Ordering::Relaxed);
         self.shared
             .lacks_sources
             .store(self.consumer.is_isolated(), Ordering::Relaxed);
         // Later moves do not make a running server unready.
-        let has_started = context.readiness.is_ready() || claimed_count == self.shards.len();
+        let has_started = context.readiness.is_ready() || unclaimed_count == 0;
         context
             .readiness
             .set_ready(has_started && !context.shutdown.is_cancelled());
-        let timeline_count = timeline_count as u32;
         self.consumer.publish_load(NodeLoad {
-            timeline_count,
-            stream_count: timeline_count - self.replay.get_paused_count() as u32,
+            timeline_count: timeline_count as u32,
+            stream_count: (timeline_count - paused_count) as u32,
             ..NodeLoad::default()
         });
     }
@@ -227,18 +260,17 @@ impl Server {
         if !self.shared.context.shutdown.is_cancelled() {
             return false;
         }
-        let (now, catalog) = (self.clock.now(), self.shared.catalog.get_catalog());
-        let owned_shards: Vec<_> = catalog.iter_owned_shards(self.shared.node).collect();
+        self.shards.start_drain();
+        let now = self.clock.now();
+        // The table must have seen the commit of the handover.
+        let is_handover_committed = is_handover_committed
+            && (self.shards.get_catalog()).has_same_fleet(&self.shared.catalog.get_catalog());
         let state = DrainState {
             duration: now - *self.drain_start_time.get_or_insert(now),
             is_handover_committed,
-            has_moving_shard: self
-                .shards
-                .keys()
-                .any(|shard| !owned_shards.contains(shard)),
-            // A successor requests its own checkpoint, which an earlier one would only delay.
+            has_moving_shard: self.shards.has_moving_shard(),
             are_checkpoints_committed: is_handover_committed
-                && self.advance_final_checkpoints(&owned_shards),
+                && self.shards.advance_final_checkpoints(),
         };
         if state.may_exit() && !state.is_complete() {
             tracing::warn!("exiting before all shards are handed over or checkpointed");

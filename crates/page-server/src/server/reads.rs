@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use tokio::time::Instant;
 use tonic::Status;
+use walbroker_core::page::PageLookup;
 use walbroker_core::{Lsn, TenantId, TimelineId};
 use walbroker_remote_store::checkpoints::PageKey;
 
-use super::shards::Claim;
 use super::{Reply, Server};
 use crate::page_loader::PageSnapshot;
 
@@ -35,13 +35,13 @@ impl Server {
         }
     }
 
-    /// Returns `None` while the shard is not claimed or `min_lsn` is not applied.
+    /// Returns `None` while the shard is not loaded or `min_lsn` is not applied.
     fn capture_snapshot(&self, read: &PageRead) -> Result<Option<PageSnapshot>, Status> {
         let PageKey {
             timeline,
             page_number,
         } = read.page;
-        let Some(spec) = self.catalog.get_timeline(timeline) else {
+        let Some(spec) = self.shards.get_catalog().get_timeline(timeline) else {
             self.shared.catalog.request_refresh();
             return Err(Status::not_found(format!(
                 "timeline {timeline} is not in the catalog"
@@ -52,28 +52,22 @@ impl Server {
                 "timeline {timeline} does not belong to tenant {tenant}"
             )));
         }
-        let is_fenced = |claim: &Claim| claim.fenced_timelines.contains(&timeline);
-        let Some((_, slot)) = self
-            .find_slot(spec)
-            .filter(|(_, slot)| !slot.claim.as_ref().is_some_and(is_fenced))
-        else {
-            self.shared.catalog.request_refresh();
-            return Err(Status::failed_precondition(format!(
-                "page server {} does not own timeline {timeline}",
-                self.shared.node
-            )));
-        };
-        let recent = self
-            .replay
-            .get_recent_page(timeline, page_number)
-            .filter(|recent| recent.lsn >= read.min_lsn);
-        Ok(recent
-            .zip(slot.claim.as_ref())
-            .map(|(recent, claim)| PageSnapshot {
+        match self.shards.find_page(spec, page_number, read.min_lsn) {
+            PageLookup::Ready(view, recent) => Ok(Some(PageSnapshot {
+                shard: view.get_shard(),
                 page: read.page,
-                blocks: claim.view.find_blocks(read.page),
+                blocks: view.find_blocks(read.page),
                 recent,
-            }))
+            })),
+            PageLookup::Waiting => Ok(None),
+            PageLookup::NotServed => {
+                self.shared.catalog.request_refresh();
+                Err(Status::failed_precondition(format!(
+                    "page server {} does not own timeline {timeline}",
+                    self.shared.node
+                )))
+            }
+        }
     }
 
     /// Answers the reads of `timeline` that wait for at most `applied_lsn`.
@@ -84,7 +78,7 @@ impl Server {
         }
     }
 
-    /// Fails the waiting reads whose timeline is deleted or whose shard is released.
+    /// Repeats the waiting reads after a timeline has been loaded, deleted or released.
     pub(super) fn revalidate_reads(&mut self) {
         for read in std::mem::take(&mut self.waiting_reads).into_values() {
             self.handle_read(read);
@@ -97,11 +91,11 @@ impl Server {
             .waiting_reads
             .extract_if(.., |_, read| read.deadline <= now || read.reply.is_closed());
         for ((timeline, min_lsn, _), read) in expired {
-            let message = match self.replay.get_applied_lsn(timeline) {
+            let message = match self.shards.get_replay().get_applied_lsn(timeline) {
                 Some(lsn) => format!(
                     "timeline {timeline} is applied up to LSN {lsn}, below min_lsn {min_lsn}"
                 ),
-                None => format!("the shard of timeline {timeline} is not claimed yet"),
+                None => format!("the shard of timeline {timeline} is not loaded yet"),
             };
             let _ = read.reply.send(Err(Status::deadline_exceeded(message)));
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use walbroker_core::page::is_valid_delta;
 use walbroker_core::{ShardId, TimelineId};
 
-use super::run::RunId;
+use super::run::{BlockEntry, RunId};
 use crate::envelope::Envelope;
 use crate::{RemoteStore, StoreError};
 
@@ -57,7 +57,9 @@ impl Block {
             .sum()
     }
 
-    pub(super) fn from_encoded(key: &str, encoded: &Bytes) -> Result<Self, StoreError> {
+    /// Copies `encoded`, so that a cached block does not retain a larger receive buffer.
+    pub(super) fn from_encoded(key: &str, encoded: &[u8]) -> Result<Self, StoreError> {
+        let encoded = &Bytes::copy_from_slice(encoded);
         let entries: Vec<(PageKey, &[u8])> = BLOCK_ENVELOPE.decode_value(key, encoded)?;
         if !entries.is_sorted_by(|first, second| first.0 < second.0)
             || !entries.iter().all(|(_, delta)| is_valid_delta(delta))
@@ -77,11 +79,34 @@ impl Block {
 }
 
 impl RemoteStore {
+    /// Reads, in one request, one or more consecutive `blocks` of one part.
+    pub(super) async fn read_blocks(
+        &self,
+        shard: ShardId,
+        run: RunId,
+        blocks: &[BlockEntry],
+    ) -> Result<Vec<(BlockAddress, Block)>, StoreError> {
+        let key = run.format_part_key(shard, blocks[0].part);
+        let range = blocks[0].range.start..blocks[blocks.len() - 1].range.end;
+        let mut data = self.read_part(&key, Some(range)).await?.data;
+        let decode_block = |block: &BlockEntry| {
+            // A truncated object fails the block's checksum.
+            let encoded = data.split_to(
+                data.len()
+                    .min((block.range.end - block.range.start) as usize),
+            );
+            Ok((
+                block.to_address(shard, run),
+                Block::from_encoded(&key, &encoded)?,
+            ))
+        };
+        blocks.iter().map(decode_block).collect()
+    }
+
     /// Reads and verifies a block. [`StoreError::NotFound`] means that a compaction replaced its run.
     pub async fn read_block(&self, address: &BlockAddress) -> Result<Block, StoreError> {
         let key = address.run.format_part_key(address.shard, address.part);
         let part = self.read_part(&key, Some(address.range.clone())).await?;
-        // The copy keeps a cached block from retaining the connection's larger receive buffer.
-        Block::from_encoded(&key, &Bytes::copy_from_slice(&part.data))
+        Block::from_encoded(&key, &part.data)
     }
 }

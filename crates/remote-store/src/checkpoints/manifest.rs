@@ -37,34 +37,24 @@ pub(super) struct Manifest {
     pub(super) runs: Vec<RunReference>,
 }
 
-/// The end of a shard's chain at some moment. The default is an empty chain.
-#[derive(Clone, Debug, Default)]
-pub struct LatestManifest {
-    pub(super) number: u64,
-    pub(super) manifest: Option<Manifest>,
-}
-
-impl LatestManifest {
-    /// Returns the writer of the manifest, or `None` if the chain is empty.
-    pub fn get_claimant(&self) -> Option<Claimant> {
-        self.manifest.as_ref().map(|manifest| manifest.claimant)
-    }
-}
-
 pub(super) fn format_manifest_key(shard: ShardId, number: u64) -> String {
     format!("{CHECKPOINTS_PREFIX}{shard}/manifests/{number:020}")
 }
 
 impl RemoteStore {
-    /// Searches for the end of the chain from `known`, an earlier result or the default. It uses no
-    /// listing, whose cost would grow with the chain.
-    pub async fn find_latest_manifest(
+    /// Returns the end of the chain if it lies beyond manifest `known`. A right `hint` needs one round
+    /// trip. The search uses no listing, whose cost would grow with the chain.
+    pub(super) async fn find_latest_manifest(
         &self,
         shard: ShardId,
-        known: &LatestManifest,
-    ) -> Result<LatestManifest, StoreError> {
-        let (mut present, mut content, mut absent) = (known.number, None, None);
-        let mut numbers = vec![present + 1];
+        known: u64,
+        hint: u64,
+    ) -> Result<Option<(u64, Manifest)>, StoreError> {
+        let (mut present, mut content, mut absent) = (known, None, None);
+        let mut numbers = match hint > known {
+            true => vec![hint, hint.saturating_add(1)],
+            false => vec![known + 1],
+        };
         while !numbers.is_empty() {
             let keys: Vec<_> = numbers
                 .iter()
@@ -81,14 +71,11 @@ impl RemoteStore {
             numbers = plan_search_round(present, absent);
         }
         let Some(content) = content else {
-            return Ok(known.clone());
+            return Ok(None);
         };
         let manifest =
             MANIFEST_ENVELOPE.decode_value(&format_manifest_key(shard, present), &content)?;
-        Ok(LatestManifest {
-            number: present,
-            manifest: Some(manifest),
-        })
+        Ok(Some((present, manifest)))
     }
 }
 

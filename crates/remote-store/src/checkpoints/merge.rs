@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use walbroker_core::ShardId;
 
-use super::block::{Block, PageKey};
+use super::block::PageKey;
 use super::run::{BlockEntry, Run, RunId};
 use crate::{RemoteStore, StoreError};
 
@@ -35,19 +35,8 @@ impl RunCursor<'_> {
             .unread_blocks
             .partition_point(|block| block.part == part && block.range.start <= start + max_bytes);
         let (blocks, unread_blocks) = self.unread_blocks.split_at(block_count);
-        let key = self.id.format_part_key(shard, part);
-        let mut data = store
-            .read_part(&key, Some(start..blocks[block_count - 1].range.end))
-            .await?
-            .data;
-        for block in blocks {
-            // A truncated object fails the block's checksum.
-            let encoded = data.split_to(
-                data.len()
-                    .min((block.range.end - block.range.start) as usize),
-            );
-            self.entries
-                .extend(Block::from_encoded(&key, &encoded)?.entries);
+        for (_, block) in store.read_blocks(shard, self.id, blocks).await? {
+            self.entries.extend(block.entries);
         }
         self.unread_blocks = unread_blocks;
         Ok(())

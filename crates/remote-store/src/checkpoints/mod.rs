@@ -15,6 +15,6 @@ mod view;
 mod writer;
 
 pub use block::{Block, BlockAddress, PageKey};
-pub use manifest::{Claimant, LatestManifest};
+pub use manifest::Claimant;
 pub use view::ShardView;
-pub use writer::{CheckpointError, ShardWriter};
+pub use writer::{CheckpointError, ShardWriter, WriteObserver};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use walbroker_core::page::{DeltaMerger, ReplayPosition};
 use walbroker_core::{ShardId, TimelineId};
 
-use super::block::{BLOCK_ENVELOPE, PageKey};
+use super::block::{BLOCK_ENVELOPE, Block, BlockAddress, PageKey};
 use super::filter::PageFilter;
 use crate::envelope::Envelope;
 use crate::keys::CHECKPOINTS_PREFIX;
@@ -71,6 +71,17 @@ pub(super) struct BlockEntry {
     filter: PageFilter,
     pub(super) part: u32,
     pub(super) range: Range<u64>,
+}
+
+impl BlockEntry {
+    pub(super) fn to_address(&self, shard: ShardId, run: RunId) -> BlockAddress {
+        BlockAddress {
+            shard,
+            run,
+            part: self.part,
+            range: self.range.clone(),
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -142,6 +153,8 @@ pub(super) struct RunBuilder {
     block_deltas: Vec<u8>,
     part_number: u32,
     part_data: Vec<u8>,
+    /// The blocks that the caller has not taken yet.
+    pub(super) finished_blocks: Vec<(BlockAddress, Block)>,
 }
 
 impl RunBuilder {
@@ -168,6 +181,7 @@ impl RunBuilder {
             block_deltas: Vec::new(),
             part_number: 0,
             part_data: Vec::new(),
+            finished_blocks: Vec::new(),
         }
     }
 
@@ -191,6 +205,11 @@ impl RunBuilder {
         (self.part_data.len() >= PART_BYTES).then(|| self.take_part())
     }
 
+    /// Returns about the size of the finished blocks.
+    pub(super) fn get_encoded_bytes(&self) -> u64 {
+        u64::from(self.part_number) * PART_BYTES as u64 + self.part_data.len() as u64
+    }
+
     /// Returns the run and its last part.
     pub(super) fn finish_run(mut self) -> (Run, Part) {
         self.finish_block();
@@ -210,7 +229,7 @@ impl RunBuilder {
         )
     }
 
-    fn finish_block(&mut self) {
+    pub(super) fn finish_block(&mut self) {
         let (Some(&(first_page, _)), Some(&(last_page, _))) =
             (self.block_pages.first(), self.block_pages.last())
         else {
@@ -225,13 +244,15 @@ impl RunBuilder {
             .collect();
         let range = self.append_bytes(&BLOCK_ENVELOPE.encode_value(&entries));
         let filter = PageFilter::new(entries.iter().map(|(page, _)| *page));
-        self.index.blocks.push(BlockEntry {
+        let entry = BlockEntry {
             first_page,
             last_page,
             filter,
             part: self.part_number,
             range,
-        });
+        };
+        (self.finished_blocks).push((entry.to_address(self.shard, self.id), Block { entries }));
+        self.index.blocks.push(entry);
     }
 
     fn append_bytes(&mut self, data: &[u8]) -> Range<u64> {

@@ -1,7 +1,9 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
@@ -26,7 +28,21 @@ const CLAIMANT: Claimant = Claimant {
     catalog_version: VERSION,
 };
 
+#[derive(Clone, Default)]
+struct WrittenBlocks(Arc<Mutex<HashMap<BlockAddress, Block>>>);
+
+impl WriteObserver for WrittenBlocks {
+    fn report_retry(&self, error: &StoreError) {
+        panic!("{error}")
+    }
+
+    fn handle_block(&self, address: BlockAddress, block: Block, _: u64) {
+        self.0.lock().insert(address, block);
+    }
+}
+
 struct Fixture {
+    written_blocks: WrittenBlocks,
     directory: TempDir,
     store: RemoteStore,
 }
@@ -35,23 +51,27 @@ impl Fixture {
     fn new() -> Self {
         let directory = tempfile::tempdir().unwrap();
         let store = RemoteStore::open(&StoreSettings::from_directory(directory.path())).unwrap();
-        Self { directory, store }
+        Self {
+            written_blocks: WrittenBlocks::default(),
+            directory,
+            store,
+        }
     }
 
-    async fn find_latest(&self) -> LatestManifest {
-        self.store
-            .find_latest_manifest(SHARD, &LatestManifest::default())
-            .await
-            .unwrap()
+    async fn find_latest(&self) -> ShardView {
+        (self.store.load_view(&ShardView::new(SHARD), 0).await).unwrap()
+    }
+
+    async fn claim_after(
+        &self,
+        latest: ShardView,
+    ) -> Result<(ShardWriter, ShardView), CheckpointError> {
+        let observer = Box::new(self.written_blocks.clone());
+        ShardWriter::claim_shard(self.store.clone(), latest, CLAIMANT, observer).await
     }
 
     async fn claim_shard(&self) -> (ShardWriter, ShardView) {
-        let latest = self.find_latest().await;
-        ShardWriter::claim_shard(self.store.clone(), SHARD, &latest, CLAIMANT, |error| {
-            panic!("{error}")
-        })
-        .await
-        .unwrap()
+        self.claim_after(self.find_latest().await).await.unwrap()
     }
 
     async fn read_page(
@@ -180,14 +200,7 @@ async fn fenced_owner_commits_nothing_and_deletes_nothing_that_its_successor_nee
         .write_checkpoint(&create_checkpoint(0..1, 0..2, 9), VERSION)
         .await;
     assert!(matches!(result, Err(CheckpointError::Fenced)));
-    let result = ShardWriter::claim_shard(
-        fixture.store.clone(),
-        SHARD,
-        &stale_latest,
-        CLAIMANT,
-        |_| (),
-    )
-    .await;
+    let result = fixture.claim_after(stale_latest).await;
     assert!(matches!(result, Err(CheckpointError::Fenced)));
 
     let view = successor.compact_runs(false).await.unwrap().unwrap();
@@ -224,6 +237,22 @@ async fn compaction_of_a_run_with_several_parts_drops_a_deleted_timeline() {
 }
 
 #[tokio::test]
+async fn follower_reads_the_new_blocks_that_the_writer_published_up_to_a_limit() {
+    let fixture = Fixture::new();
+    let (writer, _) = fixture.claim_shard().await;
+    let checkpoint = create_checkpoint(0..2, 0..10, 1);
+    let known = writer.write_checkpoint(&checkpoint, VERSION).await.unwrap();
+    fixture.written_blocks.0.lock().clear();
+    writer.write_checkpoint(&checkpoint, VERSION).await.unwrap();
+    let view = fixture.store.load_view(&known, 0).await.unwrap();
+    let read_blocks = |max_bytes| fixture.store.read_new_blocks(&view, &known, max_bytes);
+    let blocks = HashMap::from_iter(read_blocks(u64::MAX).await.unwrap());
+    assert!(blocks.len() == 5 && blocks == *fixture.written_blocks.0.lock());
+    assert!((view.iter_blocks_outside(&known)).all(|address| blocks.contains_key(&address)));
+    assert_eq!(read_blocks(70_000).await.unwrap().len(), 2);
+}
+
+#[tokio::test]
 async fn finds_the_end_of_a_chain_of_any_length() {
     let fixture = Fixture::new();
     fixture.claim_shard().await;
@@ -236,7 +265,10 @@ async fn finds_the_end_of_a_chain_of_any_length() {
     for number in 2..=5000 {
         std::fs::hard_link(get_path(1), get_path(number)).unwrap();
         if number < 80 || number % 512 < 3 {
-            assert_eq!(fixture.find_latest().await.number, number);
+            for hint in [0, 1, number, number + 1, u64::MAX] {
+                let view = fixture.store.load_view(&ShardView::new(SHARD), hint).await;
+                assert_eq!(view.unwrap().manifest_number, number);
+            }
         }
     }
 }
@@ -259,7 +291,7 @@ proptest! {
         let (run, _) = builder.finish_run();
         let manifest = Manifest { nonce: [0; 8], claimant: CLAIMANT, runs: vec![run.reference] };
         let is_decodable = |encoded: &[u8]| {
-            Block::from_encoded("", &Bytes::copy_from_slice(encoded)).is_ok()
+            Block::from_encoded("", encoded).is_ok()
                 || INDEX_ENVELOPE.decode_value::<RunIndex>("", encoded).is_ok()
                 || MANIFEST_ENVELOPE.decode_value::<Manifest>("", encoded).is_ok()
         };

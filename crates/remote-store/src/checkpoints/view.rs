@@ -2,29 +2,34 @@
 
 use std::sync::Arc;
 
-use walbroker_core::page::{ReplayPosition, RunSize};
-use walbroker_core::{ShardId, TimelineId};
+use futures::future::try_join_all;
+use walbroker_core::page::{CheckpointView, ReplayPosition, RunSize};
+use walbroker_core::{CatalogVersion, ShardId, TimelineId};
 
-use super::block::{BlockAddress, PageKey};
+use super::block::{Block, BlockAddress, PageKey};
 use super::run::Run;
+use crate::{RemoteStore, StoreError};
 
 /// The runs of one committed manifest, with their indexes.
 #[derive(Clone, Debug)]
 pub struct ShardView {
     pub(super) shard: ShardId,
     pub(super) manifest_number: u64,
+    pub(super) catalog_version: CatalogVersion,
     /// Oldest first. The newest holds the shard's timelines and their positions.
     pub(super) runs: Vec<Arc<Run>>,
 }
 
-impl ShardView {
-    /// Returns the number of the manifest.
-    pub fn get_manifest_number(&self) -> u64 {
+impl CheckpointView for ShardView {
+    fn get_manifest_number(&self) -> u64 {
         self.manifest_number
     }
 
-    /// Iterates in id order over the positions of the checkpointed timelines.
-    pub fn iter_positions(&self) -> impl Iterator<Item = &ReplayPosition> {
+    fn get_catalog_version(&self) -> CatalogVersion {
+        self.catalog_version
+    }
+
+    fn iter_positions(&self) -> impl Iterator<Item = &ReplayPosition> {
         self.runs
             .last()
             .into_iter()
@@ -32,22 +37,101 @@ impl ShardView {
             .map(|entry| &entry.position)
     }
 
-    /// Returns the position of `timeline`, or `None` if it is not checkpointed.
-    pub fn find_position(&self, timeline: TimelineId) -> Option<&ReplayPosition> {
+    fn find_position(&self, timeline: TimelineId) -> Option<&ReplayPosition> {
         let index = &self.runs.last()?.index;
         Some(&index.timelines[index.find_timeline_index(timeline)?].position)
+    }
+}
+
+impl RemoteStore {
+    /// Returns the latest view of a shard, and reads only the indexes that `known` lacks.
+    /// `manifest_hint` is a guess of its number, or 0.
+    pub async fn load_view(
+        &self,
+        known: &ShardView,
+        manifest_hint: u64,
+    ) -> Result<ShardView, StoreError> {
+        let shard = known.shard;
+        let latest = self.find_latest_manifest(shard, known.manifest_number, manifest_hint);
+        let Some((manifest_number, manifest)) = latest.await? else {
+            return Ok(known.clone());
+        };
+        let runs = manifest.runs.into_iter().map(async |reference| {
+            match known.runs.iter().find(|run| run.reference == reference) {
+                Some(run) => Ok(run.clone()),
+                None => self.load_run(shard, reference).await.map(Arc::new),
+            }
+        });
+        Ok(ShardView {
+            shard,
+            manifest_number,
+            catalog_version: manifest.claimant.catalog_version,
+            runs: try_join_all(runs).await?,
+        })
+    }
+
+    /// Reads about `max_bytes` of the blocks that `view` has and `known` lacks, newest run first.
+    pub async fn read_new_blocks(
+        &self,
+        view: &ShardView,
+        known: &ShardView,
+        mut max_bytes: u64,
+    ) -> Result<Vec<(BlockAddress, Block)>, StoreError> {
+        let mut reads = Vec::new();
+        for run in view.iter_runs_outside(known).rev() {
+            for part_blocks in (run.index.blocks).chunk_by(|left, right| left.part == right.part) {
+                let blocks = &part_blocks
+                    [..part_blocks.partition_point(|block| block.range.end <= max_bytes)];
+                if let Some(last) = blocks.last() {
+                    max_bytes -= last.range.end;
+                    reads.push(self.read_blocks(view.shard, run.reference.id, blocks));
+                }
+            }
+        }
+        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+    }
+}
+
+impl ShardView {
+    /// Returns the view of a shard without a manifest.
+    pub fn new(shard: ShardId) -> Self {
+        Self {
+            shard,
+            manifest_number: 0,
+            catalog_version: CatalogVersion::default(),
+            runs: Vec::new(),
+        }
+    }
+
+    /// Returns the shard.
+    pub fn get_shard(&self) -> ShardId {
+        self.shard
+    }
+
+    /// Iterates over the blocks of this view that `other` lacks.
+    pub fn iter_blocks_outside(&self, other: &Self) -> impl Iterator<Item = BlockAddress> {
+        self.iter_runs_outside(other).flat_map(|run| {
+            (run.index.blocks.iter()).map(|block| block.to_address(self.shard, run.reference.id))
+        })
+    }
+
+    fn iter_runs_outside(&self, other: &Self) -> impl DoubleEndedIterator<Item = &Arc<Run>> {
+        (self.runs.iter()).filter(|run| {
+            other
+                .runs
+                .iter()
+                .all(|other| other.reference != run.reference)
+        })
     }
 
     /// Returns the blocks that may hold a delta of `page`, oldest first.
     pub fn find_blocks(&self, page: PageKey) -> Vec<BlockAddress> {
         let find_address = |run: &Arc<Run>| {
-            let block = run.index.find_block(page)?;
-            Some(BlockAddress {
-                shard: self.shard,
-                run: run.reference.id,
-                part: block.part,
-                range: block.range.clone(),
-            })
+            Some(
+                run.index
+                    .find_block(page)?
+                    .to_address(self.shard, run.reference.id),
+            )
         };
         self.runs.iter().filter_map(find_address).collect()
     }

@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use backon::{ExponentialBuilder, Retryable};
 use bytes::Bytes;
-use futures::future::try_join_all;
 use tokio::sync::Mutex;
 use tokio::task::coop::consume_budget;
-use walbroker_core::page::{Checkpoint, plan_compaction};
+use walbroker_core::page::{Checkpoint, CheckpointView, plan_compaction};
 use walbroker_core::{CatalogVersion, ShardId};
 
-use super::block::PageKey;
-use super::manifest::{Claimant, LatestManifest, MANIFEST_ENVELOPE, Manifest, format_manifest_key};
+use super::block::{Block, BlockAddress, PageKey};
+use super::manifest::{Claimant, MANIFEST_ENVELOPE, Manifest, format_manifest_key};
 use super::merge::RunMerger;
 use super::run::{Run, RunBuilder, RunId};
 use super::view::ShardView;
@@ -32,6 +31,15 @@ pub enum CheckpointError {
     Fenced,
     #[error(transparent)]
     Store(#[from] StoreError),
+}
+
+/// Sees the work of a [`ShardWriter`].
+pub trait WriteObserver: Send + Sync {
+    /// Receives the error of each failed write, which is retried.
+    fn report_retry(&self, error: &StoreError);
+
+    /// Receives each block before it is stored. `run_bytes` is the size of its run so far.
+    fn handle_block(&self, address: BlockAddress, block: Block, run_bytes: u64);
 }
 
 struct ChainEnd {
@@ -59,32 +67,28 @@ pub struct ShardWriter {
     chain_end: Mutex<ChainEnd>,
     /// Held for a whole compaction, and taken before `chain_end`.
     compaction_lock: Mutex<()>,
-    report_retry: Box<dyn Fn(&StoreError) + Send + Sync>,
+    observer: Box<dyn WriteObserver>,
 }
 
 impl ShardWriter {
     /// Creates the manifest after `latest` with the same runs, which fences the previous owner.
-    /// The number of the returned view is the claim. `report_retry` sees each later failed write.
+    /// The number of the returned view is the claim. Having a view shows that the process can read
+    /// the shard: one that cannot must not fence an owner that can.
     pub async fn claim_shard(
         store: RemoteStore,
-        shard: ShardId,
-        latest: &LatestManifest,
+        latest: ShardView,
         claimant: Claimant,
-        report_retry: impl Fn(&StoreError) + Send + Sync + 'static,
+        observer: Box<dyn WriteObserver>,
     ) -> Result<(Self, ShardView), CheckpointError> {
-        let claim = latest.number + 1;
-        let runs = latest
-            .manifest
-            .as_ref()
-            .map(|manifest| manifest.runs.clone())
-            .unwrap_or_default();
-        // A process that cannot read the shard must not fence an owner that can.
-        let loaded_runs =
-            try_join_all(runs.iter().map(|run| store.load_run(shard, run.clone()))).await?;
+        let (shard, claim) = (latest.shard, latest.manifest_number + 1);
         let manifest = Manifest {
             nonce: rand::random(),
             claimant,
-            runs,
+            runs: latest
+                .runs
+                .iter()
+                .map(|run| run.reference.clone())
+                .collect(),
         };
         match store
             .create_object(
@@ -97,9 +101,9 @@ impl ShardWriter {
             result => result?,
         };
         let view = ShardView {
-            shard,
             manifest_number: claim,
-            runs: loaded_runs.into_iter().map(Arc::new).collect(),
+            catalog_version: claimant.catalog_version,
+            ..latest
         };
         let chain_end = ChainEnd {
             view: view.clone(),
@@ -112,7 +116,7 @@ impl ShardWriter {
             shard,
             chain_end: Mutex::new(chain_end),
             compaction_lock: Mutex::default(),
-            report_retry: Box::new(report_retry),
+            observer,
         };
         Ok((writer, view))
     }
@@ -227,13 +231,24 @@ impl ShardWriter {
     ) -> Result<(), CheckpointError> {
         // Page reads and probes share the runtime.
         consume_budget().await;
-        match builder.add_page(page, deltas) {
+        let part = builder.add_page(page, deltas);
+        self.publish_blocks(builder);
+        match part {
             Some(part) => self.create_with_retries(&part.key, part.data).await,
             None => Ok(()),
         }
     }
 
-    async fn finish_run(&self, builder: RunBuilder) -> Result<Arc<Run>, CheckpointError> {
+    fn publish_blocks(&self, builder: &mut RunBuilder) {
+        let run_bytes = builder.get_encoded_bytes();
+        for (address, block) in builder.finished_blocks.drain(..) {
+            self.observer.handle_block(address, block, run_bytes);
+        }
+    }
+
+    async fn finish_run(&self, mut builder: RunBuilder) -> Result<Arc<Run>, CheckpointError> {
+        builder.finish_block();
+        self.publish_blocks(&mut builder);
         let (run, part) = builder.finish_run();
         self.create_with_retries(&part.key, part.data).await?;
         Ok(Arc::new(run))
@@ -259,6 +274,7 @@ impl ShardWriter {
         chain_end.view = ShardView {
             shard: self.shard,
             manifest_number,
+            catalog_version: chain_end.claimant.catalog_version,
             runs,
         };
         chain_end.is_current = true;
@@ -270,7 +286,7 @@ impl ShardWriter {
         (|| Box::pin(self.store.create_object(key, data.clone())))
             .retry(BACKOFF)
             .when(|error| !matches!(error, StoreError::Mismatch { .. }))
-            .notify(|error, _| (self.report_retry)(error))
+            .notify(|error, _| self.observer.report_retry(error))
             .await
             .map(drop)
             .map_err(|_| CheckpointError::Fenced)

@@ -6,9 +6,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use crate::NodeId;
-use crate::catalog::{Catalog, Change, ShardSpec};
+use crate::catalog::{Catalog, ShardSpec};
 use crate::progress::NodeRole;
+use crate::{NodeId, ShardId};
 
 /// A server takes its original shards back up to this multiple of the mean timeline count.
 const RETURN_LIMIT: f64 = 1.005;
@@ -18,6 +18,9 @@ const RETENTION_LIMIT: f64 = 1.015;
 
 /// A smaller difference between two timeline counts is not worth a move.
 const MIN_TIMELINE_GAP: usize = 4;
+
+/// A shard and its new owner.
+pub(super) type Move = (ShardId, NodeId);
 
 #[derive(Clone, Copy, Default)]
 struct Load {
@@ -89,8 +92,19 @@ impl Balance {
         balance
     }
 
-    /// Gives each shard whose owner `is_leaving` to the least loaded available server.
-    pub(super) fn spread_shards(mut self, is_leaving: impl Fn(NodeId) -> bool) -> Vec<Change> {
+    /// Gives each shard whose owner `is_leaving` to its entry in `followers`, which has replayed it,
+    /// or else to the least loaded available server.
+    pub(super) fn spread_shards(
+        mut self,
+        is_leaving: impl Fn(NodeId) -> bool,
+        followers: &BTreeMap<ShardId, NodeId>,
+    ) -> Vec<Move> {
+        for index in 0..self.shards.len() {
+            let spec = self.shards[index].spec;
+            if let Some(&follower) = followers.get(&spec.id).filter(|_| is_leaving(spec.owner)) {
+                self.move_shard(index, follower);
+            }
+        }
         for index in 0..self.shards.len() {
             let shard = self.shards[index];
             // Among about equal loads, an adjacent id wins, because its neighbourhood overlaps.
@@ -109,16 +123,16 @@ impl Balance {
                 self.move_shard(index, owner);
             }
         }
-        self.collect_changes(|shard| is_leaving(shard.spec.owner))
+        self.collect_moves(|shard| is_leaving(shard.spec.owner))
     }
 
-    /// Gives `node` its original shards, and then shards of more loaded servers. Each of the latter
-    /// moves reduces the sum of the squared loads, so the servers' moves come to an end.
-    pub(super) fn take_fair_share(mut self, node: NodeId) -> Vec<Change> {
-        while let Some(index) = self.find_surplus_shard(node) {
+    /// Gives `node` its original shards, and with `takes_surplus` shards of more loaded servers. Each
+    /// of the latter moves reduces the sum of the squared loads, so the servers' moves come to an end.
+    pub(super) fn take_fair_share(mut self, node: NodeId, takes_surplus: bool) -> Vec<Move> {
+        while takes_surplus && let Some(index) = self.find_surplus_shard(node) {
             self.move_shard(index, node);
         }
-        self.collect_changes(|shard| {
+        self.collect_moves(|shard| {
             shard.planned_owner == node && self.loads.contains_key(&shard.spec.owner)
         })
     }
@@ -175,14 +189,11 @@ impl Balance {
         }
     }
 
-    fn collect_changes(&self, is_selected: impl Fn(&Shard) -> bool) -> Vec<Change> {
+    fn collect_moves(&self, is_selected: impl Fn(&Shard) -> bool) -> Vec<Move> {
         self.shards
             .iter()
             .filter(|shard| shard.planned_owner != shard.spec.owner && is_selected(shard))
-            .map(|shard| Change::AssignShard {
-                shard: shard.spec.id,
-                owner: shard.planned_owner,
-            })
+            .map(|shard| (shard.spec.id, shard.planned_owner))
             .collect()
     }
 }

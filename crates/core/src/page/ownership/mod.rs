@@ -5,6 +5,7 @@
 
 mod balance;
 mod damping;
+mod neighbours;
 mod store_probes;
 #[cfg(test)]
 mod tests;
@@ -12,11 +13,12 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use self::balance::Balance;
+use self::balance::{Balance, Move};
 use self::damping::Damping;
+use self::neighbours::Neighbours;
 pub use self::store_probes::StoreProbe;
 use self::store_probes::StoreProbes;
-use crate::catalog::{Catalog, Change, NodeSpec, NodeState};
+use crate::catalog::{Catalog, Change, NodeState};
 use crate::progress::NodeRole;
 use crate::{NodeId, ShardId};
 
@@ -45,6 +47,10 @@ const ISOLATION_ROUND_COUNT: u32 = 4;
 /// A server takes shards from live peers only after this many connected rounds in a row.
 const STABLE_ROUND_COUNT: u32 = 2;
 
+/// The rounds after a peer becomes unavailable in which no shard moves only to even the load. Its
+/// followers already replay its shards, and after a restart it takes them back.
+const REBALANCE_DELAY_ROUND_COUNT: u32 = 30;
+
 /// A peer's answer to a probe.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ProbeReply {
@@ -55,7 +61,7 @@ pub struct ProbeReply {
     pub reachable_peers: Vec<NodeId>,
 }
 
-/// The result of probing all peers once.
+/// The result of probing [`PeerMonitor::list_peers`] once.
 #[derive(Clone, Debug, Default)]
 pub struct ProbeRound {
     pub replies: BTreeMap<NodeId, ProbeReply>,
@@ -86,6 +92,9 @@ pub struct PeerMonitor {
     damping: Damping,
     store_probes: StoreProbes,
     owned_shards: BTreeSet<ShardId>,
+    neighbours: Neighbours,
+    unavailable_peers: BTreeSet<NodeId>,
+    rebalance_delay_round_count: u32,
 }
 
 impl PeerMonitor {
@@ -98,19 +107,16 @@ impl PeerMonitor {
         }
     }
 
-    /// Iterates over the page servers to probe.
-    pub fn iter_peers<'a>(
-        &self,
-        catalog: &'a Catalog,
-    ) -> impl Iterator<Item = &'a NodeSpec> + use<'a> {
-        let node = self.node;
-        catalog.iter_nodes().filter(move |spec| {
-            spec.role == NodeRole::PageServer && spec.state != NodeState::Removed && spec.id != node
-        })
+    /// Returns the page servers to probe in a round with `catalog`.
+    pub fn list_peers(&mut self, catalog: &Catalog) -> BTreeSet<NodeId> {
+        let silent_peers = self.silent_round_counts.keys().copied().collect();
+        self.neighbours
+            .update_from_catalog(catalog, self.node, silent_peers);
+        self.neighbours.peers.clone()
     }
 
     /// Returns whether the next round must probe the log nodes too. A server that reaches no
-    /// majority of page servers needs them to distinguish its own isolation from its peers' failure.
+    /// majority of its peers needs them to distinguish its own isolation from its peers' failure.
     pub fn needs_log_node_probes(&self) -> bool {
         !self.has_peer_majority || self.round.lacks_sources || self.is_isolated()
     }
@@ -137,10 +143,8 @@ impl PeerMonitor {
 
     /// Records a round that probed the peers in `catalog`.
     pub fn handle_round(&mut self, catalog: &Catalog, round: ProbeRound) {
-        let peers = self.iter_peers(catalog).map(|peer| peer.id);
-        let silent_peers: BTreeSet<_> = peers
-            .filter(|peer| !round.replies.contains_key(peer))
-            .collect();
+        let mut silent_peers = self.list_peers(catalog);
+        silent_peers.retain(|peer| !round.replies.contains_key(peer));
         let log_node_count = catalog.iter_active_nodes(NodeRole::LogNode).count();
         self.update_isolation(&round, log_node_count);
         self.has_peer_majority = round.replies.len() + 1 > silent_peers.len();
@@ -169,15 +173,18 @@ impl PeerMonitor {
         for peer in self.store_probes.handle_round(&round) {
             (self.silent_round_counts.entry(peer)).and_modify(|count| *count = 0);
         }
-        if catalog.iter_shards().any(|shard| {
-            self.owned_shards.contains(&shard.id) && silent_peers.contains(&shard.owner)
-        }) {
+        if (self
+            .owned_shards
+            .iter()
+            .filter_map(|&shard| catalog.get_shard(shard)))
+        .any(|shard| silent_peers.contains(&shard.owner))
+        {
             self.silent_round_counts
                 .values_mut()
                 .for_each(|count| *count = 0);
             self.contested_peers = silent_peers;
         }
-        self.owned_shards = catalog.iter_owned_shards(self.node).collect();
+        self.owned_shards.clone_from(&self.neighbours.owned_shards);
         let suspects = self
             .silent_round_counts
             .iter()
@@ -185,9 +192,10 @@ impl PeerMonitor {
         self.damping
             .handle_round(catalog, suspects.map(|(peer, _)| *peer), &round);
         self.round = round;
+        self.update_rebalance_delay();
     }
 
-    /// Spreads the shards of failed and draining servers over the live ones. If there are none,
+    /// Gives the shards of failed and draining servers to their followers. If there are none,
     /// takes shards from live peers until this server has its share. A server that reaches no
     /// majority moves none, and one that reaches no log node hands over its own.
     pub fn plan_moves(&self, catalog: &Catalog) -> Vec<Change> {
@@ -199,25 +207,64 @@ impl PeerMonitor {
             Some(_) => return Vec::new(),
             None => {}
         }
-        let is_leaving = |owner| {
-            self.is_down(owner)
-                || self.store_probes.has_peer_failure(owner)
-                || (catalog.get_node(owner)).is_some_and(|spec| spec.state != NodeState::Active)
-        };
-        let changes = self.compute_balance(catalog).spread_shards(is_leaving);
+        // A server judges only those that it probes.
+        let leaving_servers: BTreeSet<_> =
+            (self.neighbours.peers.iter().copied().chain([self.node]))
+                .filter(|&node| {
+                    self.is_down(node)
+                        || self.store_probes.has_peer_failure(node)
+                        || (catalog.get_node(node))
+                            .is_some_and(|spec| spec.state != NodeState::Active)
+                })
+                .collect();
+        let changes = self.plan_takeover(catalog, &leaving_servers);
         if changes.is_empty()
+            && (self.neighbours.has_donors || !self.unavailable_peers.is_empty())
             && self.connected_round_count >= STABLE_ROUND_COUNT
             && !self.damping.is_active()
         {
-            return self.compute_balance(catalog).take_fair_share(self.node);
+            let takes_surplus = self.rebalance_delay_round_count == 0;
+            return to_changes(
+                self.compute_balance(catalog)
+                    .take_fair_share(self.node, takes_surplus),
+            );
         }
         changes
     }
 
-    /// Spreads this server's shards over its live peers, after a round without `accepts_shards`.
+    /// Gives this server's shards to its live peers, after a round without `accepts_shards`.
     pub fn plan_handover(&self, catalog: &Catalog) -> Vec<Change> {
-        self.compute_balance(catalog)
-            .spread_shards(|owner| owner == self.node)
+        self.plan_takeover(catalog, &[self.node].into())
+    }
+
+    fn plan_takeover(&self, catalog: &Catalog, leaving_servers: &BTreeSet<NodeId>) -> Vec<Change> {
+        let is_leaving = |node| leaving_servers.contains(&node);
+        if leaving_servers.is_empty() || !catalog.iter_shards().any(|shard| is_leaving(shard.owner))
+        {
+            return Vec::new();
+        }
+        // If a follower that is not probed here has failed too, its own neighbours move the shard on.
+        let mut followers = catalog.compute_followers();
+        followers.retain(|_, node| {
+            self.is_available(*node)
+                || !(*node == self.node || self.neighbours.peers.contains(node))
+        });
+        to_changes(
+            self.compute_balance(catalog)
+                .spread_shards(is_leaving, &followers),
+        )
+    }
+
+    fn update_rebalance_delay(&mut self) {
+        let peers = self.neighbours.peers.iter().copied();
+        let unavailable_peers: BTreeSet<_> =
+            peers.filter(|&peer| !self.is_available(peer)).collect();
+        self.rebalance_delay_round_count =
+            match unavailable_peers.is_subset(&self.unavailable_peers) {
+                true => self.rebalance_delay_round_count.saturating_sub(1),
+                false => REBALANCE_DELAY_ROUND_COUNT,
+            };
+        self.unavailable_peers = unavailable_peers;
     }
 
     fn update_isolation(&mut self, round: &ProbeRound, log_node_count: usize) {
@@ -253,8 +300,8 @@ impl PeerMonitor {
                 .any(|reply| reply.reachable_peers.contains(&peer))
     }
 
-    fn compute_balance(&self, catalog: &Catalog) -> Balance {
-        Balance::new(catalog, |node| match self.round.replies.get(&node) {
+    fn is_available(&self, node: NodeId) -> bool {
+        match self.round.replies.get(&node) {
             Some(reply) => reply.accepts_shards,
             None => {
                 node == self.node
@@ -262,6 +309,15 @@ impl PeerMonitor {
                     && !self.is_isolated()
                     && !self.has_store_failure()
             }
-        })
+        }
     }
+
+    fn compute_balance(&self, catalog: &Catalog) -> Balance {
+        Balance::new(catalog, |node| self.is_available(node))
+    }
+}
+
+fn to_changes(moves: Vec<Move>) -> Vec<Change> {
+    let to_change = |(shard, owner)| Change::AssignShard { shard, owner };
+    moves.into_iter().map(to_change).collect()
 }

@@ -1,9 +1,9 @@
 use super::*;
 use crate::Generation;
 use crate::catalog::{NodeRegistration, TimelineRequest};
-use crate::page::may_claim_shard;
+use crate::page::handover::may_claim_shard;
 
-const LOG_NODES: [u32; 3] = [101, 102, 103];
+const LOG_NODES: [u32; 3] = [1001, 1002, 1003];
 
 /// Page servers `0..count`, which all read the catalog.
 struct Fleet {
@@ -70,10 +70,9 @@ impl Fleet {
                     && is_linked(index as u32, other)
                     && is_linked(other, index as u32)
             };
-            let replies = self
-                .monitors
-                .iter()
-                .filter(|peer| is_reachable(peer.node.0))
+            let peers = self.monitors[index].list_peers(&self.catalog);
+            let replies = (self.monitors.iter())
+                .filter(|peer| peers.contains(&peer.node) && is_reachable(peer.node.0))
                 .map(|peer| {
                     let reachable_peers = peer.round.replies.keys().copied().collect();
                     (
@@ -128,21 +127,44 @@ impl Fleet {
 }
 
 #[test]
-fn isolated_server_loses_its_shards_evenly_and_gets_the_same_ones_back() {
+fn isolated_server_loses_its_shards_to_their_followers_and_gets_the_same_ones_back() {
     let mut fleet = Fleet::new(5);
     fleet.run_rounds(FAILURE_ROUND_COUNT - 1, |node, _| node != 0);
     assert_eq!(fleet.move_count, 0);
     fleet.run_rounds(1, |node, _| node != 0);
+    assert_eq!(fleet.get_shard_counts(), [0, 24, 16, 16, 24]);
+    fleet.run_rounds(
+        REBALANCE_DELAY_ROUND_COUNT - FAILURE_ROUND_COUNT,
+        |node, _| node != 0,
+    );
+    assert_eq!(fleet.move_count, 16);
+    fleet.run_rounds(5, |node, _| node != 0);
     assert_eq!(fleet.get_shard_counts(), [0, 20, 20, 20, 20]);
+    let move_count = fleet.move_count;
     fleet.run_rounds(3 * CONTESTED_ROUND_COUNT, |node, _| node != 0);
     fleet.run_rounds(5, |_, _| true);
-    assert_eq!(fleet.move_count, 32);
+    assert_eq!(fleet.move_count, move_count + 16);
     assert!(
         fleet
             .catalog
             .iter_shards()
             .all(|shard| shard.owner == shard.first_owner)
     );
+}
+
+#[test]
+fn probe_count_is_independent_of_the_fleet_size_and_a_long_run_of_failures_is_covered() {
+    for server_count in [50, 150] {
+        let mut fleet = Fleet::new(server_count);
+        fleet.create_timelines(160 * u128::from(server_count));
+        for monitor in &mut fleet.monitors {
+            assert_eq!(monitor.list_peers(&fleet.catalog).len(), 6);
+        }
+        fleet.run_rounds(2 * FAILURE_ROUND_COUNT, |node, _| node >= 20);
+        assert_eq!(fleet.get_shard_counts()[..20], [0; 20]);
+        fleet.run_rounds(20, |_, _| true);
+        assert_eq!(fleet.get_shard_counts(), vec![16; server_count as usize]);
+    }
 }
 
 #[test]

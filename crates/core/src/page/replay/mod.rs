@@ -1,5 +1,6 @@
 //! The in-memory state of a page server: what it applied since each shard's last checkpoint.
 
+mod following;
 mod schedule;
 #[cfg(test)]
 mod tests;
@@ -10,11 +11,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-pub use self::schedule::CheckpointTicket;
+pub(super) use self::schedule::CheckpointTicket;
 use self::schedule::Schedule;
 use super::{Checkpoint, PageDelta, Record, ReplayPosition, TimelineCheckpoint};
 use crate::consumer::Chunk;
-use crate::{Instant, Lsn, ShardId, TimelineId};
+use crate::{Instant, Lsn, ShardId, Term, TimelineId};
 
 /// An estimate of a page's share of a map node and of the allocator's header.
 const PAGE_OVERHEAD_BYTES: usize = 80;
@@ -36,8 +37,14 @@ pub struct ReplaySettings {
 }
 
 impl ReplaySettings {
-    fn compute_free_bytes(&self, used_bytes: usize) -> usize {
-        self.memory_limit_bytes.saturating_sub(used_bytes)
+    /// Followed shards get at most half of the limit, so that a stalled peer leaves room for the
+    /// shards whose checkpoints depend on this server.
+    fn compute_free_bytes(&self, shard: &Shard, used_bytes: usize, followed_bytes: usize) -> usize {
+        let free_bytes = self.memory_limit_bytes.saturating_sub(used_bytes);
+        match shard.is_followed {
+            true => free_bytes.min((self.memory_limit_bytes / 2).saturating_sub(followed_bytes)),
+            false => free_bytes,
+        }
     }
 }
 
@@ -54,7 +61,7 @@ pub struct ApplyOutcome {
 /// The part of a page that is not in a committed checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RecentPage {
-    /// The encoded changes in `durable_lsn..lsn`.
+    /// The encoded changes up to `lsn`, from `durable_lsn` or earlier.
     pub delta: Vec<u8>,
     pub lsn: Lsn,
     pub durable_lsn: Lsn,
@@ -87,6 +94,8 @@ struct Shard {
     pending: Option<Arc<Checkpoint>>,
     pending_bytes: usize,
     schedule: Schedule,
+    /// Whether another server's checkpoints free the deltas. Then `pending` is `None`.
+    is_followed: bool,
 }
 
 /// Applies log chunks to page deltas, and decides when to checkpoint and which streams to pause.
@@ -98,6 +107,8 @@ pub struct Replay {
     timelines: FxHashMap<TimelineId, Timeline>,
     shards: FxHashMap<ShardId, Shard>,
     memory_bytes: usize,
+    /// The part of `memory_bytes` in followed shards.
+    followed_bytes: usize,
 }
 
 const SHARD_INVARIANT: &str = "the shard was added";
@@ -110,10 +121,11 @@ impl Replay {
             timelines: FxHashMap::default(),
             shards: FxHashMap::default(),
             memory_bytes: 0,
+            followed_bytes: 0,
         }
     }
 
-    /// Adds a shard that is not present, without timelines.
+    /// Adds an owned shard that is not present, without timelines.
     pub fn add_shard(&mut self, now: Instant, shard: ShardId) {
         let jitter_seed = self.settings.jitter_seed ^ u64::from(shard.0);
         let state = Shard {
@@ -123,12 +135,14 @@ impl Replay {
             pending: None,
             pending_bytes: 0,
             schedule: Schedule::new(now, self.settings.checkpoint_interval, jitter_seed),
+            is_followed: false,
         };
         assert!(self.shards.insert(shard, state).is_none());
     }
 
     /// Discards a shard and returns its timelines.
     pub fn remove_shard(&mut self, shard: ShardId) -> BTreeSet<TimelineId> {
+        self.set_followed(shard, false);
         let shard = self.shards.remove(&shard).expect(SHARD_INVARIANT);
         self.memory_bytes -= shard.active_bytes + shard.pending_bytes;
         for timeline in &shard.timelines {
@@ -165,6 +179,7 @@ impl Replay {
         shard.active_bytes -= state.active_bytes;
         shard.schedule.record_change();
         self.memory_bytes -= state.active_bytes;
+        self.followed_bytes -= usize::from(shard.is_followed) * state.active_bytes;
         true
     }
 
@@ -192,6 +207,7 @@ impl Replay {
             chunk.timeline
         );
         let (mut record_count, mut added_bytes) = (0, 0);
+        let end_lsn = chunk.lsn + chunk.data.len() as u64;
         let skipped_bytes = timeline
             .position
             .decoder
@@ -209,20 +225,23 @@ impl Replay {
                     });
                     let previous_bytes = delta.get_allocated_bytes();
                     delta.push_patch(offset, data);
+                    delta.end_lsn = end_lsn;
                     added_bytes += delta.get_allocated_bytes() - previous_bytes;
                 }
             });
-        timeline.position.lsn = chunk.lsn + chunk.data.len() as u64;
+        timeline.position.lsn = end_lsn;
         timeline.position.term = chunk.term;
         timeline.active_bytes += added_bytes;
         let shard = self.shards.get_mut(&timeline.shard).expect(SHARD_INVARIANT);
         shard.active_bytes += added_bytes;
         shard.schedule.record_change();
         self.memory_bytes += added_bytes;
+        self.followed_bytes += usize::from(shard.is_followed) * added_bytes;
 
         // A timeline may use as much memory as remains free. N busy timelines therefore stop at
         // N / (N + 1) of the limit, and leave the rest to the quiet ones.
-        let free_bytes = self.settings.compute_free_bytes(self.memory_bytes);
+        let free_bytes =
+            (self.settings).compute_free_bytes(shard, self.memory_bytes, self.followed_bytes);
         let must_pause = timeline.get_memory_bytes() > free_bytes
             && shard.paused_timelines.insert(chunk.timeline);
         ApplyOutcome {
@@ -234,17 +253,31 @@ impl Replay {
 
     /// Returns the paused timelines for which enough memory is free again.
     pub fn take_resumable_timelines(&mut self) -> Vec<TimelineId> {
-        let free_bytes = self.settings.compute_free_bytes(self.memory_bytes);
-        let is_resumable =
-            |timeline: &TimelineId| self.timelines[timeline].get_memory_bytes() < free_bytes / 2;
-        self.shards
-            .values_mut()
-            .flat_map(|shard| shard.paused_timelines.extract_if(.., is_resumable))
-            .collect()
+        let mut timelines = Vec::new();
+        for shard in self.shards.values_mut() {
+            let free_bytes =
+                (self.settings).compute_free_bytes(shard, self.memory_bytes, self.followed_bytes);
+            timelines.extend(shard.paused_timelines.extract_if(.., |timeline| {
+                self.timelines[timeline].get_memory_bytes() < free_bytes / 2
+            }));
+        }
+        timelines
+    }
+
+    /// Returns where a new stream of `timeline` starts. That stream is not paused.
+    pub(super) fn restart_stream(&mut self, timeline: TimelineId) -> (Lsn, Term) {
+        let state = &self.timelines[&timeline];
+        let shard = self.shards.get_mut(&state.shard).expect(SHARD_INVARIANT);
+        shard.paused_timelines.remove(&timeline);
+        (state.position.lsn, state.position.term)
+    }
+
+    pub(super) fn list_timelines(&self, shard: ShardId) -> Vec<TimelineId> {
+        self.shards[&shard].timelines.iter().copied().collect()
     }
 
     /// Asks for a checkpoint of all that is applied to `shard` now.
-    pub fn request_checkpoint(&mut self, shard: ShardId) -> CheckpointTicket {
+    pub(super) fn request_checkpoint(&mut self, shard: ShardId) -> CheckpointTicket {
         self.shards
             .get_mut(&shard)
             .expect(SHARD_INVARIANT)
@@ -253,7 +286,7 @@ impl Replay {
     }
 
     /// Returns whether the checkpoint that `ticket` requested is committed.
-    pub fn is_committed(&self, shard: ShardId, ticket: CheckpointTicket) -> bool {
+    pub(super) fn is_committed(&self, shard: ShardId, ticket: CheckpointTicket) -> bool {
         self.shards[&shard].schedule.is_committed(ticket)
     }
 
@@ -298,18 +331,20 @@ impl Replay {
         shard.pending.clone()
     }
 
-    /// From a quarter of the memory limit, the larger shards are checkpointed whatever their size,
-    /// so that no stream is paused while the object store keeps up.
+    /// From a quarter of the memory that followed shards leave, the larger shards are checkpointed
+    /// whatever their size, so that no stream is paused while the object store keeps up.
     fn get_size_threshold(&self) -> usize {
         let ReplaySettings {
             checkpoint_bytes,
             memory_limit_bytes,
             ..
         } = self.settings;
-        if self.memory_bytes < memory_limit_bytes / 4 {
+        let owned_bytes = self.memory_bytes - self.followed_bytes;
+        if owned_bytes < (memory_limit_bytes.saturating_sub(self.followed_bytes) / 4).max(1) {
             return checkpoint_bytes;
         }
-        checkpoint_bytes.min(self.memory_bytes / self.shards.len())
+        let owned_shards = self.shards.values().filter(|shard| !shard.is_followed);
+        checkpoint_bytes.min(owned_bytes / owned_shards.count())
     }
 
     /// Records that the manifest of the started checkpoint is committed, and returns that
@@ -350,22 +385,33 @@ impl Replay {
         Some(self.timelines.get(&timeline)?.position.lsn)
     }
 
+    pub(super) fn get_durable_lsn(&self, timeline: TimelineId) -> Lsn {
+        self.timelines[&timeline].durable_lsn
+    }
+
     /// Returns the memory of the deltas that are not in a committed checkpoint.
     pub fn get_memory_bytes(&self) -> usize {
         self.memory_bytes
     }
 
-    /// Returns the number of timelines.
-    pub fn get_timeline_count(&self) -> usize {
-        self.timelines.len()
+    /// Returns the number of timelines in followed shards, or in the others.
+    pub fn get_timeline_count(&self, is_followed: bool) -> usize {
+        (self
+            .shards
+            .values()
+            .filter(|shard| shard.is_followed == is_followed))
+        .map(|shard| shard.timelines.len())
+        .sum()
     }
 
-    /// Returns the number of paused timelines.
-    pub fn get_paused_count(&self) -> usize {
-        self.shards
+    /// Returns the number of paused timelines in followed shards, or in the others.
+    pub fn get_paused_count(&self, is_followed: bool) -> usize {
+        (self
+            .shards
             .values()
-            .map(|shard| shard.paused_timelines.len())
-            .sum()
+            .filter(|shard| shard.is_followed == is_followed))
+        .map(|shard| shard.paused_timelines.len())
+        .sum()
     }
 
     /// Returns the age of the oldest checkpoint that has started and is not committed.

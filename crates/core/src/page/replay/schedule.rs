@@ -11,7 +11,7 @@ const LOG_NODE_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Identifies a requested checkpoint of one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CheckpointTicket(u64);
+pub(in crate::page) struct CheckpointTicket(u64);
 
 #[derive(Debug, Default)]
 pub(super) struct Schedule {
@@ -79,6 +79,12 @@ impl Schedule {
 
     pub(super) fn record_commit(&mut self) {
         self.committed_count = self.started_count;
+    }
+
+    /// The changes of the pending checkpoint belong to the next one.
+    pub(super) fn abandon_checkpoint(&mut self) {
+        self.committed_count = self.started_count;
+        self.has_changes = true;
     }
 
     pub(super) fn is_committed(&self, ticket: CheckpointTicket) -> bool {

@@ -1,0 +1,168 @@
+//! Decides which page server a reader asks first, and when it asks the others too.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::handover::HANDOVER_OVERLAP_DURATION;
+use crate::catalog::Catalog;
+use crate::{Instant, NodeId, ShardId};
+
+/// Twice the resolution of a timer.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(2);
+
+/// The most that a silent server adds to a read, however slow the recent reads were.
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(10);
+
+/// How long a silent server is asked last. Then one hedge delay shows whether it is back.
+const SILENCE_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, Default)]
+struct ServerState {
+    answer_time: Instant,
+    silence_end_time: Instant,
+}
+
+/// The page servers of each shard, and one reader's experience with them.
+#[derive(Clone, Debug, Default)]
+pub struct ReadHedging {
+    /// The nodes and shards of the last catalog.
+    fleet: Catalog,
+    followers: BTreeMap<ShardId, NodeId>,
+    /// Each serves until its successor streams, so it is asked until the given time.
+    previous_owners: FxHashMap<ShardId, (NodeId, Instant)>,
+    servers: FxHashMap<NodeId, ServerState>,
+    mean_latency: Duration,
+}
+
+impl ReadHedging {
+    /// Returns the servers that may answer for `shard`, in order of preference. The first is asked at
+    /// once, and the others after [`Self::get_hedge_delay`].
+    pub fn list_servers(
+        &mut self,
+        now: Instant,
+        catalog: &Catalog,
+        shard: ShardId,
+    ) -> SmallVec<[NodeId; 3]> {
+        if catalog.get_version() > self.fleet.get_version() {
+            self.update_fleet(now, catalog);
+        }
+        let previous_owner = self
+            .previous_owners
+            .get(&shard)
+            .filter(|(_, end_time)| now < *end_time);
+        let mut servers = SmallVec::<[NodeId; 3]>::new();
+        for node in [
+            catalog.get_shard(shard).map(|spec| spec.owner),
+            self.followers.get(&shard).copied(),
+            previous_owner.map(|(node, _)| *node),
+        ] {
+            servers.extend(node.filter(|node| !servers.contains(node)));
+        }
+        servers.sort_by_key(|node| {
+            (self.servers.get(node)).is_some_and(|state| now < state.silence_end_time)
+        });
+        servers
+    }
+
+    /// Returns three times the mean latency, within limits, so that few reads are sent twice.
+    pub fn get_hedge_delay(&self) -> Duration {
+        (3 * self.mean_latency).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
+    }
+
+    /// Records that `winner` has answered a read that asked `first` at `start_time`.
+    pub fn record_answer(
+        &mut self,
+        now: Instant,
+        start_time: Instant,
+        first: NodeId,
+        winner: NodeId,
+    ) {
+        self.mean_latency = (7 * self.mean_latency + (now - start_time).min(MAX_HEDGE_DELAY)) / 8;
+        let state = ServerState {
+            answer_time: now,
+            silence_end_time: Instant::ZERO,
+        };
+        self.servers.insert(winner, state);
+        // A server that has answered other reads meanwhile was slow only for this page.
+        let state = self.servers.entry(first).or_default();
+        if first != winner && state.answer_time <= start_time {
+            state.silence_end_time = now + SILENCE_DURATION;
+        }
+    }
+
+    fn update_fleet(&mut self, now: Instant, catalog: &Catalog) {
+        if !catalog.has_same_fleet(&self.fleet) {
+            self.followers = catalog.compute_followers();
+            for previous in self.fleet.iter_shards() {
+                if catalog.get_shard(previous.id) != Some(previous) {
+                    let end_time = now + HANDOVER_OVERLAP_DURATION;
+                    (self.previous_owners).insert(previous.id, (previous.owner, end_time));
+                }
+            }
+        }
+        self.fleet = catalog.clone();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalog::Change;
+    use crate::catalog::tests::{PAGE_SERVER, build_catalog};
+
+    const SHARD: ShardId = ShardId(0);
+    const FOLLOWER: NodeId = NodeId(PAGE_SERVER.0 + 1);
+
+    fn get_time(millis: u64) -> Instant {
+        Instant::ZERO + Duration::from_millis(millis)
+    }
+
+    #[test]
+    fn silent_owner_is_asked_last_for_a_while_and_a_slow_page_changes_nothing() {
+        let (mut hedging, catalog) = (ReadHedging::default(), build_catalog(3, 3, 2, 0));
+        let list_servers = |hedging: &mut ReadHedging, millis| {
+            hedging
+                .list_servers(get_time(millis), &catalog, SHARD)
+                .to_vec()
+        };
+        hedging.record_answer(get_time(5), get_time(4), PAGE_SERVER, PAGE_SERVER);
+        hedging.record_answer(get_time(9), get_time(1), PAGE_SERVER, FOLLOWER);
+        assert_eq!(list_servers(&mut hedging, 10), [PAGE_SERVER, FOLLOWER]);
+        hedging.record_answer(get_time(20), get_time(10), PAGE_SERVER, FOLLOWER);
+        assert_eq!(list_servers(&mut hedging, 1000), [FOLLOWER, PAGE_SERVER]);
+        assert_eq!(list_servers(&mut hedging, 1020), [PAGE_SERVER, FOLLOWER]);
+    }
+
+    #[test]
+    fn hedge_delay_follows_the_latency_within_its_limits() {
+        let mut hedging = ReadHedging::default();
+        for (latency, expected) in [(60_000, 10), (2, 6), (0, 2)] {
+            for _ in 0..200 {
+                hedging.record_answer(get_time(latency), Instant::ZERO, FOLLOWER, FOLLOWER);
+            }
+            assert_eq!(hedging.get_hedge_delay().as_millis(), expected);
+        }
+    }
+
+    #[test]
+    fn previous_owner_is_asked_during_the_overlap() {
+        let (mut hedging, mut catalog) = (ReadHedging::default(), build_catalog(3, 3, 3, 0));
+        hedging.list_servers(Instant::ZERO, &catalog, SHARD);
+        let handover = Vec::from_iter(catalog.iter_owned_shards(PAGE_SERVER).map(|shard| {
+            Change::AssignShard {
+                shard,
+                owner: FOLLOWER,
+            }
+        }));
+        catalog.apply_changes(handover).unwrap();
+        let mut is_asked = |millis| {
+            hedging
+                .list_servers(get_time(millis), &catalog, SHARD)
+                .contains(&PAGE_SERVER)
+        };
+        assert!(is_asked(100) && is_asked(2000) && !is_asked(2100));
+    }
+}

@@ -1,0 +1,107 @@
+//! The checkpoints of claimed shards.
+
+use super::{CheckpointView, Role, ShardCommand, ShardTable, Slot};
+use crate::ShardId;
+use crate::page::PageServerEvent;
+use crate::page::replay::CheckpointTicket;
+
+/// A caller's wait for a checkpoint: the claim under which it was requested, and its ticket.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CheckpointRequest(Option<(u64, CheckpointTicket)>);
+
+/// The state of a [`CheckpointRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CheckpointStatus {
+    Pending,
+    Committed,
+    /// This server neither holds the claim nor is about to.
+    NotOwner,
+}
+
+impl<V: CheckpointView> ShardTable<V> {
+    /// Requests a checkpoint of all that is applied to `shard` at the first call under a claim.
+    pub fn poll_checkpoint_request(
+        &mut self,
+        shard: ShardId,
+        request: &mut CheckpointRequest,
+    ) -> CheckpointStatus {
+        let Some(claim) = self.slots.get(&shard).and_then(Slot::get_claim) else {
+            return match self.get_role(shard) {
+                Some(Role::Owner) => CheckpointStatus::Pending,
+                _ => CheckpointStatus::NotOwner,
+            };
+        };
+        request
+            .0
+            .take_if(|(requested_claim, _)| *requested_claim != claim);
+        let (_, ticket) =
+            *(request.0).get_or_insert_with(|| (claim, self.replay.request_checkpoint(shard)));
+        self.start_due_checkpoint(shard);
+        match self.replay.is_committed(shard, ticket) {
+            true => CheckpointStatus::Committed,
+            false => CheckpointStatus::Pending,
+        }
+    }
+
+    /// Requests one last checkpoint of each claimed shard that is still assigned here, and returns
+    /// whether all are committed. A successor requests its own, which an earlier one would only delay.
+    pub fn advance_final_checkpoints(&mut self) -> bool {
+        let mut are_committed = true;
+        for (shard, _) in Vec::from_iter(self.iter_served_shards(true)) {
+            if self.get_role(shard) == Some(Role::Owner) {
+                let mut request = self.slots[&shard].final_checkpoint;
+                are_committed &= self.poll_checkpoint_request(shard, &mut request)
+                    == CheckpointStatus::Committed;
+                self.get_slot_mut(shard).final_checkpoint = request;
+            }
+        }
+        are_committed
+    }
+
+    pub(super) fn start_due_checkpoint(&mut self, shard: ShardId) {
+        let requesters = &self.checkpoint_requesters;
+        let needs_checkpoint = |timeline| {
+            !requesters.is_empty()
+                && self.catalog.get_timeline(timeline).is_some_and(|spec| {
+                    (spec.membership.iter_nodes()).any(|node| requesters.contains(&node))
+                })
+        };
+        if let Some(checkpoint) = (self.replay).poll_checkpoint(self.now, shard, needs_checkpoint) {
+            self.commands.push(ShardCommand::WriteCheckpoint {
+                shard,
+                checkpoint,
+                catalog_version: self.catalog.get_version(),
+            });
+        }
+    }
+
+    pub(super) fn handle_commit(&mut self, shard: ShardId, claim: u64, view: V) {
+        let checkpoint = self.replay.handle_commit(shard);
+        let positions: Vec<_> = (checkpoint.timelines.iter())
+            .map(|entry| (entry.position.timeline, entry.position.lsn))
+            .collect();
+        let event = PageServerEvent::CheckpointCommitted {
+            shard,
+            claim,
+            manifest: view.get_manifest_number(),
+            positions: positions.clone(),
+        };
+        (self.commands).extend([
+            ShardCommand::RecordEvent(event),
+            ShardCommand::FreeCheckpoint(checkpoint),
+        ]);
+        let reports = positions.into_iter();
+        (self.commands)
+            .extend(reports.map(|(timeline, lsn)| ShardCommand::ReportDurable(timeline, lsn)));
+        self.update_view(shard, view);
+        self.resume_streams();
+    }
+
+    /// The events of a checkpoint and of a compaction can overtake each other.
+    pub(super) fn update_view(&mut self, shard: ShardId, view: V) {
+        let current = &mut self.get_slot_mut(shard).view;
+        if Some(view.get_manifest_number()) > current.as_ref().map(V::get_manifest_number) {
+            *current = Some(view);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! What a [`ShardTable`](super::ShardTable) and its driver exchange.
+
+use std::sync::Arc;
+
+use crate::catalog::TimelineSpec;
+use crate::page::{Checkpoint, PageServerEvent, RecentPage, ReplayPosition};
+use crate::{CatalogVersion, Lsn, NodeId, ShardId, Term, TimelineId};
+
+/// One committed manifest of a shard, or the empty chain. Clones are cheap.
+pub trait CheckpointView: Clone {
+    /// Returns 0 for the empty chain.
+    fn get_manifest_number(&self) -> u64;
+
+    /// Returns the catalog version that the manifest's writer had.
+    fn get_catalog_version(&self) -> CatalogVersion;
+
+    /// Returns the position of `timeline`, or `None` if it is not checkpointed.
+    fn find_position(&self, timeline: TimelineId) -> Option<&ReplayPosition>;
+
+    /// Iterates in id order over the positions of the checkpointed timelines.
+    fn iter_positions(&self) -> impl Iterator<Item = &ReplayPosition>;
+}
+
+/// Identifies a [`StoreTask`]. A shard has at most one, and events of earlier ones are ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TaskId {
+    pub shard: ShardId,
+    pub(super) sequence: u64,
+}
+
+/// Background work for one shard.
+#[derive(Clone, Debug)]
+pub enum StoreTask<V> {
+    /// Asks a peer to checkpoint the shard, for up to [`HANDOVER_CHECKPOINT_TIMEOUT`].
+    ///
+    /// [`HANDOVER_CHECKPOINT_TIMEOUT`]: crate::page::HANDOVER_CHECKPOINT_TIMEOUT
+    RequestCheckpoint(NodeId),
+    /// Finds the latest manifest, which is not older than `known` and probably `manifest_hint`.
+    Load {
+        known: Option<V>,
+        manifest_hint: u64,
+    },
+    /// Creates the manifest after `view` with the same content, and then extends the chain until
+    /// another process does.
+    Claim {
+        view: V,
+        catalog_version: CatalogVersion,
+    },
+}
+
+/// The progress of a [`StoreTask`].
+#[derive(Clone, Debug)]
+pub enum TaskEvent<V> {
+    /// The last event of a successful [`StoreTask::Load`].
+    Loaded(V),
+    Claimed(V),
+    Checkpointed(V),
+    Compacted(V),
+    /// The last event in every other case: the task is done, has failed or is fenced.
+    Ended,
+}
+
+/// An action that the driver takes, in order, before it delivers further chunks.
+#[derive(Clone, Debug)]
+pub enum ShardCommand<V> {
+    /// Replaces the shard's task.
+    StartTask(TaskId, StoreTask<V>),
+    CancelTask(ShardId),
+    /// For the task that holds the claim. The checkpoint has the timelines of `catalog_version`.
+    WriteCheckpoint {
+        shard: ShardId,
+        checkpoint: Arc<Checkpoint>,
+        catalog_version: CatalogVersion,
+    },
+    /// Makes the task that holds the claim end if a successor has created the next manifest.
+    CheckFence(ShardId),
+    /// Hands over a committed checkpoint, because freeing it takes as long as allocating it did.
+    FreeCheckpoint(Arc<Checkpoint>),
+    /// Replaces the timeline's stream. Without `claim` it is a follower's, which fences nobody.
+    StartStream {
+        spec: TimelineSpec,
+        claim: Option<u64>,
+        lsn: Lsn,
+        term: Term,
+    },
+    StopStream(TimelineId),
+    SetPaused(TimelineId, bool),
+    ReportDurable(TimelineId, Lsn),
+    RefreshCatalog,
+    RecordEvent(PageServerEvent),
+}
+
+/// The answer to a page read.
+#[derive(Clone, Debug)]
+pub enum PageLookup<'a, V> {
+    /// The page is the view's content, overwritten by the recent changes.
+    Ready(&'a V, RecentPage),
+    /// The shard is not loaded yet, or `min_lsn` is not applied.
+    Waiting,
+    /// This server neither owns nor follows the shard.
+    NotServed,
+}

@@ -1,0 +1,302 @@
+//! The shards of one page server: which it follows, claims, checkpoints and releases.
+//!
+//! Every shard is first loaded and followed. That needs no claim, because a committed checkpoint and
+//! the committed log after it give an exact page on any server. A claim adds the rights to write
+//! checkpoints and to report them as durable. Gaining or losing it keeps the replayed state, so
+//! neither interrupts reads.
+
+mod checkpoints;
+mod lifecycle;
+mod messages;
+mod streams;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use self::checkpoints::{CheckpointRequest, CheckpointStatus};
+use self::lifecycle::{Phase, Slot};
+pub use self::messages::{CheckpointView, PageLookup, ShardCommand, StoreTask, TaskEvent, TaskId};
+use super::{ApplyOutcome, Replay, ReplaySettings};
+use crate::catalog::{Catalog, ConsumerSpec, TimelineSpec};
+use crate::consumer::Chunk;
+use crate::{Generation, Instant, Lsn, NodeId, ShardId};
+
+/// How long a standby follows after its owner's last missed probe. It outlasts a takeover, and keeps
+/// an owner that misses a probe now and then from causing one replay after another.
+const STANDBY_DURATION: Duration = Duration::from_secs(10);
+
+/// The identity and limits of a [`ShardTable`].
+#[derive(Clone, Copy, Debug)]
+pub struct ShardSettings {
+    pub node: NodeId,
+    pub generation: Generation,
+    /// Without it the server is a standby: it follows a shard only while the owner is silent.
+    pub follows_always: bool,
+    pub replay: ReplaySettings,
+}
+
+/// What the catalog asks of this server for one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Role {
+    Owner,
+    Follower { owner: NodeId },
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Assignment {
+    role: Role,
+    /// The server that can checkpoint the shard before this one loads it.
+    predecessor: Option<NodeId>,
+    /// The latest manifest according to the owner, and when it said so.
+    manifest_hint: u64,
+    hint_time: Instant,
+}
+
+/// The shards of one page server, and their replayed state. After any input the driver executes
+/// [`Self::take_commands`].
+#[derive(Debug)]
+pub struct ShardTable<V> {
+    settings: ShardSettings,
+    now: Instant,
+    /// It has every timeline, so an absent one is deleted or not created yet.
+    catalog: Arc<Catalog>,
+    assignments: BTreeMap<ShardId, Assignment>,
+    slots: BTreeMap<ShardId, Slot<V>>,
+    replay: Replay,
+    /// When each recently silent peer last missed a probe.
+    silence_times: BTreeMap<NodeId, Instant>,
+    /// The log nodes that are short of disk space.
+    checkpoint_requesters: BTreeSet<NodeId>,
+    is_draining: bool,
+    task_count: u64,
+    commands: Vec<ShardCommand<V>>,
+}
+
+impl<V: CheckpointView> ShardTable<V> {
+    /// Creates a table that knows no catalog yet.
+    pub fn new(settings: ShardSettings) -> Self {
+        Self {
+            settings,
+            now: Instant::ZERO,
+            catalog: Arc::default(),
+            assignments: BTreeMap::new(),
+            slots: BTreeMap::new(),
+            replay: Replay::new(settings.replay),
+            silence_times: BTreeMap::new(),
+            checkpoint_requesters: BTreeSet::new(),
+            is_draining: false,
+            task_count: 0,
+            commands: Vec::new(),
+        }
+    }
+
+    /// Follows a later catalog: created and deleted timelines, and changed owners and followers.
+    pub fn handle_catalog(&mut self, now: Instant, catalog: Arc<Catalog>) {
+        self.now = now;
+        let previous = std::mem::replace(&mut self.catalog, catalog.clone());
+        if !self.slots.is_empty() {
+            for (timeline, spec) in catalog.iter_timeline_changes(&previous) {
+                match spec {
+                    Some(spec) => self.add_timeline(spec),
+                    None if self.replay.delete_timeline(timeline) => {
+                        self.commands.push(ShardCommand::StopStream(timeline));
+                    }
+                    None => {}
+                }
+            }
+        }
+        if !catalog.has_same_fleet(&previous) {
+            self.update_assignments(&previous);
+            self.advance_shards();
+        }
+    }
+
+    /// Applies the timeouts, and starts due checkpoints. `checkpoint_requesters` are the log nodes
+    /// that are short of disk space.
+    pub fn handle_tick(&mut self, now: Instant, checkpoint_requesters: &BTreeSet<NodeId>) {
+        self.now = now;
+        self.checkpoint_requesters.clone_from(checkpoint_requesters);
+        (self.silence_times).retain(|_, time| now - *time < STANDBY_DURATION);
+        self.advance_shards();
+        self.resume_streams();
+    }
+
+    /// Records that `peer` has missed a probe. A false alarm costs a standby some replay, and moves
+    /// nothing.
+    pub fn handle_silent_peer(&mut self, now: Instant, peer: NodeId) {
+        self.now = now;
+        self.silence_times.insert(peer, now);
+        self.advance_shards();
+    }
+
+    /// Records the latest manifest of a shard according to the peer that holds its claim.
+    pub fn handle_manifest_hint(&mut self, now: Instant, shard: ShardId, manifest_number: u64) {
+        self.now = now;
+        if let Some(assignment) = self.assignments.get_mut(&shard) {
+            assignment.manifest_hint = assignment.manifest_hint.max(manifest_number);
+            assignment.hint_time = now;
+            self.advance_shard(shard);
+        }
+    }
+
+    /// Records that a read has missed an object of `shard`, which a compaction has replaced.
+    pub fn handle_missing_object(&mut self, now: Instant, shard: ShardId) {
+        if let Some(view) = self.get_view(shard) {
+            self.handle_manifest_hint(now, shard, view.get_manifest_number() + 1);
+        }
+    }
+
+    /// Applies a chunk of a started stream.
+    pub fn apply_chunk(&mut self, chunk: &Chunk) -> ApplyOutcome {
+        let outcome = self.replay.apply_chunk(chunk);
+        if outcome.must_pause {
+            (self.commands).push(ShardCommand::SetPaused(chunk.timeline, true));
+        }
+        outcome
+    }
+
+    /// Returns a page of `spec` at an LSN of at least `min_lsn`, or why it is not available.
+    pub fn find_page(
+        &self,
+        spec: &TimelineSpec,
+        page_number: u32,
+        min_lsn: Lsn,
+    ) -> PageLookup<'_, V> {
+        let ConsumerSpec::Shard(shard) = spec.consumer else {
+            return PageLookup::NotServed;
+        };
+        let is_applied = self.replay.get_applied_lsn(spec.id) >= Some(min_lsn);
+        if let Some(view) = self.get_view(shard).filter(|_| is_applied)
+            && let Some(recent) = self.replay.get_recent_page(spec.id, page_number)
+        {
+            return PageLookup::Ready(view, recent);
+        }
+        // A standby holds the read too, because it may be about to follow.
+        match self.slots.contains_key(&shard) || self.assignments.contains_key(&shard) {
+            true => PageLookup::Waiting,
+            false => PageLookup::NotServed,
+        }
+    }
+
+    /// Stops loading further shards, because the process is about to exit.
+    pub fn start_drain(&mut self) {
+        self.is_draining = true;
+    }
+
+    /// Removes and returns the commands, oldest first.
+    pub fn take_commands(&mut self) -> Vec<ShardCommand<V>> {
+        std::mem::take(&mut self.commands)
+    }
+
+    /// Returns the catalog of the last [`Self::handle_catalog`].
+    pub fn get_catalog(&self) -> &Arc<Catalog> {
+        &self.catalog
+    }
+
+    /// Returns the replayed state.
+    pub fn get_replay(&self) -> &Replay {
+        &self.replay
+    }
+
+    /// Returns the checkpoint on which the reads of `shard` build, if the shard is served.
+    pub fn get_view(&self, shard: ShardId) -> Option<&V> {
+        self.slots.get(&shard)?.view.as_ref()
+    }
+
+    /// Iterates over the shards that are served with a claim, or without one, and their manifests.
+    pub fn iter_served_shards(&self, is_claimed: bool) -> impl Iterator<Item = (ShardId, u64)> {
+        (self.slots.iter())
+            .filter(move |(_, slot)| slot.get_claim().is_some() == is_claimed)
+            .filter_map(|(&shard, slot)| Some((shard, slot.view.as_ref()?.get_manifest_number())))
+    }
+
+    /// Returns the number of shards that are assigned to this server and not claimed yet.
+    pub fn count_unclaimed_shards(&self) -> usize {
+        let is_claimed =
+            |shard| (self.slots.get(shard)).is_some_and(|slot| slot.get_claim().is_some());
+        (self.assignments.iter())
+            .filter(|(shard, assignment)| assignment.role == Role::Owner && !is_claimed(*shard))
+            .count()
+    }
+
+    /// Returns the owners of the shards for which the catalog names this server as follower.
+    pub fn list_followed_owners(&self) -> BTreeSet<NodeId> {
+        (self.assignments.values())
+            .filter_map(|assignment| match assignment.role {
+                Role::Follower { owner } => Some(owner),
+                Role::Owner => None,
+            })
+            .collect()
+    }
+
+    /// Returns whether a shard is still served until its new owner or follower is ready.
+    pub fn has_moving_shard(&self) -> bool {
+        self.slots
+            .iter()
+            .any(|(&shard, slot)| match self.get_role(shard) {
+                Some(Role::Owner) => false,
+                Some(Role::Follower { .. }) => slot.get_claim().is_some(),
+                None => true,
+            })
+    }
+
+    /// Returns `None` if the shard need not be served now.
+    fn get_role(&self, shard: ShardId) -> Option<Role> {
+        Some(self.assignments.get(&shard)?.role).filter(|role| match role {
+            Role::Owner => true,
+            Role::Follower { owner } => {
+                self.settings.follows_always || self.silence_times.contains_key(owner)
+            }
+        })
+    }
+
+    fn update_assignments(&mut self, previous: &Catalog) {
+        let (node, followers) = (self.settings.node, self.catalog.compute_followers());
+        let assignments = self.catalog.iter_shards().filter_map(|spec| {
+            let (role, predecessor) = if spec.owner == node {
+                let previous_owner = previous.get_shard(spec.id).map(|spec| spec.owner);
+                (Role::Owner, previous_owner.filter(|owner| *owner != node))
+            } else if followers.get(&spec.id) == Some(&node) {
+                (Role::Follower { owner: spec.owner }, Some(spec.owner))
+            } else {
+                return None;
+            };
+            let current = self.assignments.get(&spec.id);
+            let assignment = Assignment {
+                role,
+                predecessor,
+                manifest_hint: current.map_or(0, |current| current.manifest_hint),
+                hint_time: current.map_or(self.now, |current| current.hint_time),
+            };
+            Some((spec.id, assignment))
+        });
+        self.assignments = assignments.collect();
+    }
+
+    fn advance_shards(&mut self) {
+        let shards: BTreeSet<_> = self
+            .assignments
+            .keys()
+            .chain(self.slots.keys())
+            .copied()
+            .collect();
+        for shard in shards {
+            self.advance_shard(shard);
+        }
+    }
+
+    fn get_slot_mut(&mut self, shard: ShardId) -> &mut Slot<V> {
+        self.slots.get_mut(&shard).expect("the shard has a slot")
+    }
+
+    fn start_task(&mut self, shard: ShardId, phase: Phase, task: StoreTask<V>) {
+        self.task_count += 1;
+        let sequence = self.task_count;
+        let slot = self.get_slot_mut(shard);
+        (slot.phase, slot.task_sequence) = (phase, sequence);
+        (self.commands).push(ShardCommand::StartTask(TaskId { shard, sequence }, task));
+    }
+}

@@ -1,0 +1,121 @@
+//! Keeps the replayed timelines and their streams consistent with each shard's view and claim.
+
+use super::{CheckpointView, ShardCommand, ShardTable};
+use crate::catalog::{Catalog, ConsumerSpec, TimelineSpec};
+use crate::page::ReplayPosition;
+use crate::{Instant, ShardId, TimelineId};
+
+impl<V: CheckpointView> ShardTable<V> {
+    /// Handles a log node's report of a higher claim, which shows that the next manifest exists.
+    pub fn handle_fenced_stream(&mut self, now: Instant, timeline: TimelineId) {
+        self.now = now;
+        let Some(ConsumerSpec::Shard(shard)) = self
+            .catalog
+            .get_timeline(timeline)
+            .map(|spec| spec.consumer)
+        else {
+            return;
+        };
+        if self.get_view(shard).is_none() {
+            return;
+        }
+        if self.slots[&shard].get_claim().is_some() {
+            self.lose_claim(shard);
+        }
+        if let Some((timelines, _)) = &mut self.get_slot_mut(shard).stale_streams {
+            timelines.remove(&timeline);
+        }
+        self.start_stream(timeline, None);
+    }
+
+    /// Makes `view` the base of a shard without a claim, which frees the deltas that it covers.
+    pub(super) fn adopt_view(&mut self, shard: ShardId, view: V) {
+        let catalog = self.catalog.clone();
+        match self.get_slot_mut(shard).view.replace(view.clone()) {
+            None => {
+                self.replay.add_shard(self.now, shard);
+                self.replay.set_followed(shard, true);
+                for spec in list_shard_timelines(&catalog, shard, &view) {
+                    self.add_timeline(spec);
+                }
+            }
+            Some(previous) => {
+                assert!(view.get_manifest_number() >= previous.get_manifest_number());
+                for timeline in self.replay.list_timelines(shard) {
+                    let spec = catalog.get_timeline(timeline).expect(TIMELINE_INVARIANT);
+                    if self.replay.adopt_position(find_start_position(&view, spec)) {
+                        self.start_stream(timeline, None);
+                    }
+                }
+                self.resume_streams();
+            }
+        }
+    }
+
+    /// Starts replaying a timeline, unless it is started or its shard is not loaded.
+    pub(super) fn add_timeline(&mut self, spec: &TimelineSpec) {
+        if let ConsumerSpec::Shard(shard) = spec.consumer
+            && let Some(view) = self.get_view(shard)
+            && self.replay.get_applied_lsn(spec.id).is_none()
+        {
+            (self.replay).add_timeline(shard, find_start_position(view, spec));
+            self.start_stream(spec.id, self.slots[&shard].get_claim());
+        }
+    }
+
+    /// Streams `timeline` from its applied LSN, unless it is deleted.
+    pub(super) fn start_stream(&mut self, timeline: TimelineId, claim: Option<u64>) {
+        let Some(&spec) = self.catalog.get_timeline(timeline) else {
+            return;
+        };
+        let (lsn, term) = self.replay.restart_stream(timeline);
+        (self.commands).push(ShardCommand::StartStream {
+            spec,
+            claim,
+            lsn,
+            term,
+        });
+        // Only the holder of a claim speaks for the shard.
+        if claim.is_some() {
+            let durable_lsn = self.replay.get_durable_lsn(timeline);
+            (self.commands).push(ShardCommand::ReportDurable(timeline, durable_lsn));
+        }
+    }
+
+    pub(super) fn resume_streams(&mut self) {
+        let timelines = self.replay.take_resumable_timelines().into_iter();
+        (self.commands).extend(timelines.map(|timeline| ShardCommand::SetPaused(timeline, false)));
+    }
+}
+
+const TIMELINE_INVARIANT: &str = "every replayed timeline is in the catalog";
+
+fn find_start_position(view: &impl CheckpointView, spec: &TimelineSpec) -> ReplayPosition {
+    view.find_position(spec.id)
+        .cloned()
+        .unwrap_or(ReplayPosition {
+            timeline: spec.id,
+            lsn: spec.start_lsn,
+            ..ReplayPosition::default()
+        })
+}
+
+/// A scan of 200,000 timelines blocks the event loop for milliseconds, so it happens only if the
+/// checkpoint lacks a timeline.
+fn list_shard_timelines<'a>(
+    catalog: &'a Catalog,
+    shard: ShardId,
+    view: &impl CheckpointView,
+) -> Vec<&'a TimelineSpec> {
+    let specs: Vec<_> = view
+        .iter_positions()
+        .filter_map(|position| catalog.get_timeline(position.timeline))
+        .collect();
+    if specs.len() == catalog.get_shard_timeline_count(shard) {
+        return specs;
+    }
+    catalog
+        .iter_timelines()
+        .filter(|spec| spec.consumer == ConsumerSpec::Shard(shard))
+        .collect()
+}
