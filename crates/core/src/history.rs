@@ -99,7 +99,9 @@ impl TermHistory {
     /// outside that quorum, so the suffix that it can no longer match is redundant.
     pub fn prune_entries(&mut self, commit_lsn: Lsn) {
         let committed_count = self.0.partition_point(|entry| entry.lsn < commit_lsn);
-        self.0.drain(..committed_count.saturating_sub(1));
+        if committed_count > 1 {
+            self.0.drain(..committed_count - 1);
+        }
     }
 
     fn find_term_end(&self, term: Term) -> Option<Lsn> {

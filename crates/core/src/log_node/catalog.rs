@@ -27,21 +27,22 @@ impl LogNode {
         if previous.is_none_or(|previous| !previous.iter_shards().eq(catalog.iter_shards())) {
             self.apply_consumers(catalog);
         }
-        for report in std::mem::take(&mut self.deferred_reports).values() {
-            self.route_report(report);
-        }
+        let reports: Vec<_> = std::mem::take(&mut self.deferred_reports)
+            .into_values()
+            .collect();
+        self.route_reports(&reports);
         self.release_early_requests();
     }
 
     fn apply_consumers(&mut self, catalog: &Catalog) {
-        for replica in self.replicas.values_mut() {
+        self.replicas.update_all(|replica| {
             let (consumer, previous) = (replica.spec.consumer, replica.consumer_node);
             replica.consumer_node = catalog.get_consumer_node(consumer);
             if let Some(node) = previous.filter(|_| previous != replica.consumer_node) {
                 self.former_owners
                     .insert((consumer, node), self.context.now);
             }
-        }
+        });
     }
 
     /// With `previous`, the cost follows the changes and not the number of replicas.
@@ -51,34 +52,43 @@ impl LogNode {
         self.catalog_batch_id = catalog.get_batch_id();
         let is_assigned = |spec: &&TimelineSpec| spec.membership.contains(node);
         let empty = Catalog::default();
-        let mut may_have_lost_replica = previous.is_none();
+
+        let mut lost_timelines = Vec::new();
+        if previous.is_none() {
+            let timelines = self.replicas.iter_replicas().map(|replica| replica.spec.id);
+            lost_timelines
+                .extend(timelines.filter(|&timeline| catalog.get_timeline(timeline).is_none()));
+        }
         for (timeline, spec) in catalog.iter_timeline_changes(previous.unwrap_or(&empty)) {
-            let Some(spec) = spec.filter(is_assigned) else {
-                may_have_lost_replica |= self.replicas.contains_key(&timeline);
-                continue;
-            };
-            match self.replicas.get_mut(&timeline) {
-                Some(replica) if replica.spec.membership.version >= spec.membership.version => {
+            match (
+                spec.filter(is_assigned),
+                self.replicas.get_replica(timeline),
+            ) {
+                (None, None) => continue,
+                (None, Some(_)) => lost_timelines.push(timeline),
+                (Some(spec), Some(replica))
+                    if replica.spec.membership.version >= spec.membership.version =>
+                {
                     continue;
                 }
-                Some(replica) => replica.change_membership(context, spec.membership),
-                None => {
-                    let mut replica = Replica::create(context, spec);
-                    replica.consumer_node = catalog.get_consumer_node(spec.consumer);
-                    self.replicas.insert(timeline, replica);
+                (Some(spec), Some(_)) => {
+                    self.replicas.update_replica(timeline, |replica| {
+                        replica.change_membership(context, spec.membership)
+                    });
                 }
+                (Some(spec), None) => self.replicas.insert_replica(|index| {
+                    let mut replica = Replica::create(context, index, spec);
+                    replica.consumer_node = catalog.get_consumer_node(spec.consumer);
+                    replica
+                }),
             }
             context.save_metadata();
         }
-        if may_have_lost_replica {
-            self.replicas.retain(|&timeline, replica| {
-                let is_kept = catalog.get_timeline(timeline).filter(is_assigned).is_some();
-                if !is_kept {
-                    context.save_metadata();
-                    replica.delete_replica(context);
-                }
-                is_kept
-            });
+        for timeline in lost_timelines {
+            if let Some(replica) = self.replicas.remove_replica(timeline) {
+                context.save_metadata();
+                replica.delete_replica(context);
+            }
         }
     }
 }

@@ -7,27 +7,19 @@ use super::exclusion::ExclusionState;
 use super::fetches::FetchQueue;
 use super::health::{OffloadHealth, PeerHealth, StoreHealth};
 use super::metadata::TailExtent;
+use super::record_cache::RecordCache;
 use super::sessions::Sessions;
 use super::tail_table::TailTable;
 use super::transfers::{PendingRead, TransferQueue};
 use super::upload_queue::UploadQueue;
 use super::{Action, DiskUsage, Event, LogNodeSettings, NodeIdentity, ReadPlan, SessionId, TaskId};
 use crate::progress::Incarnation;
-use crate::protocol::{Refusal, Refused, ReplyBody, RequestTag, Response};
+use crate::protocol::{Flushed, Refusal, Refused, ReplyBody, RequestTag, Response};
 use crate::storage::TailId;
 use crate::writer::{Writer, WriterSettings};
-use crate::{Generation, Instant, Lsn, NodeId, TimelineId};
+use crate::{Generation, Instant, NodeId, TimelineId};
 
 const MAX_READ_COUNT: usize = 1024;
-
-/// One append in a replica's cache.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct CacheEntry {
-    pub(super) timeline: TimelineId,
-    pub(super) lsn: Lsn,
-    pub(super) byte_count: u64,
-    pub(super) insert_time: Instant,
-}
 
 #[derive(Debug)]
 pub(super) struct Context {
@@ -53,9 +45,7 @@ pub(super) struct Context {
     pub(super) reads: TransferQueue<TaskId, PendingRead, (PendingRead, ReadPlan)>,
     pub(super) fetches: FetchQueue,
     pub(super) uploads: UploadQueue,
-    /// Cached appends, oldest first.
-    pub(super) cache_entries: VecDeque<CacheEntry>,
-    pub(super) cache_bytes: u64,
+    pub(super) cache: RecordCache,
     pub(super) gap_bytes: u64,
     pub(super) replica_count: u64,
     /// Exact at all times: consumers balance by it, and a count from the last sweep makes them all
@@ -98,8 +88,7 @@ impl Context {
             reads: TransferQueue::new(MAX_READ_COUNT, settings.transfer_bytes),
             fetches: FetchQueue::new(identity.node, settings.transfer_bytes),
             uploads: UploadQueue::new(settings.transfer_bytes),
-            cache_entries: VecDeque::new(),
-            cache_bytes: 0,
+            cache: RecordCache::default(),
             gap_bytes: 0,
             replica_count: 0,
             stream_count: 0,
@@ -134,6 +123,34 @@ impl Context {
             Some(outputs) => outputs.push(output),
             None => self.emit_output(output),
         }
+    }
+
+    /// Like [`Self::emit_after`] for an acknowledgement. It replaces the one at `position` among the
+    /// waiting outputs if it supersedes that one, and stores its own position there.
+    pub(super) fn acknowledge_after(
+        &mut self,
+        batch: BatchNumber,
+        position: &mut u32,
+        (session, timeline): (SessionId, TimelineId),
+        flushed: Flushed,
+    ) {
+        let Some(outputs) = (self.disk).find_waiting_outputs(batch.max(self.metadata_batch)) else {
+            return self.send_reply(session, timeline, ReplyBody::Flushed(flushed));
+        };
+        if let Some(Output::Reply(earlier_session, earlier_timeline, ReplyBody::Flushed(earlier))) =
+            outputs.get_mut(*position as usize)
+            && (*earlier_session, *earlier_timeline) == (session, timeline)
+            && (earlier.term, earlier.membership_version)
+                == (flushed.term, flushed.membership_version)
+        {
+            return earlier.flush_lsn = flushed.flush_lsn;
+        }
+        *position = outputs.len() as u32;
+        outputs.push(Output::Reply(
+            session,
+            timeline,
+            ReplyBody::Flushed(flushed),
+        ));
     }
 
     pub(super) fn emit_output(&mut self, output: Output) {

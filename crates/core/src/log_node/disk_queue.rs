@@ -1,5 +1,6 @@
 //! Group commit: one batch is written while the next accumulates.
 
+use super::replica_table::ReplicaIndex;
 use super::{Action, SessionId};
 use crate::protocol::{ReplyBody, RequestBody};
 use crate::storage::WriteOperation;
@@ -20,7 +21,7 @@ pub(super) struct BatchNumber(u64);
 #[derive(Debug, Default)]
 pub(super) struct Batch {
     pub(super) operations: Vec<WriteOperation>,
-    pub(super) timelines: Vec<TimelineId>,
+    pub(super) replicas: Vec<ReplicaIndex>,
     pub(super) outputs: Vec<Output>,
     pub(super) byte_count: u64,
 }
@@ -62,7 +63,15 @@ impl DiskQueue {
     }
 
     pub(super) fn seal_batch(&mut self, now: Instant) -> Vec<WriteOperation> {
-        let mut batch = std::mem::take(&mut self.open_batch);
+        // The next batch probably has a similar size, so it rarely has to grow.
+        let get_capacity = |length: usize| length + length / 4;
+        let next_batch = Batch {
+            operations: Vec::with_capacity(get_capacity(self.open_batch.operations.len())),
+            replicas: Vec::with_capacity(get_capacity(self.open_batch.replicas.len())),
+            outputs: Vec::with_capacity(get_capacity(self.open_batch.outputs.len())),
+            byte_count: 0,
+        };
+        let mut batch = std::mem::replace(&mut self.open_batch, next_batch);
         let operations = std::mem::take(&mut batch.operations);
         self.sealed_count += 1;
         self.writing_batch = Some((now, batch));

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::context::Context;
 use super::disk_queue::{BatchNumber, Output};
 use super::replica::Replica;
+use super::replica_table::Slice;
 use super::{LogNode, SessionId};
 use crate::catalog::ConsumerSpec;
 use crate::links::LinkEvent;
@@ -86,9 +87,9 @@ impl LogNode {
             .remove_session(session)
             .is_some_and(|closed| matches!(closed.role, SessionRole::Consumer { .. }))
         {
-            for replica in self.replicas.values_mut() {
-                replica.handle_consumer_exit(&mut self.context, session);
-            }
+            self.update_all_replicas(|replica, context| {
+                replica.handle_consumer_exit(context, session)
+            });
         }
     }
 
@@ -104,10 +105,9 @@ impl LogNode {
         {
             return;
         }
-        self.prefetch_replicas(requests.iter().map(|request| request.timeline), |replica| {
-            replica.sample_fields() ^ replica.sample_cache()
-        });
-        for Request { timeline, body } in requests {
+        let indexes = (self.replicas).find_indexes(requests.iter().map(|request| request.timeline));
+        for (position, Request { timeline, body }) in requests.into_iter().enumerate() {
+            self.replicas.prefetch_ahead(&indexes, position);
             if let RequestBody::Credit(byte_count) = body {
                 self.add_credit(session, byte_count);
                 continue;
@@ -119,11 +119,7 @@ impl LogNode {
                 continue;
             }
             let (context, tag) = (&mut self.context, body.get_tag());
-            let replica = self
-                .replicas
-                .get_mut(&timeline)
-                .ok_or(Refusal::UnknownTimeline);
-            let result = replica.and_then(|replica| {
+            let result = self.replicas.update_at(indexes[position], |replica| {
                 let is_former_owner = |node| {
                     let move_time = self.former_owners.get(&(replica.spec.consumer, node));
                     move_time.is_some_and(|&move_time| now - move_time < HANDOVER_TIMEOUT)
@@ -142,7 +138,7 @@ impl LogNode {
                 authorize_request(replica, context, role, &body, is_permitted_consumer)?;
                 dispatch_request(replica, context, session, role, body)
             });
-            if let Err(refusal) = result {
+            if let Err(refusal) = result.unwrap_or(Err(Refusal::UnknownTimeline)) {
                 context.needs_catalog |= refusal == Refusal::UnknownTimeline;
                 refuse_request(context, session, timeline, Refused { tag, refusal });
             }
@@ -159,7 +155,8 @@ impl LogNode {
             Unsubscribe(_) => 2 * MAX_EARLY_REQUEST_COUNT,
             _ => return false,
         };
-        self.context.sessions.early_requests.len() < limit && !self.replicas.contains_key(&timeline)
+        self.context.sessions.early_requests.len() < limit
+            && self.replicas.get_replica(timeline).is_none()
     }
 
     /// Handles the early requests whose timeline has appeared, and refuses the expired ones.
@@ -167,7 +164,7 @@ impl LogNode {
         let now = self.context.now;
         for entry in std::mem::take(&mut self.context.sessions.early_requests) {
             let (arrival_time, session, request) = entry;
-            if self.replicas.contains_key(&request.timeline) {
+            if self.replicas.get_replica(request.timeline).is_some() {
                 self.handle_requests(now, session, vec![request]);
             } else if now - arrival_time < EARLY_REQUEST_TIMEOUT {
                 (self.context.sessions.early_requests).push((arrival_time, session, request));
@@ -192,9 +189,10 @@ impl LogNode {
             .writer
             .route_link_event(now, peer, event, |response| responses.push(response));
         if is_opened {
-            for replica in self.replicas.values_mut() {
-                replica.maintain_election(&mut self.context);
-            }
+            let indexes = self.replicas.list_unsettled(Slice::WHOLE);
+            (self.replicas).update_each(&indexes, |replica| {
+                replica.maintain_election(&mut self.context)
+            });
         }
         if !responses.is_empty() {
             self.context.peers.track_peer(now, peer).last_response_time = now;
@@ -235,36 +233,33 @@ impl LogNode {
     /// Handles reports from the broker. They may be arbitrarily old.
     pub fn handle_reports(&mut self, now: Instant, reports: &[Report]) {
         self.context.now = now;
-        self.prefetch_replicas(
-            reports.iter().map(|report| report.timeline),
-            Replica::sample_fields,
-        );
-        for report in reports {
-            self.context.needs_catalog |= !self.route_report(report);
-        }
+        self.context.needs_catalog |= !self.route_reports(reports);
     }
 
-    /// Returns false if the report must wait for a newer catalog.
-    pub(super) fn route_report(&mut self, report: &Report) -> bool {
-        let Some(replica) = self.replicas.get_mut(&report.timeline) else {
-            return true;
-        };
-        match report.role {
-            NodeRole::LogNode if replica.spec.membership.contains(report.node) => {
-                replica.learn_peer_progress(&mut self.context, &report.progress)
-            }
-            NodeRole::LogNode => {}
-            NodeRole::PageServer if replica.consumer_node == Some(report.node) => {
-                replica.learn_consumer_progress(&mut self.context, &report.progress)
-            }
-            // The broker does not repeat the last report of an idle timeline.
-            NodeRole::PageServer => {
-                self.deferred_reports
-                    .insert((report.timeline, report.node), *report);
-                return false;
-            }
+    /// Returns false if a report must wait for a newer catalog.
+    pub(super) fn route_reports(&mut self, reports: &[Report]) -> bool {
+        let indexes = (self.replicas).find_indexes(reports.iter().map(|report| report.timeline));
+        let (context, mut is_complete) = (&mut self.context, true);
+        for (position, report) in reports.iter().enumerate() {
+            self.replicas.prefetch_ahead(&indexes, position);
+            self.replicas
+                .update_at(indexes[position], |replica| match report.role {
+                    NodeRole::LogNode if replica.spec.membership.contains(report.node) => {
+                        replica.learn_peer_progress(context, &report.progress)
+                    }
+                    NodeRole::LogNode => {}
+                    NodeRole::PageServer if replica.consumer_node == Some(report.node) => {
+                        replica.learn_consumer_progress(context, &report.progress)
+                    }
+                    // The broker does not repeat the last report of an idle timeline.
+                    NodeRole::PageServer => {
+                        self.deferred_reports
+                            .insert((report.timeline, report.node), *report);
+                        is_complete = false;
+                    }
+                });
         }
-        true
+        is_complete
     }
 
     fn add_credit(&mut self, id: SessionId, byte_count: u64) {

@@ -14,6 +14,8 @@ use crate::protocol::{PeerStatus, Refusal, Response, SessionRole};
 use crate::rules::{Exclusion, Readmission};
 use crate::{Generation, Instant, Membership, NodeId, RackKey};
 
+/// A review visits every peer. It is shorter than the stagger between two witnesses.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 const COMMIT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// What the catalog says about a log node that is not removed.
@@ -37,6 +39,9 @@ pub(super) struct ExclusionState {
     detector: AbsenceDetector,
     /// The batch that stores the newest generations.
     generation_batch: BatchNumber,
+    /// Whether the replicas have yet to look for a due takeover.
+    has_new_generations: bool,
+    next_review_time: Instant,
     next_status_time: Instant,
     /// `None` while a commit is in flight.
     next_commit_time: Option<Instant>,
@@ -54,7 +59,12 @@ impl ExclusionState {
 
     /// Makes the next tick send the peers a status.
     pub(super) fn expire_status(&mut self) {
-        self.next_status_time = Instant::ZERO;
+        (self.next_review_time, self.next_status_time) = (Instant::ZERO, Instant::ZERO);
+    }
+
+    /// Returns whether a generation has changed since the last call.
+    pub(super) fn take_generation_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_generations)
     }
 
     /// Returns whether `exclusion` precedes every timeline that the next catalog adds.
@@ -103,6 +113,7 @@ impl Context {
     pub(super) fn handle_generation_change(&mut self) {
         self.exclusion.generation_batch = self.disk.get_open_number();
         self.exclusion.expire_status();
+        self.exclusion.has_new_generations = true;
         self.review_admission();
     }
 
@@ -149,6 +160,15 @@ impl Context {
     /// Sends statuses, ends this node's own exclusion, and proposes catalog changes.
     pub(super) fn maintain_exclusions(&mut self) {
         let (now, node) = (self.now, self.node);
+        if now
+            < self
+                .exclusion
+                .next_review_time
+                .min(self.exclusion.next_status_time)
+        {
+            return;
+        }
+        self.exclusion.next_review_time = now + REVIEW_INTERVAL;
         let entries = std::mem::take(&mut self.exclusion.entries);
         let peers: Vec<_> = (entries.iter())
             .filter(|&(&peer, _)| peer != node && self.writer.get_links().is_requested(peer))
@@ -215,10 +235,14 @@ impl Context {
             return;
         }
         self.exclusion.next_status_time = self.now + STATUS_INTERVAL;
-        let list_nodes = |is_listed: fn(&&Peer<'_>) -> bool| {
+        let list_nodes = |is_listed: fn(&&Peer<'_>) -> bool| -> Vec<_> {
             let selected = peers.iter().filter(is_listed);
             selected.map(|peer| peer.node).collect()
         };
+        let responsive_nodes = list_nodes(|peer| peer.is_responsive());
+        let silent_nodes = list_nodes(|peer| peer.is_silent());
+        // A heartbeat in the same message costs no further wake-up.
+        self.sessions.expire_peer_heartbeats();
         let sessions: Vec<_> = self.sessions.iter_roles().collect();
         for (session, role) in sessions {
             if let SessionRole::Peer { node, .. } = role
@@ -226,8 +250,8 @@ impl Context {
             {
                 let status = PeerStatus {
                     stored_generation: self.get_generation(node),
-                    responsive_nodes: list_nodes(|peer| peer.is_responsive()),
-                    silent_nodes: list_nodes(|peer| peer.is_silent()),
+                    responsive_nodes: responsive_nodes.clone(),
+                    silent_nodes: silent_nodes.clone(),
                 };
                 (self.sessions).send_response(session, Response::PeerStatus(Box::new(status)));
             }

@@ -25,11 +25,11 @@ impl LogNode {
             stalled_write_duration: stall_start.map(|start| now - start),
             max_upload_wait: statistics.max_upload_wait,
             is_upload_limited: context.uploads.get_limit().is_some(),
-            replica_problems: (self.replicas.values())
+            replica_problems: (self.replicas.iter_replicas())
                 .flat_map(|replica| replica.iter_problems(context))
                 .collect(),
             replicas: (timelines.iter())
-                .filter_map(|timeline| Some(self.replicas.get(timeline)?.build_detail()))
+                .filter_map(|timeline| Some(self.replicas.get_replica(*timeline)?.build_detail()))
                 .collect(),
         }
     }
@@ -51,7 +51,7 @@ impl LogNode {
 
     /// Returns whether a change waits for the next group commit.
     pub fn has_unwritten_changes(&self) -> bool {
-        !self.context.disk.open_batch.timelines.is_empty()
+        !self.context.disk.open_batch.replicas.is_empty()
     }
 }
 

@@ -13,8 +13,10 @@ mod health;
 mod inspection;
 mod metadata;
 mod offload;
+mod record_cache;
 mod recovery;
 mod replica;
+mod replica_table;
 mod sessions;
 mod settings;
 mod stored_history;
@@ -24,12 +26,9 @@ mod tail_table;
 mod transfers;
 mod upload_queue;
 
-use std::hash::BuildHasher;
 use std::time::Duration;
 
-use indexmap::IndexMap;
-use indexmap::map::RawEntryApiV1;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 
 pub use self::actions::*;
 use self::context::Context;
@@ -39,14 +38,16 @@ use self::metadata::{NodeMetadata, encode_metadata};
 use self::offload::Offloader;
 pub use self::recovery::{DiskVerification, NodeIdentity, Startup};
 use self::replica::Replica;
+use self::replica_table::ReplicaTable;
 pub use self::settings::{LogNodeSettings, SettingsError};
 pub use self::stored_history::{StoredReplica, list_stored_replicas, read_catalog_position};
 use self::sweep::Sweep;
+use self::transfers::PendingRead;
 use crate::catalog::{Catalog, ConsumerSpec};
 use crate::links::Links;
-use crate::prefetch::{prefetch_object, prefetch_values};
+
 use crate::progress::Report;
-use crate::protocol::Response;
+use crate::protocol::{Refusal, Response};
 use crate::storage::WriteOperation;
 use crate::{BatchId, CatalogVersion, Instant, NodeId, TimelineId};
 
@@ -70,7 +71,7 @@ const MAX_DRAIN_DURATION: Duration = Duration::from_secs(2);
 pub struct LogNode {
     identity: NodeIdentity,
     context: Context,
-    replicas: IndexMap<TimelineId, Replica, FxBuildHasher>,
+    replicas: ReplicaTable,
     /// The catalog that `replicas` match, unless this process has applied none.
     applied_catalog: Option<Catalog>,
     catalog_version: CatalogVersion,
@@ -105,10 +106,12 @@ impl LogNode {
                 .push(WriteOperation::SetNodeMetadata { metadata });
         }
         let batch = &mut context.disk.open_batch;
-        for timeline in &batch.timelines {
-            if let Some(replica) = self.replicas.get_mut(timeline) {
-                batch.operations.extend(replica.seal_batch());
-            }
+        for &index in &batch.replicas {
+            batch.operations.extend(
+                self.replicas
+                    .update_at(index, Replica::seal_batch)
+                    .flatten(),
+            );
         }
         Some(context.disk.seal_batch(context.now))
     }
@@ -116,7 +119,7 @@ impl LogNode {
     /// Returns whether [`Self::poll_write_batch`] has a batch.
     pub fn has_write_batch(&self) -> bool {
         let disk = &self.context.disk;
-        let has_changes = !disk.open_batch.timelines.is_empty()
+        let has_changes = !disk.open_batch.replicas.is_empty()
             || self.context.metadata_batch == disk.get_open_number();
         has_changes && disk.get_write_start().is_none()
     }
@@ -134,10 +137,9 @@ impl LogNode {
         for output in batch.outputs {
             self.context.emit_output(output);
         }
-        self.prefetch_replicas(batch.timelines.iter().copied(), Replica::sample_fields);
-        for timeline in batch.timelines {
-            self.update_replica(timeline, Replica::handle_synced);
-        }
+        (self.replicas).update_each(&batch.replicas, |replica| {
+            replica.handle_synced(&mut self.context)
+        });
     }
 
     /// Returns the next responses to send.
@@ -185,12 +187,9 @@ impl LogNode {
         match completion {
             Completion::Read { task, result } => {
                 if let Some((read, plan)) = self.context.reads.finish_transfer(&task) {
-                    match self.replicas.get_mut(&read.timeline) {
-                        Some(replica) => {
-                            replica.handle_read_result(&mut self.context, read, &plan, result)
-                        }
-                        None => self.abandon_read(&read),
-                    }
+                    self.update_reading_replica(read, |replica, context, read| {
+                        replica.handle_read_result(context, read, &plan, result)
+                    });
                 }
             }
             Completion::Upload {
@@ -226,9 +225,7 @@ impl LogNode {
         self.context.now = now;
         self.context.is_draining = true;
         self.announce_draining();
-        for replica in self.replicas.values_mut() {
-            replica.save_positions(&mut self.context);
-        }
+        self.update_all_replicas(Replica::save_positions);
     }
 
     /// Returns whether a draining node has no stream, upload or write left.
@@ -262,27 +259,11 @@ impl LogNode {
         timeline: TimelineId,
         update: impl FnOnce(&mut Replica, &mut Context),
     ) {
-        if let Some(replica) = self.replicas.get_mut(&timeline) {
-            update(replica, &mut self.context);
-        }
+        (self.replicas).update_replica(timeline, |replica| update(replica, &mut self.context));
     }
 
-    /// A node's replicas do not fit the processor's caches, and a batch touches most only once.
-    fn prefetch_replicas(
-        &self,
-        timelines: impl Iterator<Item = TimelineId>,
-        sample: impl Fn(&Replica) -> u64,
-    ) {
-        // Comparing the key would wait for the replica's memory. A wrong match is only a lost prefetch.
-        let entries: Vec<_> = timelines
-            .map(|timeline| self.replicas.hasher().hash_one(timeline))
-            .filter_map(|hash| self.replicas.raw_entry_v1().from_hash(hash, |_| true))
-            .collect();
-        for &(timeline, replica) in &entries {
-            prefetch_object(timeline);
-            prefetch_object(replica);
-        }
-        prefetch_values(entries.into_iter().map(|(_, replica)| sample(replica)));
+    fn update_all_replicas(&mut self, mut update: impl FnMut(&mut Replica, &mut Context)) {
+        (self.replicas).update_all(|replica| update(replica, &mut self.context));
     }
 
     fn admit_transfers(&mut self) {
@@ -299,18 +280,21 @@ impl LogNode {
             }
         }
         while let Some(read) = self.context.reads.pop_admissible() {
-            match self.replicas.get_mut(&read.timeline) {
-                Some(replica) => replica.admit_read(&mut self.context, read),
-                None => self.abandon_read(&read),
-            }
+            self.update_reading_replica(read, Replica::admit_read);
         }
     }
 
-    fn abandon_read(&mut self, read: &transfers::PendingRead) {
-        replica::refuse_read(
-            &mut self.context,
-            read,
-            crate::protocol::Refusal::UnknownTimeline,
-        );
+    /// Passes `read` to its replica, or refuses it if that has been deleted.
+    fn update_reading_replica(
+        &mut self,
+        read: PendingRead,
+        update: impl FnOnce(&mut Replica, &mut Context, PendingRead),
+    ) {
+        if self.replicas.get_replica(read.timeline).is_none() {
+            return replica::refuse_read(&mut self.context, &read, Refusal::UnknownTimeline);
+        }
+        self.update_replica(read.timeline, |replica, context| {
+            update(replica, context, read)
+        });
     }
 }

@@ -116,9 +116,9 @@ impl LogNode {
 
     /// Packs the largest tails into one object, which keeps the number of extents low.
     fn start_offload(&mut self) {
-        let mut candidates: Vec<_> = (self.replicas.iter())
+        let mut candidates: Vec<_> = (self.replicas.iter_replicas())
+            .filter_map(|replica| Some((replica.spec.id, replica.get_offloadable_range()?)))
             .filter(|(timeline, _)| !self.offloader.offloading_timelines.contains(timeline))
-            .filter_map(|(timeline, replica)| Some((*timeline, replica.get_offloadable_range()?)))
             .collect();
         if candidates.is_empty() {
             self.offloader.next_offload_time = self.context.now + RETRY_DELAY;
@@ -161,12 +161,12 @@ impl LogNode {
             }
         }
         rewriter.is_active = true;
-        let mut extents: Vec<_> = (self.replicas.iter())
-            .flat_map(|(timeline, replica)| {
+        let mut extents: Vec<_> = (self.replicas.iter_replicas())
+            .flat_map(|replica| {
                 replica
                     .get_extents()
                     .iter()
-                    .map(|extent| (*timeline, extent))
+                    .map(|extent| (replica.spec.id, extent))
             })
             .filter(|(_, extent)| inputs.contains(&extent.tail))
             .collect();
@@ -191,7 +191,8 @@ impl LogNode {
         for (timeline, range) in ranges {
             offsets.push(object_bytes);
             object_bytes += range.end - range.start;
-            plans.push(self.replicas[&timeline].plan_read(range));
+            let replica = self.replicas.get_replica(timeline);
+            plans.push(replica.expect("each range is a replica's").plan_read(range));
             if object_bytes >= max_bytes {
                 break;
             }

@@ -90,12 +90,11 @@ impl LogNode {
                 .chain([(identity.node, generation)]),
         );
         for stored in stored.timelines {
-            let replica = Replica::restore(
-                &mut node.context,
-                decode_metadata(&stored.metadata)?,
-                Some(stored.start_lsn..stored.end_lsn),
-            );
-            node.replicas.insert(stored.timeline, replica);
+            let metadata = decode_metadata(&stored.metadata)?;
+            let range = Some(stored.start_lsn..stored.end_lsn);
+            (node.replicas).insert_replica(|index| {
+                Replica::restore(&mut node.context, index, metadata, range)
+            });
         }
         node.handle_catalog(now, catalog);
         node.context.restore_admission(metadata.catalog_epoch);
@@ -107,9 +106,9 @@ impl LogNode {
             && generation.0 > 1
         {
             let usable_tails = select_usable_tails(&stored_tails, disk_generation);
-            for replica in node.replicas.values_mut() {
-                replica.mark_unverified(&mut node.context, &usable_tails, is_damaged);
-            }
+            node.update_all_replicas(|replica, context| {
+                replica.mark_unverified(context, &usable_tails, is_damaged)
+            });
         }
         node.initialize_statistics();
         Ok(node)

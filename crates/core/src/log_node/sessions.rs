@@ -23,6 +23,8 @@ pub(super) struct Session {
     last_response_time: Instant,
     heartbeat_deadline: Instant,
     responses: Vec<Response>,
+    /// The length of the last batch, which predicts that of the next.
+    last_response_count: usize,
 }
 
 #[derive(Debug, Default)]
@@ -44,6 +46,7 @@ impl Sessions {
             last_response_time: now,
             heartbeat_deadline: now,
             responses: Vec::new(),
+            last_response_count: 0,
         };
         self.sessions.insert(id, session);
     }
@@ -118,6 +121,7 @@ impl Sessions {
         while let Some(id) = self.ready_sessions.pop_front() {
             if let Some(session) = self.sessions.get_mut(&id) {
                 session.last_response_time = now;
+                session.last_response_count = session.responses.len();
                 return Some((id, std::mem::take(&mut session.responses)));
             }
         }
@@ -133,6 +137,9 @@ fn push_response(
 ) {
     if session.responses.is_empty() {
         ready_sessions.push_back(id);
+        session
+            .responses
+            .reserve(session.last_response_count * 3 / 2);
     }
     session.responses.push(response);
 }

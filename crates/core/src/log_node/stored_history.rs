@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::metadata::{NodeMetadata, ReplicaMetadata, decode_metadata, encode_metadata};
+use super::replica::Replica;
 use super::{LogNode, LogNodeSettings, MetadataError, Startup};
 use crate::catalog::{Catalog, CatalogPosition, TimelineSpec};
 use crate::storage::{StoredState, TailId};
@@ -85,9 +86,7 @@ impl LogNode {
         }
         let mut node = Self::recover(now, settings, startup, catalog)?;
         node.context.save_metadata();
-        for replica in node.replicas.values_mut() {
-            replica.save_positions(&mut node.context);
-        }
+        node.update_all_replicas(Replica::save_positions);
         Ok(node)
     }
 }

@@ -102,6 +102,13 @@ impl Streams {
         self.streams.iter().any(|stream| !stream.is_follower)
     }
 
+    /// Returns whether a stream has yet to send bytes below `commit_lsn`.
+    pub(super) fn is_behind(&self, commit_lsn: Lsn) -> bool {
+        self.streams
+            .iter()
+            .any(|stream| stream.next_lsn < commit_lsn)
+    }
+
     /// Refuses an `epoch` that a higher lease has fenced.
     pub(super) fn check_epoch(&self, now: Instant, epoch: StreamEpoch) -> Result<(), Refusal> {
         let is_expired = matches!(self.epoch_holder, EpochHolder::Absent { since } if now - since >= EPOCH_TIMEOUT);

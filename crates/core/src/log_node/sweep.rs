@@ -1,14 +1,15 @@
-//! Periodic work. One cursor visits the replicas in turn, so that none needs a timer.
+//! Periodic work. It visits only the replicas that are unsettled or have changed.
 
 use std::time::Duration;
 
 use super::replica::Replica;
+use super::replica_table::Slice;
 use super::{Action, DiskUsage, LogNode, NodeStatistics, TICK_INTERVAL};
 use crate::Instant;
 use crate::progress::NodeLoad;
 use crate::protocol::{Heartbeat, SessionRole};
 
-const TICKS_PER_SWEEP: u32 = 5;
+const TICKS_PER_SWEEP: usize = 5;
 /// A longer interval between ticks means that this process was paused.
 const MAX_TICK_GAP: Duration = Duration::from_millis(500);
 /// Long enough for a page server to detect a silent source and resume from memory here.
@@ -18,9 +19,9 @@ const MIN_RECOVERY_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(super) struct Sweep {
-    tick_count: u64,
+    tick_count: usize,
     last_tick_time: Instant,
-    partial_statistics: NodeStatistics,
+
     statistics: NodeStatistics,
     /// The start time of a restarted node, until it has caught up.
     recovery_start_time: Option<Instant>,
@@ -48,11 +49,14 @@ impl LogNode {
             self.context.resume_time = now;
         }
         self.context.writer.handle_tick(now);
-        self.evict_cache();
+        let cache_bytes = self.context.settings.cache_bytes;
+        (self.context.cache).evict_entries(now, cache_bytes, CACHE_DURATION);
         // Outputs would accumulate behind the stalled write.
         if !self.context.is_disk_stalled() {
             self.release_early_requests();
-            self.visit_replicas();
+            self.sweep.tick_count += 1;
+            self.maintain_replicas();
+            self.publish_reports();
             self.maintain_tails();
             self.context.maintain_exclusions();
             self.send_heartbeats();
@@ -67,7 +71,7 @@ impl LogNode {
             ..
         } = self.context.disk_usage;
         let load = NodeLoad {
-            timeline_count: self.replicas.len() as u32,
+            timeline_count: self.replicas.get_count() as u32,
             stream_count: self.context.stream_count,
             disk_used_bytes: used_bytes,
             disk_budget_bytes: budget_bytes,
@@ -75,16 +79,16 @@ impl LogNode {
         };
         NodeStatistics {
             load,
+            retained_bytes: self.replicas.get_retained_bytes(),
             ..self.sweep.statistics
         }
     }
 
     /// Fills the gauges before the first sweep, so that a wiped node never appears verified.
     pub(super) fn initialize_statistics(&mut self) {
-        for replica in self.replicas.values() {
-            replica.add_statistics(self.context.now, &mut self.sweep.statistics);
-        }
-        self.sweep.recovery_start_time = (!self.replicas.is_empty()).then_some(self.context.now);
+        self.update_statistics();
+        self.sweep.recovery_start_time =
+            (self.replicas.get_count() > 0).then_some(self.context.now);
     }
 
     pub(super) fn send_heartbeats(&mut self) {
@@ -121,7 +125,7 @@ impl LogNode {
     fn update_upload_limit(&mut self) {
         let context = &mut self.context;
         let backlogs = (context.uploads.iter_waiting_timelines())
-            .filter_map(|timeline| self.replicas.get(&timeline))
+            .filter_map(|timeline| self.replicas.get_replica(timeline))
             .filter_map(|replica| replica.get_held_backlog_bytes(context.node))
             .collect();
         let previous_limit = context.uploads.get_limit();
@@ -131,60 +135,57 @@ impl LogNode {
         }
     }
 
-    fn evict_cache(&mut self) {
-        let (context, mut evicted) = (&mut self.context, Vec::new());
-        while let Some(entry) = context.cache_entries.pop_front_if(|entry| {
-            context.cache_bytes > context.settings.cache_bytes
-                || context.now - entry.insert_time > CACHE_DURATION
-        }) {
-            context.cache_bytes -= entry.byte_count;
-            evicted.push(entry);
-        }
-        self.prefetch_replicas(
-            evicted.iter().map(|entry| entry.timeline),
-            Replica::sample_cache,
-        );
-        for entry in evicted {
-            self.update_replica(entry.timeline, |replica, _| replica.evict_chunk(entry.lsn));
+    /// A settled replica adds nothing to these gauges.
+    fn update_statistics(&mut self) {
+        self.sweep.statistics = NodeStatistics::default();
+        for replica in self.replicas.iter_unsettled() {
+            replica.add_statistics(self.context.now, &mut self.sweep.statistics);
         }
     }
 
-    fn visit_replicas(&mut self) {
-        let (sweep_number, slice) = (
-            self.sweep.tick_count / u64::from(TICKS_PER_SWEEP),
-            (self.sweep.tick_count % u64::from(TICKS_PER_SWEEP)) as usize,
-        );
-        self.sweep.tick_count += 1;
-        let sweeps_per_report = self
-            .context
-            .settings
-            .report_interval
-            .div_duration_f32(TICK_INTERVAL * TICKS_PER_SWEEP)
-            .round()
-            .max(1.0) as u64;
-        let get_boundary = |slice| self.replicas.len() * slice / TICKS_PER_SWEEP as usize;
-        for index in get_boundary(slice)..get_boundary(slice + 1) {
-            let replica = &mut self.replicas[index];
-            replica.run_maintenance(&mut self.context);
-            replica.add_statistics(self.context.now, &mut self.sweep.partial_statistics);
-            if (sweep_number + index as u64).is_multiple_of(sweeps_per_report) {
-                replica.publish_progress(&mut self.context);
-            }
+    /// Returns this tick's part of the work that is spread over `tick_count` ticks.
+    fn get_slice(&self, tick_count: usize) -> Slice {
+        Slice {
+            number: (self.sweep.tick_count - 1) % tick_count,
+            count: tick_count,
         }
-        if slice + 1 == TICKS_PER_SWEEP as usize {
-            debug_assert_eq!(
-                self.context.stream_count as usize,
-                (self.replicas.values().map(Replica::get_stream_count)).sum::<usize>()
-            );
-            self.sweep.statistics = std::mem::take(&mut self.sweep.partial_statistics);
-            self.context.uncommitted_bytes = self.sweep.statistics.uncommitted_bytes;
-            self.finish_recovery();
-            self.update_upload_limit();
-            if sweep_number.is_multiple_of(sweeps_per_report) {
-                self.context
-                    .actions
-                    .push_back(Action::PublishLoad(self.get_statistics().load));
-            }
+    }
+
+    fn maintain_replicas(&mut self) {
+        if self.context.exclusion.take_generation_change() {
+            self.replicas.update_all(Replica::request_review);
+        }
+        let slice = self.get_slice(TICKS_PER_SWEEP);
+        let indexes = self.replicas.list_unsettled(slice);
+        (self.replicas).update_each(&indexes, |replica| {
+            replica.run_maintenance(&mut self.context)
+        });
+        if slice.number + 1 < slice.count {
+            return;
+        }
+        debug_assert!(
+            (self.replicas).check_settled(|replica| !replica.needs_catch_up(&self.context))
+        );
+        debug_assert_eq!(
+            self.context.stream_count as usize,
+            (self.replicas.iter_replicas().map(Replica::get_stream_count)).sum::<usize>()
+        );
+        self.update_statistics();
+        self.context.uncommitted_bytes = self.sweep.statistics.uncommitted_bytes;
+        self.finish_recovery();
+        self.update_upload_limit();
+    }
+
+    fn publish_reports(&mut self) {
+        let tick_count = (self.context.settings.report_interval).div_duration_f32(TICK_INTERVAL);
+        let slice = self.get_slice(tick_count.round().max(1.0) as usize);
+        let indexes = self.replicas.take_unreported(slice);
+        (self.replicas).update_each(&indexes, |replica| {
+            replica.publish_progress(&mut self.context)
+        });
+        if slice.number == 0 {
+            let load = self.get_statistics().load;
+            self.context.actions.push_back(Action::PublishLoad(load));
         }
     }
 }

@@ -57,9 +57,9 @@ impl LaggingNode {
             let generations = Response::Generations(vec![(peer, Generation(1))]);
             node.handle_link_event(NOW, peer, LinkEvent::Responses(vec![generations]));
         }
-        for replica in node.replicas.values_mut() {
+        node.replicas.update_all(|replica| {
             replica.learn_peer_progress(&mut node.context, progress);
-        }
+        });
         let mut lagging = Self {
             node,
             peer_state,

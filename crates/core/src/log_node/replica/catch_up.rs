@@ -264,7 +264,7 @@ impl Replica {
         )
     }
 
-    fn needs_catch_up(&self, context: &Context) -> bool {
+    pub(in crate::log_node) fn needs_catch_up(&self, context: &Context) -> bool {
         self.is_log_unsettled(context) || self.find_due_takeover(context).is_some()
     }
 
@@ -358,6 +358,7 @@ impl Replica {
         };
         if reconciliation.is_complete(&self.acceptor) {
             self.reconciliation = None;
+            self.request_review();
             self.clear_alarm(Alarm::LogLost);
 
             self.save_metadata(context);

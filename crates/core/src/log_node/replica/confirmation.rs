@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use super::Replica;
 use super::catch_up::is_reachable;
-use super::{CACHE_ENTRY_OVERHEAD_BYTES, Replica};
 use crate::log_node::SessionId;
 use crate::log_node::context::Context;
+use crate::log_node::record_cache::ENTRY_OVERHEAD_BYTES;
 use crate::protocol::{
     Append, Candidacy, Elected, Refusal, ReplicaState, RequestBody, RequestTag, TermPromise, Vote,
 };
@@ -112,7 +113,7 @@ impl Replica {
         else {
             return Ok(Some(append));
         };
-        let byte_count = append.data.len() as u64 + CACHE_ENTRY_OVERHEAD_BYTES;
+        let byte_count = append.data.len() as u64 + ENTRY_OVERHEAD_BYTES;
         if context.gap_bytes + byte_count > context.settings.transfer_bytes {
             return Err(Refusal::Backpressure);
         }

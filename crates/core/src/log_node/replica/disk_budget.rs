@@ -10,7 +10,7 @@ use crate::rules::{
 };
 
 impl Replica {
-    pub(super) fn get_retained_bytes(&self) -> u64 {
+    pub(in crate::log_node) fn get_retained_bytes(&self) -> u64 {
         self.acceptor.end_lsn - self.start_lsn
     }
 

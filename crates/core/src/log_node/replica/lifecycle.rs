@@ -11,6 +11,7 @@ use crate::log_node::Action;
 use crate::log_node::context::Context;
 use crate::log_node::disk_queue::Output;
 use crate::log_node::metadata::{ReplicaMetadata, encode_metadata};
+use crate::log_node::replica_table::ReplicaIndex;
 use crate::log_node::streams::Streams;
 use crate::progress::LeasePromise;
 use crate::protocol::{Alarm, Refusal};
@@ -20,7 +21,11 @@ use crate::{LeaseEpoch, Lsn, Membership, TermHistory};
 
 impl Replica {
     /// Creates the replica of a timeline that the disk does not hold.
-    pub(in crate::log_node) fn create(context: &mut Context, spec: &TimelineSpec) -> Self {
+    pub(in crate::log_node) fn create(
+        context: &mut Context,
+        index: ReplicaIndex,
+        spec: &TimelineSpec,
+    ) -> Self {
         let metadata = ReplicaMetadata {
             spec: *spec,
             acceptor: Acceptor::new(spec.start_lsn),
@@ -36,7 +41,7 @@ impl Replica {
             extents: Vec::new(),
             takeover: None,
         };
-        let mut replica = Self::restore(context, metadata, None);
+        let mut replica = Self::restore(context, index, metadata, None);
         if spec.membership.replacement.is_some() {
             replica.change_membership(context, spec.membership);
         }
@@ -47,6 +52,7 @@ impl Replica {
     /// Builds a replica whose disk holds the log bytes of `stored_range`.
     pub(in crate::log_node) fn restore(
         context: &mut Context,
+        index: ReplicaIndex,
         metadata: ReplicaMetadata,
         stored_range: Option<Range<Lsn>>,
     ) -> Self {
@@ -70,6 +76,7 @@ impl Replica {
         }
         let replica = Self {
             spec,
+            index,
             consumer_node: None,
             reconciliation: metadata
                 .unverified_cause
@@ -84,7 +91,7 @@ impl Replica {
             batch: Default::default(),
             is_stored,
             is_metadata_dirty: false,
-            cache: Default::default(),
+            cache_cursor: Default::default(),
             uploaded_lsn: metadata.uploaded_lsn,
             page_durable_lsn: metadata.page_durable_lsn,
             witnessed: Witness {
@@ -92,9 +99,10 @@ impl Replica {
                 lsn: metadata.witnessed_lsn,
             },
             overdue: Witness::default(),
-            published: None,
+            needs_review: true,
             acceptor,
             writer_session: None,
+            acknowledgement_position: 0,
             last_writer_time: context.now,
             election: None,
             peer_promised_term: Default::default(),
@@ -167,6 +175,7 @@ impl Replica {
         membership: Membership,
     ) {
         self.spec.membership = membership;
+        self.request_review();
         self.save_metadata(context);
         self.connect_peers(context);
         self.detach_writer(context);
@@ -189,8 +198,8 @@ impl Replica {
         }
     }
 
-    /// Releases everything that the replica holds. The caller then drops it.
-    pub(in crate::log_node) fn delete_replica(&mut self, context: &mut Context) {
+    /// Releases everything that the replica holds.
+    pub(in crate::log_node) fn delete_replica(mut self, context: &mut Context) {
         let timeline = self.spec.id;
         if self.is_stored {
             self.queue_write(context, WriteOperation::Delete { timeline });

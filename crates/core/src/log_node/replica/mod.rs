@@ -24,21 +24,19 @@ use self::confirmation::PendingElection;
 pub(super) use self::reads::refuse_read;
 use self::replication::Gap;
 use self::upload::Backlog;
-use super::chunks::ChunkQueue;
-use super::context::{CacheEntry, Context};
+use super::context::Context;
 use super::disk_queue::{BatchNumber, Output};
 use super::metadata::TailExtent;
+use super::record_cache::{CacheCursor, ENTRY_OVERHEAD_BYTES};
+use super::replica_table::ReplicaIndex;
 use super::streams::Streams;
 use super::{Action, Event, SessionId};
 use crate::catalog::TimelineSpec;
-use crate::progress::Progress;
+
 use crate::protocol::{Alarm, Refusal};
 use crate::rules::{Acceptor, LeaseGrantor, Reconciliation, Takeover};
 use crate::storage::WriteOperation;
 use crate::{Instant, LeaseEpoch, Lsn, NodeId, Term};
-
-/// The memory that a cached append uses besides its data: queue entries and wire framing.
-const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 160;
 
 /// An elected term and a committed LSN that some node has held. A client's claim is no evidence.
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,6 +49,7 @@ struct Witness {
 #[derive(Debug)]
 pub(super) struct Replica {
     pub(super) spec: TimelineSpec,
+    index: ReplicaIndex,
     pub(super) consumer_node: Option<NodeId>,
     acceptor: Acceptor,
     /// Present while the replica is unverified.
@@ -72,17 +71,20 @@ pub(super) struct Replica {
     /// A replica that was never written exists only in the catalog.
     is_stored: bool,
     is_metadata_dirty: bool,
-    cache: ChunkQueue,
+    cache_cursor: CacheCursor,
 
     uploaded_lsn: Lsn,
     page_durable_lsn: Lsn,
     witnessed: Witness,
     /// The part of `witnessed` that should have arrived from the writer by now.
     overdue: Witness,
-    published: Option<Progress>,
+    /// Something outside the replica has changed that may make a takeover due.
+    needs_review: bool,
 
     /// The session that receives acknowledgements.
     writer_session: Option<SessionId>,
+    /// Where the last acknowledgement waits among the outputs of its batch.
+    acknowledgement_position: u32,
     last_writer_time: Instant,
     election: Option<Box<PendingElection>>,
     /// The highest term that a peer is known to have promised.
@@ -116,6 +118,7 @@ impl Replica {
 
     /// Runs the timeouts and retries of the replica.
     pub(super) fn run_maintenance(&mut self, context: &mut Context) {
+        self.needs_review = false;
         self.expire_tail_recovery(context);
         self.maintain_election(context);
         self.maintain_catch_up(context);
@@ -124,28 +127,27 @@ impl Replica {
         self.trim_log(context);
     }
 
-    /// Reads a word from each part of the struct, for [`crate::prefetch::prefetch_values`].
-    pub(super) fn sample_fields(&self) -> u64 {
-        self.spec.start_lsn.0
-            ^ self.acceptor.end_lsn.0
-            ^ self.acceptor.promise.term.0
-            ^ self.flush_lsn.0
-            ^ self.witnessed.lsn.0
-            ^ self.grantor.promise.epoch.0
-            ^ self.streams.get_count() as u64
-            ^ u64::from(self.published.is_some())
-            ^ u64::from(self.backlog.is_some())
-            ^ u64::from(self.is_stored)
-            ^ self.extents.len() as u64
+    pub(super) fn request_review(&mut self) {
+        self.needs_review = true;
     }
 
-    /// Reads both ends of the cache, for [`crate::prefetch::prefetch_values`].
-    pub(super) fn sample_cache(&self) -> u64 {
-        self.cache.get_byte_count()
-    }
-
-    pub(super) fn evict_chunk(&mut self, lsn: Lsn) {
-        self.cache.pop_chunk(lsn);
+    /// Returns whether [`Self::run_maintenance`] has nothing to do until the replica next changes.
+    pub(super) fn is_settled(&self) -> bool {
+        let commit_lsn = self.acceptor.commit_lsn;
+        let has_task = self.needs_review
+            || self.reconciliation.is_some()
+            || self.alarm.is_some()
+            || self.election.is_some()
+            || self.gap.is_some()
+            || self.catch_up.is_some()
+            || self.backlog.is_some();
+        !has_task
+            && !self.acceptor.has_uncommitted_tail()
+            && self.witnessed.lsn <= commit_lsn
+            && self.witnessed.term <= self.acceptor.history.get_term()
+            && self.spec.segment_size.round_down(commit_lsn) <= self.uploaded_lsn
+            && self.get_trimmable_lsn() <= self.start_lsn
+            && !self.streams.is_behind(commit_lsn)
     }
 
     fn is_verified(&self) -> bool {
@@ -174,7 +176,7 @@ impl Replica {
     fn join_batch(&mut self, context: &mut Context) {
         let (number, timeline) = (context.disk.get_open_number(), self.spec.id);
         if std::mem::replace(&mut self.batch, number) != number {
-            context.disk.open_batch.timelines.push(timeline);
+            context.disk.open_batch.replicas.push(self.index);
         }
         if !std::mem::replace(&mut self.is_stored, true) {
             self.is_metadata_dirty = true;
@@ -250,7 +252,7 @@ impl Replica {
     fn invalidate_suffix(&mut self, lsn: Lsn) {
         self.flush_lsn = self.flush_lsn.min(lsn);
         self.sealed_lsn = self.sealed_lsn.min(lsn);
-        self.cache = ChunkQueue::default();
+        self.cache_cursor = CacheCursor::default();
     }
 
     /// Appends the part of `data` that the log lacks. `data` starts at `lsn`, which is at most the
@@ -277,7 +279,7 @@ impl Replica {
         self.check_retention(context, byte_count)?;
         bytes::Buf::advance(&mut data, (end_lsn - lsn) as usize);
         self.acceptor.end_lsn = end_lsn + byte_count;
-        self.cache.push_chunk(end_lsn, data.clone());
+        (context.cache).push_chunk(context.now, &mut self.cache_cursor, end_lsn, data.clone());
         self.queue_write(
             context,
             WriteOperation::Append {
@@ -286,15 +288,7 @@ impl Replica {
                 data,
             },
         );
-        let byte_count = byte_count + CACHE_ENTRY_OVERHEAD_BYTES;
-        context.disk.open_batch.byte_count += byte_count;
-        context.cache_bytes += byte_count;
-        context.cache_entries.push_back(CacheEntry {
-            timeline,
-            lsn: end_lsn,
-            byte_count,
-            insert_time: context.now,
-        });
+        context.disk.open_batch.byte_count += byte_count + ENTRY_OVERHEAD_BYTES;
         Ok(())
     }
 

@@ -10,15 +10,9 @@ use crate::protocol::{ReplicaState, ReplyBody};
 use crate::{Instant, Lsn, Term};
 
 impl Replica {
-    /// Publishes the progress if it has changed.
-    pub(in crate::log_node) fn publish_progress(&mut self, context: &mut Context) {
-        let progress = self.build_progress();
-        if self.published.replace(progress) != Some(progress) {
-            self.emit_when_durable(
-                context,
-                Output::Action(Action::PublishProgress(self.spec.id, progress)),
-            );
-        }
+    pub(in crate::log_node) fn publish_progress(&self, context: &mut Context) {
+        let action = Action::PublishProgress(self.spec.id, self.build_progress());
+        self.emit_when_durable(context, Output::Action(action));
     }
 
     /// Replies with the current state once it is durable.
@@ -98,7 +92,7 @@ impl Replica {
                 && self.catch_up.is_some()
                 && self.acceptor.end_lsn < self.get_claimed_commit_lsn(),
         );
-        statistics.retained_bytes += self.get_retained_bytes();
+
         statistics.uncommitted_bytes += self.acceptor.end_lsn - self.acceptor.commit_lsn;
         statistics.max_upload_wait = statistics.max_upload_wait.max(self.get_upload_wait(now));
     }
@@ -110,7 +104,7 @@ impl Replica {
         self.acceptor.advance_commit(term, commit_lsn);
     }
 
-    fn build_progress(&self) -> Progress {
+    pub(in crate::log_node) fn build_progress(&self) -> Progress {
         Progress {
             flush_lsn: self.acceptor.end_lsn,
             commit_lsn: self.acceptor.commit_lsn,

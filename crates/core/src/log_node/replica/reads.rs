@@ -190,7 +190,7 @@ impl Replica {
         let cached = if range.is_empty() {
             Some(Bytes::new())
         } else {
-            self.cache.read_prefix(range.clone())
+            context.cache.read_prefix(self.cache_cursor, range.clone())
         };
         let read = PendingRead {
             timeline: self.spec.id,

@@ -6,7 +6,7 @@ use super::Replica;
 use crate::log_node::SessionId;
 use crate::log_node::chunks::ChunkQueue;
 use crate::log_node::context::Context;
-use crate::log_node::disk_queue::Output;
+
 use crate::protocol::{
     Append, Candidacy, Elected, Flushed, MAX_CHUNK_BYTES, Refusal, ReplyBody, RequestTag, Vote,
 };
@@ -187,7 +187,7 @@ impl Replica {
     }
 
     /// Acknowledges the whole log to the writer, or tells it of a higher term promised since.
-    pub(super) fn acknowledge_log(&self, context: &mut Context) {
+    pub(super) fn acknowledge_log(&mut self, context: &mut Context) {
         let term = self.acceptor.history.get_term();
         if let Err(refusal) = self.acceptor.check_append(term) {
             self.refuse_writer(context, term, refusal);
@@ -197,10 +197,8 @@ impl Replica {
                 term,
                 flush_lsn: self.acceptor.end_lsn,
             };
-            self.emit_when_durable(
-                context,
-                Output::Reply(session, self.spec.id, ReplyBody::Flushed(flushed)),
-            );
+            let position = &mut self.acknowledgement_position;
+            context.acknowledge_after(self.batch, position, (session, self.spec.id), flushed);
         }
     }
 

@@ -66,13 +66,17 @@ impl Replica {
             .get_released_lsn(self.page_durable_lsn, self.acceptor.commit_lsn)
     }
 
-    pub(super) fn trim_log(&mut self, context: &mut Context) {
-        let lsn = compute_trim_lsn(
+    pub(super) fn get_trimmable_lsn(&self) -> Lsn {
+        compute_trim_lsn(
             self.spec.segment_size,
             self.get_released_lsn(),
             self.uploaded_lsn,
             self.acceptor.commit_lsn,
-        );
+        )
+    }
+
+    pub(super) fn trim_log(&mut self, context: &mut Context) {
+        let lsn = self.get_trimmable_lsn();
         if lsn > self.start_lsn && self.alarm.is_none() {
             self.discard_prefix(context, lsn);
             self.record_when_durable(

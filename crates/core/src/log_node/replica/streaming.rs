@@ -81,7 +81,10 @@ impl Replica {
         for index in 0..self.streams.get_count() {
             while let Some(lsn) = self.streams.get_next_lsn(index)
                 && lsn < self.acceptor.commit_lsn
-                && let (header, next) = (self.get_stream_header(), self.find_stream_range(lsn))
+                && let (header, next) = (
+                    self.get_stream_header(),
+                    self.find_stream_range(context, lsn),
+                )
                 && let Some((session, epoch)) =
                     self.streams.reserve_range(context, header, index, &next)
             {
@@ -104,8 +107,8 @@ impl Replica {
     }
 
     /// Cached bytes need not wait for this replica's disk: they are committed, so a quorum has them.
-    fn find_stream_range(&self, lsn: Lsn) -> StreamRange {
-        let is_cached = (self.cache.get_range()).is_some_and(|range| range.contains(&lsn));
+    fn find_stream_range(&self, context: &Context, lsn: Lsn) -> StreamRange {
+        let is_cached = context.cache.contains_lsn(self.cache_cursor, lsn);
         let end_lsn = if is_cached {
             self.acceptor.commit_lsn
         } else {
