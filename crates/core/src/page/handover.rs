@@ -11,7 +11,7 @@ pub const HANDOVER_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a server serves a shard that it neither owns nor follows any more, and how long readers
 /// ask a previous owner. The successor waits up to a second for a log node that is down, and the others
 /// must read the new assignment.
-pub(super) const HANDOVER_OVERLAP_DURATION: Duration = Duration::from_secs(2);
+pub const HANDOVER_OVERLAP_DURATION: Duration = Duration::from_secs(2);
 
 /// How long a replaced owner serves on while it waits for its successor's claim.
 pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);

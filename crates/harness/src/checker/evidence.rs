@@ -77,7 +77,8 @@ pub(super) struct TimelineEvidence {
     pub(super) reads: Vec<(Micros, Read)>,
     /// Page reads that started with the acknowledgement of their `min_lsn`.
     pub(super) probes: Vec<(Micros, Read)>,
-    /// The streams of one claim are in the order in which they were applied.
+    /// Those of one page server and claim are in the order in which they were applied. Followers
+    /// have claim 0.
     pub(super) streams: Vec<Stream>,
     pub(super) checkpoints: Vec<Checkpoint>,
     pub(super) trims: Vec<Trim>,
@@ -106,7 +107,7 @@ impl TimelineEvidence {
 pub(super) struct TimelinePlacement {
     pub(super) time: Micros,
     pub(super) replicas: Vec<NodeId>,
-    /// Every page server that readers may ask.
+    /// Every page server that readers may ask: the owner, and then its follower.
     pub(super) page_servers: Vec<NodeId>,
 }
 
@@ -153,6 +154,7 @@ pub(super) struct Checkpoint {
     pub(super) time: Micros,
     pub(super) lsn: Lsn,
     pub(super) commit: ManifestCommit,
+    pub(super) page_server: NodeId,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -96,6 +96,7 @@ pub struct Placement {
     pub timeline: TimelineIndex,
     pub replicas: Vec<NodeId>,
     pub page_server: Option<NodeId>,
+    pub follower: Option<NodeId>,
 }
 
 /// A step of the run, or a measurement by its coordinator.

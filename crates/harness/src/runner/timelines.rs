@@ -170,16 +170,25 @@ impl Coordinator {
     pub(super) async fn record_placements(&self) -> Result<()> {
         let mut updates = self.client.get_catalog_client().subscribe();
         let mut previous = std::sync::Arc::new(Catalog::default());
+        let mut followers = BTreeMap::new();
+        let find_follower = |followers: &BTreeMap<_, _>, spec: &TimelineSpec| match spec.consumer {
+            walbroker_core::catalog::ConsumerSpec::Shard(shard) => followers.get(&shard).copied(),
+            walbroker_core::catalog::ConsumerSpec::External(_) => None,
+        };
         loop {
             let catalog = updates.borrow_and_update().clone();
             let mut specs: Vec<_> = catalog
                 .iter_timeline_changes(&previous)
                 .filter_map(|(_, spec)| spec)
                 .collect();
-            if !catalog.iter_shards().eq(previous.iter_shards()) {
+            if !catalog.has_same_fleet(&previous) {
+                let previous_followers =
+                    std::mem::replace(&mut followers, catalog.compute_followers());
                 specs.extend(catalog.iter_timelines().filter(|spec| {
                     catalog.get_consumer_node(spec.consumer)
                         != previous.get_consumer_node(spec.consumer)
+                        || find_follower(&followers, spec)
+                            != find_follower(&previous_followers, spec)
                 }));
             }
             let placements = specs.into_iter().filter_map(|spec| {
@@ -187,6 +196,7 @@ impl Coordinator {
                     timeline: self.plan.find_timeline(spec.id)?.index,
                     replicas: spec.membership.iter_nodes().collect(),
                     page_server: catalog.get_consumer_node(spec.consumer),
+                    follower: find_follower(&followers, spec),
                 })
             });
             let placements: Vec<_> = placements.collect();

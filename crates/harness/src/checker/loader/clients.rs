@@ -24,7 +24,11 @@ impl Loader<'_> {
                         timeline.placements.push(TimelinePlacement {
                             time,
                             replicas: placement.replicas,
-                            page_servers: Vec::from_iter(placement.page_server),
+                            page_servers: (placement
+                                .page_server
+                                .into_iter()
+                                .chain(placement.follower))
+                            .collect(),
                         });
                     }
                 }

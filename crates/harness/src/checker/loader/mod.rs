@@ -158,19 +158,15 @@ impl Loader<'_> {
             Some((_, "history")) => self.load_history(source),
             Some((_, "applied")) => self.load_applied_log(source),
             Some((_, "requests")) => self.load_store_requests(source),
-            Some((stem, "jsonl")) if stem.starts_with("page-server-") => {
-                self.load_page_server_events(source)
-            }
             Some((stem, "jsonl")) => {
-                let node = stem
-                    .strip_prefix("log-node-")
-                    .and_then(|id| id.parse().ok());
-                self.load_log_node_events(
-                    source,
-                    node.context(
-                        "an event log must be named log-node-ID.jsonl or page-server-ID.jsonl",
-                    )?,
-                )
+                let parse_node = |prefix| stem.strip_prefix(prefix)?.parse().ok();
+                match (parse_node("log-node-"), parse_node("page-server-")) {
+                    (Some(node), _) => self.load_log_node_events(source, node),
+                    (_, Some(node)) => self.load_page_server_events(source, node),
+                    _ => anyhow::bail!(
+                        "an event log must be named log-node-ID.jsonl or page-server-ID.jsonl"
+                    ),
+                }
             }
             _ => Ok(()),
         }

@@ -53,7 +53,11 @@ impl Loader<'_> {
         })
     }
 
-    pub(super) fn load_page_server_events(&self, source: &Source) -> Result<()> {
+    pub(super) fn load_page_server_events(
+        &self,
+        source: &Source,
+        page_server: NodeId,
+    ) -> Result<()> {
         source.read_events(|time, event| {
             let (commit, positions) = match event {
                 PageServerEvent::ShardClaimed {
@@ -86,7 +90,12 @@ impl Loader<'_> {
             self.manifest_commits.lock().push(commit);
             for (timeline, lsn) in positions {
                 self.update_timeline(timeline, |timeline| {
-                    timeline.checkpoints.push(Checkpoint { time, lsn, commit })
+                    timeline.checkpoints.push(Checkpoint {
+                        time,
+                        lsn,
+                        commit,
+                        page_server,
+                    })
                 });
             }
         })

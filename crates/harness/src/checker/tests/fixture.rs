@@ -62,6 +62,7 @@ pub(super) fn write_evidence(directory: &Path, scenario_text: &str) {
     manifest.writer_indexes = vec![0; plan.timelines.len()];
     manifest.write_file(directory).unwrap();
     let placements = plan.timelines.iter().map(|timeline| Placement {
+        follower: None,
         timeline: timeline.index,
         replicas: REPLICAS.into(),
         page_server: Some(PAGE_SERVER),

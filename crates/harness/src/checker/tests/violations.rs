@@ -367,7 +367,40 @@ fn stream_violations_are_detected() {
     });
     // A successor starts beyond the checkpoint that it restored.
     expect_timeline_violations(&[FalseCheckpoint, StreamOrder], |timeline| {
-        timeline.streams[1].epoch.claim = 3
+        (
+            timeline.streams[1].page_server,
+            timeline.streams[1].epoch.claim,
+        ) = (NodeId(1002), 3)
+    });
+}
+
+#[test]
+fn follower_violations_are_detected() {
+    let add_follower = |timeline: &mut TimelineEvidence| {
+        for mut stream in timeline.streams.clone() {
+            (stream.page_server, stream.epoch.claim) = (NodeId(1002), 0);
+            timeline.streams.push(stream);
+        }
+    };
+    expect_timeline_violations(&[], add_follower);
+    // A promoted follower continues beyond the checkpoint.
+    expect_timeline_violations(&[], |timeline| timeline.streams[0].epoch.claim = 0);
+    expect_timeline_violations(&[StreamOrder], |timeline| {
+        add_follower(timeline);
+        timeline.streams.remove(2);
+    });
+    expect_timeline_violations(&[WrongBytes], |timeline| {
+        add_follower(timeline);
+        timeline.streams[2].chunks[5].checksum ^= 1
+    });
+    expect_timeline_violations(&[StaleSource], |timeline| {
+        add_follower(timeline);
+        timeline.streams[3].term = Term(1)
+    });
+    // The owner checkpoints what only the follower has applied.
+    expect_timeline_violations(&[FalseCheckpoint], |timeline| {
+        add_follower(timeline);
+        timeline.streams.remove(1);
     });
 }
 

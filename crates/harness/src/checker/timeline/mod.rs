@@ -43,7 +43,9 @@ pub(super) fn check_timeline(
 ) {
     evidence.openings.sort_by_key(|opening| opening.term);
     evidence.append_failures.sort_by_key(|(time, _)| *time);
-    evidence.streams.sort_by_key(|stream| stream.epoch.claim);
+    evidence
+        .streams
+        .sort_by_key(|stream| (stream.epoch.claim, stream.page_server));
     evidence
         .checkpoints
         .sort_by_key(|checkpoint| checkpoint.commit);

@@ -136,7 +136,9 @@ impl TimelineCheck<'_> {
         has_failure
             && !claims.any(|streams| {
                 let mut chunks = streams.iter().flat_map(|stream| &stream.chunks);
-                streams[0].time <= wait.start && chunks.any(|chunk| wait.end <= chunk.time)
+                streams[0].epoch.claim > 0
+                    && streams[0].time <= wait.start
+                    && chunks.any(|chunk| wait.end <= chunk.time)
             })
     }
 

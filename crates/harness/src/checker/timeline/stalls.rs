@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use walbroker_core::page::HANDOVER_OVERLAP_DURATION;
 use walbroker_core::{Lsn, NodeId};
 
 use super::TimelineCheck;
@@ -41,23 +42,36 @@ impl TimelineCheck<'_> {
                 .collect();
             let successors = &streams
                 [streams.partition_point(|other| other.epoch.claim <= stream.epoch.claim)..];
-            let takeover_time = successors
-                .first()
-                .map_or(Micros::MAX, |successor| successor.time);
+            let takeover_time = match stream.epoch.claim {
+                0 => 0,
+                _ => successors
+                    .first()
+                    .map_or(Micros::MAX, |successor| successor.time),
+            };
             let mut lsn = stream.lsn;
             for chunk in &stream.chunks {
                 lsn = lsn + u64::from(chunk.byte_count);
                 let time = (cuts.iter()).fold(chunk.time, |time, cut| {
                     if cut.contains(&time) { cut.end } else { time }
                 });
-                if time < takeover_time || self.get_page_servers(time).contains(&stream.page_server)
-                {
+                if time < takeover_time || self.is_asked(stream.page_server, time) {
                     times.push((time, lsn));
                 }
             }
         }
         times.sort();
         times
+    }
+
+    /// Readers ask the owner, the follower, and for a short time the previous owner.
+    fn is_asked(&self, page_server: NodeId, time: Micros) -> bool {
+        let overlap_start = time.saturating_sub(HANDOVER_OVERLAP_DURATION.as_micros() as Micros);
+        self.get_page_servers(time).contains(&page_server)
+            || self.get_owner(overlap_start) == [page_server]
+    }
+
+    fn get_owner(&self, time: Micros) -> &[NodeId] {
+        self.get_page_servers(time).get(..1).unwrap_or_default()
     }
 
     fn get_page_servers(&self, time: Micros) -> &[NodeId] {
@@ -112,7 +126,7 @@ impl TimelineCheck<'_> {
     fn find_failovers(&self) -> Vec<Range<Micros>> {
         let faults = self.windows.faults.iter().filter(|fault| {
             fault.kind.is_process_fault()
-                && (fault.has_any_node(self.get_page_servers(fault.start))
+                && (fault.has_any_node(self.get_owner(fault.start))
                     || (self.list_current_streams(fault.start).iter())
                         .any(|stream| fault.has_any_node(&[stream.source, stream.page_server])))
         });

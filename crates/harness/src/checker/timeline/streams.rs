@@ -16,14 +16,16 @@ impl TimelineCheck<'_> {
     pub(super) fn check_streams(&mut self) {
         // The time at which each end of a chunk was applied.
         let mut applied = Vec::new();
-        for claim_streams in self
-            .evidence
-            .streams
-            .chunk_by(|left, right| left.epoch.claim == right.epoch.claim)
-        {
-            self.check_claim_start(&claim_streams[0]);
+        for claim_streams in self.evidence.streams.chunk_by(is_same_subscriber) {
+            self.check_start(&claim_streams[0]);
             for [previous, stream] in claim_streams.array_windows() {
-                self.check_succession(previous, stream);
+                // A follower begins anew after a restart, a lost claim, or when it falls behind.
+                match stream.epoch.claim == 0
+                    && (stream.lsn != previous.end_lsn || self.is_at_checkpoint(stream))
+                {
+                    true => self.check_start(stream),
+                    false => self.check_succession(previous, stream),
+                }
             }
             for stream in claim_streams {
                 self.check_chunks(stream, &mut applied);
@@ -33,15 +35,29 @@ impl TimelineCheck<'_> {
         self.check_delivery(&applied);
     }
 
-    fn check_claim_start(&mut self, stream: &Stream) {
-        let (claim, lsn) = (stream.epoch.claim, stream.lsn);
-        let restored = self
-            .evidence
-            .checkpoints
-            .iter()
+    fn is_at_checkpoint(&self, stream: &Stream) -> bool {
+        stream.lsn == Lsn(0)
+            || (self.evidence.checkpoints.iter()).any(|checkpoint| checkpoint.lsn == stream.lsn)
+    }
+
+    /// A stream starts at a checkpoint, or where its page server stopped in its previous role.
+    fn check_start(&mut self, stream: &Stream) {
+        let (claim, lsn, node) = (stream.epoch.claim, stream.lsn, stream.page_server);
+        let restored = (self.evidence.checkpoints.iter())
             .rfind(|checkpoint| checkpoint.commit.manifest <= claim);
         let restored_lsn = restored.map_or(Lsn(0), |checkpoint| checkpoint.lsn);
-        if lsn != restored_lsn {
+        let is_continuation = lsn > restored_lsn
+            && self.evidence.streams.iter().any(|earlier| {
+                (earlier.page_server, earlier.end_lsn) == (node, lsn)
+                    && earlier.time <= stream.time
+                    && earlier.lsn < lsn
+            });
+        if claim == 0 && !is_continuation && !self.is_at_checkpoint(stream) {
+            self.add_violation(
+                StreamOrder,
+                format_args!("follower {node} starts at LSN {lsn}, where no checkpoint ends"),
+            );
+        } else if claim > 0 && !is_continuation && lsn != restored_lsn {
             self.add_violation(
                 StreamOrder,
                 format_args!(
@@ -152,6 +168,11 @@ impl TimelineCheck<'_> {
             );
         }
     }
+}
+
+fn is_same_subscriber(left: &Stream, right: &Stream) -> bool {
+    left.epoch.claim == right.epoch.claim
+        && (left.epoch.claim > 0 || left.page_server == right.page_server)
 }
 
 /// Matches each acknowledged record with the first time in `applied` that covers it, which is at

@@ -4,7 +4,7 @@ use walbroker_core::Lsn;
 
 use super::TimelineCheck;
 use crate::checker::ViolationKind::*;
-use crate::checker::evidence::{Checkpoint, Trim};
+use crate::checker::evidence::{Checkpoint, Stream, Trim};
 use crate::checker::tally::{Count, Delay};
 use crate::history::Micros;
 use crate::scenario::Role;
@@ -51,11 +51,16 @@ impl TimelineCheck<'_> {
                 );
             }
         }
-        let applied: Vec<_> = self
-            .evidence
-            .streams
-            .iter()
-            .map(|stream| (stream.epoch.claim, stream.end_lsn))
+        // What a follower has applied can reach a checkpoint only through a claim of its own.
+        let find_first_claim = |stream: &Stream| match stream.epoch.claim {
+            0 => (checkpoints
+                .iter()
+                .find(|checkpoint| checkpoint.page_server == stream.page_server))
+            .map(|checkpoint| checkpoint.commit.claim),
+            claim => Some(claim),
+        };
+        let applied: Vec<_> = (self.evidence.streams.iter())
+            .filter_map(|stream| Some((find_first_claim(stream)?, stream.end_lsn)))
             .collect();
         let mut durable: Vec<_> = checkpoints
             .iter()
@@ -87,7 +92,9 @@ impl TimelineCheck<'_> {
         checkpoint: &Checkpoint,
         applied: &[(u64, Lsn)],
     ) -> Option<Micros> {
-        let Checkpoint { time, lsn, commit } = *checkpoint;
+        let Checkpoint {
+            time, lsn, commit, ..
+        } = *checkpoint;
         if lsn > Lsn(0)
             && !applied
                 .iter()
