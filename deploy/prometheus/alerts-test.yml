@@ -9,22 +9,13 @@ tests:
       - { series: 'up{job="walbroker-log-node", instance="2"}', values: 1+0x20 }
       - { series: 'up{job="walbroker-page-server"}', values: 1+0x20 }
       - { series: 'walbroker_broker_refusals_total', values: 0+0x20 }
-      - { series: 'walbroker_broker_sessions', values: 3+0x20 }
-      - { series: 'walbroker_log_node_alarms', values: 0+0x20 }
       - { series: 'walbroker_log_node_corruptions_total', values: 0+0x20 }
       - { series: 'walbroker_log_node_block_repairs_total', values: 0+0x20 }
-      - { series: 'walbroker_log_node_replacement_blocked{cause="no_space"}', values: 0+0x20 }
-      - { series: 'walbroker_log_node_disk_budget_bytes', values: 100+0x20 }
-      - { series: 'walbroker_log_node_disk_used_bytes', values: 55+0x20 }
-      - { series: 'walbroker_log_node_max_upload_wait_seconds', values: 15+0x20 }
       - { series: 'walbroker_log_node_streams', values: 10+0x20 }
-      - { series: 'walbroker_log_node_unverified_replicas', values: 0+0x20 }
       - { series: 'walbroker_log_node_upload_failures_total', values: 0+1x20 }
       - { series: 'walbroker_log_node_uploads_total', values: 0+100x20 }
       - { series: 'walbroker_page_server_paused_timelines', values: 0+0x20 }
-      - { series: 'walbroker_page_server_pending_checkpoint_seconds', values: 1+0x20 }
       - { series: 'walbroker_page_server_timelines', values: 10+0x20 }
-      - { series: 'walbroker_page_server_unclaimed_shards', values: 0+0x20 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 15m
@@ -37,22 +28,48 @@ tests:
       - { series: 'up{job="walbroker-log-node", instance="2"}', values: 0+0x20 }
       - { series: 'up{job="walbroker-page-server"}', values: 0+0x20 }
       - { series: 'walbroker_broker_refusals_total', values: 0+1x20 }
-      - { series: 'walbroker_broker_sessions', values: 0+0x20 }
-      - { series: 'walbroker_log_node_alarms', values: 1+0x20 }
       - { series: 'walbroker_log_node_corruptions_total', values: 0+1x20 }
-      - { series: 'walbroker_log_node_replacement_blocked{cause="no_space"}', values: 1+0x20 }
-      - { series: 'walbroker_log_node_disk_budget_bytes', values: 100+0x20 }
-      - { series: 'walbroker_log_node_disk_used_bytes', values: 65+0x20 }
-      - { series: 'walbroker_log_node_max_upload_wait_seconds', values: 31+0x20 }
       - { series: 'walbroker_log_node_streams', values: 8+0x20 }
-      - { series: 'walbroker_log_node_unverified_replicas', values: 1+0x20 }
       - { series: 'walbroker_log_node_upload_failures_total', values: 0+50x20 }
       - { series: 'walbroker_log_node_uploads_total', values: 0+100x20 }
       - { series: 'walbroker_page_server_paused_timelines', values: 1+0x20 }
-      - { series: 'walbroker_page_server_pending_checkpoint_seconds', values: 61+0x20 }
       - { series: 'walbroker_page_server_timelines', values: 10+0x20 }
-      - { series: 'walbroker_page_server_unclaimed_shards', values: 1+0x20 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 15m
-        exp_samples: [{ labels: "{}", value: 17 }]
+        exp_samples: [{ labels: "{}", value: 8 }]
+  - name: each finding raises one alert, with its cause and remedy
+    interval: 1m
+    input_series:
+      - series: 'walbroker_problem{job="walbroker-broker", state="critical", cause="no_quorum", summary="S", remedy="R"}'
+        values: 1x20
+      - series: 'walbroker_problem{job="walbroker-broker", node="1", state="degraded", cause="disk_pressure", summary="S", remedy="R"}'
+        values: 1x20
+      - series: 'walbroker_problem{job="walbroker-log-node", node="1", state="degraded", cause="disk_pressure", summary="S", remedy="R"}'
+        values: 1x20
+      - series: 'walbroker_problem{job="walbroker-broker", node="2", state="degraded", cause="unverified", summary="S", remedy="R"}'
+        values: 1x20
+      - series: 'walbroker_problem{job="walbroker-broker", node="3", state="unknown", cause="not_reporting", summary="S", remedy="R"}'
+        values: 1x20
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: WalbrokerCritical
+        exp_alerts:
+          - exp_labels: { state: critical, cause: no_quorum, summary: S, remedy: R, severity: critical }
+            exp_annotations: { summary: "S", remedy: R }
+      - eval_time: 3m
+        alertname: WalbrokerDegraded
+        exp_alerts:
+          - exp_labels: { node: "1", state: degraded, cause: disk_pressure, summary: S, remedy: R, severity: warning }
+            exp_annotations: { summary: "node 1: S", remedy: R }
+      - { eval_time: 9m, alertname: WalbrokerRecoverySlow, exp_alerts: [] }
+      - eval_time: 11m
+        alertname: WalbrokerRecoverySlow
+        exp_alerts:
+          - exp_labels: { node: "2", state: degraded, cause: unverified, summary: S, remedy: R, severity: warning }
+            exp_annotations: { summary: "node 2: S", remedy: R }
+      - eval_time: 2m
+        alertname: WalbrokerUnknown
+        exp_alerts:
+          - exp_labels: { node: "3", state: unknown, cause: not_reporting, summary: S, remedy: R, severity: warning }
+            exp_annotations: { summary: "node 3: S", remedy: R }

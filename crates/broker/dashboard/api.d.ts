@@ -1,30 +1,62 @@
-/** The JSON form of the query responses in broker.proto, as far as the page uses them. */
+/** The JSON form of the query responses in broker.proto and of `core::health`, as far as the page uses them. */
 
 export type Metric = "retained" | "upload_lag" | "delivery_lag";
 
 /** A value above 2^53 is parsed as a bigint, so that it is shown exactly. */
 export type Uint64 = number | bigint;
 
-export interface FleetNode {
-  reporter: { node: number; role: number; rack: string };
+export type HealthState = "ok" | "unknown" | "degraded" | "critical";
+
+export interface Finding {
+  state: HealthState;
+  cause: string;
+  node: number | null;
+  summary: string;
+  detail: string;
+  remedy: string;
+}
+
+export interface Diagnosis {
+  state: HealthState;
+  findings: Finding[];
+}
+
+export interface NodeHealth extends Diagnosis {
+  id: number;
+  role: "log_node" | "page_server";
+  rack: string;
   load: {
     timeline_count: number;
     stream_count: number;
-    unverified_count: number;
-    alarm_count: number;
     disk_used_bytes: Uint64;
     disk_budget_bytes: Uint64;
   } | null;
-  is_stale: boolean;
+}
+
+export interface FleetHealth extends Diagnosis {
+  timeline_count: number | null;
+  problem_timelines: string[];
+  nodes: NodeHealth[];
+}
+
+export interface TimelineHealth extends Diagnosis {
+  replicas: { node: number; state: HealthState; cause: string | null }[];
+  term: Uint64 | null;
+  is_sealed: boolean;
+  trim_lsn: Uint64 | null;
+  upload_lease: { epoch: Uint64; holder: number | null } | null;
+  stream_epoch: { claim: Uint64; counter: Uint64 } | null;
+  stream_source: number | null;
+  blockers: Record<"commits" | "trimming" | "upload" | "streaming", string>;
 }
 
 export interface Fleet {
   cluster: string;
-  nodes: FleetNode[];
   timeline_count: number;
   uptime_ms: number;
   is_rebuilding: boolean;
   counters: { update_count: number };
+  health: FleetHealth;
 }
 
 export interface Report {
@@ -37,10 +69,6 @@ export interface Report {
     uploaded_lsn: Uint64;
     page_durable_lsn: Uint64;
     start_lsn: Uint64;
-    term: Uint64;
-    lease_epoch: Uint64;
-    lease_holder: number | null;
-    is_verified: boolean;
   };
 }
 
@@ -50,11 +78,8 @@ export interface Timeline {
   retained_bytes: Uint64;
   upload_lag_bytes: Uint64;
   delivery_lag_bytes: Uint64;
-  is_incomplete: boolean;
-  is_stale: boolean;
 }
 
 export interface Rankings extends Record<Metric, { total_bytes: Uint64; timelines: Timeline[] }> {
-  incomplete_count: number;
-  stale_count: number;
+  health: Record<string, Diagnosis>;
 }

@@ -1,5 +1,6 @@
 //! The read-only live page: static files, and the queries of [`crate::queries`] as JSON.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
 use axum::extract::{ConnectInfo, Query, Request, State};
@@ -11,9 +12,11 @@ use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
-use walbroker_proto::v1::{GetFleetRequest, GetTimelineRequest, ListWorstTimelinesRequest};
+use walbroker_core::health::FleetHealth;
+use walbroker_proto::v1::{GetFleetRequest, ListWorstTimelinesRequest, TimelineProgress};
 
-use crate::Broker;
+use crate::health::HealthService;
+use crate::queries::parse_id;
 
 const RANKING_LIMIT: u32 = 10;
 
@@ -24,9 +27,16 @@ struct Parameters {
     timeline: String,
 }
 
+#[derive(Serialize)]
+struct WithHealth<View, Health> {
+    #[serde(flatten)]
+    view: View,
+    health: Health,
+}
+
 /// Creates the page's routes. They have no authentication, so unless `is_public` they answer only
 /// requests from this machine.
-pub(crate) fn create_routes(broker: Broker, is_public: bool) -> Router {
+pub(crate) fn create_routes(service: HealthService, is_public: bool) -> Router {
     let serve_script = |content| serve_file("text/javascript", content);
     let routes = Router::new()
         .route(
@@ -50,13 +60,21 @@ pub(crate) fn create_routes(broker: Broker, is_public: bool) -> Router {
             serve_script(include_str!("../dashboard/static/plot.js")),
         )
         .route(
+            "/patch.js",
+            serve_script(include_str!("../dashboard/static/patch.js")),
+        )
+        .route(
+            "/timeline.js",
+            serve_script(include_str!("../dashboard/static/timeline.js")),
+        )
+        .route(
             "/views.js",
             serve_script(include_str!("../dashboard/static/views.js")),
         )
         .route("/api/fleet", get(get_fleet))
         .route("/api/rankings", get(get_rankings))
         .route("/api/timeline", get(get_timeline))
-        .with_state(broker);
+        .with_state(service);
     if is_public {
         routes
     } else {
@@ -64,7 +82,7 @@ pub(crate) fn create_routes(broker: Broker, is_public: bool) -> Router {
     }
 }
 
-fn serve_file(content_type: &'static str, content: &'static str) -> MethodRouter<Broker> {
+fn serve_file(content_type: &'static str, content: &'static str) -> MethodRouter<HealthService> {
     let headers = [
         (header::CONTENT_TYPE, content_type),
         (header::CACHE_CONTROL, "no-cache"),
@@ -103,28 +121,68 @@ fn is_local_request(peer: IpAddr, host: &[u8]) -> bool {
         })
 }
 
-async fn get_fleet(State(broker): State<Broker>, Query(parameters): Query<Parameters>) -> Response {
-    let cluster = parameters.cluster;
-    convert_result(broker.get_fleet(&GetFleetRequest { cluster }))
+async fn get_fleet(
+    State(service): State<HealthService>,
+    Query(parameters): Query<Parameters>,
+) -> Response {
+    let query = async {
+        let cluster = service.resolve_cluster(&parameters.cluster)?;
+        let health = FleetHealth::clone(&*service.get_recent_health(cluster).await);
+        let cluster = cluster.to_string();
+        let view = service.broker.get_fleet(&GetFleetRequest { cluster })?;
+        Ok(WithHealth { view, health })
+    };
+    convert_result(query.await)
 }
 
 async fn get_rankings(
-    State(broker): State<Broker>,
+    State(service): State<HealthService>,
     Query(parameters): Query<Parameters>,
 ) -> Response {
-    let request = ListWorstTimelinesRequest {
-        cluster: parameters.cluster,
-        limit: RANKING_LIMIT,
+    let query = async {
+        let cluster = service.resolve_cluster(&parameters.cluster)?;
+        let request = ListWorstTimelinesRequest {
+            cluster: cluster.to_string(),
+            limit: RANKING_LIMIT,
+        };
+        let view = service.broker.list_worst_timelines(&request).await?;
+        let fleet = service.get_recent_health(cluster).await;
+        let rankings = [&view.retained, &view.upload_lag, &view.delivery_lag];
+        let mut health = BTreeMap::new();
+        for entry in (rankings.into_iter().flatten()).flat_map(|ranking| &ranking.timelines) {
+            let timeline = parse_id(&entry.timeline, "timeline")?;
+            let view = (service.broker)
+                .access_router(|router, now| router.get_timeline(now, cluster, timeline, None));
+            // Only a replica can tell which node's report is missing.
+            let result = service.diagnose_timeline(cluster, &fleet, &view, view.is_incomplete());
+            health.insert(timeline, result.diagnosis);
+        }
+        Ok(WithHealth { view, health })
     };
-    convert_result(broker.list_worst_timelines(&request).await)
+    convert_result(query.await)
 }
 
 async fn get_timeline(
-    State(broker): State<Broker>,
+    State(service): State<HealthService>,
     Query(parameters): Query<Parameters>,
 ) -> Response {
-    let Parameters { cluster, timeline } = parameters;
-    convert_result(broker.get_timeline(&GetTimelineRequest { cluster, timeline }, None))
+    let query = async {
+        let cluster = service.resolve_cluster(&parameters.cluster)?;
+        let timeline = parse_id(&parameters.timeline, "timeline")?;
+        let fleet = service.get_recent_health(cluster).await;
+        let view = (service.broker)
+            .access_router(|router, now| router.get_timeline(now, cluster, timeline, None));
+        if view.reports.is_empty() {
+            return Err(Status::not_found(format!(
+                "the broker has no report on timeline {timeline}: it does not exist, or all its nodes are down"
+            )));
+        }
+        Ok(WithHealth {
+            health: service.diagnose_timeline(cluster, &fleet, &view, true),
+            view: TimelineProgress::from(view),
+        })
+    };
+    convert_result(query.await)
 }
 
 fn convert_result(result: Result<impl Serialize, Status>) -> Response {

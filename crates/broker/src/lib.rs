@@ -3,6 +3,8 @@
 mod access;
 mod broker;
 mod dashboard;
+mod fleet_metrics;
+mod health;
 mod metrics;
 mod queries;
 mod routing;
@@ -81,9 +83,13 @@ async fn serve_endpoints(
     io_handle: &Handle,
 ) -> anyhow::Result<()> {
     let (broker, routing_task) = Broker::new(settings);
-    context.set_http_routes(dashboard::create_routes(broker.clone(), public_live_page));
-    metrics::register_metrics(&mut context.metrics.lock(), broker.clone());
-    let routes = service::create_routes(broker, context.transport.clone());
+    let health = health::HealthService::new(broker.clone(), context.transport.clone());
+    let updates =
+        fleet_metrics::FleetMetrics::new(&context).run_updates(health.clone(), context.clone());
+    let _metrics_task = AbortOnDropHandle::new(io_handle.spawn(updates));
+    context.set_http_routes(dashboard::create_routes(health.clone(), public_live_page));
+    metrics::register_metrics(&mut context.metrics.lock(), broker);
+    let routes = service::create_routes(health, context.transport.clone());
     tracing::info!(address = %listener.local_addr()?, "the broker is listening");
     context.readiness.set_ready(true);
     let ServiceContext {

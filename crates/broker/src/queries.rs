@@ -95,10 +95,7 @@ impl Broker {
             ))
         })?;
         let mut scan = LagScan::new(cluster, limit as usize);
-        while !self.access_router(|router, now| router.advance_scan(now, &mut scan, SCAN_STEP_SIZE))
-        {
-            tokio::time::sleep(SCAN_PAUSE).await;
-        }
+        self.complete_scan(&mut scan).await;
         let build_ranking =
             |metric| Some(self.build_ranking(cluster, metric, scan.get_ranking(metric)));
         Ok(ListWorstTimelinesResponse {
@@ -127,7 +124,13 @@ impl Broker {
         Ok(clusters.first().copied())
     }
 
-    fn is_rebuilding(&self) -> bool {
+    pub(crate) async fn complete_scan(&self, scan: &mut LagScan) {
+        while !self.access_router(|router, now| router.advance_scan(now, scan, SCAN_STEP_SIZE)) {
+            tokio::time::sleep(SCAN_PAUSE).await;
+        }
+    }
+
+    pub(crate) fn is_rebuilding(&self) -> bool {
         self.clock.now() < Instant::ZERO + REBUILD_PERIOD
     }
 

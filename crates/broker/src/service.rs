@@ -7,6 +7,7 @@ use walbroker_core::broker::{BROKER_SILENCE_TIMEOUT, Participant, Publication};
 use walbroker_core::{TenantId, TimelineId};
 use walbroker_proto::broker::require_field;
 use walbroker_proto::v1::broker_server::{self, BrokerServer};
+use walbroker_proto::v1::fleet_health_server::FleetHealthServer;
 use walbroker_proto::v1::{
     BrokerSessionRequest, BrokerSessionResponse, GetFleetRequest, GetFleetResponse,
     GetTimelineRequest, ListWorstTimelinesRequest, ListWorstTimelinesResponse, PublishRequest,
@@ -16,6 +17,7 @@ use walbroker_proto::{Routes, Transport};
 
 use crate::Broker;
 use crate::access::{authorize_fleet_view, authorize_reporter, get_tenant_restriction};
+use crate::health::HealthService;
 use crate::queries::parse_id;
 use crate::streams::{ResponseStream, create_session_stream, create_watch_stream};
 
@@ -23,9 +25,11 @@ use crate::streams::{ResponseStream, create_session_stream, create_watch_stream}
 const MAX_REQUEST_BYTES: usize = 2 << 20;
 const MAX_REQUEST_TIMELINES: usize = 10_000;
 
-pub(crate) fn create_routes(broker: Broker, transport: Transport) -> Routes {
+pub(crate) fn create_routes(health: HealthService, transport: Transport) -> Routes {
+    let broker = health.broker.clone();
     let server = BrokerServer::new(Service { broker, transport });
     Routes::new(server.max_decoding_message_size(MAX_REQUEST_BYTES))
+        .add_service(FleetHealthServer::new(health).max_decoding_message_size(MAX_REQUEST_BYTES))
 }
 
 struct Service {

@@ -35,11 +35,24 @@ impl BrokerAddresses {
         query: impl AsyncFn(BrokerClient<Channel>) -> tonic::Result<tonic::Response<T>>,
         is_complete: impl Fn(&T) -> bool,
     ) -> anyhow::Result<T> {
+        let query = async |channel| Ok(query(BrokerClient::new(channel)).await?.into_inner());
+        self.query_channels(transport, query, is_complete).await
+    }
+
+    /// Like [`Self::query_brokers`], for any service of a broker.
+    pub(crate) async fn query_channels<T>(
+        &self,
+        transport: &Transport,
+        query: impl AsyncFn(Channel) -> tonic::Result<T>,
+        is_complete: impl Fn(&T) -> bool,
+    ) -> anyhow::Result<T> {
         let query_broker = async |address: &String| {
             let exchange = async {
                 let channel = transport.connect_channel(address, Identity::Broker).await?;
-                let result = query(BrokerClient::new(channel)).await;
-                result.map_err(|status| anyhow!("broker {address}: {}", status.message()))
+                query(channel).await.map_err(|status| match status.code() {
+                    tonic::Code::Unimplemented => anyhow!("broker {address} runs an older release"),
+                    _ => anyhow!("broker {address}: {}", status.message()),
+                })
             };
             tokio::time::timeout(QUERY_TIMEOUT, exchange)
                 .await
@@ -50,7 +63,7 @@ impl BrokerAddresses {
         let mut queries: FuturesUnordered<_> = self.brokers.iter().map(query_broker).collect();
         let (mut incomplete_answer, mut errors) = (None, Vec::new());
         while let Some(result) = queries.next().await {
-            match result.map(tonic::Response::into_inner) {
+            match result {
                 Ok(answer) if is_complete(&answer) => return Ok(answer),
                 Ok(answer) => incomplete_answer = Some(answer),
                 Err(error) => errors.push(walbroker_proto::format_error_chain(error.as_ref())),

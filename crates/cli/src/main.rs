@@ -3,6 +3,7 @@
 mod brokers;
 mod catalog;
 mod commands;
+mod health;
 mod output;
 mod runtime;
 
@@ -47,6 +48,9 @@ fn main() -> ExitCode {
             eprintln!("error: {error:#}");
             if (error.downcast_ref()).is_some_and(AdmissionError::is_id_conflict) {
                 return ExitCode::from(ID_CONFLICT_EXIT_CODE);
+            }
+            if error.is::<health::Unhealthy>() {
+                return ExitCode::from(health::Unhealthy::EXIT_CODE);
             }
             find_restore_exit_code(&error).unwrap_or(ExitCode::FAILURE)
         }

@@ -1,28 +1,33 @@
 /** Polls the broker and updates the page. */
 
-/** @import { Fleet, FleetNode, Metric, Rankings, Timeline } from "../api.js" */
+/** @import { Fleet, Metric, Rankings } from "../api.js" */
 
 import { createElement, formatCount, getElement } from "./format.js";
+import { patchChildren } from "./patch.js";
 import { LagPlot } from "./plot.js";
-import { createPositions, createRacks, createRanking, LOG_NODE, PAGE_SERVER } from "./views.js";
+import { createPositions } from "./timeline.js";
+import { createProblems, createRacks, createRanking } from "./views.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
+const MAX_PRESS_MS = 3000;
 
 const cluster = new URLSearchParams(location.search).get("cluster") ?? "";
 const metricSelect = /** @type {HTMLSelectElement} */ (getElement("metric"));
 const timelineInput = /** @type {HTMLInputElement} */ (getElement("timeline-id"));
 const plots = [new LagPlot("delivery_lag"), new LagPlot("upload_lag"), new LagPlot("retained")];
 
-/**
- * The broker forgets a node that disconnects, so the page remembers the nodes that it has seen.
- * @type {Map<number, FleetNode>}
- */
-const seenNodes = new Map();
 /** @type {Fleet | undefined} */
 let latestFleet;
 /** @type {Rankings | undefined} */
 let latestRankings;
+/**
+ * Shown without a hash. It stays while the ranking changes, so that it can be read.
+ * @type {string | undefined}
+ */
+let defaultTimeline;
+/** Rendering waits for it, so that no row moves between the press and the release of a click. */
+let pointerRelease = Promise.resolve();
 
 /** @type {(key: string, value: unknown, context?: { source: string }) => unknown} */
 function reviveInteger(_key, value, context) {
@@ -38,20 +43,19 @@ async function fetchQuery(name, parameters) {
   return JSON.parse(body, reviveInteger);
 }
 
-/** @type {(state: string, warnings: string[]) => void} */
-function renderConnection(state, warnings) {
-  getElement("connection").textContent = state;
-  getElement("connection").dataset.state = state;
-  getElement("warning").textContent = warnings.join(" ");
+/** @type {(id: string, text: string) => void} */
+function setText(id, text) {
+  patchChildren(getElement(id), text ? [new Text(text)] : []);
 }
 
-/** @type {(fleet: Fleet, rankings: Rankings) => string[]} */
-function listWarnings(fleet, { incomplete_count, stale_count }) {
-  const warnings = [];
-  if (fleet.is_rebuilding) warnings.push("The broker has just started, so its view may be incomplete.");
-  if (incomplete_count) warnings.push(`Timelines with a missing report: ${formatCount(incomplete_count)}.`);
-  if (stale_count) warnings.push(`Timelines with a stale report: ${formatCount(stale_count)}.`);
-  return warnings;
+/** @type {(connection: string, health: string, warning: string) => void} */
+function renderStates(connection, health, warning) {
+  for (const [id, state] of Object.entries({ connection, health })) {
+    setText(id, state);
+    getElement(id).dataset.state = state;
+  }
+  setText("warning", warning);
+  document.title = `walbroker: ${health}`;
 }
 
 /** @type {(fleet: Fleet, previous: Fleet) => string} */
@@ -63,37 +67,41 @@ function formatUpdateRate(fleet, previous) {
 
 /** @type {(fleet: Fleet) => void} */
 function renderFleet(fleet) {
-  for (const node of fleet.nodes) seenNodes.set(node.reporter.node, node);
-  const nodes = [...seenNodes.values()];
-  /** @type {(role: number) => string} */
+  const { nodes, timeline_count } = fleet.health;
+  /** @type {(role: string) => string} */
   const formatNodeCount = (role) => {
-    const reporting = fleet.nodes.filter((node) => node.reporter.role === role && !node.is_stale);
-    return `${reporting.length} of ${nodes.filter((node) => node.reporter.role === role).length}`;
+    const members = nodes.filter((node) => node.role === role);
+    const total = timeline_count === null ? "?" : members.length;
+    return `${members.filter((node) => node.state === "ok").length} of ${total}`;
   };
   const entries = [
-    ["Timelines", formatCount(fleet.timeline_count)],
-    ["Log nodes", formatNodeCount(LOG_NODE)],
-    ["Page servers", formatNodeCount(PAGE_SERVER)],
+    ["Timelines", formatCount(timeline_count ?? fleet.timeline_count)],
+    ["Log nodes ok", formatNodeCount("log_node")],
+    ["Page servers ok", formatNodeCount("page_server")],
     ["Reports/s", formatUpdateRate(fleet, latestFleet ?? fleet)],
   ].map(([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)));
-  getElement("cluster").textContent = fleet.cluster;
-  getElement("summary").replaceChildren(...entries);
-  getElement("racks").replaceChildren(...createRacks(nodes, new Set(fleet.nodes)));
+  setText("cluster", fleet.cluster);
+  patchChildren(getElement("summary"), entries);
+  patchChildren(getElement("problems"), createProblems(fleet.health));
+  patchChildren(getElement("racks"), createRacks(nodes));
 }
 
-/** @type {() => Timeline[]} */
-function getWorstTimelines() {
-  return latestRankings?.[/** @type {Metric} */ (metricSelect.value)].timelines ?? [];
+/** @type {() => Metric} */
+function getMetric() {
+  return /** @type {Metric} */ (metricSelect.value);
 }
 
 /** @type {() => string | undefined} */
 function getSelectedTimeline() {
-  return location.hash.slice(1) || getWorstTimelines()[0]?.timeline;
+  return location.hash.slice(1) || defaultTimeline;
 }
 
 /** @type {() => Promise<void>} */
 async function renderTimelines() {
-  getElement("ranking").replaceChildren(createRanking(getWorstTimelines()));
+  if (latestRankings) {
+    patchChildren(getElement("ranking"), [createRanking(latestRankings, getMetric())]);
+    defaultTimeline ??= latestRankings[getMetric()].timelines[0]?.timeline;
+  }
   const timeline = getSelectedTimeline();
   /** @type {Element[]} */
   let elements = [];
@@ -101,8 +109,17 @@ async function renderTimelines() {
     if (timeline) elements = createPositions(await fetchQuery("timeline", { timeline }));
   } catch (error) {
     elements = [createElement("small", {}, String(error))];
+    defaultTimeline = undefined;
   }
-  if (timeline === getSelectedTimeline()) getElement("positions").replaceChildren(...elements);
+  await pointerRelease;
+  if (timeline === getSelectedTimeline() || !location.hash) patchChildren(getElement("positions"), elements);
+}
+
+/** @type {() => Promise<void>} */
+async function showSelectedTimeline() {
+  timelineInput.value = location.hash.slice(1);
+  await renderTimelines();
+  if (location.hash) getElement("detail").scrollIntoView({ block: "nearest" });
 }
 
 /** @type {() => Promise<void>} */
@@ -111,28 +128,42 @@ async function refreshPage() {
     /** @type {[Promise<Fleet>, Promise<Rankings>]} */
     const queries = [fetchQuery("fleet"), fetchQuery("rankings")];
     const [fleet, rankings] = await Promise.all(queries);
+    await pointerRelease;
     renderFleet(fleet);
     [latestFleet, latestRankings] = [fleet, rankings];
-    for (const plot of plots) plot.addSample(rankings);
-    renderConnection("live", listWarnings(fleet, rankings));
+    for (const plot of plots) plot.addSample(rankings, fleet.health.timeline_count !== 0);
+    const warning = fleet.is_rebuilding ? "The broker has just started, so its view may be incomplete." : "";
+    renderStates("live", fleet.health.state, warning);
     await renderTimelines();
   } catch (error) {
-    renderConnection("disconnected", [`The view is stale, because the last query failed. ${error}`]);
+    renderStates("disconnected", "unknown", `The view is stale, because the last query failed. ${error}`);
   }
 }
 
-metricSelect.addEventListener("change", renderTimelines);
-timelineInput.value = location.hash.slice(1);
+metricSelect.addEventListener("change", () => {
+  defaultTimeline = undefined;
+  return renderTimelines();
+});
 timelineInput.addEventListener("change", () => {
   location.hash = timelineInput.value.trim();
 });
-window.addEventListener("hashchange", async () => {
-  timelineInput.value = location.hash.slice(1);
-  await renderTimelines();
+window.addEventListener("hashchange", showSelectedTimeline);
+window.addEventListener("click", async ({ target }) => {
+  // A link to the selected timeline changes no hash.
+  if (target instanceof HTMLAnchorElement && target.hash === location.hash) await showSelectedTimeline();
+});
+window.addEventListener("pointerdown", () => {
+  pointerRelease = new Promise((resolve) => {
+    // The click follows its `pointerup` in the same task.
+    window.addEventListener("pointerup", () => setTimeout(resolve), { once: true });
+    setTimeout(resolve, MAX_PRESS_MS);
+  });
 });
 
+await refreshPage();
+await showSelectedTimeline();
 for (;;) {
+  await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   // Each refresh makes the broker scan every timeline, which a hidden tab does not need.
   if (!document.hidden) await refreshPage();
-  await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
 }

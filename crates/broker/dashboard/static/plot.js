@@ -1,6 +1,8 @@
 /** @import { Metric, Rankings } from "../api.js" */
 
 import { createElement, formatBytes, getElement } from "./format.js";
+import { patchChildren } from "./patch.js";
+import { isCurrentReplica } from "./views.js";
 
 const MIN_SPAN_MS = 30_000;
 const MAX_SPAN_MS = 600_000;
@@ -20,22 +22,23 @@ export class LagPlot {
     getElement(`plot-${metric}`).append(this.#container);
   }
 
-  /** @type {(rankings: Rankings) => void} */
-  addSample(rankings) {
+  /** @type {(rankings: Rankings, mayHaveTimelines: boolean) => void} */
+  addSample(rankings, mayHaveTimelines) {
     const { total_bytes, timelines } = rankings[this.#metric];
     const now = performance.now();
     this.#samples = this.#samples.filter(({ time }) => now - time <= MAX_SPAN_MS);
-    this.#samples.push({ time: now, bytes: Number(total_bytes) });
-    const spanMs = Math.max(MIN_SPAN_MS, now - this.#samples[0].time);
+    const isKnown = timelines.some(({ reports }) => reports.some(isCurrentReplica)) || !mayHaveTimelines;
+    if (isKnown) this.#samples.push({ time: now, bytes: Number(total_bytes) });
+    const spanMs = Math.max(MIN_SPAN_MS, now - (this.#samples[0]?.time ?? now));
     const peakBytes = Math.max(1024, ...this.#samples.map(({ bytes }) => bytes));
     const scaleBytes = 2 ** Math.ceil(Math.log2(peakBytes));
     const worstBytes = timelines[0]?.[`${this.#metric}_bytes`] ?? 0;
-    this.#container.replaceChildren(
-      createElement("strong", {}, formatBytes(total_bytes)),
-      createLabels(`worst timeline: ${formatBytes(worstBytes)}`, formatBytes(scaleBytes)),
+    patchChildren(this.#container, [
+      createElement("strong", {}, isKnown ? formatBytes(total_bytes) : "unknown"),
+      createLabels(`worst timeline: ${isKnown ? formatBytes(worstBytes) : "unknown"}`, formatBytes(scaleBytes)),
       this.#createGraph(now, spanMs, scaleBytes),
       createLabels(`${Math.round(spanMs / 1000)} s ago`, "now"),
-    );
+    ]);
   }
 
   /** @type {(now: number, spanMs: number, scaleBytes: number) => Element} */

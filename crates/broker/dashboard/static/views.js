@@ -1,46 +1,46 @@
-/** Converts query responses to elements. */
+/** Converts the fleet's query responses to elements. It shows diagnoses, and makes none. */
 
-/** @import { FleetNode, Report, Timeline, Uint64 } from "../api.js" */
+/** @import { Finding, FleetHealth, Metric, NodeHealth, Rankings, Report, Uint64 } from "../api.js" */
 
 import { createElement, formatBytes, formatCount } from "./format.js";
 
-/** The values of `ReporterRole`. */
+/** The value of `ReporterRole`. */
 export const LOG_NODE = 1;
-export const PAGE_SERVER = 2;
+const MAX_FINDINGS_PER_CAUSE = 5;
 
-/** @type {(nodes: FleetNode[], connectedNodes: Set<FleetNode>) => Element[]} */
-export function createRacks(nodes, connectedNodes) {
+/** @type {Record<Metric, string>} */
+const METRIC_NAMES = { retained: "Retained", upload_lag: "Upload lag", delivery_lag: "Delivery lag" };
+
+/**
+ * Without such a report, a timeline's lag is unknown.
+ * @type {(report: Report) => boolean}
+ */
+export function isCurrentReplica({ role, is_stale }) {
+  return role === LOG_NODE && !is_stale;
+}
+
+/** @type {(nodes: NodeHealth[]) => Element[]} */
+export function createRacks(nodes) {
   if (nodes.length === 0) {
-    return [createElement("small", {}, "No node is connected to this broker.")];
+    return [createElement("small", {}, "No node has connected to this broker.")];
   }
-  const sortedNodes = nodes.toSorted((left, right) => left.reporter.node - right.reporter.node);
-  return [...Map.groupBy(sortedNodes, (node) => node.reporter.rack)]
+  return [...Map.groupBy(nodes, (node) => node.rack)]
     .sort(([left], [right]) => left.localeCompare(right, "en", { numeric: true }))
     .map(([rack, members]) => {
-      const tiles = members.map((node) => createNodeTile(node, connectedNodes.has(node)));
-      return createElement("div", { class: "rack" }, createElement("h3", {}, rack), ...tiles);
+      const heading = createElement("h3", {}, rack);
+      return createElement("div", { class: "rack", "data-key": rack }, heading, ...members.map(createNodeTile));
     });
 }
 
-/** @type {(node: FleetNode) => string} */
-function getHealth({ load, is_stale }) {
-  if (is_stale) return "stale";
-  if (!load) return "unknown";
-  if (load.alarm_count > 0) return "alarm";
-  return load.unverified_count > 0 ? "recovering" : "ok";
-}
-
-/** @type {(node: FleetNode, isConnected: boolean) => Element} */
-function createNodeTile(node, isConnected) {
-  const { reporter, load } = node;
-  const health = isConnected ? getHealth(node) : "disconnected";
+/** @type {(node: NodeHealth) => Element} */
+function createNodeTile({ id, role, load, state, findings }) {
   const tile = createElement(
     "div",
-    { class: "node", id: `node-${reporter.node}`, "data-state": health },
-    createElement("b", {}, `${reporter.role === LOG_NODE ? "log" : "page"} ${reporter.node}`),
-    createElement("small", {}, load && health === "ok" ? `${formatCount(load.stream_count)} streams` : health),
+    { class: "node", id: `node-${id}`, "data-key": `${id}`, "data-state": state },
+    createElement("b", {}, `${role === "log_node" ? "log" : "page"} ${id}`),
+    createElement("small", {}, findings[0]?.cause ?? (load ? `${formatCount(load.stream_count)} streams` : state)),
   );
-  if (load && reporter.role === LOG_NODE) {
+  if (load && role === "log_node") {
     const disk = `${formatBytes(load.disk_used_bytes)} of ${formatBytes(load.disk_budget_bytes)}`;
     tile.setAttribute("title", `${formatCount(load.timeline_count)} replicas, disk ${disk}`);
     tile.append(createBar(0, load.disk_budget_bytes, [["used", 0, load.disk_used_bytes]]));
@@ -48,11 +48,39 @@ function createNodeTile(node, isConnected) {
   return tile;
 }
 
+/** @type {(findings: Finding[]) => Element[]} */
+export function createFindings(findings) {
+  return [...Map.groupBy(findings, (finding) => finding.cause)].map(([cause, group]) => {
+    const lines = group
+      .map(({ node, detail }) => [node === null ? "" : `node ${node}`, detail].filter(Boolean).join(": "))
+      .filter(Boolean);
+    const omittedCount = lines.splice(MAX_FINDINGS_PER_CAUSE).length;
+    if (omittedCount) lines.push(`and ${omittedCount} more`);
+    const { state, summary, remedy } = group[0];
+    const remedyParts = remedy.split("`").map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+    return createElement(
+      "div",
+      { class: "finding", "data-key": cause, "data-state": state },
+      createElement("p", {}, createBadge(state), " ", createElement("b", {}, summary)),
+      ...lines.map((line) => createElement("small", {}, line)),
+      createElement("p", { class: "remedy" }, ...remedyParts),
+    );
+  });
+}
+
+/** @type {(health: FleetHealth) => Element[]} */
+export function createProblems({ findings, problem_timelines }) {
+  const links = problem_timelines.map(createTimelineLink);
+  const label = createElement("small", {}, "Affected timelines include");
+  const list = links.length ? [createElement("p", { class: "links", "data-key": "links" }, label, ...links)] : [];
+  return [...createFindings(findings), ...list];
+}
+
 /**
  * Draws each range, given as class name, start and end, on an axis from `minimum` to `maximum`.
  * @type {(minimum: Uint64, maximum: Uint64, ranges: [string, Uint64, Uint64][]) => Element}
  */
-function createBar(minimum, maximum, ranges) {
+export function createBar(minimum, maximum, ranges) {
   /** @type {(start: Uint64, end: Uint64) => string} */
   const formatLength = (start, end) =>
     `${(100 * Math.max(0, Number(end) - Number(start))) / Math.max(1, Number(maximum) - Number(minimum))}%`;
@@ -65,102 +93,43 @@ function createBar(minimum, maximum, ranges) {
   return createElement("div", { class: "bar" }, ...spans);
 }
 
-/** @type {(state: string) => Element} */
-function createBadge(state) {
-  return createElement("span", { class: "badge", "data-state": state }, state);
+/** @type {(state: string, cause?: string | null) => Element} */
+export function createBadge(state, cause) {
+  return createElement("span", { class: "badge", "data-state": state }, cause ?? state);
 }
 
-/** @type {(headers: string[], rows: (Node | string)[][]) => Element} */
-function createTable(headers, rows) {
-  /** @type {(tag: string, cells: (Node | string)[]) => Element} */
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
-  return createElement(
-    "table",
-    {},
-    createElement("thead", {}, createRow("th", headers)),
-    createElement("tbody", {}, ...rows.map((cells) => createRow("td", cells))),
+/**
+ * Each row is its key and its cells.
+ * @type {(headers: string[], rows: [string, ...(Node | string)[]][]) => Element}
+ */
+export function createTable(headers, rows) {
+  const headerCells = headers.map((header) => createElement("th", {}, header));
+  const bodyRows = rows.map(([key, ...cells]) =>
+    createElement("tr", { "data-key": key }, ...cells.map((cell) => createElement("td", {}, cell))),
   );
+  const head = createElement("thead", {}, createElement("tr", {}, ...headerCells));
+  const table = createElement("table", {}, head, createElement("tbody", {}, ...bodyRows));
+  return createElement("div", { class: "table", "data-key": "table" }, table);
 }
 
-/** @type {(timeline: Timeline) => Element} */
-function createViewBadge({ is_incomplete, is_stale }) {
-  if (is_incomplete) return createBadge("incomplete");
-  return createBadge(is_stale ? "stale" : "ok");
+/** @type {(timeline: string) => Element} */
+function createTimelineLink(timeline) {
+  return createElement("a", { href: `#${timeline}`, "data-key": timeline }, timeline);
 }
 
-/** @type {(timelines: Timeline[]) => Element} */
-export function createRanking(timelines) {
-  const rows = timelines.map((entry) => [
-    createElement("a", { href: `#${entry.timeline}` }, entry.timeline),
-    ...[entry.retained_bytes, entry.upload_lag_bytes, entry.delivery_lag_bytes].map(formatBytes),
-    createViewBadge(entry),
-  ]);
-  return createTable(["Timeline", "Retained", "Upload lag", "Delivery lag", "View"], rows);
-}
-
-/** @type {(report: Report) => string} */
-function formatReporter({ role, node }) {
-  return `${role === LOG_NODE ? "log node" : "page server"} ${node}`;
-}
-
-/** @type {(report: Report) => (Node | string)[]} */
-function createPositionRow(report) {
-  const { term, flush_lsn, commit_lsn, uploaded_lsn, page_durable_lsn, is_verified } = report.progress;
-  const isReplica = report.role === LOG_NODE;
-  const state = isReplica && !is_verified ? "unverified" : "ok";
-  return [
-    formatReporter(report),
-    formatCount(term),
-    isReplica ? formatCount(flush_lsn) : "–",
-    formatCount(commit_lsn),
-    isReplica ? formatCount(uploaded_lsn) : "–",
-    formatCount(page_durable_lsn),
-    createBadge(report.is_stale ? "stale" : state),
-  ];
-}
-
-/** @type {(reports: Report[]) => Element} */
-function createLogRanges(reports) {
-  const starts = reports.map(({ role, progress }) =>
-    role === LOG_NODE ? progress.start_lsn : progress.page_durable_lsn,
+/**
+ * The ranked column comes first, and is the one that a narrow screen keeps.
+ * @type {(rankings: Rankings, ranked: Metric) => Element}
+ */
+export function createRanking(rankings, ranked) {
+  const metrics = /** @type {Metric[]} */ ([...new Set([ranked, ...Object.keys(METRIC_NAMES)])]);
+  return createTable(
+    ["Timeline", ...metrics.map((metric) => METRIC_NAMES[metric]), "Health"],
+    rankings[ranked].timelines.map((entry) => {
+      const { state, findings } = rankings.health[entry.timeline];
+      const isKnown = entry.reports.some(isCurrentReplica);
+      const values = metrics.map((metric) => (isKnown ? formatBytes(entry[`${metric}_bytes`]) : "unknown"));
+      return [entry.timeline, createTimelineLink(entry.timeline), ...values, createBadge(state, findings[0]?.cause)];
+    }),
   );
-  const ends = reports.map(({ progress }) => progress.flush_lsn);
-  const bounds = [...starts, ...ends].sort((left, right) => Number(left) - Number(right));
-  const [minimum, maximum] = [bounds[0], bounds[bounds.length - 1]];
-  const rows = reports.flatMap((report) => {
-    const { start_lsn, flush_lsn, commit_lsn, uploaded_lsn, page_durable_lsn } = report.progress;
-    const [start, stored] = report.role === LOG_NODE ? [start_lsn, uploaded_lsn] : [minimum, page_durable_lsn];
-    const bar = createBar(minimum, maximum, [
-      ["flushed", start, flush_lsn],
-      ["committed", start, commit_lsn],
-      ["stored", start, stored],
-    ]);
-    return [createElement("small", {}, formatReporter(report)), bar];
-  });
-  const axis = createElement(
-    "div",
-    { class: "heading" },
-    createElement("small", {}, formatCount(minimum)),
-    ...["stored", "committed", "flushed"].map((name) => createElement("small", { class: `legend ${name}` }, name)),
-    createElement("small", {}, formatCount(maximum)),
-  );
-  return createElement("div", { class: "ranges" }, ...rows, createElement("small", {}, "LSN"), axis);
-}
-
-/** @type {(timeline: Timeline) => Element[]} */
-export function createPositions(timeline) {
-  const { reports } = timeline;
-  const { lease_holder, lease_epoch } = reports
-    .map((report) => report.progress)
-    .reduce((left, right) => (right.lease_epoch > left.lease_epoch ? right : left));
-  const holder = lease_holder === null ? "unknown" : `log node ${lease_holder}`;
-  const heading = createElement(
-    "p",
-    { class: "heading" },
-    createElement("code", {}, timeline.timeline),
-    createElement("small", {}, `upload lease: ${holder}, epoch ${lease_epoch}`),
-    createViewBadge(timeline),
-  );
-  const headers = ["Node", "Term", "Flushed", "Committed", "Uploaded", "Page durable", "State"];
-  return [heading, createTable(headers, reports.map(createPositionRow)), createLogRanges(reports)];
 }

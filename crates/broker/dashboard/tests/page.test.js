@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -68,7 +68,7 @@ test("ranks by the selected metric", async () => {
   runCommand("timeline", "append", unconsumedTimeline, "unconsumed");
   await page.getByLabel("Ranking metric").selectOption("delivery_lag");
   const firstRow = page.locator("#ranking tbody tr:first-child", { hasText: unconsumedTimeline });
-  await firstRow.getByText("incomplete").waitFor();
+  await firstRow.locator("td:nth-child(2)", { hasText: "10 B" }).waitFor();
 });
 
 test("explains an invalid timeline id", async () => {
@@ -86,18 +86,132 @@ test("shows markup in a rack name as text", async () => {
   await page.unrouteAll({ behavior: "wait" });
 });
 
-test("marks a silent node and its timelines as stale", async () => {
-  signalNode("log-node-2", "SIGSTOP");
-  await page.locator('#node-2[data-state="stale"]').waitFor();
-  await page.getByText("Timelines with a stale report").waitFor();
-  signalNode("log-node-2", "SIGCONT");
-  await page.locator('#node-2[data-state="ok"]').waitFor();
+/** @type {() => Promise<void>} */
+async function waitForRedraws() {
+  for (let count = 0; count < 3; count++) await page.waitForResponse("**/api/rankings*");
+}
+
+/** @type {(selector: string) => Promise<unknown>} */
+function waitUntilInViewport(selector) {
+  return page.waitForFunction((query) => {
+    const box = document.querySelector(query)?.getBoundingClientRect();
+    return (
+      box && box.width > 0 && box.top >= 0 && box.bottom <= innerHeight && box.left >= 0 && box.right <= innerWidth
+    );
+  }, selector);
+}
+
+/**
+ * Asserts that the page shows `cause` with the state, summary and remedy that `status` gives it.
+ * @type {(cause: string) => Promise<void>}
+ */
+async function assertAgreement(cause) {
+  const element = page.locator(`#problems [data-key="${cause}"]`);
+  await element.waitFor();
+  /** @type {{ health: string, findings: import("../api.js").Finding[] }} */
+  const status = JSON.parse(runCommand("status", "--json"));
+  const finding = status.findings.find((candidate) => candidate.cause === cause);
+  assert.ok(finding);
+  const text = await element.innerText();
+  for (const part of [finding.state, finding.summary, finding.remedy.replaceAll("`", "")]) {
+    assert.ok(text.includes(part), `expected ${part} in ${text}`);
+  }
+  await page.locator(`#health[data-state="${status.health}"]`).waitFor();
+}
+
+test("keeps focus, selected text and a click while the ranking changes", async () => {
+  await page.getByLabel("Ranking metric").selectOption("retained");
+  const link = page.locator("#ranking").getByRole("link", { name: smallTimeline });
+  await link.focus();
+  await link.evaluate((element) => getSelection()?.selectAllChildren(element));
+  runCommand("timeline", "append", smallTimeline, "x".repeat(70_000));
+  await page.locator("#ranking tbody tr:first-child", { hasText: smallTimeline }).waitFor();
+  const usedTexts = await page.evaluate(() => [document.activeElement?.textContent, `${getSelection()}`]);
+  assert.deepEqual(usedTexts, [smallTimeline, smallTimeline]);
+
+  await page.locator("#ranking").getByRole("link", { name: largeTimeline }).hover();
+  await page.mouse.down();
+  await page.waitForResponse("**/api/rankings*");
+  await page.mouse.up();
+  await page.waitForURL(`**/#${largeTimeline}`);
 });
 
-test("marks the view as stale while the broker is silent, and recovers after its restart", async () => {
+test("shows the cause lines, the trim point and the leases", async () => {
+  const status = JSON.parse(runCommand("timeline", "status", largeTimeline, "--json", "--node-timeout=30s"));
+  for (const [name, value] of [
+    ["Trim point", "LSN 0"],
+    ["Upload lease", `log node ${status.upload_lease.holder}, epoch 1`],
+    ["Streaming lease", `log node ${status.stream_source}, epoch`],
+    ["Commits", status.blockers.commits],
+    ["Trimming", status.blockers.trimming],
+  ]) {
+    await page.locator(`.facts dt:text-is("${name}") + dd`, { hasText: value }).waitFor();
+  }
+});
+
+test("fits a narrow screen, and scrolls to a shared or clicked timeline", async () => {
+  await page.setViewportSize({ width: 390, height: 700 });
+  await page.goto("about:blank");
+  await page.goto(`${cluster.live_page}#${largeTimeline}`);
+  await waitUntilInViewport("#positions code");
+  await page.getByLabel("Ranking metric").selectOption("delivery_lag");
+  await page.locator("#ranking th:nth-child(2)", { hasText: "Delivery lag" }).scrollIntoViewIfNeeded();
+  await waitUntilInViewport("#ranking td:nth-child(2)");
+  await waitUntilInViewport("#ranking .badge");
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  for (const timeline of [largeTimeline, smallTimeline]) {
+    await page.evaluate(() => scrollTo(0, 0));
+    await page.locator(`#ranking a[href="#${timeline}"]`).dispatchEvent("click");
+    await waitUntilInViewport("#positions code");
+  }
+});
+
+test("keeps the stale notice in view while the broker is silent, and recovers after its restart", async () => {
   signalNode("broker-1", "SIGSTOP");
   await page.getByText("The view is stale").waitFor();
+  await page.evaluate(() => scrollTo(0, document.body.scrollHeight));
+  await waitUntilInViewport("#warning");
+  assert.equal(await page.locator("#health").innerText(), "unknown");
   signalNode("broker-1", "SIGKILL");
-  await page.locator('#connection[data-state="live"]').waitFor();
-  await page.locator('.node[data-state="ok"]').nth(3).waitFor();
+  await page.locator('#health[data-state="ok"]').waitFor();
+  await page.setViewportSize({ width: 1400, height: 900 });
+});
+
+test("shows a timeline in alarm", async () => {
+  const timeline = runCommand("timeline", "create", "--segment-size=64KiB");
+  const directory = join(cwd, "walbroker-data", "store", "segments", timeline);
+  mkdirSync(directory, { recursive: true });
+  writeFileSync(join(directory, "0".repeat(20)), "other bytes");
+  runCommand("timeline", "append", timeline, "x".repeat(70_000));
+  await assertAgreement("segment_mismatch");
+  await page.locator("#ranking tr", { hasText: timeline }).getByText("segment_mismatch").waitFor();
+  await page.locator("#problems").getByRole("link", { name: timeline }).click();
+  await page.locator('#positions > .heading [data-state="critical"]').waitFor();
+  runCommand("timeline", "delete", timeline);
+  await page.locator('#health[data-state="ok"]').waitFor();
+});
+
+test("counts a node that stopped before the page was opened", async () => {
+  signalNode("log-node-2", "SIGSTOP");
+  await page.locator('#node-2[data-state="degraded"]').waitFor();
+  await page.goto("about:blank");
+  await page.goto(`${cluster.live_page}#${largeTimeline}`);
+  await page.locator("#summary dd", { hasText: "2 of 3" }).waitFor();
+  await assertAgreement("down");
+  await page.locator('#positions > .heading [data-state="degraded"]').waitFor();
+});
+
+test("shows a missing quorum, and no lag as known with every node down", async () => {
+  signalNode("log-node-1", "SIGSTOP");
+  await assertAgreement("no_quorum");
+  await page.locator('.facts dt:text-is("Commits") + dd', { hasText: "no quorum" }).waitFor();
+  const names = cluster.nodes.map(({ name }) => name).filter((name) => !name.startsWith("broker"));
+  for (const name of names) signalNode(name, "SIGSTOP");
+  await assertAgreement("no_page_server");
+  await page.locator("#summary dd", { hasText: "0 of 3" }).waitFor();
+  await waitForRedraws();
+  assert.deepEqual(await page.locator(".plot strong").allTextContents(), ["unknown", "unknown", "unknown"]);
+  await assertAgreement("no_quorum");
+  for (const name of names) signalNode(name, "SIGCONT");
+  await page.locator('#health[data-state="ok"]').waitFor();
 });

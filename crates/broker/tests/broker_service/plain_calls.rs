@@ -195,6 +195,7 @@ async fn reflection_lists_only_the_served_services() {
         Vec::from_iter(list.service.iter().map(|service| &service.name)),
         [
             "walbroker.v1.Broker",
+            "walbroker.v1.FleetHealth",
             "grpc.health.v1.Health",
             "grpc.reflection.v1.ServerReflection",
             "grpc.reflection.v1alpha.ServerReflection",

@@ -7,11 +7,14 @@ use walbroker_core::catalog::{Catalog, NodeSpec, NodeState};
 use walbroker_core::fleet::{
     FleetGoal, Outage, UnfinishedChange, find_outage, find_unfinished_change,
 };
+use walbroker_core::health::{Finding, FleetHealth, HealthState, NodeHealth};
 use walbroker_core::progress::{NodeLoad, NodeRole};
-use walbroker_core::{CatalogVersion, ClusterId};
-use walbroker_proto::v1::{GetFleetRequest, GetFleetResponse};
+use walbroker_core::{CatalogVersion, ClusterId, TimelineId};
 
 use crate::brokers::BrokerAddresses;
+use crate::health::{
+    CheckArguments, diagnose_own_certificate, format_findings, format_state, query_fleet_health,
+};
 use crate::output::{OutputArguments, format_count, format_optional, format_table};
 
 #[derive(clap::Args)]
@@ -22,6 +25,8 @@ pub(crate) struct Arguments {
     brokers: BrokerAddresses,
     #[command(flatten)]
     output: OutputArguments,
+    #[command(flatten)]
+    check: CheckArguments,
 }
 
 #[derive(Serialize)]
@@ -29,7 +34,11 @@ struct FleetStatus<'a> {
     cluster: ClusterId,
     catalog_version: CatalogVersion,
     timeline_count: usize,
-    /// Why the nodes' health may be out of date or missing.
+    health: HealthState,
+    findings: &'a [Finding],
+    /// A sample.
+    problem_timelines: &'a [TimelineId],
+    /// Why the nodes' health is missing.
     warning: Option<String>,
     unfinished_change: Option<ChangeStatus>,
     outage: Option<Outage>,
@@ -63,7 +72,9 @@ impl From<UnfinishedChange> for ChangeStatus {
 struct NodeStatus<'a> {
     #[serde(flatten)]
     spec: &'a NodeSpec,
-    health: &'static str,
+    health: HealthState,
+    /// Of the node's worst finding.
+    cause: Option<&'a str>,
     /// According to the catalog.
     timeline_count: usize,
     load: Option<NodeLoad>,
@@ -72,65 +83,43 @@ struct NodeStatus<'a> {
 pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let client = Client::connect_to_fleet(&arguments.client).await?;
     let catalog = client.get_catalog_client().get_catalog();
-    let request = GetFleetRequest {
-        cluster: catalog.get_cluster_id().to_string(),
-    };
-    let fleet = (arguments.brokers)
-        .query_brokers(
-            client.get_transport(),
-            async |mut broker| broker.get_fleet(request.clone()).await,
-            |fleet| !fleet.is_rebuilding,
-        )
-        .await;
-    let mut status = FleetStatus {
+    let answer = query_fleet_health(&client, &arguments.brokers).await;
+    let warning = (answer.as_ref().err()).map(|it| format!("the nodes' health is unknown: {it}"));
+    let mut fleet = answer.unwrap_or_else(FleetHealth::from_broker_error);
+    fleet.add_findings(diagnose_own_certificate(&client));
+    let is_known = |node: &NodeHealth| node.diagnosis.state != HealthState::Unknown;
+    let loads = (warning.is_none() && fleet.nodes.iter().all(is_known))
+        .then(|| (fleet.nodes.iter().filter_map(|it| Some((it.id, it.load?)))).collect());
+    let status = FleetStatus {
         cluster: catalog.get_cluster_id(),
         catalog_version: catalog.get_version(),
         timeline_count: catalog.get_timeline_count(),
-        warning: match &fleet {
-            Ok(fleet) => fleet
-                .is_rebuilding
-                .then(|| crate::brokers::REBUILDING_WARNING.to_owned()),
-            Err(error) => Some(format!("the nodes' health is unknown: {error}")),
-        },
+        health: fleet.diagnosis.state,
+        findings: &fleet.diagnosis.findings,
+        problem_timelines: &fleet.problem_timelines,
+        warning,
         unfinished_change: find_unfinished_change(&catalog).map(ChangeStatus::from),
-        outage: None,
+        outage: find_outage(&catalog, loads),
         nodes: (catalog.iter_nodes())
             .filter(|spec| spec.state != NodeState::Removed)
-            .map(|spec| get_node_status(spec, &catalog, fleet.as_ref().ok()))
+            .map(|spec| get_node_status(spec, &catalog, fleet.get_node(spec.id)))
             .collect(),
     };
-    let loads = (status.nodes.iter())
-        .filter(|node| !["stale", "excluded"].contains(&node.health))
-        .filter_map(|node| Some((node.spec.id, node.load?)));
-    status.outage = find_outage(&catalog, status.warning.is_none().then(|| loads.collect()));
-    arguments.output.print_value(&status, format_fleet)
+    let output_result = arguments.output.print_value(&status, format_fleet);
+    arguments.check.check_state(status.health, output_result)
 }
 
 fn get_node_status<'a>(
     spec: &'a NodeSpec,
     catalog: &Catalog,
-    fleet: Option<&GetFleetResponse>,
+    node: Option<&'a NodeHealth>,
 ) -> NodeStatus<'a> {
-    let view = (fleet.iter().flat_map(|fleet| &fleet.nodes)).find(|view| {
-        view.reporter
-            .as_ref()
-            .is_some_and(|reporter| reporter.node == spec.id.0)
-    });
-    let load = view.and_then(|view| view.load).map(NodeLoad::from);
-    let health = match (view, load) {
-        _ if catalog.get_exclusion_unix_seconds(spec.id).is_some() => "excluded",
-        (None, _) if fleet.is_some_and(|fleet| !fleet.is_rebuilding) => "disconnected",
-        (Some(view), _) if view.is_stale => "stale",
-        (_, None) => "unknown",
-        (_, Some(load)) if load.alarm_count > 0 => "alarm",
-        (_, Some(load)) if load.unverified_count > 0 => "recovering",
-        (_, Some(_)) => "ok",
-    };
     NodeStatus {
         spec,
-        health,
+        health: node.map_or(HealthState::Unknown, |node| node.diagnosis.state),
+        cause: node.and_then(|node| Some(&*node.diagnosis.findings.first()?.cause)),
         timeline_count: catalog.get_node_timeline_count(spec.id),
-        load,
+        load: node.and_then(|node| node.load),
     }
 }
 
@@ -141,24 +130,25 @@ fn format_fleet(status: &FleetStatus) -> String {
         nodes,
         ..
     } = status;
-    let healthy_count = nodes.iter().filter(|node| node.health == "ok").count();
+    let healthy_count = nodes
+        .iter()
+        .filter(|node| node.health == HealthState::Ok)
+        .count();
     let mut lines = vec![
         format!(
-            "cluster {cluster}: {}, {healthy_count} of {} nodes ok\n",
+            "cluster {cluster}: {}, {healthy_count} of {} nodes ok\nhealth: {}\n",
             format_count(*timeline_count as u64, "timeline"),
-            nodes.len()
+            nodes.len(),
+            status.health
         ),
         format_table(
             "NODE\tROLE\tRACK\tADDRESS\tSTATE\tHEALTH\tTIMELINES\tSTREAMS\tDISK",
             nodes.iter().map(format_node),
         ),
     ];
-    lines.extend(
-        status
-            .warning
-            .iter()
-            .map(|warning| format!("warning: {warning}")),
-    );
+    lines.extend(format_findings(status.findings));
+    let timelines = status.problem_timelines.iter();
+    lines.extend(timelines.map(|timeline| format!("see: walbroker timeline status {timeline}")));
     lines.extend(status.unfinished_change.iter().map(|change| {
         format!(
             "warning: a fleet change is unfinished, with {} replica moves in progress; \
@@ -179,9 +169,11 @@ fn format_node(status: &NodeStatus) -> String {
     let NodeStatus {
         spec,
         health,
+        cause,
         timeline_count,
         load,
     } = status;
+    let health = format_state(*health, *cause);
     let NodeSpec {
         id, address, state, ..
     } = spec;

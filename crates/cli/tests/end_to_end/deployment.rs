@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use walbroker_core::NodeId;
 use walbroker_harness::cluster::{NodeName, fetch_text};
 
-use crate::support::{TestCluster, build_command, expect_failure, expect_success};
+use crate::support::{TestCluster, build_command, expect_failure, expect_success, wait_until};
 
 const LOG_NODE: NodeName = NodeName::LogNode(NodeId(1));
 const PAGE_SERVER: NodeName = NodeName::PageServer(NodeId(1001));
@@ -17,7 +17,7 @@ fn get_example_path(name: &str) -> PathBuf {
 }
 
 #[tokio::test]
-async fn example_configs_start_nodes_that_export_every_alerted_metric() {
+async fn example_configs_start_nodes_that_export_every_monitored_metric() {
     let mut cluster = TestCluster::create(|settings| settings.use_tls = true).await;
     // The cluster's flags override every address and path of the examples.
     for node in cluster.iter_nodes_mut() {
@@ -31,6 +31,14 @@ async fn example_configs_start_nodes_that_export_every_alerted_metric() {
         .push(("WALBROKER_LOG_FORMAT".into(), "text".into()));
     cluster.start_nodes().await.unwrap();
 
+    // The lag gauges are absent until the broker has scanned a reported timeline.
+    cluster.run_command(&["timeline", "create"]).await;
+    let broker_address = cluster.get_node(NodeName::Broker(1)).metrics_address;
+    wait_until("the broker exports the lag", async || {
+        let metrics = fetch_text(broker_address, "/metrics").await.unwrap();
+        metrics.contains("walbroker_fleet_lag_bytes{")
+    })
+    .await;
     let mut metrics = String::new();
     for node in cluster.iter_nodes() {
         assert_eq!(
@@ -43,19 +51,23 @@ async fn example_configs_start_nodes_that_export_every_alerted_metric() {
             serde_json::from_str::<serde_json::Value>(log.lines().next().unwrap()).is_ok();
         assert_eq!(is_json, node.name != LOG_NODE, "{log}");
     }
-    let rules = std::fs::read_to_string(get_example_path("prometheus/alerts.yml")).unwrap();
-    let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
-    let names: Vec<_> = words
-        .filter(|word| word.starts_with("walbroker_"))
-        .collect();
-    assert!(names.len() > 10);
-    for name in names {
-        assert!(
-            [" ", "{"]
-                .iter()
-                .any(|end| metrics.contains(&format!("\n{name}{end}"))),
-            "no node exports {name}"
-        );
+    for file in ["prometheus/alerts.yml", "grafana/walbroker.json"] {
+        let text = std::fs::read_to_string(get_example_path(file)).unwrap();
+        let words = text.split(|character: char| !character.is_alphanumeric() && character != '_');
+        let names: Vec<_> = words
+            .filter(|word| word.starts_with("walbroker_"))
+            .collect();
+        assert!(names.len() > 10);
+        for name in names {
+            // A healthy fleet has no series of `walbroker_problem`.
+            let forms = [
+                format!("\n{name} "),
+                format!("\n{name}{{"),
+                format!("# TYPE {name} gauge\n"),
+            ];
+            let is_exported = forms.iter().any(|form| metrics.contains(form));
+            assert!(is_exported, "no node exports {name}, which {file} uses");
+        }
     }
 }
 

@@ -16,6 +16,7 @@ mod demo;
 mod deployment;
 mod environment;
 mod fleet_changes;
+mod health;
 mod log_bench;
 mod main_job;
 mod node_identity;

@@ -167,6 +167,7 @@ impl<'a> Activities<'a> {
         let commit_lsn = self.get_maximum(|progress| progress.commit_lsn);
         let lag = (self.0.applied_lsn).map(|applied_lsn| ByteSize(commit_lsn - applied_lsn));
         match (lag, self.find_stream_source(), spec.consumer) {
+            (.., ConsumerSpec::NONE) => "none, because the timeline has no consumer".into(),
             (_, Some(source), ConsumerSpec::External(_)) => {
                 format!("the external consumer receives from log node {source}")
             }

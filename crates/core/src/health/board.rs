@@ -11,6 +11,10 @@ use crate::{Instant, NodeId, TimelineId};
 /// How often a node sends its [`NodeReport`].
 pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_LIFETIME: Duration = Duration::from_secs(4);
+/// A longer gap may have made a probe of the node time out.
+const MAX_REPORT_GAP: Duration = Duration::from_secs(3);
+/// Covers a probe's timeout, and the report that carries its successor.
+const PROBE_LIFETIME: Duration = Duration::from_secs(5);
 /// How long nodes describe a timeline after the last query about it.
 const WATCH_DURATION: Duration = Duration::from_secs(10);
 const MAX_WATCHED_COUNT: usize = 64;
@@ -30,6 +34,8 @@ pub struct ReportReceipt {
 pub struct HealthBoard {
     roster: Option<Roster>,
     reports: BTreeMap<NodeId, (Instant, NodeReport)>,
+    /// When each node last started, or returned from a silence.
+    return_times: BTreeMap<NodeId, Instant>,
     watched_timelines: BTreeMap<TimelineId, Instant>,
 }
 
@@ -37,11 +43,18 @@ impl HealthBoard {
     /// Stores `report`.
     pub fn handle_report(&mut self, now: Instant, mut report: NodeReport) -> ReportReceipt {
         let (roster, version) = (report.roster.take(), report.catalog_version);
+        let is_continued = self.reports.get(&report.node).is_some_and(|(time, last)| {
+            last.process == report.process && now - *time < MAX_REPORT_GAP
+        });
+        if !is_continued {
+            self.return_times.insert(report.node, now);
+        }
         self.reports.insert(report.node, (now, report));
         if self.reports.len() > MAX_REPORT_COUNT {
             let oldest = self.reports.iter().min_by_key(|(_, (time, _))| *time);
             let node = *oldest.expect("the map is not empty").0;
             self.reports.remove(&node);
+            self.return_times.remove(&node);
         }
         // A recovered store restarts from an older version, which no running node then exceeds.
         let is_outdated = self.roster.as_ref().is_none_or(|held| {
@@ -59,12 +72,21 @@ impl HealthBoard {
         }
     }
 
-    /// Asks the replicas of `timeline` for their details, unless too many timelines are watched.
+    /// Asks the replicas of `timeline` for their details.
     pub fn watch_timeline(&mut self, now: Instant, timeline: TimelineId) {
         let watched = &mut self.watched_timelines;
-        if watched.len() < MAX_WATCHED_COUNT || watched.contains_key(&timeline) {
-            watched.insert(timeline, now);
+        watched.insert(timeline, now);
+        if watched.len() > MAX_WATCHED_COUNT {
+            let oldest_time = watched.values().min().copied();
+            watched.retain(|_, time| Some(*time) != oldest_time);
         }
+    }
+
+    /// Returns whether a failed probe of `node` cannot date from before its return.
+    pub(super) fn has_outlasted_probes(&self, now: Instant, node: NodeId) -> bool {
+        let return_time = self.return_times.get(&node);
+        self.get_current_report(now, node).is_some()
+            && return_time.is_some_and(|&time| now - time >= PROBE_LIFETIME)
     }
 
     /// Returns `None` until a node has sent one.

@@ -37,7 +37,7 @@ define_causes! {
     "The replicas have the right bytes. Find what wrote the segment that starts at the uploaded LSN, then delete that object.";
     LogLost, "log_lost", Critical,
     "alarm: every replica ends below a committed LSN, so the timeline is stopped",
-    "Two disks were lost. Copy what you need from the stored segments, and delete the timeline.";
+    "Two disks were lost, or a client announced a false commit. Run `walbroker timeline repair`, which says what can be resumed.";
     AppendsRefused, "appends_refused", Critical,
     "appends are refused, because the log cannot be trimmed",
     "Resolve the node's other findings, or the blocker that `walbroker timeline status` names.";

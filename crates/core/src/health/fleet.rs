@@ -168,7 +168,10 @@ fn diagnose_member(
         }
     };
     if let (Some(_), Some(error)) = (session, probe_error) {
-        findings.push(Finding::new(Cause::Unreachable, error));
+        findings.push(match board.has_outlasted_probes(observation.now, id) {
+            true => Finding::new(Cause::Unreachable, error),
+            false => Finding::new(Cause::IncompleteView, format!("not yet reached at {error}")),
+        });
     }
     if entry.is_excluded {
         findings.push(Finding::new(Cause::Excluded, ""));
@@ -224,6 +227,17 @@ impl QuorumCensus {
 }
 
 impl FleetHealth {
+    /// Creates the diagnosis of a client that has no broker's answer.
+    pub fn from_broker_error(error: impl ToString) -> Self {
+        Self {
+            diagnosis: [Finding::new(Cause::NoBroker, error)].into_iter().collect(),
+            timeline_count: None,
+            no_quorum_count: 0,
+            problem_timelines: Vec::new(),
+            nodes: Vec::new(),
+        }
+    }
+
     /// Returns the diagnosis of `node`.
     pub fn get_node(&self, node: NodeId) -> Option<&NodeHealth> {
         let index = self.nodes.binary_search_by_key(&node, |it| it.id).ok()?;

@@ -8,6 +8,7 @@
 mod activities;
 mod board;
 mod cause;
+mod contact;
 mod fleet;
 mod process;
 mod report;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use self::activities::Blockers;
 pub use self::board::{HealthBoard, REPORT_INTERVAL, ReportReceipt};
 pub use self::cause::Cause;
+pub use self::contact::{NodeContact, diagnose_contact};
 pub use self::fleet::{FleetHealth, FleetObservation, NodeHealth, QuorumCensus, diagnose_fleet};
 pub use self::process::{
     LogNodeFacts, PageServerFacts, ProcessFacts, StoreFailure, diagnose_certificate,

@@ -72,7 +72,11 @@ pub struct PageServerFacts {
 
 /// Returns the findings on the node, root causes first, and a sample of those on its replicas.
 pub fn diagnose_process(facts: &ProcessFacts) -> (Vec<Finding>, Vec<TimelineFinding>) {
-    let mut findings = Vec::from_iter(facts.certificate_seconds.and_then(diagnose_certificate));
+    let mut findings = Vec::from_iter(
+        facts
+            .certificate_seconds
+            .and_then(|it| diagnose_certificate(it, "the node's")),
+    );
     let unconfirmed = (facts.unconfirmed_duration > MAX_CONFIRMATION_WAIT)
         .then(|| create_timed_finding(Cause::StoreUnconfirmed, facts.unconfirmed_duration));
     findings.extend((facts.store_failure.as_ref().and_then(diagnose_store)).or(unconfirmed));
@@ -103,10 +107,10 @@ pub fn diagnose_process(facts: &ProcessFacts) -> (Vec<Finding>, Vec<TimelineFind
     (findings, timeline_findings)
 }
 
-/// Judges a certificate that is valid for `remaining_seconds` more.
-pub fn diagnose_certificate(remaining_seconds: i64) -> Option<Finding> {
+/// Judges the certificate of `owner`, which is valid for `remaining_seconds` more.
+pub fn diagnose_certificate(remaining_seconds: i64, owner: &str) -> Option<Finding> {
     let hours = remaining_seconds.abs() / 3600;
-    let duration = format!("{} d {} h", hours / 24, hours % 24);
+    let duration = format!("{owner}, {} d {} h", hours / 24, hours % 24);
     match remaining_seconds {
         ..0 => Some(Finding::new(Cause::CertificateExpired, duration + " ago")),
         0..CERTIFICATE_WARNING_SECONDS => {

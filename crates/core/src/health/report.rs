@@ -15,6 +15,8 @@ const PROBED_NODE_COUNT: usize = 3;
 pub struct NodeReport {
     pub cluster: ClusterId,
     pub node: NodeId,
+    /// Chosen at random at each start.
+    pub process: u64,
     pub catalog_version: CatalogVersion,
     /// The cluster's, if the node's catalog holds every timeline.
     pub timeline_count: Option<u64>,

@@ -3,7 +3,7 @@
 mod metrics;
 mod monitor;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -51,15 +51,13 @@ impl ProcessHealth {
     /// Exports `findings`, and logs each that has appeared or ended.
     pub fn set_findings(&self, findings: Vec<Finding>) {
         let previous = std::mem::replace(&mut *self.findings.lock(), findings.clone());
-        let is_absent = |finding: &Finding, others: &[Finding]| {
-            !(others.iter()).any(|it| it.cause == finding.cause && it.node == finding.node)
-        };
-        for finding in findings.iter().filter(|it| is_absent(it, &previous)) {
+        let get_key = |finding: &Finding| (finding.node, finding.cause.clone());
+        let mut ended: BTreeSet<_> = previous.iter().map(get_key).collect();
+        for finding in findings.iter().filter(|it| !ended.remove(&get_key(it))) {
             tracing::warn!(cause = finding.cause, remedy = finding.remedy, "{finding}");
         }
-        for finding in previous.iter().filter(|it| is_absent(it, &findings)) {
-            let node = finding.node.map(|node| node.0);
-            tracing::info!(cause = finding.cause, node, "the problem has ended");
+        for (node, cause) in ended {
+            tracing::info!(cause, node = node.map(|it| it.0), "the problem has ended");
         }
     }
 

@@ -34,6 +34,7 @@ const PROBE_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 pub struct HealthMonitor {
     transport: Transport,
     node: NodeId,
+    process: u64,
     health: ProcessHealth,
     catalog: CatalogClient,
     inspections: mpsc::Sender<Inspection>,
@@ -56,6 +57,7 @@ impl HealthMonitor {
         let monitor = Self {
             transport: context.transport.clone(),
             node: settings.id,
+            process: rand::random(),
             health: context.health.clone(),
             catalog,
             inspections,
@@ -72,6 +74,7 @@ impl HealthMonitor {
     /// Returns the node's last findings, without asking the event loop.
     fn get_last_report(&self) -> NodeReport {
         NodeReport {
+            process: self.process,
             findings: self.health.get_findings(),
             ..NodeReport::new(self.node, &self.catalog.get_catalog())
         }

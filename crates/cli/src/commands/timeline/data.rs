@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::io::Cursor;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -9,13 +10,17 @@ use bytes::BytesMut;
 use futures::TryStreamExt;
 use serde_json::json;
 use tokio::io::{AsyncRead, AsyncReadExt};
-use walbroker_client::{Client, TimelineWriter};
+use walbroker_client::{Client, ClientError, TimelineWriter};
 use walbroker_core::Lsn;
 
 use super::TimelineArguments;
+use super::diagnosis::inspect_timeline;
+use crate::brokers::BrokerAddresses;
+use crate::health::format_findings;
 use crate::output::{format_count, write_output};
 
 const INPUT_BUFFER_BYTES: usize = 1 << 20;
+const DIAGNOSIS_TIMEOUT: Duration = Duration::from_millis(700);
 
 #[derive(clap::Args)]
 pub(crate) struct AppendArguments {
@@ -63,11 +68,32 @@ pub(in crate::commands) async fn append_input(
         "timeline {} holds PostgreSQL's WAL, which only `walbroker postgres ingest` may write",
         target.timeline
     );
+    let result = append_to_timeline(&client, &target, input).await;
+    let cause = (result.as_ref().err()).and_then(|error| error.downcast_ref());
+    if cause.is_some_and(ClientError::is_transient)
+        && let Ok(spec) = client.find_timeline(target.timeline).await
+    {
+        let brokers = BrokerAddresses {
+            brokers: Vec::new(),
+        };
+        let diagnosis = inspect_timeline(&client, &spec, &brokers, DIAGNOSIS_TIMEOUT).await;
+        for line in format_findings(&diagnosis.health.diagnosis.findings) {
+            eprintln!("{line}");
+        }
+    }
+    result
+}
+
+async fn append_to_timeline(
+    client: &Client,
+    target: &TimelineArguments,
+    input: impl AsyncRead + Unpin,
+) -> anyhow::Result<()> {
     let writer = client.open_writer(target.timeline).await?;
     let start_lsn = writer.get_commit_lsn();
     let result = copy_input(input, &writer).await;
     let (term, end_lsn) = (writer.get_term(), writer.get_commit_lsn());
-    client.close().await;
+    client.clone().close().await;
     let summary = format!(
         "{} at LSN {start_lsn}..{end_lsn}",
         format_count(end_lsn - start_lsn, "byte")

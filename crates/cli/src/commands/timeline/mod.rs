@@ -1,8 +1,8 @@
 //! `walbroker timeline`: manages, writes, reads and inspects timelines.
 
-mod blockers;
 mod catalog;
 mod data;
+mod diagnosis;
 mod repair;
 mod status;
 mod top;
@@ -25,7 +25,7 @@ pub(crate) enum Command {
     Append(data::AppendArguments),
     /// Print committed bytes, trimmed ones included
     Read(data::ReadArguments),
-    /// Show each replica's positions, the leases, and what holds back progress
+    /// Show the health, each replica's positions, the leases, and what holds back progress
     Status(status::Arguments),
     /// Print progress reports as the broker delivers them, until Ctrl-C
     Watch(watch::Arguments),

@@ -10,7 +10,7 @@ use walbroker_core::catalog::ConsumerSpec;
 use walbroker_core::protocol::Alarm;
 
 use super::TimelineArguments;
-use super::status::query_applied_lsn;
+use super::diagnosis::query_applied_lsn;
 
 const PAGE_SERVER_TIMEOUT: Duration = Duration::from_secs(3);
 

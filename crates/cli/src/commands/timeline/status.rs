@@ -1,18 +1,19 @@
-//! `timeline status`. It asks the replicas directly, so it works while the broker is down.
+//! `timeline status`.
 
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use futures::future::join_all;
 use serde::Serialize;
 use walbroker_client::Client;
 use walbroker_core::catalog::{ConsumerSpec, TimelineSpec};
+use walbroker_core::health::{Blockers, Finding, HealthState, ReplicaHealth};
 use walbroker_core::progress::LeasePromise;
-use walbroker_core::protocol::ReplicaState;
 use walbroker_core::{Lsn, NodeId, StreamEpoch, Term};
 
 use super::TimelineArguments;
-use super::blockers::{Blockers, Observation};
+use super::diagnosis::{ReplicaStatus, TimelineDiagnosis, inspect_timeline};
+use crate::brokers::BrokerAddresses;
+use crate::health::{CheckArguments, format_findings, format_state};
 use crate::output::{format_optional, format_table, list_positions};
 
 #[derive(clap::Args)]
@@ -22,13 +23,21 @@ pub(crate) struct Arguments {
     /// How long a node may take to answer before it is shown as silent
     #[arg(long, value_name = "DURATION", default_value = "700ms", value_parser = humantime::parse_duration)]
     node_timeout: Duration,
+    /// Address of a broker, which tells a dead node from an unreachable one; it is optional
+    #[arg(long = "broker", value_name = "HOST:PORT", value_delimiter = ',')]
+    brokers: Vec<String>,
+    #[command(flatten)]
+    check: CheckArguments,
 }
 
 #[derive(Serialize)]
 struct TimelineStatus {
     #[serde(flatten)]
     spec: TimelineSpec,
+    health: HealthState,
+    findings: Vec<Finding>,
     term: Option<Term>,
+    trim_lsn: Option<Lsn>,
     upload_lease: Option<LeasePromise>,
     stream_epoch: Option<StreamEpoch>,
     stream_source: Option<NodeId>,
@@ -37,100 +46,61 @@ struct TimelineStatus {
     /// Whether a replica did not answer.
     is_incomplete: bool,
     replicas: Vec<ReplicaStatus>,
+    replica_health: Vec<ReplicaHealth>,
     blockers: Blockers,
-}
-
-#[derive(Serialize)]
-struct ReplicaStatus {
-    node: NodeId,
-    state: Option<ReplicaState>,
-    error: Option<String>,
 }
 
 pub(super) async fn print_status(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments {
         target,
         node_timeout,
+        brokers,
+        check,
     } = arguments;
     let client = Client::connect_to_timeline(&target.client, target.timeline).await?;
     let spec = client.find_timeline(target.timeline).await?;
-    let queries = spec
-        .membership
-        .iter_nodes()
-        .map(|node| query_replica(&client, &spec, node, node_timeout));
-    let (replicas, applied_lsn) = tokio::join!(
-        join_all(queries),
-        query_applied_lsn(&client, &spec, node_timeout)
-    );
-    let observation = Observation {
-        spec,
-        states: replicas
-            .iter()
-            .filter_map(|replica| Some((replica.node, replica.state.clone()?)))
-            .collect(),
+    let TimelineDiagnosis {
+        replicas,
         applied_lsn,
-    };
+        health,
+    } = inspect_timeline(&client, &spec, &BrokerAddresses { brokers }, node_timeout).await;
     let status = TimelineStatus {
         spec,
-        term: observation
-            .states
-            .values()
-            .map(|state| state.progress.term)
-            .max(),
-        upload_lease: observation.get_upload_lease(),
-        stream_epoch: observation.get_stream_epoch(),
-        stream_source: observation.find_stream_source(),
+        health: health.diagnosis.state,
+        findings: health.diagnosis.findings,
+        term: health.term,
+        trim_lsn: health.trim_lsn,
+        upload_lease: health.upload_lease,
+        stream_epoch: health.stream_epoch,
+        stream_source: health.stream_source,
         consumer_node: client
             .get_catalog_client()
             .get_catalog()
             .get_consumer_node(spec.consumer),
         applied_lsn,
-        is_incomplete: observation.states.len() < replicas.len(),
+        is_incomplete: replicas.iter().any(|replica| replica.state.is_none()),
         replicas,
-        blockers: observation.find_blockers(),
+        replica_health: health.replicas,
+        blockers: health.blockers,
     };
-    target.output.print_value(&status, format_status)
-}
-
-async fn query_replica(
-    client: &Client,
-    spec: &TimelineSpec,
-    node: NodeId,
-    timeout: Duration,
-) -> ReplicaStatus {
-    let query = client.get_reader().get_replica_state(node, spec.id);
-    let (state, error) = match tokio::time::timeout(timeout, query).await {
-        Ok(Ok(state)) => (Some(state), None),
-        Ok(Err(error)) => (None, Some(error.to_string())),
-        Err(_) => (None, Some(format!("no answer within {timeout:?}"))),
-    };
-    ReplicaStatus { node, state, error }
-}
-
-/// Reads the last page for its LSN. That page is almost never written, so the read does no I/O.
-pub(super) async fn query_applied_lsn(
-    client: &Client,
-    spec: &TimelineSpec,
-    timeout: Duration,
-) -> Option<Lsn> {
-    let reader = client.create_page_reader();
-    Some(
-        reader
-            .get_page(spec.id, u32::MAX, spec.start_lsn, timeout)
-            .await
-            .ok()?
-            .lsn,
+    check.check_state(
+        status.health,
+        target.output.print_value(&status, format_status),
     )
 }
 
 fn format_status(status: &TimelineStatus) -> String {
     let TimelineSpec { id, tenant, .. } = status.spec;
     let segment_size = ByteSize(status.spec.segment_size.to_bytes());
-    let consumer_kind = match status.spec.consumer {
-        ConsumerSpec::Shard(_) => "page server",
-        ConsumerSpec::External(_) => "external consumer",
+    let [node, applied_lsn] = [
+        format_optional(status.consumer_node),
+        format_optional(status.applied_lsn),
+    ];
+    let consumer = match status.spec.consumer {
+        ConsumerSpec::NONE => "no consumer".to_owned(),
+        ConsumerSpec::Shard(_) => format!("page server {node}, applied LSN {applied_lsn}"),
+        ConsumerSpec::External(_) => format!("external consumer {node}"),
     };
-    let consumer = format!("{consumer_kind} {}", format_optional(status.consumer_node));
     let upload_lease = status.upload_lease.map(|lease| {
         format!(
             "log node {}, epoch {}",
@@ -147,42 +117,39 @@ fn format_status(status: &TimelineStatus) -> String {
     let position_headers = list_positions(&Default::default())
         .map(|(name, _)| name.replace('_', " ").to_uppercase())
         .join("\t");
-    let rows = status.replicas.iter().map(format_replica);
+    let rows = (status.replicas.iter().zip(&status.replica_health)).map(format_replica);
     let mut lines = vec![
         format!("timeline:         {id}, tenant {tenant}, {segment_size} segments"),
+        format!("health:           {}", status.health),
         format!(
             "term:             {}",
             format_optional(status.term.map(format_term))
         ),
+        format!("trim point:       LSN {}", format_optional(status.trim_lsn)),
         format!("upload lease:     {}", format_optional(upload_lease)),
         format!("streaming lease:  {}", format_optional(stream_lease)),
-        format!(
-            "consumer:         {consumer}, applied LSN {}\n",
-            format_optional(status.applied_lsn)
-        ),
+        format!("consumer:         {consumer}\n"),
         format_table(&format!("REPLICA\tTERM\t{position_headers}\tSTATE"), rows),
-        format!("\ntrimming:   {}", status.blockers.trimming),
+        format!("\ncommits:    {}", status.blockers.commits),
+        format!("trimming:   {}", status.blockers.trimming),
         format!("upload:     {}", status.blockers.upload),
         format!("streaming:  {}", status.blockers.streaming),
     ];
     if status.is_incomplete {
         lines.push("warning: the view is incomplete, because a replica did not answer".into());
     }
+    lines.extend(format_findings(&status.findings));
     lines.join("\n")
 }
 
-fn format_replica(replica: &ReplicaStatus) -> String {
-    let node = replica.node;
+fn format_replica((replica, health): (&ReplicaStatus, &ReplicaHealth)) -> String {
+    let (node, condition) = (
+        replica.node,
+        format_state(health.state, health.cause.as_deref()),
+    );
     let Some(state) = &replica.state else {
-        return format!(
-            "{node}\t-\t-\t-\t-\t-\t-\t{}",
-            format_optional(replica.error.as_ref())
-        );
-    };
-    let condition = match state.alarm {
-        Some(alarm) => format!("alarm: {alarm}"),
-        None if state.progress.is_verified => "ok".into(),
-        None => "unverified".into(),
+        let error = format_optional(replica.error.as_ref());
+        return format!("{node}\t-\t-\t-\t-\t-\t-\t{condition} ({error})");
     };
     let positions = list_positions(&state.progress).map(|(_, lsn)| lsn.to_string());
     let (term, positions) = (format_term(state.progress.term), positions.join("\t"));

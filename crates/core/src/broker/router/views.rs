@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::Router;
 use super::table::Topic;
 use crate::broker::Reporter;
+use crate::health::QuorumCensus;
 use crate::progress::{NodeLoad, NodeRole, Progress, Report};
 use crate::{ClusterId, Instant, Lsn, TenantId, TimelineId};
 
@@ -138,6 +139,8 @@ pub struct LagScan {
     pub timeline_count: u64,
     pub incomplete_count: u64,
     pub stale_count: u64,
+    /// If present, it is given every timeline.
+    pub census: Option<QuorumCensus>,
     /// Indexed by [`LagMetric`].
     rankings: [LagRanking; 3],
 }
@@ -224,6 +227,9 @@ impl Router {
             scan.timeline_count += 1;
             scan.incomplete_count += u64::from(view.is_incomplete());
             scan.stale_count += u64::from(view.is_stale());
+            if let Some(census) = &mut scan.census {
+                census.add_timeline(&view);
+            }
             for (ranking, metric) in scan.rankings.iter_mut().zip(LagMetric::ALL) {
                 ranking.add_timeline(topic.timeline, view.get_lag_bytes(metric), scan.limit);
             }

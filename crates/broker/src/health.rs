@@ -1,0 +1,159 @@
+//! Collects the nodes' health reports, and diagnoses the fleet. None of it is on the routing path.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tonic::{Request, Response, Status};
+use walbroker_core::broker::{LagScan, TimelineView};
+use walbroker_core::health::{
+    FleetHealth, FleetObservation, HealthBoard, NodeReport, Roster, TimelineHealth,
+    TimelineObservation, diagnose_certificate, diagnose_fleet, diagnose_timeline,
+};
+use walbroker_core::{ClusterId, Instant};
+use walbroker_proto::v1::{GetFleetHealthRequest, HealthDocument, fleet_health_server};
+use walbroker_proto::{Identity, Transport};
+
+use crate::Broker;
+use crate::access::authorize_fleet_view;
+
+/// The cluster that has been silent for longest yields to a further one.
+const MAX_CLUSTER_COUNT: usize = 64;
+/// Viewers of the live page share a diagnosis for this long, because it may need a scan.
+const CACHE_DURATION: Duration = Duration::from_millis(500);
+
+/// A handle to the broker's health state.
+#[derive(Clone)]
+pub(crate) struct HealthService {
+    pub(crate) broker: Broker,
+    transport: Transport,
+    boards: Arc<Mutex<BTreeMap<ClusterId, HealthBoard>>>,
+    cache: Arc<tokio::sync::Mutex<Option<CachedHealth>>>,
+}
+
+type CachedHealth = (ClusterId, Instant, Arc<FleetHealth>);
+
+impl HealthService {
+    pub(crate) fn new(broker: Broker, transport: Transport) -> Self {
+        Self {
+            broker,
+            transport,
+            boards: Arc::default(),
+            cache: Arc::default(),
+        }
+    }
+
+    /// Returns every cluster that has a session or has ever reported.
+    pub(crate) fn list_clusters(&self) -> Vec<ClusterId> {
+        let mut clusters: Vec<_> = self.boards.lock().keys().copied().collect();
+        (self.broker).access_router(|router, _| clusters.extend(router.iter_clusters()));
+        clusters.sort();
+        clusters.dedup();
+        clusters
+    }
+
+    /// Like [`Broker::resolve_cluster`], but remembers a cluster whose nodes are all down.
+    pub(crate) fn resolve_cluster(&self, text: &str) -> Result<ClusterId, Status> {
+        let (cluster, boards) = (self.broker.resolve_cluster(text)?, self.boards.lock());
+        let latest = (boards.iter()).max_by_key(|(_, board)| board.get_last_report_time());
+        Ok(cluster.or(latest.map(|(id, _)| *id)).unwrap_or_default())
+    }
+
+    pub(crate) async fn get_recent_health(&self, cluster: ClusterId) -> Arc<FleetHealth> {
+        let (mut cache, clock) = (self.cache.lock().await, self.broker.clock);
+        cache.take_if(|(id, time, _)| *id != cluster || clock.now() - *time > CACHE_DURATION);
+        if cache.is_none() {
+            let health = self.diagnose_cluster(cluster, None).await;
+            *cache = Some((cluster, clock.now(), Arc::new(health)));
+        }
+        cache.as_ref().expect("it was just filled").2.clone()
+    }
+
+    /// Uses `roster` unless the nodes have sent a newer one.
+    async fn diagnose_cluster(&self, cluster: ClusterId, roster: Option<Roster>) -> FleetHealth {
+        let (sessions, now) =
+            (self.broker).access_router(|router, now| (router.list_nodes(now, cluster), now));
+        let mut health = self.access_board(cluster, |board| {
+            let rosters = board.get_roster().into_iter().chain(&roster);
+            diagnose_fleet(FleetObservation {
+                now,
+                roster: rosters.max_by_key(|roster| roster.version),
+                board,
+                sessions: &sessions,
+                is_complete: !self.broker.is_rebuilding(),
+            })
+        });
+        if let Some(census) = health.start_census() {
+            let mut scan = LagScan::new(cluster, 0);
+            scan.census = Some(census);
+            let _permit = self.broker.scan_permits.acquire().await;
+            self.broker.complete_scan(&mut scan).await;
+            health.finish_census(scan.census.unwrap_or_default());
+        }
+        let seconds = self.transport.get_certificate_seconds();
+        health.add_findings(seconds.and_then(|it| diagnose_certificate(it, "the broker's")));
+        health
+    }
+
+    /// If `needs_details`, later calls also get what only the timeline's replicas know.
+    pub(crate) fn diagnose_timeline(
+        &self,
+        cluster: ClusterId,
+        fleet: &FleetHealth,
+        view: &TimelineView,
+        needs_details: bool,
+    ) -> TimelineHealth {
+        let now = self.broker.clock.now();
+        diagnose_timeline(&self.access_board(cluster, |board| {
+            if needs_details {
+                board.watch_timeline(now, view.timeline);
+            }
+            TimelineObservation::from_broker(now, board, fleet, view)
+        }))
+    }
+
+    fn access_board<T>(&self, cluster: ClusterId, access: impl FnOnce(&mut HealthBoard) -> T) -> T {
+        match self.boards.lock().get_mut(&cluster) {
+            Some(board) => access(board),
+            None => access(&mut HealthBoard::default()),
+        }
+    }
+}
+
+#[tonic::async_trait]
+impl fleet_health_server::FleetHealth for HealthService {
+    async fn report_health(
+        &self,
+        request: Request<HealthDocument>,
+    ) -> Result<Response<HealthDocument>, Status> {
+        let identity = self.transport.get_identity(&request)?;
+        let report: NodeReport = request.get_ref().parse_value()?;
+        let (cluster, node) = (report.cluster, report.node);
+        let owners = [Identity::LogNode(node), Identity::PageServer(node)];
+        if !owners.contains(&identity) && identity != Identity::Unrestricted {
+            return Err(Status::permission_denied(format!(
+                "the certificate of {identity} does not permit reporting as node {node}"
+            )));
+        }
+        let (mut boards, now) = (self.boards.lock(), self.broker.clock.now());
+        let receipt = (boards.entry(cluster).or_default()).handle_report(now, report);
+        if boards.len() > MAX_CLUSTER_COUNT {
+            let oldest = (boards.iter()).min_by_key(|(_, board)| board.get_last_report_time());
+            let oldest = *oldest.expect("the map is not empty").0;
+            boards.remove(&oldest);
+        }
+        Ok(Response::new(HealthDocument::from_value(&receipt)))
+    }
+
+    async fn get_fleet_health(
+        &self,
+        request: Request<GetFleetHealthRequest>,
+    ) -> Result<Response<HealthDocument>, Status> {
+        authorize_fleet_view(self.transport.get_identity(&request)?)?;
+        let GetFleetHealthRequest { cluster, roster } = request.into_inner();
+        let roster = roster.map(|it| it.parse_value()).transpose()?;
+        let health = (self.diagnose_cluster(self.resolve_cluster(&cluster)?, roster)).await;
+        Ok(Response::new(HealthDocument::from_value(&health)))
+    }
+}

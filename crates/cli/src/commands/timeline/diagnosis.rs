@@ -1,0 +1,155 @@
+//! Observes a timeline by asking its nodes directly, so that it works while the broker is down.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::Serialize;
+use tokio::time::timeout;
+use walbroker_client::{Client, ReplicaError};
+use walbroker_core::catalog::{ConsumerSpec, TimelineSpec};
+use walbroker_core::health::{
+    Cause, Finding, FleetHealth, NodeContact, NodeReport, ReplicaObservation, TimelineHealth,
+    TimelineObservation, diagnose_contact, diagnose_timeline,
+};
+use walbroker_core::protocol::ReplicaState;
+use walbroker_core::{Lsn, NodeId};
+use walbroker_proto::v1::GetNodeHealthRequest;
+use walbroker_proto::v1::node_health_client::NodeHealthClient;
+use walbroker_proto::{Identity, format_error_chain};
+
+use crate::brokers::BrokerAddresses;
+use crate::health::{diagnose_own_certificate, query_fleet_health};
+
+#[derive(Serialize)]
+pub(super) struct ReplicaStatus {
+    pub(super) node: NodeId,
+    pub(super) state: Option<ReplicaState>,
+    pub(super) error: Option<String>,
+}
+
+pub(super) struct TimelineDiagnosis {
+    pub(super) replicas: Vec<ReplicaStatus>,
+    pub(super) applied_lsn: Option<Lsn>,
+    pub(super) health: TimelineHealth,
+}
+
+/// A broker's answer is optional. It tells a dead node from one that only some cannot reach.
+pub(super) async fn inspect_timeline(
+    client: &Client,
+    spec: &TimelineSpec,
+    brokers: &BrokerAddresses,
+    node_timeout: Duration,
+) -> TimelineDiagnosis {
+    let catalog = client.get_catalog_client().get_catalog();
+    let page_server = (catalog.get_consumer_node(spec.consumer))
+        .filter(|_| matches!(spec.consumer, ConsumerSpec::Shard(_)));
+    let nodes = spec.membership.iter_nodes();
+    let query_state = |node| {
+        timeout(
+            node_timeout,
+            client.get_reader().get_replica_state(node, spec.id),
+        )
+    };
+    let query_contact = |node| contact_node(client, spec, node, node_timeout);
+    let (states, contacts, applied_lsn, fleet) = tokio::join!(
+        join_all(nodes.clone().map(query_state)),
+        join_all(nodes.clone().chain(page_server).map(query_contact)),
+        query_applied_lsn(client, spec, node_timeout),
+        timeout(node_timeout, query_fleet_health(client, brokers)),
+    );
+    let fleet: Option<FleetHealth> = fleet.ok().and_then(Result::ok);
+    let diagnose_node =
+        |node, contact: &NodeContact| diagnose_contact(&catalog, node, contact, fleet.as_ref());
+    let mut observation = TimelineObservation {
+        spec: Some(*spec),
+        applied_lsn,
+        ..TimelineObservation::default()
+    };
+    let (mut contacts, mut replicas) = (contacts.into_iter(), Vec::new());
+    for ((node, result), mut contact) in nodes.zip(states).zip(&mut contacts) {
+        if matches!(contact, NodeContact::Silent(_))
+            && matches!(result, Ok(Ok(_) | Err(ReplicaError::Refused(_))))
+        {
+            contact = NodeContact::Answered;
+        }
+        let (state, error) = match result {
+            Ok(Ok(state)) => (Some(state), None),
+            Ok(Err(error)) => (None, Some(error.to_string())),
+            Err(_) => (None, Some(format!("no answer within {node_timeout:?}"))),
+        };
+        let mut own_findings = match &contact {
+            NodeContact::Reported(report) => report.list_timeline_findings(spec.id),
+            _ => Vec::new(),
+        };
+        // Version 0.2.0 sends no report, and a tenant's has no timelines.
+        let alarm = (state.as_ref().and_then(|state| state.alarm)).map(Cause::from);
+        let alarm = alarm.filter(|&cause| !own_findings.iter().any(|it| it.has_cause(cause)));
+        own_findings.extend(alarm.map(|cause| Finding::new(cause, "")));
+        let replica = ReplicaObservation {
+            progress: state.as_ref().map(|state| state.progress),
+            stream: state.as_ref().map(|it| (it.stream_epoch, it.is_streaming)),
+            node_findings: diagnose_node(node, &contact),
+            own_findings,
+        };
+        observation.replicas.insert(node, replica);
+        replicas.push(ReplicaStatus { node, state, error });
+    }
+    if let Some((node, contact)) = page_server.zip(contacts.next()) {
+        observation.consumer_findings = diagnose_node(node, &contact);
+    }
+    (observation.consumer_findings).extend(diagnose_own_certificate(client));
+    let mut health = diagnose_timeline(&observation);
+    (health.replicas).sort_by_key(|replica| spec.membership.find_index(replica.node));
+    TimelineDiagnosis {
+        replicas,
+        applied_lsn,
+        health,
+    }
+}
+
+async fn contact_node(
+    client: &Client,
+    spec: &TimelineSpec,
+    node: NodeId,
+    node_timeout: Duration,
+) -> NodeContact {
+    let catalog = client.get_catalog_client().get_catalog();
+    let Some(entry) = catalog.get_node(node) else {
+        return NodeContact::Silent("the catalog lacks the node".to_owned());
+    };
+    let exchange = async {
+        let identity = Identity::from_node(entry.role, node);
+        let channel = match (client
+            .get_transport()
+            .connect_channel(&entry.address, identity))
+        .await
+        {
+            Ok(channel) => channel,
+            Err(error) => return NodeContact::Silent(format_error_chain(&error)),
+        };
+        let timeline = spec.id.to_string();
+        let mut service = NodeHealthClient::new(channel);
+        let response = service
+            .get_node_health(GetNodeHealthRequest { timeline })
+            .await;
+        match response.and_then(|it| it.get_ref().parse_value::<NodeReport>()) {
+            Ok(report) if report.node == node => NodeContact::Reported(Box::new(report)),
+            Ok(report) => NodeContact::Silent(format!("node {} has its address", report.node)),
+            Err(status) if status.code() == tonic::Code::Unimplemented => NodeContact::Answered,
+            Err(status) => NodeContact::Silent(status.message().to_owned()),
+        }
+    };
+    (timeout(node_timeout, exchange).await)
+        .unwrap_or_else(|_| NodeContact::Silent(format!("no answer within {node_timeout:?}")))
+}
+
+/// Reads the last page for its LSN. That page is almost never written, so the read does no I/O.
+pub(super) async fn query_applied_lsn(
+    client: &Client,
+    spec: &TimelineSpec,
+    timeout: Duration,
+) -> Option<Lsn> {
+    let reader = client.create_page_reader();
+    let page = reader.get_page(spec.id, u32::MAX, spec.start_lsn, timeout);
+    Some(page.await.ok()?.lsn)
+}

@@ -1,0 +1,90 @@
+//! Fetches and prints diagnoses.
+
+use anyhow::ensure;
+use walbroker_client::Client;
+use walbroker_core::health::{
+    Cause, Finding, FleetHealth, HealthState, Roster, diagnose_certificate,
+};
+use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
+use walbroker_proto::v1::{GetFleetHealthRequest, HealthDocument};
+
+use crate::brokers::BrokerAddresses;
+
+/// The text form lists this many findings of one cause.
+const MAX_PRINTED_FINDING_COUNT: usize = 5;
+
+#[derive(Clone, Copy, clap::Args)]
+pub(crate) struct CheckArguments {
+    /// Exit with status 4 unless the health is ok
+    #[arg(long)]
+    check: bool,
+}
+
+/// The error of `--check`.
+#[derive(Debug, thiserror::Error)]
+#[error("the health is {0}")]
+pub(crate) struct Unhealthy(HealthState);
+
+impl Unhealthy {
+    pub(crate) const EXIT_CODE: u8 = 4;
+}
+
+impl CheckArguments {
+    /// A closed standard output counts as success, so `output_result` must not hide `state`.
+    pub(crate) fn check_state(
+        self,
+        state: HealthState,
+        output_result: anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        ensure!(!self.check || state == HealthState::Ok, Unhealthy(state));
+        output_result
+    }
+}
+
+/// Returns a broker's diagnosis of the nodes in the client's catalog.
+pub(crate) async fn query_fleet_health(
+    client: &Client,
+    brokers: &BrokerAddresses,
+) -> anyhow::Result<FleetHealth> {
+    let catalog = client.get_catalog_client().get_catalog();
+    let request = GetFleetHealthRequest {
+        cluster: catalog.get_cluster_id().to_string(),
+        roster: Some(HealthDocument::from_value(&Roster::new(&catalog))),
+    };
+    let query = async |channel| {
+        let response = (FleetHealthClient::new(channel).get_fleet_health(request.clone())).await?;
+        response.get_ref().parse_value()
+    };
+    let is_complete =
+        |health: &FleetHealth| health.diagnosis.find_cause(Cause::NotReporting).is_none();
+    (brokers.query_channels(client.get_transport(), query, is_complete)).await
+}
+
+/// An expired client certificate would otherwise look like a fleet that is down.
+pub(crate) fn diagnose_own_certificate(client: &Client) -> Option<Finding> {
+    diagnose_certificate(
+        client.get_transport().get_certificate_seconds()?,
+        "this client's",
+    )
+}
+
+/// Formats the findings by cause, each cause with its remedy.
+pub(crate) fn format_findings(findings: &[Finding]) -> Vec<String> {
+    let (mut lines, mut findings) = (Vec::new(), Vec::from_iter(findings));
+    while let Some(&first) = findings.first() {
+        let group: Vec<_> = (findings.extract_if(.., |it| it.cause == first.cause)).collect();
+        for finding in group.iter().take(MAX_PRINTED_FINDING_COUNT) {
+            lines.push(format!("{}: {finding}", finding.state));
+        }
+        if let count @ 1.. = group.len().saturating_sub(MAX_PRINTED_FINDING_COUNT) {
+            lines.push(format!("  and {count} more"));
+        }
+        lines.push(format!("  remedy: {}", first.remedy));
+    }
+    lines
+}
+
+/// Formats a state with the name of its cause, for a table.
+pub(crate) fn format_state(state: HealthState, cause: Option<&str>) -> String {
+    cause.map_or(state.to_string(), |cause| format!("{state}: {cause}"))
+}
