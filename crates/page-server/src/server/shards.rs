@@ -91,10 +91,8 @@ impl Server {
                 claim,
                 lsn,
                 term,
-            } => match claim {
-                Some(claim) => self.consumer.add_timeline(&spec, claim, lsn, term),
-                None => self.consumer.remove_timeline(spec.id),
-            },
+            } => self.consumer.add_timeline(&spec, claim, lsn, term),
+            ShardCommand::ChangeClaim(spec, claim) => self.consumer.change_claim(&spec, claim),
             ShardCommand::StopStream(timeline) => {
                 self.consumer.remove_timeline(timeline);
                 self.applied_log.remove_timeline(timeline);

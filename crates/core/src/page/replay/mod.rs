@@ -15,7 +15,7 @@ pub(super) use self::schedule::CheckpointTicket;
 use self::schedule::Schedule;
 use super::{Checkpoint, PageDelta, Record, ReplayPosition, TimelineCheckpoint};
 use crate::consumer::Chunk;
-use crate::{Instant, Lsn, ShardId, Term, TimelineId};
+use crate::{Instant, Lsn, ShardId, TimelineId};
 
 /// An estimate of a page's share of a map node and of the allocator's header.
 const PAGE_OVERHEAD_BYTES: usize = 80;
@@ -264,12 +264,14 @@ impl Replay {
         timelines
     }
 
-    /// Returns where a new stream of `timeline` starts. That stream is not paused.
-    pub(super) fn restart_stream(&mut self, timeline: TimelineId) -> (Lsn, Term) {
-        let state = &self.timelines[&timeline];
-        let shard = self.shards.get_mut(&state.shard).expect(SHARD_INVARIANT);
-        shard.paused_timelines.remove(&timeline);
-        (state.position.lsn, state.position.term)
+    /// Returns whether `timeline` was paused.
+    pub(super) fn clear_pause(&mut self, timeline: TimelineId) -> bool {
+        let shard = self.shards.get_mut(&self.timelines[&timeline].shard);
+        (shard.expect(SHARD_INVARIANT).paused_timelines).remove(&timeline)
+    }
+
+    pub(super) fn get_position(&self, timeline: TimelineId) -> &ReplayPosition {
+        &self.timelines[&timeline].position
     }
 
     pub(super) fn list_timelines(&self, shard: ShardId) -> Vec<TimelineId> {

@@ -139,7 +139,7 @@ impl<V: CheckpointView> ShardTable<V> {
         slot.release_time = None;
         if let Some((timelines, _)) = slot.stale_streams.take_if(|(_, end_time)| now >= *end_time) {
             for timeline in timelines {
-                self.start_stream(timeline, None);
+                self.change_claim(timeline, None);
             }
         }
         if self.needs_load(shard, role) {
@@ -258,7 +258,7 @@ impl<V: CheckpointView> ShardTable<V> {
         };
         self.commands.push(ShardCommand::RecordEvent(event));
         for timeline in timelines {
-            self.start_stream(timeline, Some(claim));
+            self.change_claim(timeline, Some(claim));
         }
     }
 

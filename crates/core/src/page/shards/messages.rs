@@ -76,13 +76,15 @@ pub enum ShardCommand<V> {
     CheckFence(ShardId),
     /// Hands over a committed checkpoint, because freeing it takes as long as allocating it did.
     FreeCheckpoint(Arc<Checkpoint>),
-    /// Replaces the timeline's stream. Without `claim` it is a follower's, which fences nobody.
+    /// Replaces the timeline's stream. `claim` may be [`crate::StreamEpoch::FOLLOWER_CLAIM`].
     StartStream {
         spec: TimelineSpec,
-        claim: Option<u64>,
+        claim: u64,
         lsn: Lsn,
         term: Term,
     },
+    /// Continues a started stream under another claim.
+    ChangeClaim(TimelineSpec, u64),
     StopStream(TimelineId),
     SetPaused(TimelineId, bool),
     ReportDurable(TimelineId, Lsn),

@@ -3,7 +3,7 @@
 use super::{CheckpointView, ShardCommand, ShardTable};
 use crate::catalog::{Catalog, ConsumerSpec, TimelineSpec};
 use crate::page::ReplayPosition;
-use crate::{Instant, ShardId, TimelineId};
+use crate::{Instant, ShardId, StreamEpoch, TimelineId};
 
 impl<V: CheckpointView> ShardTable<V> {
     /// Handles a log node's report of a higher claim, which shows that the next manifest exists.
@@ -25,7 +25,7 @@ impl<V: CheckpointView> ShardTable<V> {
         if let Some((timelines, _)) = &mut self.get_slot_mut(shard).stale_streams {
             timelines.remove(&timeline);
         }
-        self.start_stream(timeline, None);
+        self.change_claim(timeline, None);
     }
 
     /// Makes `view` the base of a shard without a claim, which frees the deltas that it covers.
@@ -44,7 +44,7 @@ impl<V: CheckpointView> ShardTable<V> {
                 for timeline in self.replay.list_timelines(shard) {
                     let spec = catalog.get_timeline(timeline).expect(TIMELINE_INVARIANT);
                     if self.replay.adopt_position(find_start_position(&view, spec)) {
-                        self.start_stream(timeline, None);
+                        self.start_stream(spec, None);
                     }
                 }
                 self.resume_streams();
@@ -59,23 +59,39 @@ impl<V: CheckpointView> ShardTable<V> {
             && self.replay.get_applied_lsn(spec.id).is_none()
         {
             (self.replay).add_timeline(shard, find_start_position(view, spec));
-            self.start_stream(spec.id, self.slots[&shard].get_claim());
+            self.start_stream(spec, self.slots[&shard].get_claim());
         }
     }
 
-    /// Streams `timeline` from its applied LSN, unless it is deleted.
-    pub(super) fn start_stream(&mut self, timeline: TimelineId, claim: Option<u64>) {
+    /// Streams a timeline from its applied LSN.
+    fn start_stream(&mut self, spec: &TimelineSpec, claim: Option<u64>) {
+        self.replay.clear_pause(spec.id);
+        let position = self.replay.get_position(spec.id);
+        self.commands.push(ShardCommand::StartStream {
+            spec: *spec,
+            claim: claim.unwrap_or(StreamEpoch::FOLLOWER_CLAIM),
+            lsn: position.lsn,
+            term: position.term,
+        });
+        self.report_durable(spec.id, claim);
+    }
+
+    /// Continues the stream of `timeline` with `claim`, or as a follower, unless it is deleted.
+    pub(super) fn change_claim(&mut self, timeline: TimelineId, claim: Option<u64>) {
         let Some(&spec) = self.catalog.get_timeline(timeline) else {
             return;
         };
-        let (lsn, term) = self.replay.restart_stream(timeline);
-        (self.commands).push(ShardCommand::StartStream {
-            spec,
-            claim,
-            lsn,
-            term,
-        });
-        // Only the holder of a claim speaks for the shard.
+        let number = claim.unwrap_or(StreamEpoch::FOLLOWER_CLAIM);
+        self.commands.push(ShardCommand::ChangeClaim(spec, number));
+        // Owned and followed timelines have different limits, which the next chunk applies.
+        if self.replay.clear_pause(timeline) {
+            self.commands.push(ShardCommand::SetPaused(timeline, false));
+        }
+        self.report_durable(timeline, claim);
+    }
+
+    /// Only the holder of a claim speaks for the shard.
+    fn report_durable(&mut self, timeline: TimelineId, claim: Option<u64>) {
         if claim.is_some() {
             let durable_lsn = self.replay.get_durable_lsn(timeline);
             (self.commands).push(ShardCommand::ReportDurable(timeline, durable_lsn));
