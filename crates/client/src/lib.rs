@@ -13,7 +13,6 @@ pub mod progress;
 mod reader;
 mod sessions;
 mod store_guard;
-mod turn_pacer;
 mod writer;
 
 pub use catalog::add_catalog_services;
@@ -26,5 +25,4 @@ pub use page_reader::{Page, PageReadError, PageReader};
 pub use reader::{LogReader, ReplicaStates};
 pub use sessions::{LinkError, SessionOptions, SessionPool};
 pub use store_guard::{StoreGuard, WitnessService};
-pub use turn_pacer::TurnPacer;
 pub use writer::{BatchWriter, LogWriter, MAX_APPEND_BYTES, TimelineWriter, WriterOptions};

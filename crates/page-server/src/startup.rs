@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use tokio::runtime::{Handle, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_client::progress::Reporter;
-use walbroker_client::{LogConsumer, StoreGuard, TurnPacer, add_catalog_services};
+use walbroker_client::{LogConsumer, StoreGuard, add_catalog_services};
 use walbroker_core::admission::{AdmissionError, DiskState};
 use walbroker_core::catalog::CatalogScope;
 use walbroker_core::page::ShardSettings;
@@ -134,13 +134,15 @@ pub async fn run_page_server(
         incarnation,
     };
     let brokers = &settings.fleet.brokers;
-    let consumer = LogConsumer::start(
+    let mut consumer = LogConsumer::start(
         transport.clone(),
         catalog.subscribe(),
         brokers,
         reporter,
         consumer_settings,
     )?;
+    // Its reads follow the log nodes' writes, so only wake-ups are saved by waiting longer.
+    consumer.set_batch_interval(settings.fleet.batch_interval / 2);
     let shared = Arc::new(Shared::new(
         node,
         generation,
@@ -160,8 +162,7 @@ pub async fn run_page_server(
     let (health_service, inspections, _monitor_tasks) =
         HealthMonitor::start(&context, &settings.fleet, catalog.clone());
     server.set_routes(Routes::new(PagesServer::new(service)).add_service(health_service));
-    let event_loop =
-        event_loop.run_event_loop(inspections, TurnPacer::new(settings.fleet.batch_interval));
+    let event_loop = event_loop.run_event_loop(inspections);
     let result = tokio::select! {
         result = event_loop => result,
         result = server.wait_for_failure() => result,

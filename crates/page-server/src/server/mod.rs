@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 use tonic::Status;
-use walbroker_client::{Clock, ConsumerBatch, LogConsumer, TurnPacer};
+use walbroker_client::{Clock, ConsumerBatch, LogConsumer};
 use walbroker_core::consumer::ConsumerEvent;
 use walbroker_core::page::{DrainState, ShardSettings, ShardTable, TaskEvent, TaskId};
 use walbroker_core::progress::NodeLoad;
@@ -96,7 +96,6 @@ impl Server {
     pub(crate) async fn run_event_loop(
         mut self,
         mut inspections: mpsc::Receiver<Inspection>,
-        mut pacer: TurnPacer,
     ) -> anyhow::Result<()> {
         let shared = self.shared.clone();
         let peer_monitor =
@@ -124,8 +123,6 @@ impl Server {
                     while let Ok(command) = self.commands.try_recv() {
                         self.handle_command(command);
                     }
-                    pacer.record_activity(self.consumer.take_publication_count());
-                    pacer.finish_turn().await;
                 }
                 Some(command) = self.commands.recv() => self.handle_command(command),
                 Ok(()) = catalog_updates.changed() => self.apply_catalog()?,
