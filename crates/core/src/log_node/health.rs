@@ -23,6 +23,9 @@ pub(super) struct PeerState {
     pub(super) upload_limit: Option<UploadLimit>,
     /// The newest process that has sent a heartbeat or a lease request.
     incarnation: Option<Incarnation>,
+    /// When the peer last restarted or sent no `upload_limit`. Since then, it has been uploading as
+    /// fast as its store allows.
+    pub(super) interruption_time: Instant,
 }
 
 impl PeerState {
@@ -31,6 +34,9 @@ impl PeerState {
     /// latest message counts.
     pub(super) fn record_process(&mut self, incarnation: Option<Incarnation>, is_draining: bool) {
         self.is_draining &= self.incarnation.is_some();
+        if incarnation > self.incarnation || self.upload_limit.is_none() {
+            self.interruption_time = self.last_response_time;
+        }
         (self.incarnation, self.is_draining) =
             (self.incarnation, self.is_draining).max((incarnation, is_draining));
     }
@@ -92,6 +98,11 @@ impl StoreHealth {
     /// Returns how long the last finished probe took.
     pub(super) fn get_probe_duration(&self) -> Duration {
         self.probe_duration
+    }
+
+    /// Returns since when the store is known to have accepted this node's writes.
+    pub(super) fn get_healthy_time(&self) -> Option<Instant> {
+        self.successes.map(|(first, _)| first)
     }
 
     /// Returns for how long the store is known to have accepted this node's writes.

@@ -187,9 +187,8 @@ impl Replica {
 
     fn may_take_over(&self, context: &mut Context) -> bool {
         let (timeline, stall_timeout) = (self.spec.id, context.settings.upload_stall_timeout);
-        if self.get_holder_delay(context.now) >= stall_timeout / 2
-            && context.store.start_probe(context.now)
-        {
+        let wait = (self.get_holder_delay(context.now)).max(self.get_upload_wait(context.now));
+        if wait >= stall_timeout / 2 && context.store.start_probe(context.now) {
             context.actions.push_back(Action::ProbeStore);
         }
         if self.classify_holder(context, Duration::ZERO) == HolderStatus::Healthy {
@@ -203,12 +202,17 @@ impl Replica {
         let rank = candidates
             .filter(|&node| timeline.hash_with_node(node) > timeline.hash_with_node(context.node))
             .count();
-        match self.classify_holder(context, context.settings.lease_duration / 2 * rank as u32) {
+        let delay = context.settings.lease_duration / 2 * rank as u32;
+        match self.classify_holder(context, delay) {
             HolderStatus::Healthy => false,
             // After an outage that hit everyone, the holder has this long to catch up.
             HolderStatus::Stalled => {
+                let is_unreliable = (self.find_holder_interruption(context, delay))
+                    .zip(context.store.get_healthy_time())
+                    .is_some_and(|(time, healthy_time)| time - healthy_time >= stall_timeout / 3);
+                let is_late = self.get_holder_delay(context.now) >= stall_timeout + delay;
                 context.store.get_healthy_duration() >= stall_timeout / 3
-                    && !self.is_holder_store_bound(context)
+                    && (is_unreliable || (is_late && !self.is_holder_store_bound(context)))
             }
             HolderStatus::Absent | HolderStatus::Released => true,
         }
@@ -216,9 +220,11 @@ impl Replica {
 
     /// Classifies the promised holder, as failed only if it has been so for `delay`.
     fn classify_holder(&self, context: &Context, delay: Duration) -> HolderStatus {
-        let Some(wait) = self.get_holder_delay(context.now).checked_sub(delay) else {
+        let is_unreliable = self.find_holder_interruption(context, delay).is_some();
+        let wait = self.get_holder_delay(context.now);
+        if wait < delay && !is_unreliable {
             return HolderStatus::Healthy;
-        };
+        }
         let Some(holder) = self
             .grantor
             .promise
@@ -234,11 +240,25 @@ impl Replica {
             HolderStatus::Absent
         } else if peer.is_draining {
             HolderStatus::Released
-        } else if wait >= context.settings.upload_stall_timeout {
+        } else if is_unreliable || wait >= context.settings.upload_stall_timeout + delay {
             HolderStatus::Stalled
         } else {
             HolderStatus::Healthy
         }
+    }
+
+    /// Returns when the holder last restarted or stopped uploading at its store's rate, if that was
+    /// recent and a segment is overdue by `delay`. A holder in a crash loop, or with a store that
+    /// mostly fails, stores a segment often enough never to look stalled.
+    fn find_holder_interruption(&self, context: &Context, delay: Duration) -> Option<Instant> {
+        let holder = (self.grantor.promise.holder).filter(|&holder| holder != context.node)?;
+        let time = context.peers.get_state(holder).interruption_time;
+        let stall_timeout = context.settings.upload_stall_timeout;
+        // The result outlasts the expiry of the holder's grants, so that a takeover completes.
+        (self.get_upload_wait(context.now) >= stall_timeout + delay
+            && time - self.backlog.as_ref()?.lease_time >= stall_timeout / 2
+            && context.now - time < context.settings.lease_duration * 2)
+            .then_some(time)
     }
 
     /// Returns whether a candidate's judgement replaces this replica's own stall timeout. That holds
@@ -339,7 +359,7 @@ impl Replica {
             && let Some(backlog) = &mut self.backlog
         {
             backlog.record_progress(context.now);
-            backlog.upload_target = None;
+            (backlog.upload_target, backlog.lease_time) = (None, context.now);
         }
         result
     }

@@ -24,6 +24,8 @@ const MISMATCH_RETRY_DELAY: Duration = Duration::from_secs(5);
 pub(super) struct Backlog {
     /// When the segment began to wait, `uploaded_lsn` last advanced, or the lease last moved.
     pub(super) progress_time: Instant,
+    /// When the lease last moved, if it has since the backlog began.
+    pub(super) lease_time: Instant,
     /// The replica joined after `progress_time` began on its peers, so the wait may be longer.
     pub(super) has_unknown_wait: bool,
     /// A time, and the end of the segments that were waiting then. It exposes a holder that advances
