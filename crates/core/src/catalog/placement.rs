@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -72,6 +72,8 @@ struct Placement<'a> {
     page_servers: BinaryHeap<Reverse<PageServerLoad>>,
     replica_counts: FxHashMap<NodeId, usize>,
     uploader_counts: FxHashMap<NodeId, usize>,
+    /// A last resort. A dead node would otherwise be the least loaded once its replicas are replaced.
+    excluded_nodes: FxHashSet<NodeId>,
 }
 
 impl<'a> Placement<'a> {
@@ -104,6 +106,9 @@ impl<'a> Placement<'a> {
             page_servers,
             replica_counts: collect_counts(Catalog::get_replica_count),
             uploader_counts: collect_counts(Catalog::get_first_uploader_count),
+            excluded_nodes: (catalog.iter_nodes().map(|node| node.id))
+                .filter(|&node| catalog.get_quorum_generation(node).is_excluded())
+                .collect(),
         })
     }
 
@@ -162,24 +167,22 @@ impl<'a> Placement<'a> {
         }
         let consumer_node = (self.catalog.get_neighbourhood_id(request.id, consumer))
             .expect("a known shard has an owner");
-        let mut candidates: SmallVec<[(f64, RingNode); 24]> = self
+        let mut candidates: SmallVec<[(bool, f64, RingNode); 24]> = self
             .neighbourhoods
             .entry(consumer_node)
             .or_insert_with(|| self.ring.get_neighbourhood(consumer_node))
             .iter()
             .map(|node| {
-                (
-                    compute_cost(request, node, self.replica_counts[&node.id]),
-                    *node,
-                )
+                let cost = compute_cost(request, node, self.replica_counts[&node.id]);
+                (self.excluded_nodes.contains(&node.id), cost, *node)
             })
             .collect();
         Ok([(); 3].map(|()| {
-            let &(_, chosen) = candidates
+            let &(_, _, chosen) = candidates
                 .iter()
-                .min_by(|left, right| left.0.total_cmp(&right.0))
+                .min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)))
                 .expect("a neighbourhood spans 3 racks");
-            candidates.retain(|(_, node)| node.rack_index != chosen.rack_index);
+            candidates.retain(|(_, _, node)| node.rack_index != chosen.rack_index);
             chosen.id
         }))
     }
@@ -189,6 +192,7 @@ impl<'a> Placement<'a> {
             .into_iter()
             .min_by_key(|node| {
                 (
+                    self.excluded_nodes.contains(node),
                     self.uploader_counts.get(node).copied(),
                     !timeline.hash_with_node(*node),
                 )

@@ -295,3 +295,23 @@ fn stored_spellings_of_one_rack_are_one_failure_domain() {
     }
     assert_eq!(count_shared(&catalog), 0);
 }
+
+#[test]
+fn excluded_node_gets_a_replica_only_as_a_last_resort_and_never_uploads_first() {
+    let node = NodeId(0);
+    for (log_node_count, rack_count, expected_count) in [(6, 3, 0), (4, 4, 0), (3, 3, 60)] {
+        let mut catalog = build_catalog(log_node_count, rack_count, 1, 0);
+        let generation = catalog.get_quorum_generation(node);
+        let exclusion = AdmissionChange::Exclude {
+            generation,
+            unix_seconds: 1,
+        };
+        for change in [AdmissionChange::Admit { generation }, exclusion] {
+            (catalog.apply_changes([Change::ChangeAdmission { node, change }])).unwrap();
+        }
+        let requests = Vec::from_iter((1..=60u128).map(|id| TimelineRequest::new(id.into())));
+        create_timelines(&mut catalog, &requests).unwrap();
+        assert_eq!(catalog.get_replica_count(node), expected_count);
+        assert_eq!(catalog.get_first_uploader_count(node), 0);
+    }
+}
