@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use walbroker_core::catalog::{Change, ConsumerSpec, NodeRegistration, TimelineSpec};
 use walbroker_core::progress::{NodeRole, Progress};
+use walbroker_core::protocol::RequestBody;
 use walbroker_core::{
     Generation, Lsn, Membership, NodeId, SegmentIndex, ShardId, TenantId, TimelineId,
 };
@@ -12,7 +13,7 @@ use walbroker_core::{
 use crate::process::{Input, LogNodeProcess, PageServerProcess, WriterProcess};
 use crate::store::Manifest;
 use crate::world::World;
-use crate::{LOG_NODES, PAGE_SERVERS, SEGMENT_BYTES, Simulation};
+use crate::{FAULTY_WRITER, LOG_NODES, PAGE_SERVERS, SEGMENT_BYTES, Simulation};
 
 impl World {
     /// Returns whether the catalog accepted `change`.
@@ -108,6 +109,12 @@ impl Simulation {
     /// Makes `writer` append random bytes, if it has opened the timeline.
     pub fn append_bytes(&mut self, writer: NodeId, timeline: TimelineId, byte_count: u64) {
         self.send_input(writer, Input::Append(timeline, byte_count));
+    }
+
+    /// Makes [`FAULTY_WRITER`] send `body` to every replica, instead of random requests.
+    pub fn send_faulty_request(&mut self, timeline: TimelineId, body: RequestBody) {
+        self.start_node(FAULTY_WRITER);
+        self.send_input(FAULTY_WRITER, Input::Request(timeline, body));
     }
 
     /// Stores wrong content under the key of a segment.

@@ -118,6 +118,11 @@ impl Reconciliation {
         self.get_answer(peer).is_some()
     }
 
+    /// Returns whether a peer has answered only while it was unverified itself.
+    pub fn has_unverified_answer(&self) -> bool {
+        (self.answers.iter().flatten()).any(|answer| !answer.is_verified)
+    }
+
     /// Returns whether the replica may switch to the log of `donor`. It moves to a lower elected
     /// term only for the best log of all, which contains everything committed.
     pub fn accepts_donor(&self, acceptor: &Acceptor, donor: &ReplicaState) -> bool {

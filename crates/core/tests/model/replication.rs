@@ -3,6 +3,7 @@
 //! The network is implicit. A request can reach a replica at any time after it could first be
 //! sent, any number of times, and a writer can use any subset of its replies at any later time.
 
+mod confirmation;
 mod exclusion;
 
 use smallvec::SmallVec;

@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use walbroker_core::catalog::{CatalogError, MAX_TOMBSTONE_COUNT};
 use walbroker_core::{NodeId, SegmentIndex, TimelineId};
+use walbroker_harness::faults::disk::snapshot_directory;
 use walbroker_remote_store::{
     CatalogClient, CatalogScope, RemoteStore, StoreError, StoreSettings, encode_batch,
 };
@@ -148,4 +149,39 @@ async fn measure_catalog_after_deletions() {
             );
         }
     }
+}
+
+#[tokio::test]
+async fn relayed_batch_of_a_fork_is_refused() {
+    let fixture = Fixture::new();
+    let [original, copy] = ["original", "copy"].map(|name| fixture.directory.path().join(name));
+    let open_store = |path| RemoteStore::open(&StoreSettings::from_directory(path)).unwrap();
+    let node = create_cluster(&open_store(&original)).await;
+    node.create_timelines(&build_requests(0..1)).await.unwrap();
+    snapshot_directory(&original, &copy).unwrap();
+    let fork = open_client(&open_store(&copy), CatalogScope::All).await;
+    for (client, id) in [(&node, 1), (&fork, 2)] {
+        (client.create_timelines(&build_requests(id..id + 1)).await).unwrap();
+    }
+    // The fork's next batch would be valid on the original, but for the predecessor that it names.
+    fork.delete_timelines(&[0.into()]).await.unwrap();
+    let (follower, version) = (
+        node.find_follower().unwrap(),
+        fork.get_catalog().get_version(),
+    );
+    let position = follower.get_head().get_position();
+    assert_eq!(position.version.next(), version);
+    let batch = fork
+        .find_follower()
+        .unwrap()
+        .find_recent_batch(version)
+        .unwrap();
+    let error = follower.accept_batch(version, batch).await.unwrap_err();
+    assert!(
+        error.to_string().contains("follows another batch"),
+        "{error}"
+    );
+    assert_eq!(follower.get_head().get_position(), position);
+    node.delete_timelines(&[1.into()]).await.unwrap();
+    assert!(node.get_catalog().get_timeline(0.into()).is_some());
 }

@@ -13,7 +13,8 @@ use walbroker_core::catalog::TimelineSpec;
 use walbroker_core::links::{Links, SessionOptions};
 use walbroker_core::protocol::*;
 use walbroker_core::{
-    Lsn, MembershipVersion, NodeId, StreamEpoch, TenantId, Term, TermHistory, TermStart, WriterId,
+    Lsn, MembershipVersion, NodeId, StreamEpoch, TenantId, Term, TermHistory, TermStart,
+    TimelineId, WriterId,
 };
 
 use super::sessions::SessionPool;
@@ -31,6 +32,8 @@ pub(crate) struct FaultyClientProcess {
     history: TermHistory,
     /// The highest term that a replica has acknowledged to it.
     won_term: Term,
+    /// Present once a scenario chooses its requests. They wait until every session is open.
+    script: Option<Vec<(TimelineId, RequestBody)>>,
 }
 
 /// Returns `value` with probability 1/2, and otherwise a nearby, small or huge number.
@@ -64,6 +67,7 @@ impl FaultyClientProcess {
             states: BTreeMap::new(),
             history: TermHistory::default(),
             won_term: Term(0),
+            script: None,
         }
     }
 
@@ -198,11 +202,23 @@ impl Process for FaultyClientProcess {
 
     fn handle_input(&mut self, environment: &mut Environment<'_>, input: Input) {
         let (links, catalog) = (&mut self.links, environment.world.catalog.clone());
+        if let Input::Request(timeline, body) = input {
+            return self.script.get_or_insert_default().push((timeline, body));
+        }
         let is_tick = matches!(input, Input::Tick);
         for (node, response) in self.sessions.collect_responses(environment, input, links) {
             self.handle_response(node, response);
         }
-        if is_tick && let Some(spec) = catalog.iter_timelines().next() {
+        if let Some(script) = &mut self.script {
+            if LOG_NODES.iter().all(|&node| self.links.is_open(node)) {
+                for (timeline, body) in script.drain(..) {
+                    let spec = catalog.get_timeline(timeline).expect("the timeline exists");
+                    for node in spec.membership.iter_nodes() {
+                        self.links.send_request(node, timeline, body.clone());
+                    }
+                }
+            }
+        } else if is_tick && let Some(spec) = catalog.iter_timelines().next() {
             environment.world.history.misused_timelines.insert(spec.id);
             self.send_requests(&mut environment.world.rng, spec);
         }

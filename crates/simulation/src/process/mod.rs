@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use walbroker_core::catalog::Catalog;
 use walbroker_core::log_node::{Action, Completion};
+use walbroker_core::protocol::RequestBody;
 use walbroker_core::{Instant, TimelineId};
 
 pub(crate) use self::broker::BrokerProcess;
@@ -46,6 +47,8 @@ pub(crate) enum Input {
     Seal(TimelineId),
     /// A writer appends this many random bytes.
     Append(TimelineId, u64),
+    /// A faulty client sends this to every replica, and nothing random from then on.
+    Request(TimelineId, RequestBody),
 }
 
 pub(crate) struct CatalogSnapshot(Rc<Catalog>);

@@ -1,3 +1,5 @@
+use walbroker_core::protocol::{Append, Candidacy, Elected, RequestBody};
+use walbroker_core::{Lsn, MembershipVersion, Term, TermHistory, WriterId};
 use walbroker_simulation::*;
 
 use crate::scenario::*;
@@ -61,4 +63,68 @@ fn no_sequence_of_consumer_requests_disables_a_timeline() {
         simulation.restart_node(PAGE_SERVER, Shutdown::Crash);
         check_timeline_is_usable(&mut simulation);
     }
+}
+
+const FAULTY_TERM: Term = Term(9);
+
+/// Lets the faulty client win [`FAULTY_TERM`] after 100 committed bytes.
+fn start_faulty_term(seed: u64, candidacy: Candidacy) -> Simulation {
+    let mut simulation = start_scenario(seed);
+    let end_lsn = simulation.commit_bytes(100);
+    simulation.run_seconds(1);
+    let elected = Elected {
+        membership_version: MembershipVersion(1),
+        writer: WriterId(0),
+        candidacy,
+        history: (TermHistory::default().start_term(Term(1), Lsn(0)))
+            .start_term(FAULTY_TERM, end_lsn),
+    };
+    simulation.send_faulty_request(TIMELINE, RequestBody::Elected(Box::new(elected)));
+    simulation.wait_until(2, |simulation| {
+        MEMBERS.into_iter().all(|node| {
+            (simulation.get_progress(node, TIMELINE)).is_some_and(|it| it.term == FAULTY_TERM)
+        })
+    });
+    simulation
+}
+
+fn send_faulty_append(simulation: &mut Simulation, lsn: u64, commit_lsn: u64, data: &'static [u8]) {
+    let append = Append {
+        membership_version: MembershipVersion(1),
+        term: FAULTY_TERM,
+        lsn: Lsn(lsn),
+        commit_lsn: Lsn(commit_lsn),
+        data: data.into(),
+    };
+    simulation.send_faulty_request(TIMELINE, RequestBody::Append(append));
+    simulation.run_for(std::time::Duration::from_millis(50));
+}
+
+#[test]
+fn writer_does_not_acknowledge_the_bytes_of_a_term_that_fenced_nobody() {
+    for candidacy in [Candidacy::TailRecovery, Candidacy::Reopen(Term(1))] {
+        let mut simulation = start_faulty_term(0, candidacy);
+        send_faulty_append(&mut simulation, 100, 100, &[7; 80]);
+        send_faulty_append(&mut simulation, 180, 180, &[]);
+        simulation.append_bytes(WRITER, TIMELINE, 200);
+        simulation.run_seconds(5);
+        assert_eq!(simulation.get_count("writer.Fenced"), 1);
+        assert_eq!(simulation.get_committed_lsn(TIMELINE), Lsn(180));
+        check_timeline_is_usable(&mut simulation);
+    }
+}
+
+/// The checker fails on any alarm.
+#[test]
+fn false_commit_raises_no_alarm_on_a_replica_that_reboots_beside_verified_peers() {
+    let mut simulation = start_faulty_term(0, Candidacy::Open);
+    send_faulty_append(&mut simulation, 500, 500, &[]);
+    simulation.restart_node(MEMBERS[0], Shutdown::PowerLoss);
+    // An active writer postpones the election that refutes its claim.
+    for _ in 0..200 {
+        send_faulty_append(&mut simulation, 500, 500, &[]);
+    }
+    simulation.stop_node(FAULTY_WRITER, Shutdown::Crash);
+    simulation.check_convergence();
+    check_timeline_is_usable(&mut simulation);
 }

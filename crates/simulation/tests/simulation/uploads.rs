@@ -146,6 +146,41 @@ fn holder_that_advances_but_falls_behind_loses_its_lease() {
     assert_eq!(simulation.get_count("lease.takeover"), 1);
 }
 
+/// The holder stores a segment in each period, so it never stalls, but it cannot keep up.
+#[test]
+fn holder_that_keeps_restarting_or_failing_loses_its_lease() {
+    let refusal = Fault::Store(MEMBERS[0], StoreFault::Refusal);
+    for is_restarting in [true, false] {
+        let mut settings = SimulationSettings::default();
+        settings.log_node.transfer_bytes = 4 * SEGMENT_BYTES;
+        let mut simulation = start_scenario_with(settings);
+        simulation.add_fault(Fault::SlowStore {
+            latency: Duration::from_secs(1),
+            bytes_per_second: 1000 * SEGMENT_BYTES,
+        });
+        // After an outage, any progress satisfies the stall timeout.
+        simulation.impair_member_uploads(StoreFault::Refusal);
+        let end_lsn = simulation.commit_bytes(40 * SEGMENT_BYTES);
+        simulation.run_seconds(12);
+        for node in MEMBERS {
+            simulation.remove_fault(Fault::Store(node, StoreFault::Refusal));
+        }
+        for _ in 0..8 {
+            simulation.run_for(Duration::from_millis(1600));
+            if is_restarting {
+                simulation.stop_node(MEMBERS[0], Shutdown::Crash);
+            } else {
+                simulation.add_fault(refusal);
+            }
+            simulation.run_seconds(2);
+            simulation.remove_fault(refusal);
+            simulation.start_node(MEMBERS[0]);
+        }
+        assert_eq!(simulation.get_stored_lsn(TIMELINE), end_lsn);
+        assert_eq!(simulation.get_count("lease.takeover"), 1);
+    }
+}
+
 #[test]
 fn late_heartbeat_of_a_drained_process_releases_no_lease_of_its_successor() {
     // Only about one in ten of these schedules delivers the heartbeat within the race's window.

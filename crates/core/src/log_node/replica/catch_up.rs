@@ -384,7 +384,11 @@ impl Replica {
         ) else {
             return;
         };
-        let is_short = reconciliation.has_reached_target(&self.acceptor)
+        // Verified peers hold every commit, so their answers may only repeat a writer's false claim.
+        // Their next election refutes it, or raises their own alarm.
+        let is_short = (reconciliation.has_unverified_answer()
+            || self.witnessed.lsn > self.acceptor.end_lsn)
+            && reconciliation.has_reached_target(&self.acceptor)
             && !reconciliation.is_complete(&self.acceptor)
             && state.get_position() <= self.acceptor.get_position();
         let count = &mut catch_up.short_answer_counts[index];
