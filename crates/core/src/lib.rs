@@ -11,6 +11,8 @@ pub mod catalog;
 
 pub mod commit_bound;
 
+mod congestion;
+
 pub mod consumer;
 
 mod generations;

@@ -3,6 +3,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::sync::{mpsc, watch};
@@ -19,7 +20,7 @@ use walbroker_core::progress::{NodeRole, Progress};
 use walbroker_core::protocol::{Request, SessionRole};
 use walbroker_core::{Instant, TimelineId};
 use walbroker_log_store::StoreError;
-use walbroker_proto::log::{BatchItem, PendingInput, ServerEvent, SessionServer};
+use walbroker_proto::log::{BatchItem, ServerEvent, SessionServer};
 use walbroker_remote_store::CatalogClient;
 use walbroker_service::{Inspection, ServiceContext};
 
@@ -55,6 +56,8 @@ pub(crate) struct EventLoop {
     tick_time: tokio::time::Instant,
     timer: Option<Pin<Box<Sleep>>>,
     pacer: Pacer,
+    /// Whether the last iteration left a session at [`MAX_SESSION_BYTES`].
+    has_full_session: bool,
     drain_start_time: Option<Instant>,
 }
 
@@ -68,7 +71,7 @@ impl EventLoop {
         inspections: mpsc::Receiver<Inspection>,
     ) -> anyhow::Result<Self> {
         let RecoveredNode {
-            node,
+            mut node,
             identity,
             clock,
             disk,
@@ -79,6 +82,7 @@ impl EventLoop {
             node: id,
             incarnation,
         } = identity;
+        node.set_tenant_limits(settings.tenant_rate_limit.clone().unwrap_or_default());
         let options = node.get_session_options();
         let reporter = Some(Reporter {
             node: id,
@@ -112,6 +116,7 @@ impl EventLoop {
             tick_time: tokio::time::Instant::now(),
             timer: None,
             pacer: Pacer::new(settings.fleet.batch_interval),
+            has_full_session: false,
             drain_start_time: None,
         })
     }
@@ -122,7 +127,14 @@ impl EventLoop {
 
     /// Waits until input is due and handles all of it, so that one group commit covers it.
     pub(crate) async fn run_iteration(&mut self) -> anyhow::Result<()> {
-        if let Some(deadline) = self.pacer.get_deadline() {
+        let resume_delay = match self.has_full_session {
+            true => Some(Duration::ZERO),
+            false => (self.node.get_resume_delay()).filter(|_| self.sessions.has_backlog()),
+        };
+        if resume_delay == Some(Duration::ZERO) {
+            // Lets the runtime poll its timers and sockets.
+            tokio::task::yield_now().await;
+        } else if let Some(deadline) = self.pacer.get_deadline() {
             self.sessions.suspend_wakeups();
             self.peers.suspend_wakeups();
             let deadline = deadline.min(self.tick_time + TICK_INTERVAL / 2);
@@ -134,14 +146,16 @@ impl EventLoop {
                     () = reset_timer(&mut self.timer, deadline) => {}
                 }
             }
-        } else if !(self.sessions.has_backlog() && self.node.accepts_writes()) {
-            self.handle_next_input(true).await?;
+        } else {
+            let resume_time = resume_delay.map(|delay| tokio::time::Instant::now() + delay);
+            let deadline = self.tick_time.min(resume_time.unwrap_or(self.tick_time));
+            self.handle_next_input(Some(deadline)).await?;
         }
         let now = tokio::time::Instant::now();
         self.pacer.start_iteration(now);
         self.read_sessions();
         for _ in 0..MAX_INPUT_COUNT {
-            let input = tokio::task::unconstrained(self.handle_next_input(false));
+            let input = tokio::task::unconstrained(self.handle_next_input(None));
             match input.now_or_never() {
                 Some(result) => result?,
                 None => break,
@@ -164,12 +178,16 @@ impl EventLoop {
         Ok(())
     }
 
-    /// With `is_idle`, it also returns when a session has input or a tick is due. Cancel-safe.
-    async fn handle_next_input(&mut self, is_idle: bool) -> anyhow::Result<()> {
+    /// With a `deadline`, it also returns then, or when a session has input. Cancel-safe.
+    async fn handle_next_input(
+        &mut self,
+        deadline: Option<tokio::time::Instant>,
+    ) -> anyhow::Result<()> {
+        let (is_idle, deadline) = (deadline.is_some(), deadline.unwrap_or(self.tick_time));
         tokio::select! {
             () = self.sessions.wait_for_input(), if is_idle => {}
             () = self.peers.wait_for_events(), if is_idle => {}
-            () = async { reset_timer(&mut self.timer, self.tick_time).await }, if is_idle => {}
+            () = async { reset_timer(&mut self.timer, deadline).await }, if is_idle => {}
             result = self.disk.wait_for_sync() => self.handle_sync(result)?,
             Some(completions) = self.tasks.join_next() => {
                 for completion in completions? {
@@ -200,7 +218,17 @@ impl EventLoop {
             self.node.handle_link_event(self.clock.now(), peer, event);
         }
         self.sessions.start_iteration();
-        while let Some(event) = (self.sessions).next_event(|input| may_read(&self.node, input)) {
+        self.node.start_iteration(self.clock.now());
+        self.has_full_session = false;
+        while let Some(event) = self.sessions.next_event(|input| match input.role {
+            SessionRole::Client { .. } if input.byte_count < MAX_SESSION_BYTES => {
+                self.node.request_read(SessionId(input.session))
+            }
+            _ => {
+                self.has_full_session |= input.byte_count >= MAX_SESSION_BYTES;
+                input.byte_count < MAX_SESSION_BYTES
+            }
+        }) {
             let now = self.clock.now();
             match event {
                 ServerEvent::Requests { session, requests } => {
@@ -327,9 +355,4 @@ impl EventLoop {
         });
         self.node.may_exit(now - start_time)
     }
-}
-
-fn may_read(node: &LogNode, input: PendingInput) -> bool {
-    let is_client = matches!(input.role, SessionRole::Client { .. });
-    input.byte_count < MAX_SESSION_BYTES && (!is_client || node.accepts_writes())
 }

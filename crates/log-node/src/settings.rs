@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use humantime::Duration;
 use walbroker_core::fleet::{MoveLimits, ReplacementSettings};
-use walbroker_core::log_node::LogNodeSettings as CoreSettings;
+use walbroker_core::log_node::{LogNodeSettings as CoreSettings, TenantLimits};
 use walbroker_remote_store::StoreSettings;
 use walbroker_service::{FleetSettings, NodeSettings};
 
@@ -36,6 +36,10 @@ pub struct LogNodeSettings {
     /// Limit on the untrimmed log of one timeline
     #[arg(long, value_name = "SIZE", default_value_t = ByteSize(CoreSettings::default().timeline_retention_bytes))]
     pub timeline_retention: ByteSize,
+    /// Limits on the bytes that a tenant appends to this node per second, such as
+    /// `7=10MiB,default=50MiB` [default: none]
+    #[arg(long, value_name = "TENANT=SIZE,...", value_parser = parse_tenant_limits)]
+    pub tenant_rate_limit: Option<TenantLimits>,
     /// How often a replica publishes changed progress
     #[arg(long, value_name = "DURATION", default_value_t = CoreSettings::default().report_interval.into())]
     pub report_interval: Duration,
@@ -93,6 +97,24 @@ impl LogNodeSettings {
 
 fn parse_rate(text: &str) -> Result<NonZeroU64, String> {
     NonZeroU64::new(text.parse::<ByteSize>()?.as_u64()).ok_or_else(|| "expected above 0".to_owned())
+}
+
+fn parse_tenant_limits(text: &str) -> Result<TenantLimits, String> {
+    let mut limits = TenantLimits::default();
+    for entry in text.split(',').map(str::trim) {
+        let (name, rate) = (entry.split_once('='))
+            .ok_or_else(|| format!("{entry:?}: expected TENANT=SIZE or default=SIZE"))?;
+        let rate = parse_rate(rate.trim()).map_err(|cause| format!("{entry:?}: {cause}"))?;
+        let previous_rate = match (name.trim(), name.trim().parse()) {
+            ("default", _) => limits.default_rate.replace(rate),
+            (_, Ok(tenant)) => limits.tenant_rates.insert(tenant, rate),
+            (name, Err(_)) => return Err(format!("{name:?}: expected a tenant id or \"default\"")),
+        };
+        if previous_rate.is_some() {
+            return Err(format!("{:?} has two limits", name.trim()));
+        }
+    }
+    Ok(limits)
 }
 
 fn parse_disk_budget(text: &str) -> Result<ByteSize, String> {

@@ -236,6 +236,10 @@ impl Samples {
                 end_lsn: commit_lsn,
             },
             Refusal::Backpressure,
+            Refusal::RateLimited {
+                tenant: walbroker_core::TenantId(7),
+                bytes_per_second: 1 << 40,
+            },
             Refusal::TooLarge { byte_count },
             Refusal::Malformed(cause.to_string()),
             Refusal::RetentionExceeded {

@@ -6,6 +6,7 @@ use super::disk_queue::{BatchNumber, DiskQueue, Output};
 use super::exclusion::ExclusionState;
 use super::fetches::FetchQueue;
 use super::health::{OffloadHealth, PeerHealth, StoreHealth};
+use super::ingress::Ingress;
 use super::metadata::TailExtent;
 use super::record_cache::RecordCache;
 use super::sessions::Sessions;
@@ -34,6 +35,7 @@ pub(super) struct Context {
     /// Runs tail recovery. Its links and generations serve all other peer traffic too.
     pub(super) writer: Writer,
     pub(super) actions: VecDeque<Action>,
+    pub(super) ingress: Ingress,
     pub(super) disk: DiskQueue,
     pub(super) disk_usage: DiskUsage,
     /// The batch with the newest node metadata. Every reply waits for it, so that a peer's new
@@ -79,6 +81,7 @@ impl Context {
             sessions: Sessions::default(),
             writer: Writer::new(WriterSettings::default()),
             actions: VecDeque::new(),
+            ingress: Ingress::default(),
             disk: DiskQueue::default(),
             disk_usage,
             metadata_batch: BatchNumber::default(),

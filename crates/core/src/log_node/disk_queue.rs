@@ -1,5 +1,6 @@
 //! Group commit: one batch is written while the next accumulates.
 
+use super::ingress::DiskBacklog;
 use super::replica_table::ReplicaIndex;
 use super::{Action, SessionId};
 use crate::protocol::{ReplyBody, RequestBody};
@@ -46,6 +47,13 @@ impl DiskQueue {
                 .map_or(0, |(_, batch)| batch.byte_count)
     }
 
+    pub(super) fn get_backlog(&self) -> DiskBacklog {
+        DiskBacklog {
+            open_bytes: self.open_batch.byte_count,
+            unsynced_bytes: self.get_unsynced_bytes(),
+        }
+    }
+
     pub(super) fn get_write_start(&self) -> Option<Instant> {
         self.writing_batch.as_ref().map(|(start, _)| *start)
     }
@@ -78,10 +86,8 @@ impl DiskQueue {
         operations
     }
 
-    pub(super) fn finish_batch(&mut self) -> Batch {
-        self.writing_batch
-            .take()
-            .expect("a batch is being written")
-            .1
+    /// Returns the batch with the start time of its write.
+    pub(super) fn finish_batch(&mut self) -> (Instant, Batch) {
+        self.writing_batch.take().expect("a batch is being written")
     }
 }

@@ -105,6 +105,12 @@ impl LogNode {
         {
             return;
         }
+        if matches!(role, SessionRole::Client { .. }) {
+            (self.context.ingress).charge_requests(now, session, &requests, |timeline| {
+                let replica = self.replicas.get_replica(timeline)?;
+                Some((replica.spec.tenant, replica.consumer_node))
+            });
+        }
         let indexes = (self.replicas).find_indexes(requests.iter().map(|request| request.timeline));
         for (position, Request { timeline, body }) in requests.into_iter().enumerate() {
             self.replicas.prefetch_ahead(&indexes, position);
@@ -266,6 +272,9 @@ impl LogNode {
         let Some(session) = self.context.sessions.get_session_mut(id) else {
             return;
         };
+        if let (0, SessionRole::Consumer { node, .. }) = (byte_count, session.role) {
+            return (self.context.ingress).record_consumer_backlog(self.context.now, node);
+        }
         session.credit_bytes = session
             .credit_bytes
             .saturating_add(byte_count)

@@ -10,6 +10,7 @@ mod dispatch;
 mod exclusion;
 mod fetches;
 mod health;
+mod ingress;
 mod inspection;
 mod metadata;
 mod offload;
@@ -32,6 +33,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::actions::*;
 use self::context::Context;
+pub use self::ingress::TenantLimits;
 pub use self::inspection::RefusalCounts;
 pub use self::metadata::MetadataError;
 use self::metadata::{NodeMetadata, encode_metadata};
@@ -53,8 +55,6 @@ use crate::{BatchId, CatalogVersion, Instant, NodeId, TimelineId};
 
 /// How often the driver calls [`LogNode::handle_tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
-/// Above this, the node stops reading from writers until the disk has caught up.
-const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
 /// Long enough for the last heartbeat to reach every session.
 const MIN_DRAIN_DURATION: Duration = Duration::from_millis(100);
 /// A stream with no other source never moves, so draining cannot wait for all of them.
@@ -133,7 +133,8 @@ impl LogNode {
     pub fn handle_write_synced(&mut self, now: Instant, usage: DiskUsage) {
         self.context.now = now;
         self.context.disk_usage = usage;
-        let batch = self.context.disk.finish_batch();
+        let (start_time, batch) = self.context.disk.finish_batch();
+        (self.context.ingress).record_write(now, batch.byte_count, now - start_time);
         for output in batch.outputs {
             self.context.emit_output(output);
         }
@@ -244,9 +245,27 @@ impl LogNode {
             || (drain_duration >= MIN_DRAIN_DURATION && self.is_drained())
     }
 
-    /// Returns whether the driver may read more requests from writers.
-    pub fn accepts_writes(&self) -> bool {
-        self.context.disk.get_unsynced_bytes() < MAX_UNSYNCED_BYTES
+    /// Replaces the limits on what tenants append.
+    pub fn set_tenant_limits(&mut self, limits: TenantLimits) {
+        self.context.ingress.set_tenant_limits(limits);
+    }
+
+    /// Renews the budget for [`Self::request_read`].
+    pub fn start_iteration(&mut self, now: Instant) {
+        let context = &mut self.context;
+        (context.ingress).start_iteration(now, context.disk.get_backlog());
+    }
+
+    /// Returns whether the driver may read one more batch of the client `session` in this iteration.
+    pub fn request_read(&mut self, session: SessionId) -> bool {
+        let context = &mut self.context;
+        (context.ingress).request_read(session, context.disk.get_backlog())
+    }
+
+    /// Returns after how long another iteration can read a client that this one has left unread.
+    /// `None` means after the write in progress.
+    pub fn get_resume_delay(&self) -> Option<Duration> {
+        (self.context.ingress).get_resume_delay(self.context.disk.get_backlog())
     }
 
     fn announce_draining(&mut self) {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use super::{MAX_CHUNK_BYTES, TermPromise};
-use crate::{ClusterId, Generation, Lsn, Membership, NodeId, StreamEpoch, Term};
+use crate::{ClusterId, Generation, Lsn, Membership, NodeId, StreamEpoch, TenantId, Term};
 
 /// Why a log node refused a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
@@ -93,4 +93,18 @@ pub enum Refusal {
     Unavailable(String),
     #[error("the log node delays appends until earlier ones are committed, uploaded or offloaded")]
     Backpressure,
+    #[error(
+        "tenant {tenant} exceeds its tenant_rate_limit of {bytes_per_second} bytes per second on this log node"
+    )]
+    RateLimited {
+        tenant: TenantId,
+        bytes_per_second: u64,
+    },
+}
+
+impl Refusal {
+    /// Returns whether the replica only slows the writer, which resends and fails no append.
+    pub fn is_backpressure(&self) -> bool {
+        matches!(self, Self::Backpressure | Self::RateLimited { .. })
+    }
 }

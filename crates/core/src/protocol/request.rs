@@ -57,7 +57,8 @@ pub enum RequestBody {
     Unsubscribe(StreamEpoch),
     /// Returns this many bytes of stream data to the session's window of [`STREAM_WINDOW_BYTES`].
     /// A consumer returns every byte that it receives, discarded ones included. The request's
-    /// `timeline` is ignored, and it has no reply.
+    /// `timeline` is ignored, and it has no reply. Zero says that the consumer is behind its input:
+    /// see [`BACKLOG_SIGNAL_INTERVAL`].
     Credit(u64),
     /// Asks the replica to reach at least this elected term, by catch-up or else by tail recovery.
     /// It has no reply.
@@ -75,6 +76,10 @@ pub enum RequestBody {
 
 /// The stream data that a log node sends on one session before it waits for [`RequestBody::Credit`].
 pub const STREAM_WINDOW_BYTES: u64 = 16 << 20;
+
+/// While a consumer is behind its input, it sends every log node a [`RequestBody::Credit`] of zero
+/// this often, and they slow its heaviest writers. Version 0.2.0 ignores that.
+pub const BACKLOG_SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Why a candidate stands for election.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -1,16 +1,17 @@
 //! The driver of [`LogNode`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::RngExt;
-use walbroker_core::TimelineId;
 use walbroker_core::catalog::Change;
 use walbroker_core::log_node::{
     Action, DiskVerification, LogNode, NodeIdentity, SessionId, Startup, TICK_INTERVAL,
     read_catalog_position,
 };
 use walbroker_core::progress::{Incarnation, NodeRole, Progress};
+use walbroker_core::protocol::{Request, SessionRole};
+use walbroker_core::{Instant, TimelineId};
 
 use super::catalog::{CatalogFollower, read_catalog};
 use super::progress::ProgressClient;
@@ -27,6 +28,8 @@ pub(crate) struct LogNodeProcess {
     /// The last progress that this process has published for each of its replicas.
     pub(crate) published: BTreeMap<TimelineId, Progress>,
     peers: SessionPool,
+    /// What waits in the socket of each client.
+    unread_batches: BTreeMap<SessionId, VecDeque<Vec<Request>>>,
     replacement: ReplacementDriver,
     progress: ProgressClient,
     catalog: CatalogFollower,
@@ -97,6 +100,7 @@ impl LogNodeProcess {
             peers: SessionPool::new(node.get_session_options()),
             node,
             published: BTreeMap::new(),
+            unread_batches: BTreeMap::new(),
             replacement: ReplacementDriver::new(environment),
             progress: ProgressClient::new(environment, NodeRole::LogNode, incarnation),
             catalog: CatalogFollower::new(catalog),
@@ -130,15 +134,37 @@ impl LogNodeProcess {
                 if let Err(error) = self.node.open_session(now, session, &hello) {
                     environment.world.coverage.count_variant("session", &error);
                     environment.world.close_socket(socket);
+                } else if matches!(hello.role, SessionRole::Client { .. }) {
+                    self.unread_batches.insert(session, VecDeque::new());
                 }
             }
-            (Packet::Requests(requests), _) => self.node.handle_requests(now, session, requests),
-            _ if socket.is_server() => self.node.close_session(session),
+            (Packet::Requests(requests), _) => match self.unread_batches.get_mut(&session) {
+                Some(batches) => batches.push_back(requests),
+                None => self.node.handle_requests(now, session, requests),
+            },
+            _ if socket.is_server() => {
+                self.unread_batches.remove(&session);
+                self.node.close_session(session)
+            }
             (packet, _) => self
                 .peers
                 .handle_packet(environment, socket, packet, |peer, event| {
                     self.node.handle_link_event(now, peer, event)
                 }),
+        }
+    }
+
+    fn read_clients(&mut self, now: Instant) {
+        let mut is_due = self.unread_batches.values().any(|it| !it.is_empty());
+        while is_due {
+            self.node.start_iteration(now);
+            for (&session, batches) in &mut self.unread_batches {
+                while let Some(requests) = batches.pop_front_if(|_| self.node.request_read(session))
+                {
+                    self.node.handle_requests(now, session, requests);
+                }
+            }
+            is_due = self.node.get_resume_delay() == Some(Duration::ZERO);
         }
     }
 
@@ -267,6 +293,7 @@ impl Process for LogNodeProcess {
             Input::Drain => self.node.start_draining(now),
             input => unreachable!("a log node received {input:?}"),
         }
+        self.read_clients(now);
         self.flush_outputs(environment);
     }
 }

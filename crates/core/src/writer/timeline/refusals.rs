@@ -29,10 +29,12 @@ impl TimelineWriter {
             _ => {
                 self.replicas[index].is_suspended = true;
                 self.replicas[index].refusal = Some(Box::new(refusal.clone()));
-                if matches!(
-                    refusal,
-                    Refusal::RetentionExceeded { .. } | Refusal::Backpressure | Refusal::Unverified
-                ) {
+                if refusal.is_backpressure()
+                    || matches!(
+                        refusal,
+                        Refusal::RetentionExceeded { .. } | Refusal::Unverified
+                    )
+                {
                     self.replicas[index].window.get_or_insert_default();
                 }
                 let delay = context.settings.min_retry_delay * (1 << self.retry_count.min(16));
@@ -50,7 +52,7 @@ impl TimelineWriter {
         self.membership.has_quorum(|node| {
             let index = self.membership.find_index(node);
             let refusal = index.and_then(|index| self.replicas[index].refusal.as_deref());
-            context.links.is_open(node) && matches!(refusal, None | Some(Refusal::Backpressure))
+            context.links.is_open(node) && refusal.is_none_or(Refusal::is_backpressure)
         })
     }
 

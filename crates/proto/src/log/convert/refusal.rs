@@ -1,7 +1,7 @@
 //! Conversions of refusals.
 
 use walbroker_core::protocol::{Refusal, Refused, RequestTag, TrimBlocker};
-use walbroker_core::{Lsn, Membership, NodeId, Replacement, Term};
+use walbroker_core::{Lsn, Membership, NodeId, Replacement, TenantId, Term};
 
 use super::{Convert, MalformedMessage};
 use crate::v1::log_refusal::{self, Reason};
@@ -29,11 +29,23 @@ convert_with! {
     Refusal => v1::LogRefusal,
     |refusal| v1::LogRefusal {
         message: refusal.to_string(),
-        is_backpressure: refusal == Self::Backpressure,
+        is_backpressure: refusal.is_backpressure(),
+        tenant_limit: match refusal {
+            Self::RateLimited { tenant, bytes_per_second } => {
+                Some(log_refusal::TenantLimit { tenant: tenant.0, bytes_per_second })
+            }
+            _ => None,
+        },
         reason: refusal.into_wire(),
     },
     |wire| match Self::from_wire(wire.reason)? {
-        Self::Unavailable(_) if wire.is_backpressure => Self::Backpressure,
+        Self::Unavailable(_) if wire.is_backpressure => match wire.tenant_limit {
+            Some(limit) => Self::RateLimited {
+                tenant: TenantId(limit.tenant),
+                bytes_per_second: limit.bytes_per_second,
+            },
+            None => Self::Backpressure,
+        },
         refusal => refusal,
     }
 }
@@ -54,7 +66,7 @@ impl Convert<Reason> for Refusal {
                 promised_term: promised_term.0,
                 writer_promise: writer_promise.into_wire(),
             }),
-            Self::Backpressure => Reason::Unavailable(self.to_string()),
+            Self::Backpressure | Self::RateLimited { .. } => Reason::Unavailable(self.to_string()),
             Self::NotElected => Reason::NotElected(LogEmpty {}),
             Self::LsnGap { lsn, end_lsn } => Reason::LsnGap(log_refusal::LsnGap {
                 lsn: lsn.0,
