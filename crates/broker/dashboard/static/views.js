@@ -129,7 +129,9 @@ export function createRanking(rankings, ranked) {
       const { state, findings } = rankings.health[entry.timeline];
       const isKnown = entry.reports.some(isCurrentReplica);
       const values = metrics.map((metric) => (isKnown ? formatBytes(entry[`${metric}_bytes`]) : "unknown"));
-      return [entry.timeline, createTimelineLink(entry.timeline), ...values, createBadge(state, findings[0]?.cause)];
+      // A lesser cause, such as `down`, is a node's and would be mistaken for the timeline's.
+      const badge = createBadge(state, state === "critical" ? findings[0].cause : null);
+      return [entry.timeline, createTimelineLink(entry.timeline), ...values, badge];
     }),
   );
 }
