@@ -1,10 +1,13 @@
 //! The client side of sessions with log nodes, shared by writers, consumers and peers.
 
+mod hedging;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+pub use self::hedging::Hedging;
 use crate::protocol::{Request, RequestBody, Response, SessionRole};
 use crate::{NodeId, TimelineId};
 
@@ -54,6 +57,8 @@ struct Link {
     is_requested: bool,
     is_open: bool,
     requests: Vec<Request>,
+    /// Sizes the next batch, which would otherwise be copied several times as it grows.
+    last_batch_length: usize,
 }
 
 /// Collects requests into one batch per log node.
@@ -115,6 +120,7 @@ impl Links {
         };
         if link.requests.is_empty() {
             self.ready_nodes.push_back(node);
+            link.requests.reserve(link.last_batch_length * 3 / 2);
         }
         link.requests.push(Request { timeline, body });
         true
@@ -134,7 +140,9 @@ impl Links {
                 .get_mut(&node)
                 .filter(|link| !link.requests.is_empty())
             {
-                return Some((node, LinkCommand::Send(std::mem::take(&mut link.requests))));
+                let requests = std::mem::take(&mut link.requests);
+                link.last_batch_length = requests.len();
+                return Some((node, LinkCommand::Send(requests)));
             }
         }
         None

@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use walbroker_core::catalog::{CatalogError, TimelineSpec};
 use walbroker_core::commit_bound::StateSample;
+use walbroker_core::links::Hedging;
 use walbroker_core::progress::NodeLoad;
 use walbroker_core::protocol::{
     MAX_CHUNK_BYTES, Read, ReadReply, Refusal, ReplicaState, ReplyBody, Request, RequestBody,
@@ -25,7 +26,7 @@ use walbroker_proto::{Identity, Transport};
 use walbroker_remote_store::CatalogClient;
 
 use self::task::{Answer, Call, NodeLoads, ReaderTask};
-use crate::{ClientError, LinkError, ReplicaError, SessionOptions, SessionPool};
+use crate::{ClientError, Clock, LinkError, ReplicaError, SessionOptions, SessionPool};
 
 /// The limit on the replies outstanding from one log node, well below that of its send queue.
 const MAX_OUTSTANDING_BYTES: usize = 16 << 20;
@@ -67,6 +68,8 @@ struct Shared {
     calls: mpsc::UnboundedSender<Call>,
     windows: Mutex<FxHashMap<NodeId, Arc<Semaphore>>>,
     next_request_id: AtomicU64,
+    clock: Clock,
+    hedging: Mutex<Hedging>,
 }
 
 impl LogReader {
@@ -105,6 +108,8 @@ impl LogReader {
             calls,
             windows: Mutex::default(),
             next_request_id: AtomicU64::new(0),
+            clock: Clock::start(),
+            hedging: Mutex::default(),
         }))
     }
 

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt, future};
 use tokio::time::Instant;
@@ -16,8 +17,11 @@ use crate::{ClientError, ReplicaError, ReplicaErrors};
 /// The chunks of one range that are read concurrently.
 const PIPELINE_DEPTH: usize = 8;
 
-/// A read that is unanswered for this long is also sent to the next replica.
-const HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// A read that a responsive replica leaves unanswered for this long is also sent to the next one.
+const SLOW_READ_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The answer to a probe follows the data that was requested before it, at this rate or faster.
+const MIN_BYTES_PER_SECOND: f64 = 5e6;
 
 impl LogReader {
     /// Returns exactly the bytes of `range`, trimmed ones included. It waits up to the timeout for
@@ -111,29 +115,56 @@ impl LogReader {
             .membership
             .iter_nodes()
             .collect();
-        nodes.sort_by_key(|&node| timeline.hash_with_node(node));
+        let start_time = self.0.clock.now();
+        nodes.sort_by_key(|&node| {
+            let is_silent = self.0.hedging.lock().is_silent(start_time, node);
+            (!is_silent, timeline.hash_with_node(node))
+        });
+        let (first, byte_count) = (nodes[nodes.len() - 1], range.end - range.start);
         let (mut reads, mut causes) = (FuturesUnordered::new(), ReplicaErrors::default());
         loop {
-            reads.extend(nodes.pop().map(|node| {
-                future::join(
-                    future::ready(node),
-                    self.read_replica(node, timeline, range.start, range.end - range.start),
-                )
+            let asked = nodes.pop();
+            reads.extend(asked.map(|node| {
+                let read = self.read_replica(node, timeline, range.start, byte_count);
+                future::join(future::ready(node), read)
             }));
-            let (node, error) = match tokio::time::timeout(HEDGE_DELAY, reads.next()).await {
-                Err(_) => continue,
-                Ok(None) => return Ok(Err(causes)),
-                Ok(Some((_, Ok(reply)))) if !reply.data.is_empty() => return Ok(Ok(reply.data)),
-                Ok(Some((node, Ok(reply)))) => (
+            let hedge = (asked.filter(|_| !nodes.is_empty()))
+                .map(|node| self.wait_for_hedge(node, timeline, byte_count));
+            let answer = tokio::select! {
+                biased;
+                answer = reads.next() => answer,
+                Some(()) = OptionFuture::from(hedge) => continue,
+            };
+            let (node, error) = match answer {
+                None => return Ok(Err(causes)),
+                Some((node, Ok(reply))) if !reply.data.is_empty() => {
+                    let now = self.0.clock.now();
+                    (self.0.hedging.lock()).record_answer(now, start_time, first, node);
+                    return Ok(Ok(reply.data));
+                }
+                Some((node, Ok(reply))) => (
                     node,
                     ReplicaError::Uncommitted {
                         commit_lsn: reply.commit_lsn,
                     },
                 ),
-                Ok(Some((node, Err(error)))) => (node, error),
+                Some((node, Err(error))) => (node, error),
             };
             self.check_retryable(timeline, &error)?;
             causes.0.insert(node, error);
+        }
+    }
+
+    /// Returns when a read of `byte_count` bytes from `node` should also go to another replica. A
+    /// probe tells a silent node from a read that waits for the object store, which a second
+    /// replica would only repeat.
+    async fn wait_for_hedge(&self, node: NodeId, timeline: TimelineId, byte_count: u64) {
+        let delay = self.0.hedging.lock().get_hedge_delay();
+        tokio::time::sleep(delay).await;
+        let transfer_duration = Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
+        let probe = self.sample_state(node, timeline);
+        if let Ok(Ok(_)) = tokio::time::timeout(2 * delay + transfer_duration, probe).await {
+            tokio::time::sleep(SLOW_READ_TIMEOUT).await;
         }
     }
 }

@@ -8,22 +8,8 @@ use smallvec::SmallVec;
 
 use super::handover::HANDOVER_OVERLAP_DURATION;
 use crate::catalog::Catalog;
+use crate::links::Hedging;
 use crate::{Instant, NodeId, ShardId};
-
-/// Twice the resolution of a timer.
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(2);
-
-/// The most that a silent server adds to a read, however slow the recent reads were.
-const MAX_HEDGE_DELAY: Duration = Duration::from_millis(10);
-
-/// How long a silent server is asked last. Then one hedge delay shows whether it is back.
-const SILENCE_DURATION: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Copy, Debug, Default)]
-struct ServerState {
-    answer_time: Instant,
-    silence_end_time: Instant,
-}
 
 /// The page servers of each shard, and one reader's experience with them.
 #[derive(Clone, Debug, Default)]
@@ -33,8 +19,7 @@ pub struct ReadHedging {
     followers: BTreeMap<ShardId, NodeId>,
     /// Each serves until its successor streams, so it is asked until the given time.
     previous_owners: FxHashMap<ShardId, (NodeId, Instant)>,
-    servers: FxHashMap<NodeId, ServerState>,
-    mean_latency: Duration,
+    hedging: Hedging,
 }
 
 impl ReadHedging {
@@ -61,18 +46,16 @@ impl ReadHedging {
         ] {
             servers.extend(node.filter(|node| !servers.contains(node)));
         }
-        servers.sort_by_key(|node| {
-            (self.servers.get(node)).is_some_and(|state| now < state.silence_end_time)
-        });
+        servers.sort_by_key(|&node| self.hedging.is_silent(now, node));
         servers
     }
 
-    /// Returns three times the mean latency, within limits, so that few reads are sent twice.
+    /// See [`Hedging::get_hedge_delay`].
     pub fn get_hedge_delay(&self) -> Duration {
-        (3 * self.mean_latency).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
+        self.hedging.get_hedge_delay()
     }
 
-    /// Records that `winner` has answered a read that asked `first` at `start_time`.
+    /// See [`Hedging::record_answer`].
     pub fn record_answer(
         &mut self,
         now: Instant,
@@ -80,17 +63,7 @@ impl ReadHedging {
         first: NodeId,
         winner: NodeId,
     ) {
-        self.mean_latency = (7 * self.mean_latency + (now - start_time).min(MAX_HEDGE_DELAY)) / 8;
-        let state = ServerState {
-            answer_time: now,
-            silence_end_time: Instant::ZERO,
-        };
-        self.servers.insert(winner, state);
-        // A server that has answered other reads meanwhile was slow only for this page.
-        let state = self.servers.entry(first).or_default();
-        if first != winner && state.answer_time <= start_time {
-            state.silence_end_time = now + SILENCE_DURATION;
-        }
+        self.hedging.record_answer(now, start_time, first, winner);
     }
 
     fn update_fleet(&mut self, now: Instant, catalog: &Catalog) {
