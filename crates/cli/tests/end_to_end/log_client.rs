@@ -1,11 +1,13 @@
 //! The writers and the reader of `walbroker-client`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use walbroker_client::{Client, ClientError, MAX_APPEND_BYTES, ReplicaError, WriterOptions};
-use walbroker_core::catalog::CatalogError;
+use walbroker_client::{
+    BatchWriter, Client, ClientError, MAX_APPEND_BYTES, ReplicaError, WriterOptions,
+};
+use walbroker_core::catalog::{CatalogError, ConsumerSpec, TimelineRequest};
 use walbroker_core::protocol::Refusal;
 use walbroker_core::writer::WriterEvent;
 use walbroker_core::{Lsn, NodeId, TimelineId};
@@ -79,9 +81,8 @@ async fn commit_lsn_and_follower_see_each_acknowledged_append() {
     }
 }
 
-#[tokio::test]
-async fn commit_lsn_includes_a_commit_that_the_writer_never_announced() {
-    let (_cluster, client, timeline) = start_cluster().await;
+/// Returns a writer that has just reported the commit of one record, and the end of that record.
+async fn commit_record(client: &Client, timeline: TimelineId) -> (BatchWriter, Lsn) {
     let mut writer = client.create_batch_writer(WriterOptions::default());
     writer.open_timeline(timeline).unwrap();
     assert!(matches!(
@@ -93,11 +94,71 @@ async fn commit_lsn_includes_a_commit_that_the_writer_never_announced() {
         writer.next_events().await[..],
         [(_, WriterEvent::Committed { .. })]
     ));
+    (writer, end_lsn)
+}
+
+#[tokio::test]
+async fn commit_lsn_includes_a_commit_that_the_writer_never_announced() {
+    let (_cluster, client, _) = start_cluster().await;
+    // Without a page server, the announcement waits for a later poll.
+    let request = TimelineRequest {
+        consumer: Some(ConsumerSpec::NONE),
+        ..TimelineRequest::new(rand::random::<u128>().into())
+    };
+    let catalog = client.get_catalog_client();
+    let timeline = catalog.create_timelines(&[request]).await.unwrap()[0].id;
+    let (writer, end_lsn) = commit_record(&client, timeline).await;
     drop(writer);
     assert_eq!(
         client.get_reader().get_commit_lsn(timeline).await.unwrap(),
         end_lsn
     );
+}
+
+#[tokio::test]
+async fn commit_is_announced_although_the_writer_is_not_polled_again() {
+    let (mut cluster, client, timeline) = start_cluster().await;
+    let (_writer, end_lsn) = commit_record(&client, timeline).await;
+    // A replica on its own can learn of the commit only from the writer.
+    let mut flushed_nodes = Vec::new();
+    for id in 1..=3 {
+        get_log_node(&mut cluster, id).pause_process().unwrap();
+    }
+    for id in 1..=3 {
+        get_log_node(&mut cluster, id).resume_process().unwrap();
+        let mut progress = None;
+        wait_until("the replica knows its log to be committed", async || {
+            let state = client.get_reader().get_replica_state(NodeId(id), timeline);
+            progress = state.await.ok().map(|state| state.progress);
+            progress.is_some_and(|progress| progress.commit_lsn == progress.flush_lsn)
+        })
+        .await;
+        flushed_nodes.extend(progress.filter(|progress| progress.commit_lsn == end_lsn));
+        get_log_node(&mut cluster, id).pause_process().unwrap();
+    }
+    assert!(flushed_nodes.len() >= 2);
+}
+
+/// The fastest of several attempts is compared, so that a busy machine does not fail the test.
+#[tokio::test]
+async fn reading_and_closing_do_not_wait_for_a_frozen_node() {
+    let (mut cluster, client, timeline) = start_cluster().await;
+    for id in 1..=3 {
+        let mut fastest = Duration::MAX;
+        for _ in 0..10 {
+            let (writer, end_lsn) = commit_record(&client, timeline).await;
+            let client = create_short_timeout_client(&client);
+            get_log_node(&mut cluster, id).pause_process().unwrap();
+            let start_time = Instant::now();
+            writer.close().await;
+            let range = Lsn(end_lsn.0 - 6)..end_lsn;
+            let data = client.get_reader().read_range(timeline, range).await;
+            fastest = fastest.min(start_time.elapsed());
+            get_log_node(&mut cluster, id).resume_process().unwrap();
+            assert_eq!(data.unwrap(), "record");
+        }
+        assert!(fastest < Duration::from_millis(500), "{fastest:?}");
+    }
 }
 
 #[tokio::test]

@@ -118,10 +118,15 @@ impl SessionPool {
         self.pacer = Pacer::new(max_interval);
     }
 
+    /// Returns whether the pool currently delays responses.
+    pub fn is_batching(&self) -> bool {
+        self.pacer.get_deadline().is_some()
+    }
+
     /// Returns false if the pool is batching and has executed commands in this iteration. A caller
     /// that defers its commands for that reason retries after [`Self::wait_for_events`].
     pub fn is_flush_due(&self) -> bool {
-        !self.has_flushed || self.pacer.get_deadline().is_none()
+        !self.has_flushed || !self.is_batching()
     }
 
     /// Executes every pending command of `links` without waiting, and returns the number of batches

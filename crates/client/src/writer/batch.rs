@@ -1,5 +1,6 @@
 //! A writer that the caller's event loop drives.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use rustc_hash::FxHashSet;
 use tokio::sync::watch;
+use tokio::time::{Instant, Sleep};
 use walbroker_core::catalog::{Catalog, CatalogError, TimelineSpec};
 use walbroker_core::links::LinkEvent;
 use walbroker_core::protocol::{Candidacy, Refusal, Request, RequestBody, Response, SessionRole};
@@ -17,7 +19,9 @@ use walbroker_proto::{Identity, Transport};
 use walbroker_remote_store::CatalogClient;
 
 use crate::catalog::TimelineLookups;
-use crate::{ClientError, Clock, ReplicaError, ReplicaErrors, SessionOptions, SessionPool};
+use crate::{
+    ClientError, Clock, ReplicaError, ReplicaErrors, SessionOptions, SessionPool, reset_timer,
+};
 
 /// The limit on the bytes of one append.
 pub const MAX_APPEND_BYTES: usize = 64 << 20;
@@ -26,6 +30,8 @@ pub const MAX_APPEND_BYTES: usize = 64 << 20;
 const _: () = assert!(MAX_BUFFER_BYTES <= Request::MAX_QUEUED_BYTES as u64 * 3 / 4);
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Once most log nodes have confirmed a close, the others get this long plus the time so far.
+const LAST_CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(20);
 
 const ROLE: SessionRole = SessionRole::Client { tenant: None };
 
@@ -83,6 +89,7 @@ pub struct BatchWriter {
     /// Set if the catalog holds only the timelines that were looked up.
     lookups: Option<TimelineLookups>,
     events: Vec<(TimelineId, WriterEvent)>,
+    timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl BatchWriter {
@@ -106,6 +113,7 @@ impl BatchWriter {
             catalog,
             lookups: None,
             events: Vec::new(),
+            timer: None,
         }
     }
 
@@ -171,6 +179,11 @@ impl BatchWriter {
         self.writer.has_capacity(timeline, byte_count)
     }
 
+    /// Speeds up the appends that follow for `timelines`, if the writer has thousands of timelines.
+    pub fn prefetch_timelines(&self, timelines: impl Iterator<Item = TimelineId>) {
+        self.writer.prefetch_timelines(timelines);
+    }
+
     /// Queues `data` and returns the LSN at which it ends. It is durable once a `Committed` event
     /// reaches that LSN. After an error, no byte of `data` is in the log.
     pub fn append_data(&mut self, timeline: TimelineId, data: Bytes) -> Result<Lsn, ClientError> {
@@ -187,23 +200,59 @@ impl BatchWriter {
 
     /// Sends, receives and retries until there is at least one event. Cancel-safe.
     ///
+    /// A commit reaches its page server without a further call.
     /// A timeline that is deleted fails with [`walbroker_core::protocol::Refusal::UnknownTimeline`].
     pub async fn next_events(&mut self) -> Vec<(TimelineId, WriterEvent)> {
         loop {
-            self.writer.handle_tick(self.clock.now());
-            if self.pool.is_flush_due() {
-                self.pool.execute_commands(self.writer.links_mut());
-            }
-            self.collect_events();
-            if self.events.is_empty() {
-                self.wait_for_input().await;
-                self.collect_events();
-            }
-            // The flush waits for the next call, so that an append can carry the new commit LSN.
-            if !self.events.is_empty() {
-                return std::mem::take(&mut self.events);
+            self.wait_for_input().await;
+            let events = self.take_events();
+            if !events.is_empty() {
+                return events;
             }
         }
+    }
+
+    /// The first half of a step of [`Self::next_events`]: sends what is due, and waits for input.
+    /// Appends that the caller makes before [`Self::take_events`] join this step's batch. Cancel-safe.
+    pub async fn wait_for_input(&mut self) {
+        self.writer.handle_tick(self.clock.now());
+        if self.pool.is_flush_due() {
+            self.pool.execute_commands(self.writer.links_mut());
+        }
+        self.collect_events();
+        if !self.events.is_empty() {
+            return;
+        }
+        let deadline = (self.writer.get_next_deadline()).map(|time| self.clock.to_deadline(time));
+        tokio::select! {
+            biased;
+            Ok(()) = self.catalog_updates.changed() => self.apply_catalog(),
+            Some(timelines) = OptionFuture::from(self.lookups.as_mut().map(TimelineLookups::next_timelines)) => {
+                self.open_looked_up_timelines(timelines)
+            }
+            () = self.pool.wait_for_events() => {
+                let now = self.clock.now();
+                while let Some((node, event)) = self.pool.try_next_event() {
+                    self.writer.handle_link_event(now, node, event);
+                }
+            }
+            Some(()) = OptionFuture::from(deadline.map(|time| reset_timer(&mut self.timer, time))) => {}
+        }
+    }
+
+    /// The second half of a step: announces the commits that page servers wait for, and returns the
+    /// events, of which there may be none.
+    pub fn take_events(&mut self) -> Vec<(TimelineId, WriterEvent)> {
+        if self.writer.has_due_announcements() {
+            self.pool.execute_commands(self.writer.links_mut());
+        }
+        self.collect_events();
+        std::mem::take(&mut self.events)
+    }
+
+    /// Returns whether appends currently wait for a batch: see [`WriterOptions::flush_interval`].
+    pub fn is_batching(&self) -> bool {
+        self.pool.is_batching()
     }
 
     /// Returns the uncommitted bytes of all timelines.
@@ -229,9 +278,10 @@ impl BatchWriter {
         ReplicaErrors(errors.collect())
     }
 
-    /// Waits up to a second for the log nodes to receive the last commit LSNs. Without it, readers
-    /// and consumers get the last records only after tail recovery.
+    /// Waits for the log nodes to receive the last commit LSNs: up to a second for most of them,
+    /// and briefly for the rest, which learn them from their peers.
     pub async fn close(mut self) {
+        self.writer.release_announcements();
         // A log node handles a session's requests in order, so any reply to this one suffices.
         let barrier = TimelineId::from(rand::random::<u128>());
         let mut nodes: FxHashSet<_> = self.pool.iter_open_nodes().collect();
@@ -241,38 +291,24 @@ impl BatchWriter {
         }
         self.pool.execute_commands(links);
         let is_barrier = |response: &Response| matches!(response, Response::Reply { timeline, .. } if *timeline == barrier);
-        _ = tokio::time::timeout(CLOSE_TIMEOUT, async {
-            while !nodes.is_empty() {
-                match self.pool.next_event().await {
-                    (_, LinkEvent::Responses(responses)) if !responses.iter().any(is_barrier) => {}
-                    (node, _) => _ = nodes.remove(&node),
-                }
+        let (start_time, node_count) = (Instant::now(), nodes.len());
+        let mut deadline = start_time + CLOSE_TIMEOUT;
+        while !nodes.is_empty()
+            && let Ok(event) = tokio::time::timeout_at(deadline, self.pool.next_event()).await
+        {
+            match event {
+                (_, LinkEvent::Responses(responses)) if !responses.iter().any(is_barrier) => {}
+                (node, _) => _ = nodes.remove(&node),
             }
-        })
-        .await;
+            if nodes.len() * 2 < node_count {
+                let timeout = start_time.elapsed() + LAST_CONFIRMATION_TIMEOUT;
+                deadline = deadline.min(Instant::now() + timeout);
+            }
+        }
     }
 
     pub(super) fn convert_error(&self, timeline: TimelineId, error: WriterError) -> ClientError {
         ClientError::from_writer_error(timeline, self.identity, error)
-    }
-
-    async fn wait_for_input(&mut self) {
-        let deadline = self.writer.get_next_deadline();
-        tokio::select! {
-            biased;
-            Ok(()) = self.catalog_updates.changed() => self.apply_catalog(),
-            Some(timelines) = OptionFuture::from(self.lookups.as_mut().map(TimelineLookups::next_timelines)) => {
-                self.open_looked_up_timelines(timelines)
-            }
-            () = self.pool.wait_for_events() => {
-                let now = self.clock.now();
-                while let Some((node, event)) = self.pool.try_next_event() {
-                    self.writer.handle_link_event(now, node, event);
-                }
-            }
-            () = tokio::time::sleep_until(self.clock.to_deadline(deadline.unwrap_or_default())),
-                if deadline.is_some() => {}
-        }
     }
 
     fn open_looked_up_timelines(&mut self, timelines: Vec<TimelineId>) {

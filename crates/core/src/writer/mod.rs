@@ -5,6 +5,7 @@
 //! them from its peers.
 
 mod capacity;
+mod table;
 mod timeline;
 
 use std::cmp::Reverse;
@@ -12,16 +13,19 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 
 pub use self::capacity::MAX_BUFFER_BYTES;
+use self::table::{TimelineIndex, TimelineTable};
 use self::timeline::TimelineWriter;
 use crate::catalog::TimelineSpec;
 use crate::generations::GenerationTable;
 use crate::links::{LinkEvent, Links};
-use crate::prefetch::prefetch_values;
-use crate::protocol::{Candidacy, Refusal, ReplyBody, Response};
+use crate::protocol::{Candidacy, Refusal, Response};
 use crate::{Generation, Instant, Lsn, Membership, NodeId, Term, TimelineId, WriterId};
+
+/// How long the commit of a timeline without a page server waits for an append to carry it. A
+/// separate announcement doubles the messages of a writer that waits for each commit.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(2);
 
 /// The timeouts of a [`Writer`].
 #[derive(Clone, Copy, Debug)]
@@ -85,8 +89,10 @@ struct Context {
     links: Links,
     events: VecDeque<(TimelineId, WriterEvent)>,
     timers: BinaryHeap<Reverse<(Instant, TimelineId)>>,
-    /// Timelines whose commit LSN has advanced since the last [`Writer::links_mut`].
-    committed_timelines: Vec<TimelineId>,
+    /// Timelines whose commit LSN the next [`Writer::links_mut`] announces.
+    due_announcements: Vec<TimelineIndex>,
+    /// Announcements that become due later, in order of time.
+    delayed_announcements: VecDeque<(Instant, TimelineIndex)>,
     buffered_bytes: u64,
 }
 
@@ -99,7 +105,7 @@ struct Context {
 pub struct Writer {
     context: Context,
     generations: GenerationTable,
-    timelines: FxHashMap<TimelineId, Box<TimelineWriter>>,
+    timelines: TimelineTable,
 }
 
 impl Writer {
@@ -111,7 +117,7 @@ impl Writer {
                 ..Context::default()
             },
             generations: GenerationTable::default(),
-            timelines: FxHashMap::default(),
+            timelines: TimelineTable::default(),
         }
     }
 
@@ -132,7 +138,7 @@ impl Writer {
     pub fn seal_timeline(&mut self, now: Instant, spec: &TimelineSpec, writer: WriterId) {
         let known_term = Term(Term::FIRST_SEALED.0 - 1);
         self.open_timeline_after(now, spec, writer, Candidacy::TailRecovery, known_term);
-        if let Some(timeline) = self.timelines.get_mut(&spec.id) {
+        if let Some(timeline) = self.timelines.get_timeline_mut(spec.id) {
             timeline.is_sealer = true;
         }
     }
@@ -147,14 +153,14 @@ impl Writer {
     ) {
         self.close_timeline(spec.id);
         self.context.now = now;
-        let mut timeline = Box::new(TimelineWriter::new(spec, writer, candidacy));
+        let create = |index| TimelineWriter::new(index, spec, writer, candidacy);
+        let timeline = self.timelines.insert_timeline(spec.id, create);
         timeline.start_election(&mut self.context, known_term);
-        self.timelines.insert(spec.id, timeline);
     }
 
     /// Announces the last commit and forgets the timeline. Uncommitted appends may be lost.
     pub fn close_timeline(&mut self, timeline: TimelineId) {
-        if let Some(mut timeline) = self.timelines.remove(&timeline) {
+        if let Some(mut timeline) = self.timelines.remove_timeline(timeline) {
             timeline.announce_commit(&mut self.context);
             self.context.buffered_bytes -= timeline.get_buffered_bytes();
         }
@@ -171,7 +177,7 @@ impl Writer {
         self.context.now = now;
         let timeline = self
             .timelines
-            .get_mut(&timeline)
+            .get_timeline_mut(timeline)
             .ok_or(WriterError::NotOpen)?;
         timeline.append_data(&mut self.context, data)
     }
@@ -184,14 +190,14 @@ impl Writer {
         membership: Membership,
     ) {
         self.context.now = now;
-        if let Some(timeline) = self.timelines.get_mut(&timeline) {
+        if let Some(timeline) = self.timelines.get_timeline_mut(timeline) {
             timeline.update_membership(&mut self.context, membership);
         }
     }
 
     /// Fails `timeline`, which the catalog has deleted, if it is open or opening.
     pub fn handle_deletion(&mut self, timeline: TimelineId) {
-        if self.timelines.contains_key(&timeline) {
+        if self.timelines.find_index(timeline).is_some() {
             self.fail_timeline(timeline, WriterError::Refused(Refusal::UnknownTimeline));
         }
     }
@@ -214,19 +220,27 @@ impl Writer {
         let LinkEvent::Responses(responses) = event else {
             return self.set_link_open(node, event == LinkEvent::Opened);
         };
-        self.prefetch_timelines(responses.iter().filter_map(Response::get_timeline));
+        let ids = responses.iter().map(|response| match response {
+            Response::Reply { timeline, body } if body.answers_writer() => Some(*timeline),
+            _ => None,
+        });
+        let indexes = self.timelines.load_timelines(ids);
         let mut is_current = self.generations.is_link_current(node);
-        for response in responses {
+        for (response, index) in responses.into_iter().zip(indexes) {
             match response {
-                Response::Generations(mut entries) => {
+                Response::Generations(entries) => {
                     self.generations.identify_link(node, &entries);
-                    entries.retain(|&(node, generation)| self.raise_generation(node, generation));
+                    let entries = self.raise_generations(entries);
                     is_current = self.generations.is_link_current(node);
                     forward(Response::Generations(entries));
                 }
                 _ if !is_current => {}
                 Response::Reply { timeline, body } if body.answers_writer() => {
-                    self.handle_reply(node, timeline, body)
+                    if let Some(state) = index.and_then(|index| self.timelines.get_at_mut(index))
+                        && let Err(error) = state.handle_reply(&mut self.context, node, body)
+                    {
+                        self.fail_timeline(timeline, error);
+                    }
                 }
                 _ => forward(response),
             }
@@ -236,11 +250,15 @@ impl Writer {
     /// Runs the timers that are due.
     pub fn handle_tick(&mut self, now: Instant) {
         self.context.now = now;
+        let delayed = &mut self.context.delayed_announcements;
+        while let Some((_, index)) = delayed.pop_front_if(|entry| entry.0 <= now) {
+            self.context.due_announcements.push(index);
+        }
         while let Some(&Reverse((deadline, timeline))) = self.context.timers.peek()
             && deadline <= now
         {
             self.context.timers.pop();
-            if let Some(timeline) = self.timelines.get_mut(&timeline) {
+            if let Some(timeline) = self.timelines.get_timeline_mut(timeline) {
                 timeline.handle_timer(&mut self.context, deadline);
             }
         }
@@ -248,13 +266,31 @@ impl Writer {
 
     /// Returns the earliest time at which [`Self::handle_tick`] may have work.
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.context.timers.peek().map(|timer| timer.0.0)
+        let timer = self.context.timers.peek().map(|timer| timer.0.0);
+        let announcement = self.context.delayed_announcements.front();
+        (timer.into_iter().chain(announcement.map(|entry| entry.0))).min()
+    }
+
+    /// Returns whether a page server waits for a commit that [`Self::links_mut`] will announce.
+    pub fn has_due_announcements(&self) -> bool {
+        !self.context.due_announcements.is_empty()
+    }
+
+    /// Makes every commit's announcement due, before the writer is dropped.
+    pub fn release_announcements(&mut self) {
+        let delayed = self.context.delayed_announcements.drain(..);
+        (self.context.due_announcements).extend(delayed.map(|entry| entry.1));
+    }
+
+    /// Starts to load the state of `timelines`, so that the cache misses of their appends overlap.
+    pub fn prefetch_timelines(&self, timelines: impl Iterator<Item = TimelineId>) {
+        self.timelines.prefetch_buffers(timelines);
     }
 
     /// Returns the outgoing requests, after adding the commit announcements that no append carried.
     pub fn links_mut(&mut self) -> &mut Links {
-        while let Some(timeline) = self.context.committed_timelines.pop() {
-            if let Some(timeline) = self.timelines.get_mut(&timeline) {
+        while let Some(index) = self.context.due_announcements.pop() {
+            if let Some(timeline) = self.timelines.get_at_mut(index) {
                 timeline.announce_commit(&mut self.context);
             }
         }
@@ -280,63 +316,60 @@ impl Writer {
     /// Returns the uncommitted bytes of `timeline`.
     pub fn get_timeline_buffered_bytes(&self, timeline: TimelineId) -> u64 {
         self.timelines
-            .get(&timeline)
+            .get_timeline(timeline)
             .map_or(0, |timeline| timeline.get_buffered_bytes())
     }
 
     /// Returns each replica of `timeline` with its unresolved refusal, to explain a timeout.
     pub fn get_refusals(&self, timeline: TimelineId) -> Vec<(NodeId, Option<Refusal>)> {
         self.timelines
-            .get(&timeline)
+            .get_timeline(timeline)
             .map(|timeline| timeline.get_refusals())
             .unwrap_or_default()
     }
 
     /// Returns the number of timelines that are open or opening.
     pub fn get_timeline_count(&self) -> usize {
-        self.timelines.len()
+        self.timelines.get_count()
     }
 
     pub(crate) fn get_generations(&self) -> &GenerationTable {
         &self.generations
     }
 
-    /// Returns whether `generation` is new. What the previous disk voted or flushed stops counting.
-    pub(crate) fn raise_generation(&mut self, node: NodeId, generation: Generation) -> bool {
-        let had_generation = self.generations.get_generation(node) > Generation(0);
-        let is_new = self.generations.raise_generation(node, generation);
-        if is_new && had_generation {
-            for timeline in self.timelines.values_mut() {
-                timeline.discard_replies(node);
+    /// Returns the `entries` that are new. What their previous disks voted or flushed stops counting.
+    pub(crate) fn raise_generations(
+        &mut self,
+        entries: impl IntoIterator<Item = (NodeId, Generation)>,
+    ) -> Vec<(NodeId, Generation)> {
+        let (mut raised, mut replaced_nodes) = (Vec::new(), Vec::new());
+        for (node, generation) in entries {
+            let had_generation = self.generations.get_generation(node) > Generation(0);
+            if self.generations.raise_generation(node, generation) {
+                raised.push((node, generation));
+                replaced_nodes.extend(had_generation.then_some(node));
             }
         }
-        is_new
+        if !replaced_nodes.is_empty() {
+            for timeline in self.timelines.iter_mut() {
+                timeline.discard_replies(&replaced_nodes);
+            }
+        }
+        raised
     }
 
-    fn prefetch_timelines(&self, ids: impl Iterator<Item = TimelineId>) {
-        let timelines: Vec<_> = ids.filter_map(|id| self.timelines.get(&id)).collect();
-        prefetch_values(
-            timelines
-                .into_iter()
-                .map(|timeline| timeline.sample_fields()),
-        );
+    /// Returns whether `generation` is new.
+    pub(crate) fn raise_generation(&mut self, node: NodeId, generation: Generation) -> bool {
+        !self.raise_generations([(node, generation)]).is_empty()
     }
 
     fn set_link_open(&mut self, node: NodeId, is_open: bool) {
         self.context.links.set_open(node, is_open);
         self.generations.forget_link(node);
         if is_open {
-            for timeline in self.timelines.values_mut() {
+            for timeline in self.timelines.iter_mut() {
                 timeline.synchronize_replica(&mut self.context, node);
             }
-        }
-    }
-
-    fn handle_reply(&mut self, node: NodeId, id: TimelineId, body: ReplyBody) {
-        if let Some(timeline) = self.timelines.get_mut(&id)
-            && let Err(error) = timeline.handle_reply(&mut self.context, node, body)
-        {
-            self.fail_timeline(id, error);
         }
     }
 

@@ -1,8 +1,9 @@
 //! Appends the records that are due, and records what becomes of each.
 
 use std::collections::VecDeque;
+use std::ops::{Index, IndexMut, Range};
 
-use rustc_hash::FxHashMap;
+use bytes::{Bytes, BytesMut};
 use walbroker_client::{BatchWriter, ClientError};
 use walbroker_core::catalog::CatalogError;
 use walbroker_core::page::PAGE_SIZE;
@@ -10,6 +11,7 @@ use walbroker_core::protocol::Refusal;
 use walbroker_core::writer::{WriterError, WriterEvent};
 use walbroker_core::{Lsn, Term, TimelineId};
 
+use super::plan::get_timeline_index;
 use super::{Plan, RecordGenerator, TimelineIndex, TimelinePlan, mix_seed};
 use crate::history::{
     AppendFailure, Entry, FailureCause, HistoryWriter, Micros, Observation, to_micros,
@@ -17,6 +19,12 @@ use crate::history::{
 
 /// The limit on the records of one timeline that wait for its election. Further ones fail.
 const MAX_WAITING_RECORDS: usize = 1 << 16;
+
+/// The timelines whose state fits the processor's first cache.
+const PREFETCH_COUNT: usize = 32;
+
+/// Small records share allocations of this size.
+const ARENA_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Phase {
@@ -26,10 +34,12 @@ enum Phase {
     Open,
 }
 
-#[derive(Debug, Default)]
-struct TimelineState {
+/// Everything that a record needs of its timeline, in two adjacent cache lines.
+#[repr(align(128))]
+struct TimelineState<'a> {
+    id: TimelineId,
     phase: Phase,
-    content_seed: u64,
+    generator: RecordGenerator<'a>,
     end_lsn: Lsn,
     commit_lsn: Lsn,
     opening_time: Micros,
@@ -37,39 +47,78 @@ struct TimelineState {
     records: VecDeque<(Micros, Lsn)>,
 }
 
+/// The states of the timelines that this process writes.
+struct TimelineStates<'a> {
+    /// The position in `states` by the index in the plan.
+    positions: Vec<u32>,
+    states: Vec<TimelineState<'a>>,
+}
+
+impl<'a> Index<TimelineIndex> for TimelineStates<'a> {
+    type Output = TimelineState<'a>;
+
+    fn index(&self, index: TimelineIndex) -> &Self::Output {
+        &self.states[self.positions[index as usize] as usize]
+    }
+}
+
+impl IndexMut<TimelineIndex> for TimelineStates<'_> {
+    fn index_mut(&mut self, index: TimelineIndex) -> &mut Self::Output {
+        &mut self.states[self.positions[index as usize] as usize]
+    }
+}
+
 /// The timelines of one writer process.
 pub(super) struct Appender<'a> {
     pub(super) writer: BatchWriter,
     pub(super) history: HistoryWriter,
-    plan: &'a Plan,
     /// Differs for each writer process of the run.
     seed: u64,
-    timelines: FxHashMap<TimelineIndex, TimelineState>,
+    timelines: TimelineStates<'a>,
     /// Timelines to open once this process's catalog has them.
-    unknown_timelines: Vec<&'a TimelinePlan>,
+    unknown_timelines: Vec<TimelineIndex>,
     /// Elections and records in progress.
     outstanding_count: usize,
     offered_count: u64,
     page: Box<[u8; PAGE_SIZE]>,
+    record: Vec<u8>,
+    arena: BytesMut,
 }
 
 impl<'a> Appender<'a> {
     pub(super) fn new(
         plan: &'a Plan,
+        timelines: &[TimelineIndex],
         seed: u64,
         writer: BatchWriter,
         history: HistoryWriter,
     ) -> Self {
+        let mut positions = vec![u32::MAX; plan.timelines.len()];
+        let create_state = |(position, &index): (u32, &TimelineIndex)| {
+            let timeline = &plan.timelines[index as usize];
+            positions[index as usize] = position;
+            TimelineState {
+                id: timeline.id,
+                phase: Phase::Closed,
+                generator: RecordGenerator::new(plan, timeline, 0),
+                end_lsn: Lsn(0),
+                commit_lsn: Lsn(0),
+                opening_time: 0,
+                records: VecDeque::new(),
+            }
+        };
+        let states = (0..).zip(timelines).map(create_state).collect();
         Self {
             writer,
             history,
-            plan,
             seed,
-            timelines: FxHashMap::default(),
+            timelines: TimelineStates { positions, states },
             unknown_timelines: Vec::new(),
             outstanding_count: 0,
             offered_count: 0,
             page: Box::new([0; PAGE_SIZE]),
+            record: Vec::new(),
+            arena: BytesMut::new(),
         }
     }
 
@@ -78,19 +127,36 @@ impl<'a> Appender<'a> {
     }
 
     pub(super) fn get_commit_lsn(&self, index: TimelineIndex) -> Lsn {
-        self.timelines
-            .get(&index)
-            .map_or(Lsn(0), |state| state.commit_lsn)
+        self.timelines[index].commit_lsn
     }
 
     /// Returns whether `timeline` is open and its next record is part of the prefill.
     pub(super) fn needs_prefill(&self, timeline: &TimelinePlan) -> bool {
-        self.timelines.get(&timeline.index).is_some_and(|state| {
-            let generator = RecordGenerator::new(self.plan, timeline, state.content_seed);
-            state.phase == Phase::Open
-                && state.end_lsn < timeline.prefill_lsn
-                && generator.get_record_end(state.end_lsn).is_some()
-        })
+        let state = &self.timelines[timeline.index];
+        state.phase == Phase::Open
+            && state.end_lsn < timeline.prefill_lsn
+            && state.generator.get_record_end(state.end_lsn).is_some()
+    }
+
+    /// Loads the state of `timelines` in one pass, so that their cache misses overlap.
+    pub(super) fn prefetch_timelines(&self, timelines: impl Iterator<Item = TimelineIndex>) {
+        let sample_state = |index| {
+            let state = &self.timelines[index];
+            state.id.high ^ state.end_lsn.0 ^ state.records.front().map_or(0, |record| record.0)
+        };
+        std::hint::black_box(timelines.map(sample_state).fold(0, u64::wrapping_add));
+    }
+
+    /// Offers each record of `records`, given by its due time and its timeline.
+    pub(super) fn offer_records(&mut self, now: Micros, records: &[(Micros, TimelineIndex)]) {
+        for records in records.chunks(PREFETCH_COUNT) {
+            let timelines = records.iter().map(|record| record.1);
+            self.prefetch_timelines(timelines.clone());
+            (self.writer).prefetch_timelines(timelines.map(|index| self.timelines[index].id));
+            for &(due_time, index) in records {
+                self.offer_record(now, index, due_time);
+            }
+        }
     }
 
     /// Writes the history. It must precede each poll of the writer, which sends the appends: the
@@ -103,81 +169,73 @@ impl<'a> Appender<'a> {
         self.history.flush_entries()
     }
 
-    pub(super) fn open_timeline(&mut self, now: Micros, timeline: &'a TimelinePlan) {
-        self.timelines.entry(timeline.index).or_default().phase = Phase::Opening;
+    pub(super) fn open_timeline(&mut self, now: Micros, index: TimelineIndex) {
+        self.timelines[index].phase = Phase::Opening;
         self.outstanding_count += 1;
-        self.start_election(now, timeline);
+        self.start_election(now, index);
     }
 
-    fn start_election(&mut self, now: Micros, timeline: &'a TimelinePlan) {
-        match self.writer.open_timeline(timeline.id) {
+    fn start_election(&mut self, now: Micros, index: TimelineIndex) {
+        match self.writer.open_timeline(self.timelines[index].id) {
             Ok(()) => {}
             Err(ClientError::Catalog(CatalogError::UnknownTimeline(_))) => {
-                self.unknown_timelines.push(timeline)
+                self.unknown_timelines.push(index)
             }
-            Err(error) => {
-                self.close_timeline(now, timeline, FailureCause::Error(error.to_string()))
-            }
+            Err(error) => self.close_timeline(now, index, FailureCause::Error(error.to_string())),
         }
     }
 
     /// Returns whether a timeline is still missing from the catalog.
     pub(super) fn retry_unknown_timelines(&mut self, now: Micros) -> bool {
-        for timeline in std::mem::take(&mut self.unknown_timelines) {
-            self.start_election(now, timeline);
+        for index in std::mem::take(&mut self.unknown_timelines) {
+            self.start_election(now, index);
         }
         !self.unknown_timelines.is_empty()
     }
 
-    pub(super) fn offer_record(
-        &mut self,
-        now: Micros,
-        timeline: &'a TimelinePlan,
-        due_time: Micros,
-    ) {
-        let state = self.timelines.entry(timeline.index).or_default();
+    pub(super) fn offer_record(&mut self, now: Micros, index: TimelineIndex, due_time: Micros) {
+        let state = &mut self.timelines[index];
         match state.phase {
             Phase::Open => {
-                let interval = self.plan.get_class(timeline).writer_restart_interval;
+                let interval = state.generator.class.writer_restart_interval;
                 let is_restart_due = interval
                     .is_some_and(|interval| state.opening_time + to_micros(interval) <= now);
-                self.append_record(now, timeline, due_time);
+                self.append_record(now, index, due_time);
                 if is_restart_due {
-                    self.close_timeline(now, timeline, FailureCause::Abandoned);
-                    self.open_timeline(now, timeline);
+                    self.close_timeline(now, index, FailureCause::Abandoned);
+                    self.open_timeline(now, index);
                 }
             }
             _ if state.records.len() >= MAX_WAITING_RECORDS => {
                 self.offered_count += 1;
-                self.record_failure(now, timeline, 1, FailureCause::Overflow);
+                self.record_failure(now, index, 1, FailureCause::Overflow);
             }
             phase => {
                 state.records.push_back((due_time, Lsn(0)));
                 self.outstanding_count += 1;
                 if phase == Phase::Closed {
-                    self.open_timeline(now, timeline);
+                    self.open_timeline(now, index);
                 }
             }
         }
     }
 
-    fn append_record(&mut self, now: Micros, timeline: &TimelinePlan, due_time: Micros) {
-        let state = self.timelines.entry(timeline.index).or_default();
-        let generator = RecordGenerator::new(self.plan, timeline, state.content_seed);
+    fn append_record(&mut self, now: Micros, index: TimelineIndex, due_time: Micros) {
+        let state = &mut self.timelines[index];
+        let generator = state.generator;
         let Some(record_end) = generator.get_record_end(state.end_lsn) else {
             return;
         };
         self.offered_count += 1;
         let byte_count = (record_end - state.end_lsn) as usize;
         // An overloaded writer must not spend its time on records that it cannot append.
-        if !self.writer.has_capacity(timeline.id, byte_count) {
-            return self.record_failure(now, timeline, 1, FailureCause::Overflow);
+        if !self.writer.has_capacity(state.id, byte_count) {
+            return self.record_failure(now, index, 1, FailureCause::Overflow);
         }
-        let mut record = Vec::with_capacity(byte_count);
-        for frame in generator.iter_frames(state.end_lsn..record_end) {
-            frame.encode_into(&mut self.page, &mut record);
-        }
-        let cause = match self.writer.append_data(timeline.id, record.into()) {
+        let range = state.end_lsn..record_end;
+        let record = self.encode_record(generator, range);
+        let state = &mut self.timelines[index];
+        let cause = match self.writer.append_data(state.id, record) {
             Ok(end_lsn) => {
                 state.end_lsn = end_lsn;
                 state.records.push_back((due_time, end_lsn));
@@ -196,47 +254,52 @@ impl<'a> Appender<'a> {
             }) => FailureCause::Refused,
             Err(error) => FailureCause::Error(error.to_string()),
         };
-        self.record_failure(now, timeline, 1, cause);
+        self.record_failure(now, index, 1, cause);
+    }
+
+    fn encode_record(&mut self, generator: RecordGenerator<'_>, range: Range<Lsn>) -> Bytes {
+        let byte_count = (range.end - range.start) as usize;
+        self.record.clear();
+        self.record.reserve(byte_count);
+        for frame in generator.iter_frames(range) {
+            frame.encode_into(&mut self.page, &mut self.record);
+        }
+        if byte_count > ARENA_BYTES / 4 {
+            return std::mem::take(&mut self.record).into();
+        }
+        if self.arena.capacity() < byte_count {
+            self.arena = BytesMut::with_capacity(ARENA_BYTES);
+        }
+        self.arena.extend_from_slice(&self.record);
+        self.arena.split().freeze()
     }
 
     pub(super) fn handle_event(&mut self, now: Micros, id: TimelineId, event: WriterEvent) {
-        let timeline = self
-            .plan
-            .find_timeline(id)
-            .expect("the writer has only planned timelines");
+        let index = get_timeline_index(id);
         match event {
-            WriterEvent::Opened { term, end_lsn } => {
-                self.handle_opening(now, timeline, term, end_lsn)
-            }
-            WriterEvent::Committed { commit_lsn, .. } => {
-                self.handle_commit(now, timeline, commit_lsn)
-            }
-            WriterEvent::Blocked(_) => self.record_failure(now, timeline, 0, FailureCause::Refused),
+            WriterEvent::Opened { term, end_lsn } => self.handle_opening(now, index, term, end_lsn),
+            WriterEvent::Committed { commit_lsn, .. } => self.handle_commit(now, index, commit_lsn),
+            WriterEvent::Blocked(_) => self.record_failure(now, index, 0, FailureCause::Refused),
             WriterEvent::Failed(WriterError::Fenced { .. }) => {
-                self.close_timeline(now, timeline, FailureCause::Fenced)
+                self.close_timeline(now, index, FailureCause::Fenced)
             }
             WriterEvent::Failed(error) => {
-                self.close_timeline(now, timeline, FailureCause::Error(error.to_string()))
+                self.close_timeline(now, index, FailureCause::Error(error.to_string()))
             }
         }
     }
 
-    fn handle_opening(&mut self, now: Micros, timeline: &TimelinePlan, term: Term, end_lsn: Lsn) {
-        let state = self.timelines.entry(timeline.index).or_default();
-        let content_seed = mix_seed(self.seed ^ state.content_seed, timeline.index.into());
+    fn handle_opening(&mut self, now: Micros, index: TimelineIndex, term: Term, end_lsn: Lsn) {
+        let state = &mut self.timelines[index];
+        let content_seed = mix_seed(self.seed ^ state.generator.content_seed, index.into());
         let waiting = std::mem::take(&mut state.records);
-        *state = TimelineState {
-            phase: Phase::Open,
-            content_seed,
-            end_lsn,
-            commit_lsn: end_lsn,
-            opening_time: now,
-            records: VecDeque::new(),
-        };
+        state.generator.content_seed = content_seed;
+        (state.phase, state.opening_time) = (Phase::Open, now);
+        (state.end_lsn, state.commit_lsn) = (end_lsn, end_lsn);
         self.outstanding_count -= 1 + waiting.len();
         self.history.record_observation(
             now,
-            timeline.index,
+            index,
             Observation::Opened {
                 term,
                 end_lsn,
@@ -244,12 +307,12 @@ impl<'a> Appender<'a> {
             },
         );
         for (due_time, _) in waiting {
-            self.append_record(now, timeline, due_time);
+            self.append_record(now, index, due_time);
         }
     }
 
-    fn handle_commit(&mut self, now: Micros, timeline: &TimelinePlan, commit_lsn: Lsn) {
-        let state = self.timelines.entry(timeline.index).or_default();
+    fn handle_commit(&mut self, now: Micros, index: TimelineIndex, commit_lsn: Lsn) {
+        let state = &mut self.timelines[index];
         state.commit_lsn = commit_lsn;
         while let Some((due_time, end_lsn)) =
             state.records.pop_front_if(|record| record.1 <= commit_lsn)
@@ -257,29 +320,29 @@ impl<'a> Appender<'a> {
             self.outstanding_count -= 1;
             self.history.record_observation(
                 now,
-                timeline.index,
+                index,
                 Observation::Acknowledged {
                     end_lsn,
                     latency: now - due_time,
                 },
             );
         }
-        if state.records.is_empty() && self.plan.get_class(timeline).idle {
+        if state.records.is_empty() && state.generator.class.idle {
             state.phase = Phase::Closed;
-            self.writer.close_timeline(timeline.id);
+            self.writer.close_timeline(state.id);
         }
     }
 
     /// Records each timeline whose oldest record has waited for at least `min_latency`.
     pub(super) fn record_long_waits(&mut self, now: Micros, min_latency: Micros) {
-        for (&index, state) in &self.timelines {
+        for state in &self.timelines.states {
             if let Some(&(due_time, _)) = state.records.front()
                 && due_time + min_latency <= now
             {
                 let latency = now - due_time;
                 self.history.record_observation(
                     now,
-                    index,
+                    get_timeline_index(state.id),
                     Observation::Unacknowledged { latency },
                 );
             }
@@ -288,41 +351,38 @@ impl<'a> Appender<'a> {
 
     /// Fails every election and record that is still in progress.
     pub(super) fn fail_outstanding(&mut self, now: Micros) {
-        let timelines = self
-            .timelines
-            .iter()
-            .filter(|(_, state)| state.phase == Phase::Opening || !state.records.is_empty());
-        let timelines: Vec<_> = timelines
-            .map(|(&index, _)| &self.plan.timelines[index as usize])
+        let timelines: Vec<_> = (self.timelines.states.iter())
+            .filter(|state| state.phase == Phase::Opening || !state.records.is_empty())
+            .map(|state| state.id)
             .collect();
-        for timeline in timelines {
+        for id in timelines {
             let error = format!(
                 "not committed when the run ended: {}",
-                self.writer.get_replica_errors(timeline.id)
+                self.writer.get_replica_errors(id)
             );
-            self.close_timeline(now, timeline, FailureCause::Error(error));
+            self.close_timeline(now, get_timeline_index(id), FailureCause::Error(error));
         }
     }
 
-    fn close_timeline(&mut self, now: Micros, timeline: &TimelinePlan, cause: FailureCause) {
-        let state = self.timelines.entry(timeline.index).or_default();
+    fn close_timeline(&mut self, now: Micros, index: TimelineIndex, cause: FailureCause) {
+        let state = &mut self.timelines[index];
         let record_count = std::mem::take(&mut state.records).len();
         let was_opening = std::mem::take(&mut state.phase) == Phase::Opening;
         self.outstanding_count -= record_count + usize::from(was_opening);
-        self.writer.close_timeline(timeline.id);
-        self.record_failure(now, timeline, record_count as u64, cause);
+        self.writer.close_timeline(state.id);
+        self.record_failure(now, index, record_count as u64, cause);
     }
 
     fn record_failure(
         &mut self,
         now: Micros,
-        timeline: &TimelinePlan,
+        index: TimelineIndex,
         record_count: u64,
         cause: FailureCause,
     ) {
         self.history.record_observation(
             now,
-            timeline.index,
+            index,
             Observation::AppendFailed(AppendFailure {
                 record_count,
                 cause,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use super::{Plan, TimelineIndex, TimelinePlan};
+use super::{Plan, TimelineIndex};
 use crate::history::{Micros, to_micros};
 use crate::scenario::{Arrival, Scenario};
 
@@ -16,7 +16,16 @@ use crate::scenario::{Arrival, Scenario};
 /// the processor's cache.
 const BUCKET_DURATION: Micros = 20_000;
 
-type DueRecord = Reverse<(Micros, TimelineIndex)>;
+type DueRecord = Reverse<(Micros, Schedule)>;
+
+/// What scheduling needs of a timeline. The plan's entry would cost each record a cache miss.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Schedule {
+    index: TimelineIndex,
+    class_index: u32,
+    /// The bits of [`super::TimelinePlan::rate`].
+    rate_bits: u64,
+}
 
 /// A period with a constant rate factor. It starts at the end of the previous period.
 struct RatePeriod {
@@ -61,7 +70,12 @@ impl<'a> Arrivals<'a> {
                 .as_ref()
                 .map_or(0, |lifetime| to_micros(lifetime.start));
             let phase = arrivals.random.random();
-            arrivals.schedule_record(timeline, start.max(creation), phase);
+            let schedule = Schedule {
+                index,
+                class_index: timeline.class_index as u32,
+                rate_bits: timeline.rate.to_bits(),
+            };
+            arrivals.schedule_record(schedule, start.max(creation), phase);
         }
         arrivals
     }
@@ -72,14 +86,14 @@ impl<'a> Arrivals<'a> {
             let (bucket_index, records) = self.later_buckets.pop_first()?;
             (self.bucket_index, self.queue) = (bucket_index, records.into());
         }
-        let Reverse((due_time, index)) =
+        let Reverse((due_time, schedule)) =
             PeekMut::pop(self.queue.peek_mut().filter(|next| next.0.0 <= now)?);
-        self.schedule_record(&self.plan.timelines[index as usize], due_time, 1.0);
-        Some((due_time, index))
+        self.schedule_record(schedule, due_time, 1.0);
+        Some((due_time, schedule.index))
     }
 
-    fn push_record(&mut self, due_time: Micros, index: TimelineIndex) {
-        let (record, bucket_index) = (Reverse((due_time, index)), due_time / BUCKET_DURATION);
+    fn push_record(&mut self, due_time: Micros, schedule: Schedule) {
+        let (record, bucket_index) = (Reverse((due_time, schedule)), due_time / BUCKET_DURATION);
         if bucket_index <= self.bucket_index {
             self.queue.push(record);
         } else {
@@ -91,23 +105,26 @@ impl<'a> Arrivals<'a> {
     }
 
     /// Schedules a record after `time`. A periodic timeline waits `period_count` periods.
-    fn schedule_record(&mut self, timeline: &TimelinePlan, mut time: Micros, period_count: f64) {
-        let interval_count = match self.plan.get_class(timeline).arrival {
+    fn schedule_record(&mut self, schedule: Schedule, mut time: Micros, period_count: f64) {
+        let class = &self.plan.classes[schedule.class_index as usize];
+        let interval_count = match class.arrival {
             Arrival::Periodic => period_count,
             Arrival::Poisson => -(1.0 - self.random.random::<f64>()).ln(),
         };
         // The wait is measured at factor 1. A surge consumes it `factor` times as fast.
-        let mut wait = interval_count * 1e6 / timeline.rate;
-        for period in &self.periods_by_class[timeline.class_index] {
+        let mut wait = interval_count * 1e6 / f64::from_bits(schedule.rate_bits);
+        for period in &self.periods_by_class[schedule.class_index as usize] {
             let capacity = period.end.saturating_sub(time) as f64 * period.factor;
             if wait < capacity {
                 let due_time = time + ((wait / period.factor).round() as Micros).max(1);
-                if timeline
-                    .lifetime
-                    .as_ref()
-                    .is_none_or(|lifetime| due_time < to_micros(lifetime.end))
-                {
-                    self.push_record(due_time, timeline.index);
+                let get_lifetime = |_| {
+                    self.plan.timelines[schedule.index as usize]
+                        .lifetime
+                        .as_ref()
+                };
+                let lifetime = class.lifetime.and_then(get_lifetime);
+                if lifetime.is_none_or(|lifetime| due_time < to_micros(lifetime.end)) {
+                    self.push_record(due_time, schedule);
                 }
                 return;
             }

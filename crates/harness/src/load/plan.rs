@@ -34,7 +34,7 @@ pub struct TimelinePlan {
 pub struct Plan {
     pub scenario: Scenario,
     pub timelines: Vec<TimelinePlan>,
-    classes: Vec<TimelineClass>,
+    pub(super) classes: Vec<TimelineClass>,
 }
 
 impl Plan {
@@ -87,6 +87,11 @@ impl Plan {
             .get(id.low as usize)
             .filter(|timeline| timeline.id == id)
     }
+}
+
+/// Returns the index of a planned timeline.
+pub(super) fn get_timeline_index(id: TimelineId) -> TimelineIndex {
+    id.low as TimelineIndex
 }
 
 /// Returns a uniform hash of `seed` and `value`.

@@ -3,10 +3,11 @@
 use anyhow::Result;
 use rustc_hash::FxHashMap;
 use tokio::task::JoinSet;
-use walbroker_core::Lsn;
+use walbroker_core::{Lsn, TimelineId};
 
+use super::plan::get_timeline_index;
 use super::reads::measure_read;
-use super::{Plan, Readers, TimelineIndex, TimelinePlan, mix_seed};
+use super::{Plan, Readers, TimelineIndex, mix_seed};
 use crate::history::{HistoryWriter, Micros, Observation, Read};
 
 /// The shortest time between two probes of a timeline, which bounds the load of a busy one.
@@ -42,10 +43,10 @@ impl Probes {
         &mut self,
         now: Micros,
         readers: &Readers,
-        timeline: &TimelinePlan,
+        id: TimelineId,
         commit_lsn: Lsn,
     ) {
-        let (id, index) = (timeline.id, timeline.index);
+        let index = get_timeline_index(id);
         let Some(next_time) = self.next_times.get_mut(&index).filter(|time| **time <= now) else {
             return;
         };

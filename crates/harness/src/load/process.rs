@@ -17,6 +17,7 @@ use walbroker_core::{Lsn, TimelineId};
 
 use super::appender::Appender;
 use super::arrivals::Arrivals;
+use super::plan::get_timeline_index;
 use super::probes::Probes;
 use super::reads::measure_read;
 use super::{Plan, Readers, TimelineIndex, mix_seed};
@@ -107,12 +108,14 @@ pub async fn run_writer(settings: WriterProcessSettings) -> Result<()> {
         .zip(&manifest.writer_indexes)
         .filter(|(_, owner)| **owner == writer_index);
 
+    let timelines: Vec<_> = owned.map(|(index, _)| index).collect();
+    let writer = client.create_batch_writer(options);
     let mut process = WriterProcess {
         plan: &plan,
         client: &client,
         readers: Readers::new(&client),
-        timelines: owned.map(|(index, _)| index).collect(),
-        appender: Appender::new(&plan, seed, client.create_batch_writer(options), history),
+        appender: Appender::new(&plan, &timelines, seed, writer, history),
+        timelines,
         random: Xoshiro256PlusPlus::seed_from_u64(seed),
         last_active_timeline: None,
         reads: JoinSet::new(),
@@ -144,7 +147,7 @@ impl WriterProcess<'_> {
         for &index in &self.timelines {
             let timeline = &self.plan.timelines[index as usize];
             if timeline.lifetime.is_none() && !self.plan.get_class(timeline).idle {
-                self.appender.open_timeline(get_time(), timeline);
+                self.appender.open_timeline(get_time(), index);
             }
         }
     }
@@ -155,7 +158,7 @@ impl WriterProcess<'_> {
             let timeline = &self.plan.timelines[index as usize];
             while self.appender.needs_prefill(timeline) {
                 let now = get_time();
-                self.appender.offer_record(now, timeline, now);
+                self.appender.offer_record(now, index, now);
                 while self.appender.writer.get_buffered_bytes() > MAX_PREFILL_BYTES {
                     self.wait_for_events().await?;
                 }
@@ -180,16 +183,13 @@ impl WriterProcess<'_> {
 
     fn handle_events(&mut self, events: Vec<(TimelineId, WriterEvent)>) {
         let now = get_time();
-        let last_timeline = events
-            .last()
-            .and_then(|&(id, _)| self.plan.find_timeline(id));
-        self.last_active_timeline = last_timeline.map(|timeline| timeline.index);
+        let timelines = events.iter().map(|&(id, _)| get_timeline_index(id));
+        self.last_active_timeline = timelines.clone().next_back().or(self.last_active_timeline);
+        self.appender.prefetch_timelines(timelines);
         for (id, event) in events {
-            if let WriterEvent::Committed { commit_lsn, .. } = event
-                && let Some(timeline) = self.plan.find_timeline(id)
-            {
+            if let WriterEvent::Committed { commit_lsn, .. } = event {
                 self.probes
-                    .handle_commit(now, &self.readers, timeline, commit_lsn);
+                    .handle_commit(now, &self.readers, id, commit_lsn);
             }
             self.appender.handle_event(now, id, event);
         }
@@ -223,9 +223,7 @@ impl WriterProcess<'_> {
                     if self.appender.retry_unknown_timelines(now) {
                         self.client.get_catalog_client().request_refresh();
                     }
-                    while let Some((due_time, index)) = arrivals.pop_due_record(now.saturating_sub(start_time)) {
-                        self.appender.offer_record(now, &self.plan.timelines[index as usize], start_time + due_time);
-                    }
+                    self.offer_due_records(now, start_time, &mut arrivals);
                     if now / WAIT_SCAN_INTERVAL > tick_time / WAIT_SCAN_INTERVAL {
                         self.appender.record_long_waits(now, WAIT_SCAN_INTERVAL);
                     }
@@ -234,7 +232,12 @@ impl WriterProcess<'_> {
                     tick_time = tick_time.max(now);
                     self.appender.flush_history()?;
                 }
-                events = self.appender.writer.next_events() => {
+                () = self.appender.writer.wait_for_input() => {
+                    // A record that is due would otherwise wait for its tick, and then for a batch.
+                    if self.appender.writer.is_batching() {
+                        self.offer_due_records(get_time(), start_time, &mut arrivals);
+                    }
+                    let events = self.appender.writer.take_events();
                     let has_opening = events.iter().any(|(_, event)| matches!(event, WriterEvent::Opened { .. }));
                     self.handle_events(events);
                     if has_opening {
@@ -244,6 +247,14 @@ impl WriterProcess<'_> {
             }
         }
         Ok(())
+    }
+
+    fn offer_due_records(&mut self, now: Micros, start_time: Micros, arrivals: &mut Arrivals<'_>) {
+        let records: Vec<_> =
+            std::iter::from_fn(|| arrivals.pop_due_record(now.saturating_sub(start_time)))
+                .map(|(due_time, index)| (start_time + due_time, index))
+                .collect();
+        self.appender.offer_records(now, &records);
     }
 
     fn record_reads(&mut self) -> Result<()> {

@@ -25,9 +25,9 @@ const PREFILL_RECORD_BYTES: u64 = 256 << 10;
 /// The records of one opening of a timeline.
 #[derive(Clone, Copy)]
 pub(crate) struct RecordGenerator<'a> {
-    class: &'a TimelineClass,
+    pub(super) class: &'a TimelineClass,
     prefill_lsn: Lsn,
-    content_seed: u64,
+    pub(super) content_seed: u64,
 }
 
 impl<'a> RecordGenerator<'a> {

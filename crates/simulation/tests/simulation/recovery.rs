@@ -143,3 +143,27 @@ fn writer_opens_although_its_round_trip_exceeds_the_adoption_timeout() {
     simulation.wait_until(20, |simulation| simulation.get_count("writer.Opened") == 2);
     simulation.check_recovery();
 }
+
+#[test]
+fn first_append_follows_the_votes_only_if_all_members_hold_the_same_committed_log() {
+    let delay = Duration::from_millis(100);
+    for is_member_behind in [false, true] {
+        let mut simulation = start_scenario(0);
+        if is_member_behind {
+            for from in [WRITER, MEMBERS[0], MEMBERS[1]] {
+                cut_link(&mut simulation, from, MEMBERS[2]);
+            }
+        }
+        simulation.commit_bytes(100);
+        simulation.wait_for_delivery();
+        simulation.add_fault(Fault::Delay(RIVAL_WRITER, delay));
+        // The first opening establishes the sessions.
+        let other_timeline = simulation.create_timeline(MEMBERS, Lsn(0));
+        simulation.open_timeline(RIVAL_WRITER, other_timeline);
+        simulation.run_seconds(5);
+        simulation.open_timeline(RIVAL_WRITER, TIMELINE);
+        let is_open = simulation.run_until(delay * 3, |it| it.get_count("writer.Opened") == 3);
+        assert_eq!(is_open, !is_member_behind);
+        simulation.check_recovery();
+    }
+}

@@ -1,6 +1,6 @@
 //! Winning a term, and choosing the log that it adopts.
 
-use super::{Phase, TimelineWriter};
+use super::{Phase, TimelineWriter, Unanimity};
 use crate::protocol::{Candidacy, ReplicaState, TermPromise};
 use crate::writer::{Context, WriterError};
 use crate::{Lsn, Term};
@@ -16,7 +16,17 @@ impl TimelineWriter {
             best_vote: None,
             witnessed_lsn: self.commit_lsn,
         };
+        self.unanimity = Unanimity::NoVote;
         self.reset_replicas(context);
+    }
+
+    pub(super) fn open_if_unanimous(&mut self, context: &mut Context) {
+        if self.candidacy == Candidacy::Open
+            && matches!(self.phase, Phase::Leading { .. })
+            && let Some(position) = self.unanimity.find_position(&self.membership)
+        {
+            self.finish_opening(context, position.end_lsn);
+        }
     }
 
     pub(super) fn handle_vote(

@@ -3,6 +3,7 @@
 mod election;
 mod refusals;
 mod resend;
+mod unanimity;
 mod window;
 
 use std::cmp::Reverse;
@@ -12,9 +13,12 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use self::resend::merge_chunks;
+use self::unanimity::Unanimity;
 use self::window::SendWindow;
-use super::{Context, WriterError, WriterEvent};
-use crate::catalog::TimelineSpec;
+use super::table::TimelineIndex;
+use super::{ANNOUNCEMENT_DELAY, Context, WriterError, WriterEvent};
+use crate::catalog::{ConsumerSpec, TimelineSpec};
+use crate::prefetch::prefetch_address;
 use crate::protocol::{
     Append, Candidacy, Elected, MAX_CHUNK_BYTES, Refusal, ReplicaState, ReplyBody, RequestBody,
     RequestTag, Vote,
@@ -59,6 +63,7 @@ enum Throttle {
 #[derive(Clone, Debug)]
 pub(super) struct TimelineWriter {
     id: TimelineId,
+    index: TimelineIndex,
     writer: WriterId,
     /// `Open` becomes `Reopen` when the first adopted log is committed.
     candidacy: Candidacy,
@@ -69,12 +74,16 @@ pub(super) struct TimelineWriter {
     /// The terms in which it may have written the bytes above `commit_lsn`.
     led_terms: Vec<Term>,
     phase: Phase,
+    unanimity: Unanimity,
     replicas: [Replica; Membership::MAX_NODE_COUNT],
     /// The chunks that end above `commit_lsn`, each with its LSN.
     buffer: VecDeque<(Lsn, Bytes)>,
     end_lsn: Lsn,
     commit_lsn: Lsn,
     announced_lsn: Lsn,
+    has_page_server: bool,
+    /// Whether the timeline is in `Context::delayed_announcements`.
+    is_announcement_delayed: bool,
     timer_deadline: Option<Instant>,
     retry_count: u8,
     short_election_count: u8,
@@ -82,9 +91,15 @@ pub(super) struct TimelineWriter {
 }
 
 impl TimelineWriter {
-    pub(super) fn new(spec: &TimelineSpec, writer: WriterId, candidacy: Candidacy) -> Self {
+    pub(super) fn new(
+        index: TimelineIndex,
+        spec: &TimelineSpec,
+        writer: WriterId,
+        candidacy: Candidacy,
+    ) -> Self {
         Self {
             id: spec.id,
+            index,
             writer,
             candidacy,
             is_sealer: false,
@@ -92,11 +107,14 @@ impl TimelineWriter {
             term: Term(0),
             led_terms: Vec::new(),
             phase: Phase::Abandoned,
+            unanimity: Unanimity::NoVote,
             replicas: Default::default(),
             buffer: VecDeque::new(),
             end_lsn: Lsn(0),
             commit_lsn: Lsn(0),
             announced_lsn: Lsn(0),
+            has_page_server: matches!(spec.consumer, ConsumerSpec::Shard(_)),
+            is_announcement_delayed: false,
             timer_deadline: None,
             retry_count: 0,
             short_election_count: 0,
@@ -104,13 +122,8 @@ impl TimelineWriter {
         }
     }
 
-    /// Reads a word from each part of the struct, for [`crate::prefetch::prefetch_values`].
-    pub(super) fn sample_fields(&self) -> u64 {
-        let [first, .., last] = &self.replicas;
-        self.term.0
-            ^ u64::from(self.retry_count)
-            ^ u64::from(self.membership.version.0)
-            ^ u64::from(first.has_voted ^ last.has_voted ^ matches!(self.phase, Phase::Abandoned))
+    pub(super) fn prefetch_buffer(&self) {
+        prefetch_address(self.buffer.as_slices().0.as_ptr_range().end);
     }
 
     pub(super) fn get_buffered_bytes(&self) -> u64 {
@@ -128,14 +141,17 @@ impl TimelineWriter {
     pub(super) fn update_membership(&mut self, context: &mut Context, membership: Membership) {
         if membership.version > self.membership.version {
             self.membership = membership;
+            self.unanimity = Unanimity::Impossible;
             self.reset_replicas(context);
         }
     }
 
-    pub(super) fn discard_replies(&mut self, node: NodeId) {
-        if let Some(index) = self.membership.find_index(node) {
-            self.replicas[index].has_voted = false;
-            self.replicas[index].flush_lsn = None;
+    pub(super) fn discard_replies(&mut self, nodes: &[NodeId]) {
+        for (node, replica) in self.membership.iter_nodes().zip(&mut self.replicas) {
+            if nodes.contains(&node) {
+                (replica.has_voted, replica.flush_lsn) = (false, None);
+                self.unanimity = Unanimity::Impossible;
+            }
         }
     }
 
@@ -203,6 +219,7 @@ impl TimelineWriter {
     }
 
     pub(super) fn announce_commit(&mut self, context: &mut Context) {
+        self.is_announcement_delayed = false;
         if self.announced_lsn < self.commit_lsn {
             self.broadcast_append(context, self.commit_lsn, &Bytes::new());
         }
@@ -222,13 +239,18 @@ impl TimelineWriter {
                 if self.is_current(state.promise.term, state.membership_version)
                     && state.promise.writer == Some(self.writer) =>
             {
-                self.handle_vote(context, index, state)
+                self.unanimity.record_vote(index, &state);
+                self.handle_vote(context, index, state)?;
+                self.open_if_unanimous(context);
+                Ok(())
             }
             ReplyBody::Flushed(flushed)
                 if self.is_current(flushed.term, flushed.membership_version) =>
             {
                 self.handle_flush(context, index, flushed.flush_lsn);
-                self.advance_window(context, index, node);
+                if self.replicas[index].window.is_some() {
+                    self.advance_window(context, index, node);
+                }
                 Ok(())
             }
             ReplyBody::Refused(refused) if refused.tag == RequestTag::Write(self.term) => {
@@ -347,6 +369,10 @@ impl TimelineWriter {
             self.retry_count = 0;
         }
         replica.flush_lsn = replica.flush_lsn.max(Some(flush_lsn));
+        // The last acknowledgement of each append changes nothing.
+        if flush_lsn <= self.commit_lsn && self.is_established() {
+            return;
+        }
         let quorum_lsn = self.get_quorum_value(|replica| replica.flush_lsn);
         let Phase::Leading {
             history,
@@ -361,23 +387,44 @@ impl TimelineWriter {
             return;
         };
         let (term, was_adopting) = (self.term, adoption_deadline.take().is_some());
-        let event = if was_adopting && !matches!(self.candidacy, Candidacy::Reopen(_)) {
-            if self.candidacy == Candidacy::Open {
-                self.candidacy = Candidacy::Reopen(term);
-            }
-            (self.commit_lsn, self.end_lsn) = (commit_lsn, commit_lsn);
-            WriterEvent::Opened {
-                term,
-                end_lsn: commit_lsn,
-            }
+        if was_adopting && !matches!(self.candidacy, Candidacy::Reopen(_)) {
+            self.finish_opening(context, commit_lsn);
+            context.due_announcements.push(self.index);
         } else if self.commit_lsn < commit_lsn && commit_lsn <= self.end_lsn {
             self.release_buffer(context, commit_lsn);
-            WriterEvent::Committed { term, commit_lsn }
-        } else {
-            return;
-        };
-        context.events.push_back((self.id, event));
-        context.committed_timelines.push(self.id);
+            let event = WriterEvent::Committed { term, commit_lsn };
+            context.events.push_back((self.id, event));
+            self.schedule_announcement(context);
+        }
+    }
+
+    /// Returns whether a quorum has flushed the log that the current term adopted.
+    fn is_established(&self) -> bool {
+        matches!(
+            self.phase,
+            Phase::Leading {
+                adoption_deadline: None,
+                ..
+            }
+        )
+    }
+
+    fn finish_opening(&mut self, context: &mut Context, end_lsn: Lsn) {
+        let term = self.term;
+        if self.candidacy == Candidacy::Open {
+            self.candidacy = Candidacy::Reopen(term);
+        }
+        (self.commit_lsn, self.end_lsn) = (end_lsn, end_lsn);
+        (context.events).push_back((self.id, WriterEvent::Opened { term, end_lsn }));
+    }
+
+    fn schedule_announcement(&mut self, context: &mut Context) {
+        if self.has_page_server {
+            context.due_announcements.push(self.index);
+        } else if !std::mem::replace(&mut self.is_announcement_delayed, true) {
+            let time = context.now + ANNOUNCEMENT_DELAY;
+            context.delayed_announcements.push_back((time, self.index));
+        }
     }
 
     fn release_buffer(&mut self, context: &mut Context, commit_lsn: Lsn) {
