@@ -293,6 +293,7 @@ fn refuse_request(
     timeline: TimelineId,
     refused: Refused,
 ) {
+    context.refusal_counts.add_refusal(&refused.refusal);
     // Waiting for the node's metadata orders this after a deleted replica's last replies.
     let reply = ReplyBody::Refused(Box::new(refused));
     context.emit_after(
