@@ -18,7 +18,7 @@ use crate::progress::Incarnation;
 use crate::protocol::{Flushed, Refusal, Refused, ReplyBody, RequestTag, Response};
 use crate::storage::TailId;
 use crate::writer::{Writer, WriterSettings};
-use crate::{Generation, Instant, NodeId, TimelineId};
+use crate::{Generation, Instant, Membership, MembershipVersion, NodeId, TimelineId};
 
 const MAX_READ_COUNT: usize = 1024;
 
@@ -115,6 +115,32 @@ impl Context {
         self.disk
             .get_write_start()
             .is_some_and(|start| self.now - start > self.settings.disk_stall_timeout)
+    }
+
+    /// A frozen peer keeps its session open for a while, and would occupy the fetch budget.
+    pub(super) fn is_peer_reachable(&self, peer: NodeId) -> bool {
+        self.writer.get_links().is_open(peer)
+            && self.now - self.peers.get_state(peer).last_response_time
+                < self.settings.lease_duration * 2 / 3
+    }
+
+    /// Accepts a request of a replica's membership version or the next, whose quorums the sender
+    /// enforces. Refusing lower versions is what lets a joining replica copy a final state.
+    pub(super) fn check_membership(
+        &mut self,
+        membership: &Membership,
+        version: MembershipVersion,
+    ) -> Result<(), Refusal> {
+        if version < membership.version {
+            return Err(Refusal::StaleMembership(*membership));
+        }
+        self.needs_catalog |= version > membership.version;
+        if version > membership.version.next() {
+            return Err(Refusal::Unavailable(format!(
+                "its catalog has not reached membership version {version}"
+            )));
+        }
+        Ok(())
     }
 
     /// Emits `output` once `batch` and the node's metadata are durable.

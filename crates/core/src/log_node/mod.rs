@@ -3,6 +3,7 @@
 mod absence;
 mod actions;
 mod catalog;
+mod catch_up;
 mod chunks;
 mod context;
 mod disk_queue;
@@ -12,6 +13,7 @@ mod fetches;
 mod health;
 mod ingress;
 mod inspection;
+mod log;
 mod metadata;
 mod offload;
 mod record_cache;
@@ -26,12 +28,14 @@ mod sweep;
 mod tail_table;
 mod transfers;
 mod upload_queue;
+mod uploader;
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
 pub use self::actions::*;
+use self::catch_up::Priority;
 use self::context::Context;
 pub use self::ingress::TenantLimits;
 pub use self::inspection::RefusalCounts;
@@ -292,10 +296,14 @@ impl LogNode {
         // Catch-up yields the disk to commits.
         if self.context.disk.get_unsynced_bytes() <= self.context.settings.transfer_bytes / 4 {
             while let Some(timeline) = self.context.fetches.pop_urgent() {
-                self.update_replica(timeline, Replica::admit_fetch);
+                self.update_replica(timeline, |replica, context| {
+                    replica.admit_fetch(context, Priority::Urgent)
+                });
             }
             while let Some(timeline) = self.context.fetches.pop_deferred() {
-                self.update_replica(timeline, Replica::admit_deferred_fetch);
+                self.update_replica(timeline, |replica, context| {
+                    replica.admit_fetch(context, Priority::Deferred)
+                });
             }
         }
         while let Some(read) = self.context.reads.pop_admissible() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Replica;
-use super::catch_up::is_reachable;
+
 use crate::log_node::SessionId;
 use crate::log_node::context::Context;
 use crate::log_node::record_cache::ENTRY_OVERHEAD_BYTES;
@@ -217,7 +217,7 @@ impl Replica {
             matches!(
                 pending.find_answer(peer),
                 None | Some(Answer::AwaitingPromise)
-            ) && is_reachable(context, peer)
+            ) && context.is_peer_reachable(peer)
         };
         let may_confirm = age >= LAST_ANSWER_TIMEOUT
             || !membership.iter_peers(context.node).any(is_answer_due)

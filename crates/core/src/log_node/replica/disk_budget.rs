@@ -11,7 +11,7 @@ use crate::rules::{
 
 impl Replica {
     pub(in crate::log_node) fn get_retained_bytes(&self) -> u64 {
-        self.acceptor.end_lsn - self.start_lsn
+        self.acceptor.end_lsn - self.log.get_start_lsn()
     }
 
     /// Returns a byte count that [`Self::check_retention`] would accept now.
@@ -43,9 +43,9 @@ impl Replica {
             return Err(Refusal::Backpressure);
         }
         let complete_lsn = self.spec.segment_size.round_down(self.acceptor.commit_lsn);
-        let is_freed_by_upload = self.uploaded_lsn <= self.get_released_lsn()
+        let is_freed_by_upload = self.uploader.get_uploaded_lsn() <= self.get_released_lsn()
             || (self.spec.is_postgres() && retained_bytes >= self.get_timeline_limit(context));
-        let blocker = if self.uploaded_lsn < complete_lsn && is_freed_by_upload {
+        let blocker = if self.uploader.get_uploaded_lsn() < complete_lsn && is_freed_by_upload {
             TrimBlocker::Upload
         } else if self.get_released_lsn() < self.acceptor.commit_lsn {
             TrimBlocker::Checkpoint
@@ -79,7 +79,7 @@ impl Replica {
         // A PostgreSQL standby cannot be asked for a checkpoint, and makes its next restart point
         // only after more WAL. What is stored already therefore counts only toward the disk budget.
         let exempt_bytes = if self.spec.is_postgres() {
-            self.uploaded_lsn.min(self.acceptor.end_lsn) - self.start_lsn
+            self.uploader.get_uploaded_lsn().min(self.acceptor.end_lsn) - self.log.get_start_lsn()
         } else {
             0
         };

@@ -10,13 +10,15 @@ use crate::catalog::TimelineSpec;
 use crate::log_node::Action;
 use crate::log_node::context::Context;
 use crate::log_node::disk_queue::Output;
+use crate::log_node::log::Log;
 use crate::log_node::metadata::{ReplicaMetadata, encode_metadata};
 use crate::log_node::replica_table::ReplicaIndex;
 use crate::log_node::streams::Streams;
+use crate::log_node::uploader::Uploader;
 use crate::progress::LeasePromise;
 use crate::protocol::{Alarm, Refusal};
-use crate::rules::{Acceptor, LeaseGrantor, Reconciliation, Takeover, UnverifiedCause};
-use crate::storage::{TailId, WriteOperation};
+use crate::rules::{Acceptor, Reconciliation, Takeover, UnverifiedCause};
+use crate::storage::TailId;
 use crate::{LeaseEpoch, Lsn, Membership, TermHistory};
 
 impl Replica {
@@ -62,37 +64,23 @@ impl Replica {
             extents,
             ..
         } = metadata;
-        let is_stored = stored_range.is_some();
-        let Range {
-            start: start_lsn,
-            end: end_lsn,
-        } = stored_range.unwrap_or(spec.start_lsn..spec.start_lsn);
-        acceptor.end_lsn = end_lsn;
+        let log = Log::new(context, index, &spec, stored_range, extents);
+        acceptor.end_lsn = log.get_flush_lsn();
         // A damaged disk can hold fewer bytes than were committed.
-        acceptor.commit_lsn = acceptor.commit_lsn.clamp(start_lsn, end_lsn);
+        acceptor.commit_lsn = acceptor
+            .commit_lsn
+            .clamp(log.get_start_lsn(), acceptor.end_lsn);
         context.replica_count += 1;
-        for extent in &extents {
-            context.tails.add_extent(extent);
-        }
+
         let replica = Self {
             spec,
-            index,
             consumer_node: None,
             reconciliation: metadata
                 .unverified_cause
                 .map(|cause| Box::new(Reconciliation::new(cause, context.node, spec.membership))),
             takeover: (metadata.takeover).map(|completed| Box::new(Takeover::new(Some(completed)))),
             alarm: None,
-            start_lsn,
-            extents,
-            flush_lsn: end_lsn,
-            sealed_lsn: end_lsn,
-            log_version: context.allocate_id(),
-            batch: Default::default(),
-            is_stored,
-            is_metadata_dirty: false,
-            cache_cursor: Default::default(),
-            uploaded_lsn: metadata.uploaded_lsn,
+            log,
             page_durable_lsn: metadata.page_durable_lsn,
             witnessed: Witness {
                 term: acceptor.history.get_term(),
@@ -102,23 +90,17 @@ impl Replica {
             needs_review: true,
             acceptor,
             writer_session: None,
-            acknowledgement_position: 0,
+
             last_writer_time: context.now,
             election: None,
             peer_promised_term: Default::default(),
             gap: None,
             catch_up: None,
             streams: Streams::new(context.now, metadata.stream_claim),
-            grantor: LeaseGrantor::new(
-                metadata.lease,
-                context.now,
-                context.settings.lease_duration,
-            ),
-            held_lease: Default::default(),
-            backlog: None,
+            uploader: Uploader::new(context, metadata.uploaded_lsn, metadata.lease),
         };
         replica.connect_peers(context);
-        replica.emit_when_durable(
+        replica.log.emit_when_durable(
             context,
             Output::Action(Action::RegisterTimeline(spec.id, spec.tenant)),
         );
@@ -129,24 +111,24 @@ impl Replica {
         encode_metadata(&ReplicaMetadata {
             spec: self.spec,
             acceptor: self.acceptor.clone(),
-            lease: self.grantor.promise,
+            lease: self.uploader.get_promise(),
             unverified_cause: self
                 .reconciliation
                 .as_ref()
                 .map(|reconciliation| reconciliation.cause),
-            uploaded_lsn: self.uploaded_lsn,
+            uploaded_lsn: self.uploader.get_uploaded_lsn(),
             page_durable_lsn: self.page_durable_lsn,
             witnessed_lsn: self.witnessed.lsn,
             stream_claim: self.streams.get_epoch().claim,
-            extents: self.extents.clone(),
+            extents: self.log.get_extents().to_vec(),
             takeover: self.get_completed_takeover(),
         })
     }
 
     /// Stores the positions that a restart would otherwise have to learn again.
     pub(in crate::log_node) fn save_positions(&mut self, context: &mut Context) {
-        if self.is_stored {
-            self.save_metadata(context);
+        if self.log.is_stored() {
+            self.log.save_metadata(context);
         }
     }
 
@@ -158,13 +140,14 @@ impl Replica {
         usable_tails: &BTreeSet<TailId>,
         is_damaged: bool,
     ) {
-        let lacks_tail = (self.extents.iter()).any(|extent| !usable_tails.contains(&extent.tail));
+        let lacks_tail =
+            (self.log.get_extents().iter()).any(|extent| !usable_tails.contains(&extent.tail));
         let stored = self.reconciliation.as_deref();
         let cause = Reconciliation::select_boot_cause(stored, is_damaged || lacks_tail);
         self.start_reconciliation(context, cause);
         if lacks_tail {
             self.acceptor.history = TermHistory::default();
-            self.log_version = context.allocate_id();
+            self.log.change_version(context);
             self.reset_log(context, self.spec.start_lsn);
         }
     }
@@ -176,10 +159,10 @@ impl Replica {
     ) {
         self.spec.membership = membership;
         self.request_review();
-        self.save_metadata(context);
+        self.log.save_metadata(context);
         self.connect_peers(context);
         self.detach_writer(context);
-        self.cancel_lease_round();
+        self.uploader.cancel_lease_round();
         let is_joining = membership
             .replacement
             .is_some_and(|replacement| replacement.joining == context.node);
@@ -193,7 +176,7 @@ impl Replica {
                 && is_joining
                 && cause == UnverifiedCause::Joining
             {
-                catch_up.peer_grant_expiry = Some(context.now);
+                catch_up.reset_peer_grants(Some(context.now));
             }
         }
     }
@@ -201,16 +184,14 @@ impl Replica {
     /// Releases everything that the replica holds.
     pub(in crate::log_node) fn delete_replica(mut self, context: &mut Context) {
         let timeline = self.spec.id;
-        if self.is_stored {
-            self.queue_write(context, WriteOperation::Delete { timeline });
-        }
+        self.log.delete_log(context);
         (self.streams).end_streams(context, timeline, &Refusal::UnknownTimeline);
         self.detach_writer(context);
         self.take_election(context);
         context.replica_count -= 1;
         self.stop_catch_up(context);
-        self.release_extents(context, Lsn(u64::MAX));
-        self.emit_when_durable(
+
+        self.log.emit_when_durable(
             context,
             Output::Action(Action::UnregisterTimeline(timeline)),
         );
@@ -222,7 +203,7 @@ impl Replica {
         self.overdue.lsn = self.overdue.lsn.min(self.witnessed.lsn);
         self.detach_writer(context);
         self.clear_alarm(Alarm::LogLost);
-        self.save_metadata(context);
+        self.log.save_metadata(context);
         self.restart_reconciliation(context);
     }
 
@@ -239,11 +220,11 @@ impl Replica {
             context.node,
             self.spec.membership,
         )));
-        self.save_metadata(context);
+        self.log.save_metadata(context);
         (self.streams).end_streams(context, self.spec.id, &Refusal::Unverified);
         self.request_catch_up(context);
         if let Some(catch_up) = &mut self.catch_up {
-            catch_up.peer_grant_expiry = None;
+            catch_up.reset_peer_grants(None);
         }
     }
 

@@ -1,11 +1,10 @@
-//! One timeline on one log node: its state, and its writes to the shared log.
+//! One timeline on one log node: its consensus state, and what connects that to its [`Log`],
+//! [`CatchUp`], [`Streams`] and [`Uploader`].
 
 mod catch_up;
-mod commit_times;
 mod confirmation;
 mod disk_budget;
 mod inspection;
-mod lease;
 mod lifecycle;
 mod progress;
 mod reads;
@@ -15,28 +14,23 @@ mod streaming;
 mod tail_recovery;
 mod takeover;
 mod upload;
-mod upload_limit;
 
 use bytes::Bytes;
 
-use self::catch_up::CatchUp;
 use self::confirmation::PendingElection;
 pub(super) use self::reads::refuse_read;
 use self::replication::Gap;
-use self::upload::Backlog;
+use super::catch_up::CatchUp;
 use super::context::Context;
-use super::disk_queue::{BatchNumber, Output};
-use super::metadata::TailExtent;
-use super::record_cache::{CacheCursor, ENTRY_OVERHEAD_BYTES};
-use super::replica_table::ReplicaIndex;
+use super::log::Log;
 use super::streams::Streams;
-use super::{Action, Event, SessionId};
+use super::uploader::Uploader;
+use super::{Event, SessionId};
 use crate::catalog::TimelineSpec;
-
 use crate::protocol::{Alarm, Refusal};
-use crate::rules::{Acceptor, LeaseGrantor, Reconciliation, Takeover};
+use crate::rules::{Acceptor, Reconciliation, Takeover};
 use crate::storage::WriteOperation;
-use crate::{Instant, LeaseEpoch, Lsn, NodeId, Term};
+use crate::{Instant, Lsn, NodeId, Term};
 
 /// An elected term and a committed LSN that some node has held. A client's claim is no evidence.
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,11 +39,10 @@ struct Witness {
     lsn: Lsn,
 }
 
-/// The fields describe the state after all queued writes. Only `flush_lsn` describes the disk.
+/// The fields describe the state after all queued writes.
 #[derive(Debug)]
 pub(super) struct Replica {
     pub(super) spec: TimelineSpec,
-    index: ReplicaIndex,
     pub(super) consumer_node: Option<NodeId>,
     acceptor: Acceptor,
     /// Present while the replica is unverified.
@@ -58,22 +51,7 @@ pub(super) struct Replica {
     takeover: Option<Box<Takeover>>,
     alarm: Option<Alarm>,
 
-    /// The first byte on the disk. Bytes from `uploaded_lsn` up to it are in `extents`.
-    start_lsn: Lsn,
-    extents: Vec<TailExtent>,
-    flush_lsn: Lsn,
-    /// What `flush_lsn` becomes when the batch being written is durable.
-    sealed_lsn: Lsn,
-    /// Changes whenever uncommitted bytes may have been replaced.
-    log_version: u64,
-    /// The newest batch that changes this replica.
-    batch: BatchNumber,
-    /// A replica that was never written exists only in the catalog.
-    is_stored: bool,
-    is_metadata_dirty: bool,
-    cache_cursor: CacheCursor,
-
-    uploaded_lsn: Lsn,
+    log: Log,
     page_durable_lsn: Lsn,
     witnessed: Witness,
     /// The part of `witnessed` that should have arrived from the writer by now.
@@ -83,8 +61,6 @@ pub(super) struct Replica {
 
     /// The session that receives acknowledgements.
     writer_session: Option<SessionId>,
-    /// Where the last acknowledgement waits among the outputs of its batch.
-    acknowledgement_position: u32,
     last_writer_time: Instant,
     election: Option<Box<PendingElection>>,
     /// The highest term that a peer is known to have promised.
@@ -94,32 +70,29 @@ pub(super) struct Replica {
 
     streams: Streams,
 
-    grantor: LeaseGrantor,
-    /// The last epoch that a quorum granted to this process, and when that grant expires.
-    held_lease: (LeaseEpoch, Instant),
-    /// Present while a complete, committed segment is not uploaded.
-    backlog: Option<Box<Backlog>>,
+    uploader: Uploader,
 }
 
 impl Replica {
     /// Returns the metadata write of the batch that is being sealed, if it needs one.
     pub(super) fn seal_batch(&mut self) -> Option<WriteOperation> {
-        self.sealed_lsn = self.acceptor.end_lsn;
-        std::mem::take(&mut self.is_metadata_dirty).then(|| WriteOperation::SetMetadata {
+        (self.log.seal_batch(self.acceptor.end_lsn)).then(|| WriteOperation::SetMetadata {
             timeline: self.spec.id,
             metadata: self.encode_metadata(),
         })
     }
 
     pub(super) fn handle_synced(&mut self, context: &mut Context) {
-        self.flush_lsn = self.sealed_lsn;
+        self.log.finish_batch();
         self.serve_committed(context);
     }
 
     /// Runs the timeouts and retries of the replica.
     pub(super) fn run_maintenance(&mut self, context: &mut Context) {
         self.needs_review = false;
-        self.expire_tail_recovery(context);
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.expire_tail_recovery(context);
+        }
         self.maintain_election(context);
         self.maintain_catch_up(context);
         self.overdue = self.witnessed;
@@ -140,13 +113,13 @@ impl Replica {
             || self.election.is_some()
             || self.gap.is_some()
             || self.catch_up.is_some()
-            || self.backlog.is_some();
+            || self.uploader.has_backlog();
         !has_task
             && !self.acceptor.has_uncommitted_tail()
             && self.witnessed.lsn <= commit_lsn
             && self.witnessed.term <= self.acceptor.history.get_term()
-            && self.spec.segment_size.round_down(commit_lsn) <= self.uploaded_lsn
-            && self.get_trimmable_lsn() <= self.start_lsn
+            && self.spec.segment_size.round_down(commit_lsn) <= self.uploader.get_uploaded_lsn()
+            && self.get_trimmable_lsn() <= self.log.get_start_lsn()
             && !self.streams.is_behind(commit_lsn)
     }
 
@@ -164,50 +137,12 @@ impl Replica {
 
     /// Returns the end of the committed bytes that can be read back.
     fn get_readable_lsn(&self) -> Lsn {
-        self.acceptor.commit_lsn.min(self.flush_lsn)
+        self.acceptor.commit_lsn.min(self.log.get_flush_lsn())
     }
 
     fn serve_committed(&mut self, context: &mut Context) {
         self.advance_streams(context);
         self.maintain_upload(context);
-    }
-
-    /// Adds the replica to the open batch, and creates it on the disk if necessary.
-    fn join_batch(&mut self, context: &mut Context) {
-        let (number, timeline) = (context.disk.get_open_number(), self.spec.id);
-        if std::mem::replace(&mut self.batch, number) != number {
-            context.disk.open_batch.replicas.push(self.index);
-        }
-        if !std::mem::replace(&mut self.is_stored, true) {
-            self.is_metadata_dirty = true;
-            context
-                .disk
-                .open_batch
-                .operations
-                .push(WriteOperation::Reset {
-                    timeline,
-                    lsn: self.spec.start_lsn,
-                });
-        }
-    }
-
-    fn queue_write(&mut self, context: &mut Context, operation: WriteOperation) {
-        self.join_batch(context);
-        context.disk.open_batch.operations.push(operation);
-    }
-
-    fn save_metadata(&mut self, context: &mut Context) {
-        self.join_batch(context);
-        self.is_metadata_dirty = true;
-    }
-
-    /// Emits `output` once everything that has changed this replica so far is durable.
-    fn emit_when_durable(&self, context: &mut Context, output: Output) {
-        context.emit_after(self.batch, output);
-    }
-
-    fn record_when_durable(&self, context: &mut Context, event: Event) {
-        self.emit_when_durable(context, Output::Action(Action::RecordEvent(event)));
     }
 
     /// Applies `update` to the acceptor, and queues the truncation and metadata that it implies.
@@ -228,31 +163,16 @@ impl Replica {
         if has_new_history
             || (promise, writer_promise) != (self.acceptor.promise, self.acceptor.writer_promise)
         {
-            self.save_metadata(context);
+            self.log.save_metadata(context);
         }
         if has_new_history {
-            self.log_version = context.allocate_id();
+            self.log.change_version(context);
             self.detach_writer(context);
         }
         if self.acceptor.end_lsn < end_lsn {
-            let lsn = self.acceptor.end_lsn;
-            self.queue_write(
-                context,
-                WriteOperation::Truncate {
-                    timeline: self.spec.id,
-                    lsn,
-                },
-            );
-            self.invalidate_suffix(lsn);
+            self.log.discard_suffix(context, self.acceptor.end_lsn);
         }
         result
-    }
-
-    /// Stops reads at `lsn` until the bytes that replace the ones above it are durable.
-    fn invalidate_suffix(&mut self, lsn: Lsn) {
-        self.flush_lsn = self.flush_lsn.min(lsn);
-        self.sealed_lsn = self.sealed_lsn.min(lsn);
-        self.cache_cursor = CacheCursor::default();
     }
 
     /// Appends the part of `data` that the log lacks. `data` starts at `lsn`, which is at most the
@@ -263,7 +183,7 @@ impl Replica {
         lsn: Lsn,
         mut data: Bytes,
     ) -> Result<(), Refusal> {
-        let (timeline, end_lsn) = (self.spec.id, self.acceptor.end_lsn);
+        let end_lsn = self.acceptor.end_lsn;
         assert!(
             lsn <= end_lsn,
             "an append at {lsn} leaves a gap after {end_lsn}"
@@ -279,16 +199,7 @@ impl Replica {
         self.check_retention(context, byte_count)?;
         bytes::Buf::advance(&mut data, (end_lsn - lsn) as usize);
         self.acceptor.end_lsn = end_lsn + byte_count;
-        (context.cache).push_chunk(context.now, &mut self.cache_cursor, end_lsn, data.clone());
-        self.queue_write(
-            context,
-            WriteOperation::Append {
-                timeline,
-                lsn: end_lsn,
-                data,
-            },
-        );
-        context.disk.open_batch.byte_count += byte_count + ENTRY_OVERHEAD_BYTES;
+        self.log.append_data(context, end_lsn, data);
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use crate::{Instant, Lsn, Term};
 impl Replica {
     pub(in crate::log_node) fn publish_progress(&self, context: &mut Context) {
         let action = Action::PublishProgress(self.spec.id, self.build_progress());
-        self.emit_when_durable(context, Output::Action(action));
+        self.log.emit_when_durable(context, Output::Action(action));
     }
 
     /// Replies with the current state once it is durable.
@@ -23,7 +23,7 @@ impl Replica {
         build_reply: impl FnOnce(Box<ReplicaState>) -> ReplyBody,
     ) {
         let state = self.build_state(context);
-        self.emit_when_durable(
+        self.log.emit_when_durable(
             context,
             Output::Reply(session, self.spec.id, build_reply(Box::new(state))),
         );
@@ -44,8 +44,8 @@ impl Replica {
             exclusion: context.find_exclusion(&self.spec.membership),
             takeover: self.get_completed_takeover(),
             grant_remaining_millis: self
-                .grantor
-                .get_remaining_millis(context.now)
+                .uploader
+                .get_grant_millis(context.now)
                 .filter(|_| self.is_verified()),
         }
     }
@@ -57,7 +57,7 @@ impl Replica {
         progress: &Progress,
     ) {
         self.learn_commit(progress.term, progress.commit_lsn);
-        self.learn_lease(context, progress.lease);
+        self.update_uploader(|uploader, view| uploader.learn_lease(context, view, progress.lease));
         self.page_durable_lsn = self.page_durable_lsn.max(progress.page_durable_lsn);
         self.learn_uploaded(context, progress.uploaded_lsn);
         self.serve_committed(context);
@@ -94,7 +94,9 @@ impl Replica {
         );
 
         statistics.uncommitted_bytes += self.acceptor.end_lsn - self.acceptor.commit_lsn;
-        statistics.max_upload_wait = statistics.max_upload_wait.max(self.get_upload_wait(now));
+        statistics.max_upload_wait = statistics
+            .max_upload_wait
+            .max(self.uploader.get_upload_wait(now));
     }
 
     /// Learns that `term` was elected, and that `commit_lsn` was committed in it or earlier.
@@ -108,11 +110,11 @@ impl Replica {
         Progress {
             flush_lsn: self.acceptor.end_lsn,
             commit_lsn: self.acceptor.commit_lsn,
-            uploaded_lsn: self.uploaded_lsn,
+            uploaded_lsn: self.uploader.get_uploaded_lsn(),
             page_durable_lsn: self.page_durable_lsn,
             start_lsn: self.get_trimmed_lsn(),
             term: self.acceptor.history.get_term(),
-            lease: self.grantor.promise,
+            lease: self.uploader.get_promise(),
             is_verified: self.is_verified(),
         }
     }

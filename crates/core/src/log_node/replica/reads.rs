@@ -8,7 +8,7 @@ use super::Replica;
 use crate::Lsn;
 use crate::log_node::context::Context;
 use crate::log_node::transfers::{PendingRead, ReadPurpose};
-use crate::log_node::{Action, ReadPart, ReadPlan, SessionId, TaskId};
+use crate::log_node::{Action, ReadPlan, SessionId, TaskId};
 use crate::protocol::{
     Fetch, Fetched, MAX_CHUNK_BYTES, Read, ReadReply, Refusal, ReplyBody, RequestTag,
 };
@@ -61,7 +61,7 @@ impl Replica {
             .find_match_lsn(fetch.commit_lsn, fetch.end_lsn, history)
             .max(self.get_trimmed_lsn());
         let range = self.limit_range(
-            lsn..self.flush_lsn,
+            lsn..self.log.get_flush_lsn(),
             if is_useful { fetch.max_bytes.into() } else { 0 },
         );
         self.start_read(
@@ -69,7 +69,7 @@ impl Replica {
             session,
             range,
             ReadPurpose::Fetch {
-                log_version: self.log_version,
+                log_version: self.log.get_version(),
             },
         );
     }
@@ -78,7 +78,7 @@ impl Replica {
         if context.sessions.get_session(read.session).is_none() {
             return;
         }
-        if read.range.end > self.flush_lsn {
+        if read.range.end > self.log.get_flush_lsn() {
             return self.fail_read(
                 context,
                 &read,
@@ -123,39 +123,13 @@ impl Replica {
         }
     }
 
-    /// Locates each byte of `range`, which ends at or below `flush_lsn`.
+    /// Locates each byte of `range`, which is durable.
     pub(in crate::log_node) fn plan_read(&self, range: Range<Lsn>) -> ReadPlan {
-        let segment_size = self.spec.segment_size;
-        let (mut lsn, mut parts) = (range.start, Vec::new());
-        let segments_end_lsn = range.end.min(self.start_lsn).min(self.uploaded_lsn);
-        while lsn < segments_end_lsn {
-            let end_lsn = segment_size
-                .get_range(segment_size.get_index(lsn))
-                .end
-                .min(segments_end_lsn);
-            parts.push(ReadPart::Segment(lsn..end_lsn));
-            lsn = end_lsn;
-        }
-        for extent in &self.extents {
-            let end_lsn = extent.range.end.min(range.end);
-            if extent.range.start <= lsn && lsn < end_lsn {
-                let get_offset = |lsn: Lsn| extent.offset + (lsn - extent.range.start);
-                parts.push(ReadPart::Tail(
-                    extent.tail,
-                    get_offset(lsn)..get_offset(end_lsn),
-                ));
-                lsn = end_lsn;
-            }
-        }
-        if lsn < range.end {
-            parts.push(ReadPart::Disk(lsn..range.end));
-        }
-        ReadPlan {
-            timeline: self.spec.id,
-            segment_size,
+        (self.log).plan_read(
+            self.spec.segment_size,
+            self.uploader.get_uploaded_lsn(),
             range,
-            parts,
-        }
+        )
     }
 
     pub(super) fn check_readable(&self, lsn: Lsn) -> Result<(), Refusal> {
@@ -173,7 +147,7 @@ impl Replica {
         let mut byte_count = (range.end - range.start)
             .min(max_bytes)
             .min(MAX_CHUNK_BYTES as u64);
-        if range.start < self.start_lsn {
+        if range.start < self.log.get_start_lsn() {
             byte_count = byte_count.min(MAX_SEGMENTS_PER_READ * self.spec.segment_size.to_bytes());
         }
         range.start..range.start + byte_count
@@ -190,7 +164,7 @@ impl Replica {
         let cached = if range.is_empty() {
             Some(Bytes::new())
         } else {
-            context.cache.read_prefix(self.cache_cursor, range.clone())
+            self.log.read_cached(context, range.clone())
         };
         let read = PendingRead {
             timeline: self.spec.id,
@@ -224,7 +198,7 @@ impl Replica {
                 context.send_reply(read.session, read.timeline, ReplyBody::Read(reply));
             }
             ReadPurpose::Fetch { log_version } => {
-                let data = if log_version == self.log_version {
+                let data = if log_version == self.log.get_version() {
                     data
                 } else {
                     Bytes::new()

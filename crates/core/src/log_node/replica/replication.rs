@@ -172,7 +172,7 @@ impl Replica {
         commit_lsn: Lsn,
     ) -> Result<(), Refusal> {
         if !(self.is_within_uncommitted_allowance(context, range.start, commit_lsn)
-            && self.admit_backlog(context, range.clone()))
+            && (self.uploader).admit_backlog(context, self.spec.segment_size, range.clone()))
         {
             return Err(Refusal::Backpressure);
         }
@@ -219,8 +219,7 @@ impl Replica {
                 term,
                 flush_lsn: self.acceptor.end_lsn,
             };
-            let position = &mut self.acknowledgement_position;
-            context.acknowledge_after(self.batch, position, (session, self.spec.id), flushed);
+            self.log.acknowledge_when_durable(context, session, flushed);
         }
     }
 
@@ -260,26 +259,6 @@ impl Replica {
         }
     }
 
-    /// Accepts a request of the replica's membership version or the next, whose quorums the sender
-    /// enforces. Refusing lower versions is what lets a joining replica copy a final state.
-    pub(super) fn check_membership(
-        &self,
-        context: &mut Context,
-        version: MembershipVersion,
-    ) -> Result<(), Refusal> {
-        let own_version = self.spec.membership.version;
-        if version < own_version {
-            return Err(Refusal::StaleMembership(self.spec.membership));
-        }
-        context.needs_catalog |= version > own_version;
-        if version > own_version.next() {
-            return Err(Refusal::Unavailable(format!(
-                "its catalog has not reached membership version {version}"
-            )));
-        }
-        Ok(())
-    }
-
     fn admit_election(&self, context: &mut Context, elected: &Elected) -> Result<(), Refusal> {
         let (version, term) = (elected.membership_version, elected.history.get_term());
         self.admit_writer(
@@ -297,7 +276,7 @@ impl Replica {
         term: Term,
         is_recovery: bool,
     ) -> Result<(), Refusal> {
-        self.check_membership(context, version)?;
+        context.check_membership(&self.spec.membership, version)?;
         self.require_verified()?;
         context.require_admission(&self.spec.membership)?;
         let result = check_term(self.get_highest_promised_term(), term, is_recovery);

@@ -108,7 +108,7 @@ impl Replica {
 
     /// Cached bytes need not wait for this replica's disk: they are committed, so a quorum has them.
     fn find_stream_range(&self, context: &Context, lsn: Lsn) -> StreamRange {
-        let is_cached = context.cache.contains_lsn(self.cache_cursor, lsn);
+        let is_cached = self.log.is_cached(context, lsn);
         let end_lsn = if is_cached {
             self.acceptor.commit_lsn
         } else {

@@ -12,7 +12,6 @@ use crate::{Term, WriterId};
 /// A writer that still sends other requests announces its own commits, and is probably only slow.
 /// Elections on all its timelines would add load when there is least capacity for it.
 const BUSY_WRITER_TIMEOUT_FACTOR: u32 = 7;
-const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Makes an overloaded node, whose elections are slow, start few of them.
 const MAX_ELECTION_COUNT: usize = 256;
 
@@ -70,10 +69,8 @@ impl Replica {
             && peer.progress.is_verified
             && context.writer.get_timeline_count() < MAX_ELECTION_COUNT
             && let Some(catch_up) = &mut self.catch_up
-            && catch_up.miss_count >= 2
-            && catch_up.recovery_deadline.is_none()
+            && catch_up.start_tail_recovery(context.now)
         {
-            catch_up.recovery_deadline = Some(context.now + ELECTION_TIMEOUT);
             let known_term = self
                 .acceptor
                 .promise
@@ -90,18 +87,6 @@ impl Replica {
                 Candidacy::TailRecovery,
                 known_term,
             );
-        }
-    }
-
-    /// Abandons an election that has not completed in time, so that another can start.
-    pub(super) fn expire_tail_recovery(&mut self, context: &mut Context) {
-        if let Some(catch_up) = &mut self.catch_up
-            && catch_up
-                .recovery_deadline
-                .take_if(|deadline| context.now >= *deadline)
-                .is_some()
-        {
-            context.writer.close_timeline(self.spec.id);
         }
     }
 

@@ -27,7 +27,7 @@ impl Replica {
             && context.exclusion.is_in_applied_catalog(exclusion)
         {
             self.takeover = Some(Box::new(Takeover::new(Some(exclusion))));
-            self.save_metadata(context);
+            self.log.save_metadata(context);
         }
     }
 
@@ -46,13 +46,13 @@ impl Replica {
             return;
         }
         if takeover.try_complete(&self.acceptor) {
-            self.save_metadata(context);
+            self.log.save_metadata(context);
         }
         self.update_acceptor(context, |acceptor| {
             acceptor.raise_promises(state.promise.term, state.writer_promise)
         });
-        self.update_grantor(context, |grantor| {
-            grantor.merge_promise(state.progress.lease)
+        self.update_uploader(|uploader, view| {
+            uploader.merge_promise(context, view, state.progress.lease)
         });
     }
 }

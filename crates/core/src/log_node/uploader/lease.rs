@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::Replica;
+use super::{ReplicaView, Uploader};
 use crate::log_node::context::Context;
 use crate::log_node::disk_queue::Output;
 use crate::log_node::{Action, Event, SessionId};
@@ -26,19 +26,39 @@ pub(super) struct LeaseRound {
     is_contested: bool,
 }
 
-impl Replica {
+impl Uploader {
+    pub(in crate::log_node) fn get_promise(&self) -> LeasePromise {
+        self.grantor.promise
+    }
+
+    /// Returns the time until this replica's last grant expires.
+    pub(in crate::log_node) fn get_grant_millis(&self, now: Instant) -> Option<u32> {
+        self.grantor.get_remaining_millis(now)
+    }
+
+    /// Takes over a promise that a partner has made.
+    pub(in crate::log_node) fn merge_promise(
+        &mut self,
+        context: &mut Context,
+        replica: &mut ReplicaView<'_>,
+        promise: LeasePromise,
+    ) {
+        self.update_grantor(context, replica, |grantor| grantor.merge_promise(promise));
+    }
+
     pub(in crate::log_node) fn handle_lease_request(
         &mut self,
         context: &mut Context,
+        replica: &mut ReplicaView<'_>,
         session: SessionId,
         candidate: NodeId,
         request: LeaseRequest,
     ) {
         let peer = context.peers.track_peer(context.now, candidate);
         peer.record_process(request.incarnation, false);
-        let is_granted = self.decide_lease(context, candidate, request);
+        let is_granted = self.decide_lease(context, replica, candidate, request);
         if is_granted && request.is_probe {
-            self.yield_to_candidate(context, candidate, request.epoch);
+            self.yield_to_candidate(context, replica, candidate, request.epoch);
         }
         let reply = LeaseReply {
             request_id: request.request_id,
@@ -46,24 +66,24 @@ impl Replica {
             promise: self.grantor.promise,
             uploaded_lsn: self.uploaded_lsn,
         };
-        self.emit_when_durable(
+        replica.log.emit_when_durable(
             context,
-            Output::Reply(session, self.spec.id, ReplyBody::Lease(reply)),
+            Output::Reply(session, replica.spec.id, ReplyBody::Lease(reply)),
         );
     }
 
+    /// Counts `reply`, whose promise and position the replica has learned.
     pub(in crate::log_node) fn handle_lease_reply(
         &mut self,
         context: &mut Context,
+        replica: &mut ReplicaView<'_>,
         peer: NodeId,
         reply: LeaseReply,
     ) {
-        self.learn_lease(context, reply.promise);
-        self.learn_uploaded(context, reply.uploaded_lsn);
         let has_segment =
-            self.spec.segment_size.round_down(self.get_readable_lsn()) > self.uploaded_lsn;
+            replica.spec.segment_size.round_down(replica.readable_lsn) > self.uploaded_lsn;
         // The round may hold this node's own grant from before its exclusion.
-        let is_admitted = context.require_admission(&self.spec.membership).is_ok();
+        let is_admitted = context.require_admission(&replica.spec.membership).is_ok();
         let Some(backlog) = self.backlog.as_mut().filter(|_| has_segment && is_admitted) else {
             return;
         };
@@ -85,7 +105,7 @@ impl Replica {
         }
         round.is_contested |=
             reply.promise.epoch == epoch && reply.promise.holder != Some(context.node);
-        if !self
+        if !replica
             .spec
             .membership
             .has_quorum(|node| round.grantors.contains(&node))
@@ -94,18 +114,18 @@ impl Replica {
         }
         backlog.round = None;
         if is_probe {
-            return self.start_round(context, epoch, false);
+            return self.start_round(context, replica, epoch, false);
         }
         if self.held_lease.0 != epoch {
-            let segment = self.spec.segment_size.get_index(self.uploaded_lsn);
+            let segment = replica.spec.segment_size.get_index(self.uploaded_lsn);
             context.record_event(Event::LeaseAcquired {
-                timeline: self.spec.id,
+                timeline: replica.spec.id,
                 epoch,
                 segment,
             });
         }
         self.held_lease = (epoch, start_time + context.settings.lease_duration);
-        self.maintain_upload(context);
+        self.maintain_upload(context, replica);
     }
 
     /// Returns the epoch under which this node may start an upload now.
@@ -115,7 +135,7 @@ impl Replica {
     }
 
     /// Confirms this node's lease, or stands for the next epoch if the holder has failed.
-    pub(super) fn acquire_lease(&mut self, context: &mut Context) {
+    pub(super) fn acquire_lease(&mut self, context: &mut Context, replica: &mut ReplicaView<'_>) {
         let Some(backlog) = &mut self.backlog else {
             return;
         };
@@ -132,39 +152,46 @@ impl Replica {
                 .take()
                 .is_some_and(|round| round.is_contested && !round.request.is_probe)
             {
-                self.update_grantor(context, |grantor| grantor.merge_promise(contested));
+                self.update_grantor(context, replica, |grantor| grantor.merge_promise(contested));
             }
         }
         let LeasePromise { epoch, holder } = self.grantor.promise;
         if holder == Some(context.node) {
-            self.start_round(context, epoch, false);
-        } else if self.may_take_over(context) {
-            self.start_round(context, epoch.next(), true);
+            self.start_round(context, replica, epoch, false);
+        } else if self.may_take_over(context, replica) {
+            self.start_round(context, replica, epoch.next(), true);
         }
     }
 
-    pub(super) fn learn_lease(&mut self, context: &mut Context, promise: LeasePromise) {
-        let learn = if self.is_verified() {
+    pub(in crate::log_node) fn learn_lease(
+        &mut self,
+        context: &mut Context,
+        replica: &mut ReplicaView<'_>,
+        promise: LeasePromise,
+    ) {
+        let learn = if replica.reconciliation.is_none() {
             LeaseGrantor::learn_promise
         } else {
             LeaseGrantor::merge_promise
         };
-        self.update_grantor(context, |grantor| learn(grantor, promise));
+        self.update_grantor(context, replica, |grantor| learn(grantor, promise));
     }
 
     /// Assumes an unexpired grant, which a lost disk may have given. A joining replica assumes only
     /// its peers' grants: they intersect every quorum of older versions, which they now refuse.
-    pub(super) fn restart_grantor(&mut self, context: &Context) {
+    pub(in crate::log_node) fn restart_grantor(
+        &mut self,
+        context: &Context,
+        peer_grant_expiry: Option<Instant>,
+    ) {
         let lease_duration = context.settings.lease_duration;
-        let duration = (self.catch_up.as_ref())
-            .and_then(|catch_up| catch_up.peer_grant_expiry)
-            .map_or(lease_duration, |expiry| {
-                lease_duration.min(expiry - context.now)
-            });
+        let duration = peer_grant_expiry.map_or(lease_duration, |expiry| {
+            lease_duration.min(expiry - context.now)
+        });
         self.grantor = LeaseGrantor::new(self.grantor.promise, context.now, duration);
     }
 
-    pub(super) fn cancel_lease_round(&mut self) {
+    pub(in crate::log_node) fn cancel_lease_round(&mut self) {
         if let Some(backlog) = &mut self.backlog {
             backlog.round = None;
         }
@@ -172,10 +199,16 @@ impl Replica {
 
     /// Abandons a probe that has crossed that of a preferred `candidate`, because both would succeed
     /// and split the vote. It does so once per epoch, in case `candidate` receives no reply.
-    fn yield_to_candidate(&mut self, context: &Context, candidate: NodeId, epoch: LeaseEpoch) {
+    fn yield_to_candidate(
+        &mut self,
+        context: &Context,
+        replica: &ReplicaView<'_>,
+        candidate: NodeId,
+        epoch: LeaseEpoch,
+    ) {
         let is_rival =
             |round: &mut LeaseRound| round.request.is_probe && round.request.epoch == epoch;
-        if self.spec.id.hash_with_node(candidate) > self.spec.id.hash_with_node(context.node)
+        if replica.spec.id.hash_with_node(candidate) > replica.spec.id.hash_with_node(context.node)
             && let Some(backlog) = &mut self.backlog
             && backlog.yielded_epoch != Some(epoch)
             && backlog.round.take_if(is_rival).is_some()
@@ -185,16 +218,16 @@ impl Replica {
         }
     }
 
-    fn may_take_over(&self, context: &mut Context) -> bool {
-        let (timeline, stall_timeout) = (self.spec.id, context.settings.upload_stall_timeout);
+    fn may_take_over(&self, context: &mut Context, replica: &ReplicaView<'_>) -> bool {
+        let (timeline, stall_timeout) = (replica.spec.id, context.settings.upload_stall_timeout);
         let wait = (self.get_holder_delay(context.now)).max(self.get_upload_wait(context.now));
         if wait >= stall_timeout / 2 && context.store.start_probe(context.now) {
             context.actions.push_back(Action::ProbeStore);
         }
-        if self.classify_holder(context, Duration::ZERO) == HolderStatus::Healthy {
+        if self.classify_holder(context, replica, Duration::ZERO) == HolderStatus::Healthy {
             return false;
         }
-        let candidates = self
+        let candidates = replica
             .spec
             .membership
             .iter_nodes()
@@ -203,7 +236,7 @@ impl Replica {
             .filter(|&node| timeline.hash_with_node(node) > timeline.hash_with_node(context.node))
             .count();
         let delay = context.settings.lease_duration / 2 * rank as u32;
-        match self.classify_holder(context, delay) {
+        match self.classify_holder(context, replica, delay) {
             HolderStatus::Healthy => false,
             // After an outage that hit everyone, the holder has this long to catch up.
             HolderStatus::Stalled => {
@@ -219,7 +252,12 @@ impl Replica {
     }
 
     /// Classifies the promised holder, as failed only if it has been so for `delay`.
-    fn classify_holder(&self, context: &Context, delay: Duration) -> HolderStatus {
+    fn classify_holder(
+        &self,
+        context: &Context,
+        replica: &ReplicaView<'_>,
+        delay: Duration,
+    ) -> HolderStatus {
         let is_unreliable = self.find_holder_interruption(context, delay).is_some();
         let wait = self.get_holder_delay(context.now);
         if wait < delay && !is_unreliable {
@@ -229,7 +267,7 @@ impl Replica {
             .grantor
             .promise
             .holder
-            .filter(|&holder| self.spec.membership.contains(holder))
+            .filter(|&holder| replica.spec.membership.contains(holder))
         else {
             return HolderStatus::Absent;
         };
@@ -272,8 +310,14 @@ impl Replica {
         })
     }
 
-    fn start_round(&mut self, context: &mut Context, epoch: LeaseEpoch, is_probe: bool) {
-        let (node, membership) = (context.node, self.spec.membership);
+    fn start_round(
+        &mut self,
+        context: &mut Context,
+        replica: &mut ReplicaView<'_>,
+        epoch: LeaseEpoch,
+        is_probe: bool,
+    ) {
+        let (node, membership) = (context.node, replica.spec.membership);
         let request = LeaseRequest {
             request_id: context.allocate_id(),
             membership_version: membership.version,
@@ -281,7 +325,7 @@ impl Replica {
             is_probe,
             incarnation: Some(context.incarnation),
         };
-        let is_granted = self.decide_lease(context, node, request);
+        let is_granted = self.decide_lease(context, replica, node, request);
         // A peer that loses its disk recovers its promise from the candidate's, which must
         // therefore be durable before the request leaves.
         if !is_probe
@@ -294,9 +338,9 @@ impl Replica {
             return;
         }
         for peer in membership.iter_peers(node) {
-            self.emit_when_durable(
+            replica.log.emit_when_durable(
                 context,
-                Output::Request(peer, self.spec.id, RequestBody::Lease(request)),
+                Output::Request(peer, replica.spec.id, RequestBody::Lease(request)),
             );
         }
         if let Some(backlog) = &mut self.backlog {
@@ -313,47 +357,48 @@ impl Replica {
     fn decide_lease(
         &mut self,
         context: &mut Context,
+        replica: &mut ReplicaView<'_>,
         candidate: NodeId,
         request: LeaseRequest,
     ) -> bool {
         // A grant rests on the promise alone. The log may need the space that the upload frees.
-        let has_current_promise = self
+        let has_current_promise = replica
             .reconciliation
-            .as_deref()
             .is_none_or(Reconciliation::has_enough_answers);
-        if self
-            .check_membership(context, request.membership_version)
+        if context
+            .check_membership(&replica.spec.membership, request.membership_version)
             .is_err()
             || !has_current_promise
-            || context.require_admission(&self.spec.membership).is_err()
+            || context.require_admission(&replica.spec.membership).is_err()
         {
             return false;
         }
         let (now, duration) = (context.now, context.settings.lease_duration);
         if request.is_probe {
-            let status = match self.classify_holder(context, Duration::ZERO) {
+            let status = match self.classify_holder(context, replica, Duration::ZERO) {
                 HolderStatus::Healthy if self.accepts_stall_claim(context) => HolderStatus::Stalled,
                 status => status,
             };
             self.grantor
                 .answer_probe(now, duration, candidate, request.epoch, status)
         } else {
-            self.update_grantor(context, |grantor| {
+            self.update_grantor(context, replica, |grantor| {
                 grantor.grant_lease(now, duration, candidate, request.epoch)
             })
         }
     }
 
     /// Applies `update`, stores a changed promise, and gives a new holder the full stall timeout.
-    pub(super) fn update_grantor<T>(
+    fn update_grantor<T>(
         &mut self,
         context: &mut Context,
+        replica: &mut ReplicaView<'_>,
         update: impl FnOnce(&mut LeaseGrantor) -> T,
     ) -> T {
         let promise = self.grantor.promise;
         let result = update(&mut self.grantor);
         if self.grantor.promise != promise {
-            self.save_metadata(context);
+            replica.log.save_metadata(context);
         }
         if self.grantor.promise.epoch != promise.epoch
             && let Some(backlog) = &mut self.backlog

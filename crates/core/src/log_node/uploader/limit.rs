@@ -5,10 +5,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::Replica;
-use crate::Lsn;
+use super::Uploader;
 use crate::log_node::context::Context;
 use crate::protocol::UploadLimit;
+use crate::{Lsn, SegmentSize};
 
 /// Above the limit, a timeline may append one byte for this many that are stored. Its backlog then
 /// shrinks, but its commits do not stop until the backlog of an outage is gone.
@@ -16,10 +16,14 @@ const STORED_BYTES_PER_APPENDED_BYTE: u64 = 2;
 /// A candidate replaces a working holder only if the store answers it this many times faster.
 const MIN_TAKEOVER_SPEEDUP: u32 = 4;
 
-impl Replica {
+impl Uploader {
     /// Returns whether a writer may append `range`. Only completing a further segment is delayed.
-    pub(super) fn admit_backlog(&mut self, context: &Context, range: Range<Lsn>) -> bool {
-        let segment_size = self.spec.segment_size;
+    pub(in crate::log_node) fn admit_backlog(
+        &mut self,
+        context: &Context,
+        segment_size: SegmentSize,
+        range: Range<Lsn>,
+    ) -> bool {
         let complete_lsn = segment_size.round_down(range.start);
         if segment_size.round_down(range.end) == complete_lsn {
             return true;

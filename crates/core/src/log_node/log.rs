@@ -1,0 +1,284 @@
+//! Where the bytes of one replica are, and its writes to the node's disk.
+//!
+//! The state describes the log after all queued writes. Only `flush_lsn` describes the disk.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::context::Context;
+use super::disk_queue::{BatchNumber, Output};
+use super::metadata::TailExtent;
+use super::record_cache::{CacheCursor, ENTRY_OVERHEAD_BYTES};
+use super::replica_table::ReplicaIndex;
+use super::{Action, Event, ReadPart, ReadPlan, SessionId};
+use crate::catalog::TimelineSpec;
+use crate::protocol::Flushed;
+use crate::storage::WriteOperation;
+use crate::{Lsn, SegmentSize, TimelineId};
+
+#[derive(Debug)]
+pub(super) struct Log {
+    timeline: TimelineId,
+    index: ReplicaIndex,
+    /// The first byte on the disk. Earlier bytes are in uploaded segments, or else in `extents`.
+    start_lsn: Lsn,
+    extents: Vec<TailExtent>,
+    flush_lsn: Lsn,
+    /// What `flush_lsn` becomes when the batch being written is durable.
+    sealed_lsn: Lsn,
+    /// Changes whenever uncommitted bytes may have been replaced.
+    version: u64,
+    /// The newest batch that changes this replica.
+    batch: BatchNumber,
+    /// Where the last acknowledgement waits among the outputs of its batch.
+    acknowledgement_position: u32,
+    /// A replica that was never written exists only in the catalog.
+    is_stored: bool,
+    is_metadata_dirty: bool,
+    cache_cursor: CacheCursor,
+}
+
+impl Log {
+    /// Describes a log whose disk holds `stored_range`, or nothing yet.
+    pub(super) fn new(
+        context: &mut Context,
+        index: ReplicaIndex,
+        spec: &TimelineSpec,
+        stored_range: Option<Range<Lsn>>,
+        extents: Vec<TailExtent>,
+    ) -> Self {
+        for extent in &extents {
+            context.tails.add_extent(extent);
+        }
+        let is_stored = stored_range.is_some();
+        let range = stored_range.unwrap_or(spec.start_lsn..spec.start_lsn);
+        Self {
+            timeline: spec.id,
+            index,
+            start_lsn: range.start,
+            extents,
+            flush_lsn: range.end,
+            sealed_lsn: range.end,
+            version: context.allocate_id(),
+            batch: BatchNumber::default(),
+            acknowledgement_position: 0,
+            is_stored,
+            is_metadata_dirty: false,
+            cache_cursor: CacheCursor::default(),
+        }
+    }
+
+    pub(super) fn get_start_lsn(&self) -> Lsn {
+        self.start_lsn
+    }
+
+    pub(super) fn get_flush_lsn(&self) -> Lsn {
+        self.flush_lsn
+    }
+
+    pub(super) fn get_version(&self) -> u64 {
+        self.version
+    }
+
+    pub(super) fn get_extents(&self) -> &[TailExtent] {
+        &self.extents
+    }
+
+    pub(super) fn is_stored(&self) -> bool {
+        self.is_stored
+    }
+
+    /// Notes that the open batch, which takes the log to `end_lsn`, is about to be written. Returns
+    /// whether the caller must add the replica's metadata to it.
+    pub(super) fn seal_batch(&mut self, end_lsn: Lsn) -> bool {
+        self.sealed_lsn = end_lsn;
+        std::mem::take(&mut self.is_metadata_dirty)
+    }
+
+    pub(super) fn finish_batch(&mut self) {
+        self.flush_lsn = self.sealed_lsn;
+    }
+
+    pub(super) fn save_metadata(&mut self, context: &mut Context) {
+        self.join_batch(context);
+        self.is_metadata_dirty = true;
+    }
+
+    /// Emits `output` once everything that has changed this replica so far is durable.
+    pub(super) fn emit_when_durable(&self, context: &mut Context, output: Output) {
+        context.emit_after(self.batch, output);
+    }
+
+    pub(super) fn record_when_durable(&self, context: &mut Context, event: Event) {
+        self.emit_when_durable(context, Output::Action(Action::RecordEvent(event)));
+    }
+
+    pub(super) fn acknowledge_when_durable(
+        &mut self,
+        context: &mut Context,
+        session: SessionId,
+        flushed: Flushed,
+    ) {
+        let position = &mut self.acknowledgement_position;
+        context.acknowledge_after(self.batch, position, (session, self.timeline), flushed);
+    }
+
+    /// Adds `data` at `lsn`, which is the log's end.
+    pub(super) fn append_data(&mut self, context: &mut Context, lsn: Lsn, data: Bytes) {
+        let timeline = self.timeline;
+        context.disk.open_batch.byte_count += data.len() as u64 + ENTRY_OVERHEAD_BYTES;
+        (context.cache).push_chunk(context.now, &mut self.cache_cursor, lsn, data.clone());
+        self.queue_write(
+            context,
+            WriteOperation::Append {
+                timeline,
+                lsn,
+                data,
+            },
+        );
+    }
+
+    /// Invalidates the uncommitted bytes of the reads in flight.
+    pub(super) fn change_version(&mut self, context: &mut Context) {
+        self.version = context.allocate_id();
+    }
+
+    pub(super) fn discard_suffix(&mut self, context: &mut Context, lsn: Lsn) {
+        let timeline = self.timeline;
+        self.queue_write(context, WriteOperation::Truncate { timeline, lsn });
+        self.invalidate_suffix(lsn);
+    }
+
+    pub(super) fn discard_prefix(&mut self, context: &mut Context, lsn: Lsn) {
+        let timeline = self.timeline;
+        self.queue_write(context, WriteOperation::Trim { timeline, lsn });
+        self.start_lsn = lsn;
+        self.save_metadata(context);
+    }
+
+    /// Replaces the log by an empty one at `lsn`.
+    pub(super) fn discard_all(&mut self, context: &mut Context, lsn: Lsn) {
+        let timeline = self.timeline;
+        self.queue_write(context, WriteOperation::Reset { timeline, lsn });
+        self.release_extents(context, Lsn(u64::MAX));
+        self.invalidate_suffix(lsn);
+        self.start_lsn = lsn;
+        self.save_metadata(context);
+    }
+
+    /// Removes the replica from the disk.
+    pub(super) fn delete_log(&mut self, context: &mut Context) {
+        let timeline = self.timeline;
+        if self.is_stored {
+            self.queue_write(context, WriteOperation::Delete { timeline });
+        }
+        self.release_extents(context, Lsn(u64::MAX));
+    }
+
+    /// Frees the first bytes on the disk, which a tail object now holds.
+    pub(super) fn add_extent(&mut self, context: &mut Context, extent: TailExtent) {
+        let (timeline, lsn) = (self.timeline, extent.range.end);
+        context.tails.add_extent(&extent);
+        self.extents.push(extent);
+        self.discard_prefix(context, lsn);
+        self.record_when_durable(context, Event::Offloaded { timeline, lsn });
+    }
+
+    /// Replaces the extent that has the range of `copy`, unless it was released in the meantime.
+    pub(super) fn relocate_extent(&mut self, context: &mut Context, copy: TailExtent) {
+        let (timeline, lsn) = (self.timeline, copy.range.end);
+        let Some(extent) = (self.extents.iter_mut()).find(|extent| extent.range == copy.range)
+        else {
+            return;
+        };
+        context.tails.add_extent(&copy);
+        let original = std::mem::replace(extent, copy);
+        self.save_metadata(context);
+        context.release_extent(&original);
+        self.record_when_durable(context, Event::ExtentRelocated { timeline, lsn });
+    }
+
+    /// Drops the extents that end at or below `lsn`.
+    pub(super) fn release_extents(&mut self, context: &mut Context, lsn: Lsn) {
+        let count = (self.extents).partition_point(|extent| extent.range.end <= lsn);
+        if count > 0 {
+            self.save_metadata(context);
+            (self.extents.drain(..count)).for_each(|extent| context.release_extent(&extent));
+            self.extents.shrink_to_fit();
+        }
+    }
+
+    pub(super) fn is_cached(&self, context: &Context, lsn: Lsn) -> bool {
+        context.cache.contains_lsn(self.cache_cursor, lsn)
+    }
+
+    /// Returns a non-empty prefix of the non-empty `range`, if its first byte is in memory.
+    pub(super) fn read_cached(&self, context: &Context, range: Range<Lsn>) -> Option<Bytes> {
+        context.cache.read_prefix(self.cache_cursor, range)
+    }
+
+    /// Locates each byte of `range`, which ends at or below `flush_lsn`.
+    pub(super) fn plan_read(
+        &self,
+        segment_size: SegmentSize,
+        uploaded_lsn: Lsn,
+        range: Range<Lsn>,
+    ) -> ReadPlan {
+        let (mut lsn, mut parts) = (range.start, Vec::new());
+        let segments_end_lsn = range.end.min(self.start_lsn).min(uploaded_lsn);
+        while lsn < segments_end_lsn {
+            let segment = segment_size.get_range(segment_size.get_index(lsn));
+            let end_lsn = segment.end.min(segments_end_lsn);
+            parts.push(ReadPart::Segment(lsn..end_lsn));
+            lsn = end_lsn;
+        }
+        for extent in &self.extents {
+            let end_lsn = extent.range.end.min(range.end);
+            if extent.range.start <= lsn && lsn < end_lsn {
+                let get_offset = |lsn: Lsn| extent.offset + (lsn - extent.range.start);
+                parts.push(ReadPart::Tail(
+                    extent.tail,
+                    get_offset(lsn)..get_offset(end_lsn),
+                ));
+                lsn = end_lsn;
+            }
+        }
+        if lsn < range.end {
+            parts.push(ReadPart::Disk(lsn..range.end));
+        }
+        ReadPlan {
+            timeline: self.timeline,
+            segment_size,
+            range,
+            parts,
+        }
+    }
+
+    /// Adds the replica to the open batch, and creates it on the disk if necessary.
+    fn join_batch(&mut self, context: &mut Context) {
+        let (number, batch) = (context.disk.get_open_number(), &mut context.disk.open_batch);
+        if std::mem::replace(&mut self.batch, number) != number {
+            batch.replicas.push(self.index);
+        }
+        if !std::mem::replace(&mut self.is_stored, true) {
+            self.is_metadata_dirty = true;
+            let (timeline, lsn) = (self.timeline, self.start_lsn);
+            batch
+                .operations
+                .push(WriteOperation::Reset { timeline, lsn });
+        }
+    }
+
+    fn queue_write(&mut self, context: &mut Context, operation: WriteOperation) {
+        self.join_batch(context);
+        context.disk.open_batch.operations.push(operation);
+    }
+
+    /// Stops reads at `lsn` until the bytes that replace the ones above it are durable.
+    fn invalidate_suffix(&mut self, lsn: Lsn) {
+        self.flush_lsn = self.flush_lsn.min(lsn);
+        self.sealed_lsn = self.sealed_lsn.min(lsn);
+        self.cache_cursor = CacheCursor::default();
+    }
+}

@@ -1,0 +1,303 @@
+//! Uploading complete, committed segments under the lease.
+
+mod commit_times;
+mod lease;
+mod limit;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use self::commit_times::CommitTimes;
+use self::lease::LeaseRound;
+use super::context::Context;
+use super::log::Log;
+use super::upload_queue::WaitingUpload;
+use super::{Action, Event, UploadOutcome};
+use crate::catalog::TimelineSpec;
+use crate::progress::LeasePromise;
+use crate::rules::{LeaseGrantor, Reconciliation, UnverifiedCause};
+use crate::{Instant, LeaseEpoch, Lsn, SegmentIndex, SegmentSize};
+
+/// How far a timeline's uploads may run ahead of its first segment that is not stored.
+const MAX_SEGMENTS_AHEAD: u64 = 1024;
+const FAILURE_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A mismatch lasts until an operator removes the wrong object.
+const MISMATCH_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// The state of a replica that has a segment waiting.
+#[derive(Debug, Default)]
+struct Backlog {
+    /// When the segment began to wait, `uploaded_lsn` last advanced, or the lease last moved.
+    progress_time: Instant,
+    /// When the lease last moved, if it has since the backlog began.
+    lease_time: Instant,
+    /// The replica joined after `progress_time` began on its peers, so the wait may be longer.
+    has_unknown_wait: bool,
+    /// A time, and the end of the segments that were waiting then. It exposes a holder that advances
+    /// but falls behind. `None` after a stall or a lease move, whose backlog any holder would have.
+    upload_target: Option<(Instant, Lsn)>,
+    retry_time: Instant,
+    round: Option<LeaseRound>,
+    /// The last epoch for which this replica abandoned its probe in favour of another candidate.
+    yielded_epoch: Option<LeaseEpoch>,
+    /// Segments that are stored, but follow one that is not.
+    stored_segments: BTreeSet<SegmentIndex>,
+    /// Every earlier segment is stored or in flight.
+    cursor: SegmentIndex,
+    commit_times: CommitTimes,
+    /// The log's end and `uploaded_lsn` when the backlog exceeded the holder's limit.
+    throttle_start: Option<(Lsn, Lsn)>,
+    /// The last segment whose stored content differs. Its alarm lasts until it is uploaded.
+    mismatched_segment: Option<SegmentIndex>,
+    is_queued: bool,
+}
+
+impl Backlog {
+    fn record_progress(&mut self, now: Instant) {
+        (self.progress_time, self.has_unknown_wait) = (now, false);
+    }
+}
+
+/// What an [`Uploader`] knows of its replica.
+pub(super) struct ReplicaView<'a> {
+    pub(super) spec: &'a TimelineSpec,
+    pub(super) log: &'a mut Log,
+    /// Present while the replica is unverified.
+    pub(super) reconciliation: Option<&'a Reconciliation>,
+    pub(super) commit_lsn: Lsn,
+    /// The end of the committed bytes that can be read back.
+    pub(super) readable_lsn: Lsn,
+    pub(super) witnessed_lsn: Lsn,
+}
+
+/// One replica's uploads, and its part in the upload lease.
+#[derive(Debug)]
+pub(super) struct Uploader {
+    uploaded_lsn: Lsn,
+    grantor: LeaseGrantor,
+    /// The last epoch that a quorum granted to this process, and when that grant expires.
+    held_lease: (LeaseEpoch, Instant),
+    /// Present while a complete, committed segment is not uploaded.
+    backlog: Option<Box<Backlog>>,
+}
+
+impl Uploader {
+    pub(super) fn new(context: &Context, uploaded_lsn: Lsn, promise: LeasePromise) -> Self {
+        Self {
+            uploaded_lsn,
+            grantor: LeaseGrantor::new(promise, context.now, context.settings.lease_duration),
+            held_lease: Default::default(),
+            backlog: None,
+        }
+    }
+
+    pub(super) fn get_uploaded_lsn(&self) -> Lsn {
+        self.uploaded_lsn
+    }
+
+    pub(super) fn has_backlog(&self) -> bool {
+        self.backlog.is_some()
+    }
+
+    /// Returns whether a segment that is not uploaded has a different object in the store.
+    pub(super) fn has_mismatch(&self, segment_size: SegmentSize) -> bool {
+        let next_segment = segment_size.get_index(self.uploaded_lsn);
+        (self.backlog.as_ref())
+            .is_some_and(|backlog| backlog.mismatched_segment >= Some(next_segment))
+    }
+
+    /// Starts one upload, for which the node's queue has capacity, and queues the next.
+    pub(super) fn admit_upload(&mut self, context: &mut Context, replica: &mut ReplicaView<'_>) {
+        if let Some(backlog) = &mut self.backlog {
+            backlog.is_queued = false;
+        }
+        if let Some(epoch) = self.prepare_upload(context, replica)
+            && let Some(segment) = self.find_next_segment(context, replica)
+        {
+            self.start_upload(context, replica, epoch, segment);
+            self.maintain_upload(context, replica);
+        }
+    }
+
+    /// Returns the end of the segments that are now known to be stored, or `None` if `segment` was
+    /// among them already.
+    pub(super) fn finish_upload(
+        &mut self,
+        now: Instant,
+        segment_size: SegmentSize,
+        segment: SegmentIndex,
+        outcome: UploadOutcome,
+    ) -> Option<Lsn> {
+        let mut next_segment = segment_size.get_index(self.uploaded_lsn);
+        let backlog = self.backlog.as_mut().filter(|_| segment >= next_segment)?;
+        if outcome != UploadOutcome::Stored {
+            backlog.cursor = backlog.cursor.min(segment);
+        }
+        match outcome {
+            UploadOutcome::Stored => drop(backlog.stored_segments.insert(segment)),
+            UploadOutcome::Failed => backlog.retry_time = now + FAILURE_RETRY_DELAY,
+            UploadOutcome::Mismatch => {
+                backlog.retry_time = now + MISMATCH_RETRY_DELAY;
+                backlog.mismatched_segment = backlog.mismatched_segment.max(Some(segment));
+            }
+        }
+        while backlog.stored_segments.contains(&next_segment) {
+            next_segment = next_segment.next();
+        }
+        Some(segment_size.get_range(next_segment).start)
+    }
+
+    /// Raises `uploaded_lsn` to the segment boundary `lsn`.
+    pub(super) fn advance_uploaded(
+        &mut self,
+        context: &Context,
+        replica: &ReplicaView<'_>,
+        lsn: Lsn,
+    ) {
+        self.uploaded_lsn = lsn;
+        let Some(backlog) = &mut self.backlog else {
+            return;
+        };
+        let next_segment = replica.spec.segment_size.get_index(lsn);
+        let has_stalled =
+            context.now - backlog.progress_time >= context.settings.upload_stall_timeout;
+        let complete_lsn = replica.spec.segment_size.round_down(replica.witnessed_lsn);
+        backlog.upload_target = match backlog.upload_target {
+            _ if has_stalled => None,
+            Some((_, target_lsn)) if lsn >= target_lsn => Some((context.now, complete_lsn)),
+            target => target,
+        };
+        backlog.record_progress(context.now);
+        // If the next segment is listed too, it is confirmed again by its upload.
+        if backlog.stored_segments.contains(&next_segment) {
+            backlog.cursor = next_segment;
+        }
+        backlog.stored_segments = backlog.stored_segments.split_off(&next_segment.next());
+        backlog.commit_times.remove_stored(lsn);
+    }
+
+    /// Returns the age of the oldest waiting segment, since this process learned of its commit.
+    pub(super) fn get_upload_wait(&self, now: Instant) -> Duration {
+        (self.backlog.as_ref())
+            .and_then(|backlog| backlog.commit_times.find_time(self.uploaded_lsn))
+            .map_or(Duration::ZERO, |commit_time| now - commit_time)
+    }
+
+    /// Returns for how long a segment has waited without an upload or a lease move.
+    fn get_idle_duration(&self, now: Instant) -> Duration {
+        self.backlog
+            .as_ref()
+            .map_or(Duration::ZERO, |backlog| now - backlog.progress_time)
+    }
+
+    /// Returns the time that counts toward the holder's `upload_stall_timeout`.
+    fn get_holder_delay(&self, now: Instant) -> Duration {
+        let target = self
+            .backlog
+            .as_ref()
+            .and_then(|backlog| backlog.upload_target);
+        target.map_or(self.get_idle_duration(now), |(time, _)| now - time)
+    }
+
+    pub(super) fn maintain_upload(&mut self, context: &mut Context, replica: &mut ReplicaView<'_>) {
+        if self.prepare_upload(context, replica).is_some()
+            && let Some(segment) = self.find_next_segment(context, replica)
+            && let Some(backlog) = self.backlog.as_mut().filter(|backlog| !backlog.is_queued)
+        {
+            backlog.is_queued = true;
+            let start_lsn = replica.spec.segment_size.get_range(segment).start;
+            context.uploads.push_upload(WaitingUpload {
+                follows_upload: start_lsn > self.uploaded_lsn,
+                commit_time: (backlog.commit_times.find_time(start_lsn)).unwrap_or(context.now),
+                timeline: replica.spec.id,
+                byte_count: replica.spec.segment_size.to_bytes(),
+            });
+        }
+    }
+
+    /// Maintains the backlog and the lease. Returns the epoch under which an upload may start now.
+    fn prepare_upload(
+        &mut self,
+        context: &mut Context,
+        replica: &mut ReplicaView<'_>,
+    ) -> Option<LeaseEpoch> {
+        let has_segment = |lsn| replica.spec.segment_size.round_down(lsn) > self.uploaded_lsn;
+        let can_upload = replica.reconciliation.is_none() && has_segment(replica.readable_lsn);
+        // A replica that cannot upload the segment must still notice a stalled holder.
+        if !can_upload && !has_segment(replica.witnessed_lsn) {
+            self.backlog = None;
+            return None;
+        }
+        let commit_lsn = replica.witnessed_lsn.max(replica.commit_lsn);
+        let backlog = self.backlog.get_or_insert_with(|| {
+            Box::new(Backlog {
+                progress_time: context.now,
+                upload_target: Some((
+                    context.now,
+                    replica.spec.segment_size.round_down(replica.witnessed_lsn),
+                )),
+                ..Backlog::default()
+            })
+        });
+        (backlog.commit_times).record_commit(
+            context.now,
+            replica.spec.segment_size.round_down(commit_lsn),
+        );
+        backlog.has_unknown_wait |= replica
+            .reconciliation
+            .is_some_and(|reconciliation| reconciliation.cause == UnverifiedCause::Joining);
+        if !can_upload || context.is_draining || context.now < backlog.retry_time {
+            return None;
+        }
+        // A queued timeline confirms its lease too, or it would lose its turn to the round trip.
+        let epoch = self.get_valid_epoch(context.now);
+        if epoch.is_none() {
+            self.acquire_lease(context, replica);
+        }
+        epoch
+    }
+
+    /// Returns the first segment that is readable, and neither stored nor in flight.
+    fn find_next_segment(
+        &mut self,
+        context: &Context,
+        replica: &ReplicaView<'_>,
+    ) -> Option<SegmentIndex> {
+        let segment_size = replica.spec.segment_size;
+        let first_segment = segment_size.get_index(self.uploaded_lsn);
+        let end_segment = (segment_size.get_index(replica.readable_lsn))
+            .min(SegmentIndex(first_segment.0 + MAX_SEGMENTS_AHEAD));
+        let backlog = self.backlog.as_mut()?;
+        backlog.cursor = backlog.cursor.max(first_segment);
+        while backlog.stored_segments.contains(&backlog.cursor)
+            || context.uploads.is_active(replica.spec.id, backlog.cursor)
+        {
+            backlog.cursor = backlog.cursor.next();
+        }
+        Some(backlog.cursor).filter(|&segment| segment < end_segment)
+    }
+
+    fn start_upload(
+        &self,
+        context: &mut Context,
+        replica: &ReplicaView<'_>,
+        epoch: LeaseEpoch,
+        segment: SegmentIndex,
+    ) {
+        let (timeline, segment_size) = (replica.spec.id, replica.spec.segment_size);
+        (context.uploads).start_upload(context.now, timeline, segment, segment_size.to_bytes());
+        context.record_event(Event::UploadStarted {
+            timeline,
+            epoch,
+            segment,
+        });
+        context.actions.push_back(Action::Upload {
+            plan: replica.log.plan_read(
+                segment_size,
+                self.uploaded_lsn,
+                segment_size.get_range(segment),
+            ),
+            segment,
+        });
+    }
+}
