@@ -2,5 +2,6 @@
 
 mod checkpoints;
 mod fixture;
+mod followers;
 mod reads;
 mod shard_moves;

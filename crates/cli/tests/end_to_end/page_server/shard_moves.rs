@@ -17,7 +17,7 @@ use crate::support::wait_until;
 /// Longer than a takeover needs.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(8);
 
-async fn wait_for_shard_counts(fixture: &Fixture, expected: &[usize]) {
+pub(super) async fn wait_for_shard_counts(fixture: &Fixture, expected: &[usize]) {
     wait_until(&format!("the shard counts are {expected:?}"), async || {
         let catalog = fixture.fetch_catalog().await;
         let counts = catalog
@@ -261,10 +261,19 @@ async fn terminated_owner_changes_sources_while_its_successor_cannot_claim() {
 
 #[tokio::test]
 async fn server_that_cannot_write_to_the_store_loses_its_shards_and_trimming_continues() {
+    verify_store_failure(FaultRule::new(StoreFault::Refusal)).await;
+}
+
+#[tokio::test]
+async fn server_that_is_denied_only_checkpoints_loses_its_shards() {
+    verify_store_failure(create_checkpoint_fault(StoreFault::Refusal)).await;
+}
+
+async fn verify_store_failure(rule: FaultRule) {
     let mut fixture = start_owner_and_successor("unwritable").await;
     let fault = fixture.store.add_fault(FaultRule {
         callers: vec!["unwritable".to_owned()],
-        ..FaultRule::new(StoreFault::Refusal)
+        ..rule
     });
     fixture.append_updates().await;
     wait_for_shard_counts(&fixture, &[0, 32]).await;

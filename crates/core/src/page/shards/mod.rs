@@ -6,6 +6,8 @@
 //! neither interrupts reads.
 
 mod checkpoints;
+#[cfg(test)]
+mod fixture;
 mod lifecycle;
 mod messages;
 mod streams;

@@ -1,1 +1,100 @@
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::fixture::{Fleet, MEMORY_LIMIT_BYTES, PAGE_COUNT};
+use super::*;
+
+fn is_current(fleet: &Fleet, index: usize) -> bool {
+    fleet.verify_page(index, 0, fleet.log.len()).is_some()
+}
+
+#[test]
+fn every_answer_is_exact_in_any_order_of_moves_checkpoints_and_chunks() {
+    let mut follower_answer_count = 0;
+    for seed in 0..100 {
+        let mut numbers = (0u64..).map(|index| xxh3_64_with_seed(&index.to_le_bytes(), seed));
+        let mut draw_number = |limit| numbers.next().unwrap() as usize % limit;
+        let mut fleet = Fleet::new(true);
+        for _ in 0..2000 {
+            let (index, page_number) = (draw_number(3), draw_number(4) as u32);
+            match draw_number(100) {
+                0 => fleet.assign_shard(index),
+                1..6 => fleet.handle_catalog(index),
+                6..12 => fleet.send_hint(index),
+                12..24 => {
+                    fleet.advance_time(Duration::from_millis(draw_number(400) as u64));
+                    fleet.handle_tick(index);
+                }
+                24..38 => fleet.execute_task(index),
+                38..52 => fleet.deliver_event(index),
+                52..76 => fleet.deliver_bytes(index, 1 + draw_number(300)),
+                76..86 => {
+                    let data = vec![draw_number(256) as u8; draw_number(100)];
+                    fleet.append_update(page_number, draw_number(200) as u16, &data);
+                }
+                _ => {
+                    let min_lsn = fleet.log.len().saturating_sub(draw_number(600));
+                    let lsn = fleet.verify_page(index, page_number, min_lsn);
+                    follower_answer_count +=
+                        u32::from(lsn.is_some() && fleet.servers[index].claim == Some(0));
+                }
+            }
+        }
+        fleet.run_servers(0..3, 100);
+        assert_eq!((0..3).filter(|&index| is_current(&fleet, index)).count(), 2);
+        let position = fleet.manifest.position.as_ref().unwrap();
+        assert_eq!(position.lsn, Lsn(fleet.log.len() as u64));
+        assert!(
+            (fleet.servers.iter()).all(|server| server.table.get_replay().get_memory_bytes() == 0)
+        );
+    }
+    assert!(follower_answer_count > 1000);
+}
+
+#[test]
+fn follower_and_owner_change_roles_without_restarting_a_stream_or_missing_a_read() {
+    let mut fleet = Fleet::new(true);
+    for owner in [1, 0, 1] {
+        fleet.assign_shard(owner);
+        for round in 0..50 {
+            fleet.append_update(0, round, b"data");
+            fleet.run_servers(0..2, 1);
+            assert!(is_current(&fleet, owner) || is_current(&fleet, 1 - owner));
+        }
+        assert!(fleet.servers[owner].claim > Some(0) && fleet.servers[1 - owner].claim == Some(0));
+    }
+    assert!(
+        fleet.servers[..2]
+            .iter()
+            .all(|server| server.stream_start_count == 1)
+    );
+}
+
+#[test]
+fn follower_of_a_stalled_owner_pauses_within_its_limit_and_resumes_at_the_next_checkpoint() {
+    let mut fleet = Fleet::new(true);
+    for page_number in 0..PAGE_COUNT {
+        fleet.append_update(page_number, 0, &[1; 8000]);
+        fleet.run_servers(1..2, 1);
+    }
+    let follower = &fleet.servers[1];
+    assert!(
+        follower.is_paused
+            && follower.table.get_replay().get_memory_bytes() < MEMORY_LIMIT_BYTES / 2
+    );
+    fleet.run_servers(0..2, 10);
+    assert!(is_current(&fleet, 1) && !fleet.servers[1].is_paused);
+    assert_eq!(fleet.servers[1].table.get_replay().get_memory_bytes(), 0);
+}
+
+#[test]
+fn standby_follows_only_while_the_owner_is_silent_and_claims_nothing() {
+    let mut fleet = Fleet::new(false);
+    fleet.append_update(0, 0, b"data");
+    fleet.run_servers(0..3, 20);
+    assert!(is_current(&fleet, 0) && !is_current(&fleet, 1));
+    fleet.report_silent_owner(1);
+    fleet.run_servers(1..2, 1);
+    assert!(is_current(&fleet, 1) && fleet.servers[1].claim == Some(0));
+    fleet.run_servers(0..3, 130);
+    assert_eq!(fleet.servers[1].claim, None);
+}

@@ -1,0 +1,86 @@
+use walbroker_core::NodeId;
+use walbroker_harness::cluster::{FIRST_PAGE_SERVER_ID, NodeName};
+use walbroker_harness::store_service::{FaultRule, StoreFault};
+use walbroker_remote_store::keys::CATALOG_PREFIX;
+
+use super::fixture::{FIRST_SERVER_ID, Fixture};
+use super::shard_moves::wait_for_shard_counts;
+use crate::support::wait_until;
+
+fn get_server(index: u32) -> NodeName {
+    NodeName::PageServer(NodeId(FIRST_PAGE_SERVER_ID + index))
+}
+
+async fn sum_metric(fixture: &Fixture, servers: std::ops::Range<u32>, name: &str) -> f64 {
+    let (name, mut sum) = (format!("walbroker_page_server_{name}"), 0.0);
+    for node in servers.map(|index| fixture.cluster.get_node(get_server(index))) {
+        sum += node.fetch_metric(&name).await.unwrap();
+    }
+    sum
+}
+
+/// Waits until `servers` follow every timeline, and have adopted the last checkpoints.
+async fn wait_for_followers(fixture: &Fixture, servers: std::ops::Range<u32>) {
+    fixture.wait_until_trimmed().await;
+    wait_until("every timeline has a current follower", async || {
+        sum_metric(fixture, servers.clone(), "followed_timelines").await
+            == fixture.timelines.len() as f64
+            && sum_metric(fixture, servers.clone(), "delta_memory_bytes").await == 0.0
+    })
+    .await;
+}
+
+/// With the whole store down, no takeover is possible and no block can be fetched.
+#[tokio::test]
+async fn followers_serve_from_memory_through_two_failures_in_a_row() {
+    let mut fixture = Fixture::start(|settings| settings.page_server_count = 3).await;
+    for (index, shard_counts) in [(0, [0, 24, 24]), (1, [0, 0, 48])] {
+        wait_for_followers(&fixture, index..3).await;
+        fixture.append_updates().await;
+        wait_for_followers(&fixture, index..3).await;
+        let fault = fixture.store.add_fault(FaultRule::new(StoreFault::Refusal));
+        (fixture
+            .cluster
+            .get_node_mut(get_server(index))
+            .pause_process())
+        .unwrap();
+        fixture.append_updates().await;
+        fixture.verify_pages().await;
+        fixture.store.remove_fault(fault);
+        wait_for_shard_counts(&fixture, &shard_counts).await;
+    }
+    fixture.wait_until_trimmed().await;
+    fixture.verify_pages().await;
+}
+
+#[tokio::test]
+async fn without_followers_a_standby_serves_before_any_takeover() {
+    let mut fixture = Fixture::start(|settings| {
+        settings.page_server_count = 2;
+        (settings.page_server_arguments).push("--no-followers".to_owned());
+    })
+    .await;
+    fixture.append_updates().await;
+    fixture.wait_until_trimmed().await;
+    wait_until("no shard is followed", async || {
+        sum_metric(&fixture, 0..2, "followed_shards").await == 0.0
+    })
+    .await;
+    let catalog = fixture.fetch_catalog().await;
+    let fault = fixture.store.add_fault(FaultRule {
+        key_prefix: CATALOG_PREFIX.to_owned(),
+        ..FaultRule::new(StoreFault::Refusal)
+    });
+    fixture.get_first_server().pause_process().unwrap();
+    fixture.append_updates().await;
+    fixture.verify_pages().await;
+    let owned_count = catalog.get_owned_timeline_count(FIRST_SERVER_ID);
+    wait_until(
+        "the standby follows the paused server's timelines",
+        async || sum_metric(&fixture, 1..2, "followed_timelines").await == owned_count as f64,
+    )
+    .await;
+    fixture.store.remove_fault(fault);
+    wait_for_shard_counts(&fixture, &[0, 32]).await;
+    fixture.wait_until_trimmed().await;
+}
