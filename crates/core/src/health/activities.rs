@@ -127,10 +127,9 @@ impl<'a> Activities<'a> {
         let (durable_lsn, complete_lsn) =
             (self.get_released_lsn(spec), self.get_complete_lsn(spec));
         let trim_lsn = self.get_trim_lsn().unwrap_or_default();
-        let lagging_node =
-            self.0.replicas.iter().find_map(|(node, replica)| {
-                (replica.progress?.start_lsn < trim_lsn).then_some(node)
-            });
+        let lagging_node = self.0.replicas.iter().find_map(|(node, replica)| {
+            (replica.progress?.start_lsn < trim_lsn && !replica.is_unavailable()).then_some(node)
+        });
         if trim_lsn < complete_lsn && durable_lsn < uploaded_lsn {
             format!(
                 "waiting for a checkpoint: the consumer is durable only up to LSN {durable_lsn}"
