@@ -6,7 +6,7 @@ use std::fmt::Debug;
 use prost::Message;
 use walbroker_core::broker::{BrokerMessage, ClientMessage, Participant};
 use walbroker_core::protocol::{Hello, Request, Response};
-use walbroker_proto::log::{BatchItem, Convert};
+use walbroker_proto::log::{BatchItem, Convert, FrameItem, decode_frames, encode_frames};
 use walbroker_proto::v1;
 
 fn check_log_batch<T>(data: &[u8]) -> Option<()>
@@ -18,6 +18,13 @@ where
     assert!(batch.encoded_len() <= items.iter().map(T::get_size_bound).sum());
     assert_eq!(T::decode_batch(batch), Ok(items));
     Some(())
+}
+
+fn check_frames<T: FrameItem + Clone + Debug + PartialEq>(data: &[u8]) {
+    let (mut items, mut decoded) = (Vec::<T>::new(), Vec::new());
+    _ = decode_frames(&mut data.to_vec(), &mut items);
+    decode_frames(&mut encode_frames(items.clone()), &mut decoded).unwrap();
+    assert_eq!(items, decoded);
 }
 
 fn check_broker_message<Wire, T>(data: &[u8]) -> Option<()>
@@ -34,6 +41,9 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     if let Ok(batch) = v1::LogRequestBatch::decode(data) {
         Hello::from_wire(batch.hello).ok();
     }
+    check_frames::<Hello>(data);
+    check_frames::<Request>(data);
+    check_frames::<Response>(data);
     check_log_batch::<Request>(data);
     check_log_batch::<Response>(data);
     check_broker_message::<v1::BrokerSessionRequest, Participant>(data);

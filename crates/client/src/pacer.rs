@@ -145,3 +145,64 @@ impl Pacer {
         self.interval = (self.interval.mul_f64(1.0 - weight) + target.mul_f64(weight)).min(limit);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAX_INTERVAL: Duration = Duration::from_millis(8);
+
+    /// Runs 40 windows. `get_rate` maps the current interval to messages a second.
+    fn settle_pacer(
+        pacer: &mut Pacer,
+        timeline_count: u64,
+        utilization: f64,
+        get_rate: impl Fn(Duration) -> f64,
+    ) -> Duration {
+        for _ in 0..40 {
+            let message_count = get_rate(pacer.get_interval()) * WINDOW.as_secs_f64();
+            let timelines = (0..message_count as u64)
+                .map(|index| TimelineId::from(u128::from(index % timeline_count)));
+            pacer.record_messages(timelines, 0);
+            let limit = pacer.finish_window(pacer.window_time + WINDOW);
+            pacer.update_interval(limit, utilization);
+        }
+        pacer.get_interval()
+    }
+
+    #[test]
+    fn only_many_timelines_on_a_busy_machine_are_delayed() {
+        let mut pacer = Pacer::new(MAX_INTERVAL);
+        for (timeline_count, utilization, rate, expected_millis) in [
+            (6000, 0.6, 20_000.0, 8),
+            (6000, 0.05, 20_000.0, 0),
+            (6000, 0.14, 20_000.0, 4),
+            (6000, 0.6, 800.0, 8),
+            (6000, 0.6, 100.0, 0),
+            (4, 1.0, 20_000.0, 0),
+        ] {
+            let interval = settle_pacer(&mut pacer, timeline_count, utilization, |_| rate);
+            let millis = (interval.as_secs_f64() * 1e3).round();
+            assert_eq!(millis, f64::from(expected_millis), "{utilization} {rate}");
+        }
+    }
+
+    #[test]
+    fn writers_that_wait_for_each_commit_end_the_delay() {
+        let mut pacer = Pacer::new(MAX_INTERVAL);
+        assert!(!settle_pacer(&mut pacer, 6000, 1.0, |_| 20_000.0).is_zero());
+        let get_rate = |interval: Duration| 100.0 / (0.001 + interval.as_secs_f64());
+        assert!(settle_pacer(&mut pacer, 100, 1.0, get_rate).is_zero());
+    }
+
+    #[test]
+    fn deadlines_keep_their_period_unless_an_iteration_was_large() {
+        let mut pacer = Pacer::new(MAX_INTERVAL);
+        pacer.interval = MAX_INTERVAL;
+        let deadline = pacer.get_deadline().unwrap();
+        pacer.start_iteration(deadline + Duration::from_millis(1));
+        assert_eq!(pacer.get_deadline(), Some(deadline + MAX_INTERVAL));
+        pacer.record_messages(std::iter::empty(), BULK_BYTES);
+        assert_eq!(pacer.get_deadline(), Some(deadline));
+    }
+}

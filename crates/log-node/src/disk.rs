@@ -23,7 +23,7 @@ const MAX_INLINE_BYTES: usize = 256 << 10;
 /// What an operation counts toward [`MAX_INLINE_BYTES`] besides its log bytes.
 const OPERATION_BYTES: usize = 128;
 /// On a slower disk, writing on the loop's thread would delay streams and reads. A loop that would
-/// pause anyway tolerates half of its pause.
+/// pause anyway tolerates the length of its pause.
 const MAX_INLINE_DURATION: Duration = Duration::from_millis(1);
 
 type WriteResult = Result<(), StoreError>;
@@ -115,7 +115,7 @@ impl Disk {
             _ => OPERATION_BYTES,
         });
         self.is_last_write_small = sizes.sum::<usize>() <= MAX_INLINE_BYTES;
-        if self.is_last_write_small && self.write_duration <= MAX_INLINE_DURATION.max(pause / 2) {
+        if self.is_last_write_small && self.write_duration <= MAX_INLINE_DURATION.max(pause) {
             let shared = self.shared.clone();
             return Some(InlineWrite { shared, operations });
         }

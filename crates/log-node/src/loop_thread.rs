@@ -13,8 +13,9 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::event_loop::EventLoop;
 
-/// A write blocks the loop for at most 1.5 times this long.
-const WATCHDOG_INTERVAL: Duration = Duration::from_millis(40);
+/// A write blocks the loop for at most the sum of these two.
+const WATCHDOG_INTERVAL: Duration = Duration::from_millis(80);
+const SLOW_WRITE_DURATION: Duration = Duration::from_millis(20);
 
 struct Driver {
     event_loop: EventLoop,
@@ -61,7 +62,7 @@ async fn run_watchdog(shared: &Arc<Shared>) -> anyhow::Result<()> {
         }
         tokio::time::sleep(WATCHDOG_INTERVAL).await;
         let blocked =
-            (shared.slot.lock()).take_if(|(_, time)| time.elapsed() > WATCHDOG_INTERVAL / 2);
+            (shared.slot.lock()).take_if(|(_, time)| time.elapsed() > SLOW_WRITE_DURATION);
         if let Some((driver, _)) = blocked {
             start_thread(shared, driver)?;
         }

@@ -161,7 +161,8 @@ impl SessionServer {
         let [nodes, clients] = &mut self.ready_classes;
         self.sockets.poll_sockets(clients);
         clients.retain(|id| {
-            let is_client = matches!(self.sessions[id].role, SessionRole::Client { .. });
+            let role = self.sessions.get(id).map(|state| state.role);
+            let is_client = matches!(role, Some(SessionRole::Client { .. }));
             nodes.extend((!is_client).then_some(id));
             is_client
         });

@@ -1,0 +1,302 @@
+//! Framed sessions over real loopback connections, with and without TLS.
+
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tonic::Code;
+use walbroker_core::protocol::*;
+use walbroker_core::*;
+use walbroker_proto::log::*;
+use walbroker_proto::{CertificateAuthority, Identity, Transport, TransportSettings};
+
+const SERVER: Identity = Identity::LogNode(NodeId(1));
+const CLIENT_ROLE: SessionRole = SessionRole::Client { tenant: None };
+const CONSUMER_ROLE: SessionRole = SessionRole::Consumer {
+    node: NodeId(9),
+    tenant: None,
+};
+const FIRST_RESPONSE: Response = Response::Generations(Vec::new());
+
+type ClientSockets = SocketSet<Response, Request>;
+
+struct TestServer {
+    address: String,
+    sessions: SessionServer,
+    _task: JoinSet<()>,
+}
+
+impl TestServer {
+    async fn start(transport: Transport, accepts_framed: bool) -> Self {
+        let (sessions, SessionRoutes { mut grpc, framed }) = SessionServer::new(transport.clone());
+        if accepts_framed {
+            grpc = grpc.accept_framed(framed);
+        }
+        let listener = transport.bind_listener(([127, 0, 0, 1], 0).into()).await;
+        let listener = listener.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let serving = async move {
+            let result = transport.serve_routes(listener, grpc, std::future::pending());
+            result.await.unwrap()
+        };
+        Self {
+            address,
+            sessions,
+            _task: JoinSet::from_iter([serving]),
+        }
+    }
+
+    /// Cancel-safe.
+    async fn next_event(&mut self) -> ServerEvent {
+        loop {
+            self.sessions.start_iteration();
+            match self.sessions.next_event(|_| true) {
+                Some(event) => return event,
+                None => self.sessions.wait_for_input().await,
+            }
+        }
+    }
+
+    async fn accept_session(&mut self) -> (u64, Hello) {
+        let event = self.next_event().await;
+        let ServerEvent::Opened { session, hello } = event else {
+            panic!("unexpected event {event:?}")
+        };
+        assert!(self.sessions.send_responses(session, vec![FIRST_RESPONSE]));
+        (session, hello)
+    }
+
+    /// Returns the client's end, in which the session has id 0, and the server's session.
+    async fn connect(
+        &mut self,
+        transport: &Transport,
+        role: SessionRole,
+    ) -> (ClientSockets, u64, Hello) {
+        let address = self.address.clone();
+        let opening = open_framed_session(transport, &address, build_hello(role));
+        let (opened, (session, hello)) = tokio::join!(opening, self.accept_session());
+        let (socket, response) = opened.unwrap();
+        assert_eq!(response, FIRST_RESPONSE);
+        let mut sockets = ClientSockets::default();
+        sockets.insert_session(0, socket);
+        (sockets, session, hello)
+    }
+}
+
+fn build_hello(role: SessionRole) -> Hello {
+    Hello {
+        cluster: ClusterId::from(7),
+        target: NodeId(1),
+        role,
+        heartbeat_interval: Duration::from_secs(1),
+    }
+}
+
+fn create_transport(directory: &Path, identity: Identity) -> Transport {
+    let authority = CertificateAuthority::open(directory).unwrap();
+    let certificate = authority.issue_certificate(identity, Duration::from_hours(1));
+    let settings = TransportSettings {
+        tls_directory: Some(certificate.unwrap()),
+        ..TransportSettings::default()
+    };
+    Transport::new(&settings).unwrap()
+}
+
+/// Sizes on both sides of every buffer limit, 26 MiB in all, which no socket buffer holds.
+fn build_appends() -> Vec<Request> {
+    let sizes = [0, 1, 200, 8191, 8192, 40_000, 131_072, MAX_CHUNK_BYTES];
+    let build_append = |(index, size): (u64, usize)| Request {
+        timeline: TimelineId::from(u128::from(index) << 60),
+        body: RequestBody::Append(Append {
+            membership_version: MembershipVersion(1),
+            term: Term(2),
+            lsn: Lsn(index),
+            commit_lsn: Lsn(3),
+            data: (0..size).map(|offset| (offset % 251) as u8).collect(),
+        }),
+    };
+    (0..).zip(sizes.repeat(22)).map(build_append).collect()
+}
+
+fn build_reply(data: Bytes) -> Response {
+    let reply = ReadReply {
+        request_id: 1,
+        commit_lsn: Lsn(2),
+        data,
+    };
+    Response::Reply {
+        timeline: TimelineId::from(1),
+        body: ReplyBody::Read(reply),
+    }
+}
+
+/// Returns every response up to the end of the session, and the cause of that.
+async fn read_until_closed(sockets: &mut ClientSockets) -> (Vec<Response>, Code) {
+    let mut responses = Vec::new();
+    loop {
+        if !sockets.has_ready_sessions() {
+            sockets.wait_for_input().await;
+        }
+        sockets.poll_sockets(&mut Vec::new());
+        match sockets.read_items(0) {
+            Err(status) => return (responses, status.code()),
+            Ok(received) => {
+                responses.extend(received.items);
+                if received.has_more {
+                    sockets.defer_session(0);
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn requests_arrive_whole_and_in_order_through_full_sockets() {
+    let directory = tempfile::tempdir().unwrap();
+    let tls = [SERVER, Identity::Writer(TenantId(4))]
+        .map(|identity| create_transport(directory.path(), identity));
+    for ([server, client], tenant) in [(Default::default(), None), (tls, Some(TenantId(4)))] {
+        let mut server = TestServer::start(server, true).await;
+        let (mut sockets, session, hello) = server.connect(&client, CLIENT_ROLE).await;
+        assert_eq!(hello.role, SessionRole::Client { tenant });
+        let (expected, mut actual) = (build_appends(), Vec::new());
+        sockets.send_items(0, expected.clone()).unwrap();
+        assert!(sockets.get_queued_bytes(0) > 0);
+        while actual.len() < expected.len() {
+            tokio::select! {
+                event = server.next_event() => match event {
+                    ServerEvent::Requests { requests, .. } => actual.extend(requests),
+                    event => panic!("unexpected event {event:?}"),
+                },
+                () = sockets.wait_for_input() => {}
+            }
+        }
+        assert!(actual == expected);
+
+        let reply = build_reply("last".into());
+        assert!(server.sessions.send_responses(session, vec![reply.clone()]));
+        let error = SessionError::TooManySessions { limit: 1 };
+        server.sessions.refuse_session(session, error);
+        let end = read_until_closed(&mut sockets).await;
+        assert_eq!(end, (vec![reply], Code::ResourceExhausted));
+    }
+}
+
+#[tokio::test]
+async fn certificates_are_verified_at_both_ends() {
+    let (directory, foreign) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let server = TestServer::start(create_transport(directory.path(), SERVER), true).await;
+    let open_with = async |transport: Transport, hello| {
+        let result = open_framed_session(&transport, &server.address, hello).await;
+        result.unwrap_err()
+    };
+    let writer = create_transport(directory.path(), Identity::Writer(TenantId(4)));
+    let error = open_with(writer.clone(), build_hello(CONSUMER_ROLE)).await;
+    assert!(matches!(error, OpenError::Refused(status) if status.code() == Code::PermissionDenied));
+
+    let other_target = Hello {
+        target: NodeId(2),
+        ..build_hello(CLIENT_ROLE)
+    };
+    let error = open_with(writer, other_target).await.to_string();
+    assert!(error.contains("log-node-2"), "{error}");
+
+    // This client trusts the server, but another authority has issued its certificate.
+    let authority = CertificateAuthority::open(foreign.path()).unwrap();
+    let path = authority.issue_certificate(Identity::Admin, Duration::from_hours(1));
+    let (path, trusted) = (path.unwrap(), CertificateAuthority::open(directory.path()));
+    let trusted = trusted.unwrap().find_certificate(SERVER).unwrap();
+    std::fs::copy(trusted.join("ca.pem"), path.join("ca.pem")).unwrap();
+    let settings = TransportSettings {
+        tls_directory: Some(path),
+        ..TransportSettings::default()
+    };
+    let error = open_with(Transport::new(&settings).unwrap(), build_hello(CLIENT_ROLE)).await;
+    assert!(matches!(error, OpenError::Handshake(_)), "{error}");
+
+    let error = open_with(Transport::default(), build_hello(CLIENT_ROLE)).await;
+    assert!(matches!(error, OpenError::Unsupported), "{error}");
+}
+
+#[tokio::test]
+async fn grpc_server_is_recognized() {
+    let directory = tempfile::tempdir().unwrap();
+    for transport in [
+        Transport::default(),
+        create_transport(directory.path(), SERVER),
+    ] {
+        let server = TestServer::start(transport.clone(), false).await;
+        let result = open_framed_session(&transport, &server.address, build_hello(CLIENT_ROLE));
+        assert!(matches!(result.await, Err(OpenError::Unsupported)));
+    }
+}
+
+#[tokio::test]
+async fn nodes_are_read_first_and_a_skipped_session_loses_nothing() {
+    let transport = Transport::default();
+    let mut server = TestServer::start(transport.clone(), true).await;
+    let (mut client, client_session, _) = server.connect(&transport, CLIENT_ROLE).await;
+    let (mut consumer, consumer_session, _) = server.connect(&transport, CONSUMER_ROLE).await;
+    let requests = build_appends()[..3].to_vec();
+    client.send_items(0, requests.clone()).unwrap();
+    consumer.send_items(0, requests.clone()).unwrap();
+    let mut asked_sessions = Vec::new();
+    while asked_sessions.len() < 2 {
+        asked_sessions.clear();
+        server.sessions.start_iteration();
+        let skip_session = |input: PendingInput| {
+            asked_sessions.push(input.session);
+            false
+        };
+        assert!(server.sessions.next_event(skip_session).is_none());
+    }
+    assert_eq!(asked_sessions, [consumer_session, client_session]);
+    assert!(server.sessions.has_backlog());
+    for _ in 0..2 {
+        let event = server.next_event().await;
+        assert!(
+            matches!(event, ServerEvent::Requests { requests: actual, .. } if actual == requests)
+        );
+    }
+}
+
+#[tokio::test]
+async fn client_that_reads_nothing_loses_its_session() {
+    let mut server = TestServer::start(Transport::default(), true).await;
+    let (mut sockets, session, _) = server.connect(&Transport::default(), CLIENT_ROLE).await;
+    let reply = build_reply(vec![1; MAX_CHUNK_BYTES].into());
+    let sent_count = (0..200)
+        .take_while(|_| (server.sessions).send_responses(session, vec![reply.clone()]))
+        .count();
+    assert!((64..200).contains(&sent_count), "{sent_count}");
+    assert!(read_until_closed(&mut sockets).await.0.len() < sent_count);
+}
+
+#[tokio::test]
+async fn malformed_frame_ends_only_its_session_with_the_cause() {
+    let mut server = TestServer::start(Transport::default(), true).await;
+    for (frame, expected) in [
+        (&[0, 0, 0, 0][..], Code::OutOfRange),
+        (&[0, 0, 0, 64], Code::OutOfRange),
+        (&[1, 0, 0, 0, 99], Code::InvalidArgument),
+        (&[3, 0, 0, 0, 2, 1, 1], Code::InvalidArgument),
+        (&[2, 0, 0, 0, 0, 255], Code::InvalidArgument),
+    ] {
+        let mut stream = TcpStream::connect(&server.address).await.unwrap();
+        let hello = encode_frames([build_hello(CLIENT_ROLE)]);
+        let bytes = [b"WALBRK1P", &hello[..], frame].concat();
+        stream.write_all(&bytes).await.unwrap();
+        server.accept_session().await;
+        assert!(matches!(
+            server.next_event().await,
+            ServerEvent::Closed { .. }
+        ));
+        let mut received = Vec::new();
+        stream.read_to_end(&mut received).await.unwrap();
+        let status = decode_frames::<Response>(&mut received.split_off(8), &mut Vec::new());
+        assert_eq!(status.unwrap_err().code(), expected);
+    }
+}
