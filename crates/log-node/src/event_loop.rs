@@ -35,6 +35,8 @@ use crate::tasks::{ReadBatch, Storage};
 const MAX_SESSION_BYTES: usize = 4 << 20;
 /// The limit on the completions, reports and other inputs without a socket in one iteration.
 const MAX_INPUT_COUNT: usize = 1024;
+/// How long reports wait while the loop is batching. Each publication wakes the broker's task.
+const PUBLICATION_INTERVAL: Duration = Duration::from_millis(100);
 
 /// [`crate::loop_thread`] alternates [`Self::flush_outputs`] and [`Self::run_iteration`].
 pub(crate) struct EventLoop {
@@ -52,6 +54,7 @@ pub(crate) struct EventLoop {
     tasks: JoinSet<Vec<Completion>>,
     read_batch: ReadBatch,
     publications: Vec<(TimelineId, Progress)>,
+    publication_time: Instant,
     health: HealthHooks,
     tick_time: tokio::time::Instant,
     timer: Option<Pin<Box<Sleep>>>,
@@ -113,6 +116,7 @@ impl EventLoop {
             tasks: JoinSet::new(),
             read_batch: ReadBatch::default(),
             publications: Vec::new(),
+            publication_time: Instant::ZERO,
             tick_time: tokio::time::Instant::now(),
             timer: None,
             pacer: Pacer::new(settings.fleet.batch_interval),
@@ -266,11 +270,19 @@ impl EventLoop {
             }
         }
         self.peers.execute_commands(self.node.links_mut());
+        let now = self.clock.now();
+        if self.pacer.get_deadline().is_none() || now >= self.publication_time {
+            self.publication_time = now + PUBLICATION_INTERVAL;
+            self.publish_progress();
+        }
+        Ok(write)
+    }
+
+    fn publish_progress(&mut self) {
         if !self.publications.is_empty() {
             self.progress.publish_batch(&self.publications);
             self.publications.clear();
         }
-        Ok(write)
     }
 
     fn execute_action(&mut self, action: Action) -> anyhow::Result<()> {
@@ -310,7 +322,11 @@ impl EventLoop {
             Action::RegisterTimeline(timeline, tenant) => {
                 self.progress.register_timeline(timeline, Some(tenant))
             }
-            Action::UnregisterTimeline(timeline) => self.progress.unregister_timeline(timeline),
+            Action::UnregisterTimeline(timeline) => {
+                // A waiting report must not be published for a later replica of the timeline.
+                self.publish_progress();
+                self.progress.unregister_timeline(timeline)
+            }
             Action::PublishProgress(timeline, progress) => {
                 self.publications.push((timeline, progress))
             }
