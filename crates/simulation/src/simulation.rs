@@ -46,7 +46,11 @@ impl Default for SimulationSettings {
             disk_budget_bytes: 1 << 30,
             checkpoint_interval: Duration::from_secs(1),
             log_node: LogNodeSettings::default(),
-            consumer: ConsumerSettings::default(),
+            // Low enough that a standby sends both copies and notices.
+            consumer: ConsumerSettings {
+                max_copy_rate: 2000,
+                ..ConsumerSettings::default()
+            },
             replacement: ReplacementSettings::default(),
         }
     }

@@ -2,34 +2,36 @@
 
 use std::time::Duration;
 
-use serde::de::{Deserialize, IntoDeserializer, value};
-use walbroker_core::consumer::{ConsumerSettings, Detection};
+use walbroker_core::consumer::ConsumerSettings;
 
 /// The failover flags of a program that embeds a [`super::LogConsumer`].
 #[derive(Clone, Debug, clap::Args)]
 pub struct ConsumerArguments {
-    /// How the suspicion timeout is set: fixed or adaptive
-    #[arg(long, default_value = "fixed", value_parser = parse_detection)]
-    source_detection: Detection,
+    /// Has no effect. Settings files of version 0.2.0 may name it
+    #[arg(long, hide = true, value_parser = ["fixed", "adaptive"])]
+    source_detection: Option<String>,
     /// Idle time after which a log node sends a heartbeat
     #[arg(long, value_name = "DURATION", default_value_t = ConsumerSettings::default().heartbeat_interval.into())]
     source_heartbeat_interval: humantime::Duration,
-    /// Silence after which a log node's streams subscribe to other replicas
+    /// Silence of both sources after which a stream also subscribes to the third replica
     #[arg(long, value_name = "DURATION", default_value_t = ConsumerSettings::default().suspicion_timeout.into())]
     source_suspicion_timeout: humantime::Duration,
-    /// Silence after which even idle streams leave a log node
+    /// Silence after which a source is replaced
     #[arg(long, value_name = "DURATION", default_value_t = ConsumerSettings::default().failure_timeout.into())]
     source_failure_timeout: humantime::Duration,
-    /// Time that a source has to reach an LSN that another replica has committed
+    /// Total time that a source may be later than the other, with no timely arrival between
     #[arg(long, value_name = "DURATION", default_value_t = ConsumerSettings::default().lag_timeout.into())]
     source_lag_timeout: humantime::Duration,
+    /// Bytes per second of a timeline up to which both sources send its bytes
+    #[arg(long, value_name = "BYTES", default_value_t = ConsumerSettings::default().max_copy_rate)]
+    source_max_copy_rate: u32,
 }
 
 impl ConsumerArguments {
     /// Returns the default settings with these flags applied.
     pub fn to_settings(&self) -> ConsumerSettings {
         ConsumerSettings {
-            detection: self.source_detection,
+            max_copy_rate: self.source_max_copy_rate,
             heartbeat_interval: Duration::from(self.source_heartbeat_interval),
             suspicion_timeout: Duration::from(self.source_suspicion_timeout),
             failure_timeout: Duration::from(self.source_failure_timeout),
@@ -37,8 +39,4 @@ impl ConsumerArguments {
             ..ConsumerSettings::default()
         }
     }
-}
-
-fn parse_detection(text: &str) -> Result<Detection, value::Error> {
-    Detection::deserialize(text.into_deserializer())
 }

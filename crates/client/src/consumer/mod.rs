@@ -1,23 +1,24 @@
-//! Streams committed bytes from log nodes, with failover.
+//! Streams committed bytes from two log nodes at once.
 
 mod arguments;
 
 use std::collections::BTreeSet;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::{Interval, MissedTickBehavior};
+use tokio::time::Sleep;
 use walbroker_core::catalog::{Catalog, TimelineSpec};
 use walbroker_core::consumer::{
-    Chunk, Consumer, ConsumerEvent, ConsumerSettings, ConsumerSettingsError, TICK_INTERVAL,
+    Chunk, Consumer, ConsumerEvent, ConsumerSettings, ConsumerSettingsError,
 };
 use walbroker_core::{Lsn, NodeId, Term, TimelineId};
 use walbroker_proto::{Transport, TransportError};
 
 pub use self::arguments::ConsumerArguments;
 use crate::progress::{Participant, ProgressClient, Reporter, Updates};
-use crate::{Clock, SessionPool};
+use crate::{Clock, SessionPool, reset_timer};
 
 const DEFAULT_BATCH_INTERVAL: Duration = Duration::from_millis(4);
 
@@ -35,7 +36,7 @@ pub enum ConsumerError {
 pub struct ConsumerBatch {
     /// In log order per timeline.
     pub chunks: Vec<Chunk>,
-    /// Includes the source change of every new epoch in `chunks`.
+    /// Includes the source change of every new lease in `chunks`.
     pub events: Vec<ConsumerEvent>,
 }
 
@@ -80,7 +81,7 @@ pub struct LogConsumer {
     /// The catalog version whose memberships `consumer` has.
     applied_catalog: Arc<Catalog>,
     clock: Clock,
-    ticker: Interval,
+    timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl LogConsumer {
@@ -98,8 +99,6 @@ impl LogConsumer {
             cluster: applied_catalog.get_cluster_id(),
             reporter: Some(reporter),
         };
-        let mut ticker = tokio::time::interval(TICK_INTERVAL);
-        ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut sessions = SessionPool::new(transport.clone(), catalog.clone(), options);
         sessions.set_batch_interval(DEFAULT_BATCH_INTERVAL);
         Ok(Self {
@@ -109,7 +108,7 @@ impl LogConsumer {
             catalog,
             applied_catalog,
             clock: Clock::start(),
-            ticker,
+            timer: None,
         })
     }
 
@@ -155,7 +154,12 @@ impl LogConsumer {
         self.consumer.report_durable(timeline, lsn);
     }
 
-    /// Returns the log node that streams the timeline.
+    /// Iterates over the log nodes that stream the timeline: two, unless some replicas fail.
+    pub fn iter_sources(&self, timeline: TimelineId) -> impl Iterator<Item = NodeId> {
+        self.consumer.iter_sources(timeline)
+    }
+
+    /// Returns the log node that sends all of the timeline's bytes, or else its standby.
     pub fn get_source(&self, timeline: TimelineId) -> Option<NodeId> {
         self.consumer.get_source(timeline)
     }
@@ -169,11 +173,6 @@ impl LogConsumer {
     /// if many timelines are active and the machine's processors are busy.
     pub fn set_batch_interval(&mut self, max_interval: Duration) {
         self.sessions.set_batch_interval(max_interval);
-    }
-
-    #[doc(hidden)]
-    pub fn take_publication_count(&mut self) -> usize {
-        0
     }
 
     /// Returns the log nodes that ask for a checkpoint because of disk pressure.
@@ -201,23 +200,22 @@ impl LogConsumer {
             if !batch.chunks.is_empty() || !batch.events.is_empty() {
                 return batch;
             }
+            let deadline = self.clock.to_deadline(self.consumer.get_next_deadline());
             tokio::select! {
                 biased;
-                _ = self.ticker.tick() => {
+                () = reset_timer(&mut self.timer, deadline) => {
                     self.sessions.receive_events();
                     self.drain_link_events();
                     self.handle_tick();
                 }
-                (node, event) = self.sessions.next_event() => {
-                    self.consumer.handle_link_event(node, event);
-                    self.drain_link_events();
-                }
+                () = self.sessions.wait_for_events() => self.drain_link_events(),
             }
         }
     }
 
     /// No credit is sent meanwhile, so the stream windows bound the resulting batch.
     fn drain_link_events(&mut self) {
+        self.consumer.advance_clock(self.clock.now());
         while let Some((node, event)) = self.sessions.try_next_event() {
             self.consumer.handle_link_event(node, event);
         }

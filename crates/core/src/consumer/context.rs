@@ -1,28 +1,63 @@
 //! The state that all streams of a consumer share.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use super::detector::{FailureDetector, LinkStatus};
-use super::lag::DelayTable;
-use super::load::LoadTable;
+use super::hedge::HedgeBudget;
+use super::lease::{Arrivals, Lease, Role};
+use super::nodes::{LinkStatus, NodeTable};
 use super::{Chunk, ConsumerEvent, ConsumerSettings};
 use crate::links::Links;
 use crate::protocol::{RequestBody, Subscribe};
 use crate::{Instant, Lsn, NodeId, StreamEpoch, Term, TimelineId};
 
-/// One subscription to one replica.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Lease {
-    pub(super) node: NodeId,
-    pub(super) epoch: StreamEpoch,
-    pub(super) grant_time: Instant,
-    /// The LSN at which the replica's next message starts.
-    pub(super) next_lsn: Lsn,
-    /// The `commit_lsn` of the replica's last message.
-    pub(super) commit_lsn: Lsn,
-    /// The term of the replica's last message, or `None` until it confirms the subscription.
-    pub(super) term: Option<Term>,
+/// Subscriptions that delivery does not wait for are limited to this rate per second, or to all
+/// streams in [`MAX_REPAIR_DURATION`] if that is more. A burst of them would delay live records.
+const MIN_SUBSCRIPTION_RATE: f64 = 1000.0;
+const MAX_REPAIR_DURATION: Duration = Duration::from_secs(8);
+/// Unused subscriptions accumulate for this long.
+const SUBSCRIPTION_BURST_DURATION: Duration = Duration::from_millis(100);
+/// A move for balance counts as this many subscriptions.
+const BALANCE_COST: f64 = 4.0;
+
+/// A token bucket for the subscriptions that can wait.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct SubscriptionBudget {
+    tokens: f64,
+    capacity: f64,
+}
+
+impl SubscriptionBudget {
+    pub(super) fn add_time(&mut self, elapsed: Duration, stream_count: usize) {
+        let rate =
+            MIN_SUBSCRIPTION_RATE.max(stream_count as f64 / MAX_REPAIR_DURATION.as_secs_f64());
+        self.capacity = rate * SUBSCRIPTION_BURST_DURATION.as_secs_f64();
+        self.tokens = (self.tokens + rate * elapsed.as_secs_f64()).min(self.capacity);
+    }
+
+    pub(super) fn take_for_repair(&mut self) -> bool {
+        self.take_tokens(1.0, 0.0)
+    }
+
+    /// Leaves half of the bucket, so that repairs come first.
+    pub(super) fn take_for_balance(&mut self) -> bool {
+        self.take_tokens(BALANCE_COST, self.capacity / 2.0)
+    }
+
+    fn take_tokens(&mut self, count: f64, reserve: f64) -> bool {
+        let is_available = self.tokens >= count + reserve;
+        if is_available {
+            self.tokens -= count;
+        }
+        is_available
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Timer {
+    Hedge,
+    Review,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -31,66 +66,66 @@ pub(super) struct Context {
     /// The time for which the consumer has been receiving. It excludes the consumer's own pauses.
     pub(super) now: Instant,
     pub(super) links: Links,
-    pub(super) detector: FailureDetector,
-    pub(super) loads: LoadTable,
-    pub(super) delays: DelayTable,
+    pub(super) nodes: NodeTable,
+    /// Those of the batch that is being handled.
+    pub(super) arrivals: Arrivals,
+    pub(super) subscription_budget: SubscriptionBudget,
+    pub(super) hedge_budget: HedgeBudget,
     /// Shared by all timelines, so that a timeline that is added again never reuses an epoch.
     pub(super) epoch_counter: u64,
-    /// When to review which stream. A superfluous review has no effect, so none is cancelled.
-    pub(super) reviews: BTreeSet<(Instant, TimelineId)>,
+    /// A superfluous timer has no effect, so none is cancelled.
+    pub(super) timers: BinaryHeap<Reverse<(Instant, Timer, TimelineId)>>,
+    /// Whether some stream may have work for the next sweep.
+    pub(super) needs_sweep: bool,
     pub(super) chunks: Vec<Chunk>,
     pub(super) events: Vec<ConsumerEvent>,
 }
 
 impl Context {
-    pub(super) fn schedule_review(&mut self, timeline: TimelineId, delay: Duration) {
-        self.reviews.insert((self.now + delay, timeline));
+    pub(super) fn start_timer(&mut self, timer: Timer, timeline: TimelineId, delay: Duration) {
+        (self.timers).push(Reverse((self.now + delay, timer, timeline)));
     }
 
-    pub(super) fn connect_nodes(&mut self, nodes: impl Iterator<Item = NodeId>) {
-        for node in nodes {
-            if !self.links.is_requested(node) && !self.links.is_open(node) {
-                self.detector
-                    .set_status(self.now, node, LinkStatus::Connecting);
-            }
-            self.links.connect_node(node);
+    pub(super) fn is_responsive(&self, node: NodeId) -> bool {
+        self.nodes.get_node(node).is_responsive()
+    }
+
+    pub(super) fn add_member(&mut self, id: NodeId) {
+        let node = self.nodes.get_node_mut(id);
+        node.timeline_count += 1;
+        if !self.links.is_requested(id) && !self.links.is_open(id) {
+            node.reset_session(self.now, LinkStatus::Connecting);
         }
+        self.links.connect_node(id);
     }
 
-    pub(super) fn allocate_epoch(&mut self, claim: u64) -> StreamEpoch {
-        self.epoch_counter = self.epoch_counter.saturating_add(1);
-        StreamEpoch {
-            claim,
-            counter: self.epoch_counter,
-        }
+    pub(super) fn remove_member(&mut self, node: NodeId) {
+        self.nodes.get_node_mut(node).timeline_count -= 1;
     }
 
-    pub(super) fn grant_lease(
+    pub(super) fn send_subscription(
         &mut self,
         timeline: TimelineId,
         node: NodeId,
-        request: Subscribe,
+        role: Role,
+        (claim, lsn, term): (u64, Lsn, Term),
     ) -> Lease {
-        self.links
-            .send_request(node, timeline, RequestBody::Subscribe(request));
-        self.loads.add_streams(node, 1);
-        Lease {
-            node,
-            epoch: request.epoch,
-            grant_time: self.now,
-            next_lsn: request.lsn,
-            commit_lsn: Lsn(0),
-            term: None,
-        }
+        self.epoch_counter = self.epoch_counter.saturating_add(1);
+        let counter = self.epoch_counter;
+        let epoch = StreamEpoch { claim, counter };
+        let request = Subscribe {
+            epoch,
+            lsn,
+            term,
+            max_copy_rate: (role == Role::Standby).then_some(self.settings.max_copy_rate),
+        };
+        (self.links).send_request(node, timeline, RequestBody::Subscribe(request));
+        self.nodes.get_node_mut(node).add_streams(1);
+        Lease::new(node, role, epoch, lsn)
     }
 
-    pub(super) fn revoke_lease(&mut self, timeline: TimelineId, lease: Option<Lease>) {
-        if let Some(Lease { node, epoch, .. }) = lease
-            && self
-                .links
-                .send_request(node, timeline, RequestBody::Unsubscribe(epoch))
-        {
-            self.loads.add_streams(node, -1);
-        }
+    pub(super) fn revoke_lease(&mut self, timeline: TimelineId, lease: &Lease) {
+        (self.links).send_request(lease.node, timeline, RequestBody::Unsubscribe(lease.epoch));
+        self.nodes.get_node_mut(lease.node).add_streams(-1);
     }
 }

@@ -1,319 +1,385 @@
-//! When a stream changes its source, and to which replica.
+//! When a stream replaces one of its two sources, and with which replica.
 //!
-//! A stream keeps its source until a candidate has proved itself, so a wrong suspicion or a refused
-//! subscription never interrupts delivery. Candidates are tried in rounds. Each round gives every
-//! responsive member one attempt, so no past failure excludes a replica.
+//! While one source works, delivery waits for nothing, so the other is replaced within a rate limit.
+//! A stream without a working source subscribes at once, in rounds. Each round gives every responsive
+//! member one attempt, so no past failure excludes a replica.
 
 use std::time::Duration;
 
-use super::context::{Context, Lease};
-use super::detector::LinkStatus;
-use super::lag::{LagProbe, LagStatus};
-use super::stream::{Replica, Stream, StreamState};
+use super::context::{Context, Timer};
+use super::lease::{Lease, Role};
+use super::nodes::LinkStatus;
+use super::stream::{Member, Request, Stream, StreamState};
 use super::{ChangeReason, ConsumerEvent};
-use crate::NodeId;
-use crate::protocol::{RequestBody, Subscribe};
+use crate::protocol::{Refusal, RequestBody};
+use crate::{Instant, NodeId};
 
-/// The delay after the first failed round. It doubles with each further one, up to 16 times.
-const ROUND_DELAY: Duration = Duration::from_millis(50);
+/// The delay after a first failure. It doubles with each further one, up to the limits below.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// 800 ms between the rounds of a stream that has no source.
+const MAX_ROUND_DOUBLINGS: u8 = 4;
+/// 3.2 s for a follower, which log nodes of 0.2.0 refuse for as long as an upgrade takes.
+const MAX_FOLLOWER_DOUBLINGS: u8 = 6;
+/// 1.6 s between the attempts to get a second source.
+const MAX_REPAIR_DOUBLINGS: u8 = 5;
+/// 51 s before a member that was replaced for lateness replaces a source that works.
+const MAX_DOUBLINGS: u8 = 10;
 
-/// The delay between subscriptions to a replica that has not yet created a new timeline.
-const CREATION_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The rounds of subscriptions of a stream that has no working source.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Outage {
+    round_start_time: Instant,
+    failed_round_count: u8,
+    pub(super) last_refusal: Option<Refusal>,
+}
+
+impl Member {
+    fn may_retry(&self, now: Instant, max_doublings: u8) -> bool {
+        (self.failure_count.checked_sub(1)).is_none_or(|doublings| {
+            now - self.failure_time >= RETRY_DELAY * (1 << doublings.min(max_doublings))
+        })
+    }
+}
 
 impl Stream {
-    /// Takes the next step towards a working source. It is idempotent.
-    pub(super) fn review_source(&mut self, context: &mut Context) {
+    /// Takes the next step towards two working sources. It is idempotent.
+    pub(super) fn review_sources(&mut self, context: &mut Context) {
         if self.state != StreamState::Active {
             return;
         }
-        self.candidate
-            .take_if(|lease| !context.links.is_open(lease.node));
-        if self
-            .source
-            .take_if(|lease| !context.links.is_open(lease.node))
-            .is_some()
-        {
-            self.change_reason = ChangeReason::Disconnected;
+        let is_starved = self.check_starvation(context);
+        self.review_requests(context, is_starved);
+        self.renew_claims(context);
+        self.start_hedge_timer(context);
+        if is_starved {
+            self.fetch_from_standby(context);
         }
-        self.review_lag(context);
-        let Some(reason) = self.find_change_reason(context) else {
-            context.revoke_lease(self.timeline, self.candidate.take());
-            self.reset_rounds(context);
-            return;
-        };
-        if std::mem::replace(&mut self.change_reason, reason) != reason {
-            self.next_round_time = context.now;
+        let has_working_source = self.has_working_source(context);
+        if has_working_source {
+            self.outage = None;
         }
-        if let Some(candidate) = self.candidate {
-            if self.is_promotable(context, &candidate) {
-                self.promote_candidate(context);
-                return;
-            }
-            if !self.is_expired(context, &candidate) {
-                return;
-            }
-            context.revoke_lease(self.timeline, self.candidate.take());
-        }
-        if context.now >= self.next_round_time && !self.is_connecting(context) {
-            match self.select_replica(context) {
-                Some(node) => self.subscribe_candidate(context, node),
-                None => self.end_round(context),
-            }
-        }
-    }
-
-    pub(super) fn promote_candidate(&mut self, context: &mut Context) {
-        let Some(candidate) = self.candidate.take() else {
-            return;
-        };
-        context.revoke_lease(self.timeline, self.source.replace(candidate));
-        context
-            .loads
-            .move_own_stream(&mut self.counted_node, Some(candidate.node));
-        context.events.push(ConsumerEvent::SourceChanged {
-            timeline: self.timeline,
-            previous: self.last_source_node.replace(candidate.node),
-            source: candidate.node,
-            epoch: candidate.epoch,
-            term: self.term,
-            lsn: self.lsn,
-            source_commit_lsn: candidate.commit_lsn,
-            reason: self.change_reason,
+        let is_subscribing = self.iter_requests().any(|request| {
+            let node = request.lease.node;
+            self.find_slot(node).is_none() && context.is_responsive(node)
         });
-        self.reset_rounds(context);
-        self.restart_lag_probe(context);
-        // The node may have started to drain, or left the replica set, since the subscription.
-        if self.find_change_reason(context).is_some() {
-            context.schedule_review(self.timeline, ROUND_DELAY);
+        if is_subscribing {
+            context.needs_sweep = true;
+        } else if !has_working_source {
+            self.continue_round(context);
+        } else if let Some((slot, reason)) = self.find_faulty_slot(context) {
+            self.repair_slot(context, slot, reason);
+        } else if is_starved {
+            let slot = self.find_worse_slot(context);
+            let may_retry = |member: &Member| member.may_retry(context.now, MAX_ROUND_DOUBLINGS);
+            if let Some(node) = self.select_member(context, may_retry) {
+                self.send_request(context, node, slot, Role::Primary, ChangeReason::Lagging);
+            }
+        }
+        context.needs_sweep |= self.wait.is_some() || self.iter_leases().any(Lease::is_behind);
+    }
+
+    /// Does the part of [`Self::review_sources`] that cannot wait for the next sweep.
+    pub(super) fn review_outage(&mut self, context: &mut Context) {
+        if self.outage.is_some() || !self.has_working_source(context) {
+            self.review_sources(context);
+        }
+        self.start_hedge_timer(context);
+    }
+
+    /// Moves the source on the busier node to the third member, if that node has fewer streams.
+    pub(super) fn balance_sources(&mut self, context: &mut Context) {
+        let [Some(first), Some(second)] = &self.leases else {
+            return;
+        };
+        let loads = [first, second].map(|lease| context.nodes.estimate_load(lease.node));
+        let (slot, &Lease { node, role, .. }) = match loads[0] >= loads[1] {
+            true => (0, first),
+            false => (1, second),
+        };
+        let Some(target) = self.members.iter().find(|member| {
+            self.is_available(context, member) && context.nodes.is_unbalanced(node, member.node)
+        }) else {
+            return;
+        };
+        context.needs_sweep = true;
+        if context.nodes.get_node(target.node).is_stable(context.now)
+            && target.may_retry(context.now, MAX_DOUBLINGS)
+            && self.iter_requests().next().is_none()
+            && self.wait.is_none()
+            && self.iter_leases().all(|it| context.is_responsive(it.node))
+            && context.subscription_budget.take_for_balance()
+        {
+            self.send_request(context, target.node, slot, role, ChangeReason::Balance);
         }
     }
 
-    /// Times the source against the highest `commit_lsn` of the other replicas, if that is ahead.
-    pub(super) fn restart_lag_probe(&mut self, context: &mut Context) {
-        self.lag_probe = self.source.and_then(|source| {
-            let others = self
-                .replicas
-                .iter()
-                .filter(|replica| replica.node != source.node);
-            let target_lsn = others.filter_map(|replica| replica.commit_lsn).max()?;
-            (target_lsn > self.lsn).then_some(LagProbe {
-                target_lsn,
-                start_lsn: self.lsn,
-                start_time: context.now,
-                review_time: context.now,
+    /// Subscribes again to the source `node`, whose lease delivers until the new one is confirmed.
+    pub(super) fn renew_lease(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        role: Role,
+        reason: ChangeReason,
+    ) {
+        if let Some(slot) = self.find_slot(node)
+            && self.may_renew(context, node)
+        {
+            self.send_request(context, node, slot, role, reason);
+        }
+    }
+
+    /// Ends the lease of `node`, whose slot another member takes for `reason`.
+    pub(super) fn replace_node(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        reason: ChangeReason,
+    ) {
+        self.leave_node(context, node, reason);
+        if let Some(member) = self.find_member(node)
+            && matches!(reason, ChangeReason::Slow | ChangeReason::Lagging)
+            && context.is_responsive(node)
+        {
+            (member.failure_count, member.failure_time) = (MAX_DOUBLINGS + 1, context.now);
+        }
+    }
+
+    pub(super) fn record_failure(&mut self, context: &Context, node: NodeId) {
+        if let Some(member) = self.find_member(node) {
+            member.failure_count = member.failure_count.saturating_add(1);
+            member.failure_time = context.now;
+        }
+    }
+
+    fn iter_requests(&self) -> impl Iterator<Item = &Request> {
+        (self.members.iter()).filter_map(|member| member.request.as_deref())
+    }
+
+    fn may_renew(&self, context: &Context, node: NodeId) -> bool {
+        self.members.iter().any(|member| {
+            member.node == node
+                && member.request.is_none()
+                && member.may_retry(context.now, MAX_ROUND_DOUBLINGS)
+        })
+    }
+
+    fn has_working_source(&self, context: &Context) -> bool {
+        self.iter_leases().any(|lease| {
+            let node = context.nodes.get_node(lease.node);
+            node.is_responsive() && !node.is_draining
+        })
+    }
+
+    /// Returns whether bytes that are known to be committed have not started to arrive in time.
+    fn check_starvation(&mut self, context: &Context) -> bool {
+        let reported_lsns = self.members.iter().map(|member| member.reported_lsn);
+        let announced_lsns = self.iter_leases().map(|lease| lease.commit_lsn);
+        let is_waiting = announced_lsns.chain(reported_lsns).any(|it| it > self.lsn);
+        let wait = self.wait.filter(|&(lsn, _)| lsn == self.lsn);
+        self.wait = is_waiting.then(|| wait.unwrap_or((self.lsn, context.now)));
+        let is_queued = self.iter_leases().any(|lease| {
+            lease.role == Role::Primary
+                && lease.commit_lsn > self.lsn
+                && context.is_responsive(lease.node)
+        });
+        let timeout = match is_queued {
+            true => context.settings.stall_timeout,
+            false => context.settings.lag_timeout,
+        };
+        (self.wait).is_some_and(|(_, start_time)| context.now - start_time >= timeout)
+    }
+
+    /// A confirmed request replaces a lease that is only suspected by delivering new bytes first, so a
+    /// false suspicion moves only the timelines whose delivery was delayed.
+    fn review_requests(&mut self, context: &mut Context, is_starved: bool) {
+        for index in 0..self.members.len() {
+            let request = self.members[index].request.as_deref().copied();
+            let Some(request) = request.filter(|request| request.is_confirmed) else {
+                continue;
+            };
+            let node = request.lease.node;
+            let replaced = self.leases[request.slot].as_ref();
+            if replaced.is_none_or(|lease| find_fault(context, lease).is_some())
+                || request.reason == ChangeReason::Balance
+            {
+                self.promote_request(context, node);
+            } else if !is_starved && self.has_working_source(context) {
+                self.cancel_request(context, node);
+            }
+        }
+    }
+
+    /// A former owner's leases are about to be fenced. A former follower's keep working, so it can wait.
+    fn renew_claims(&mut self, context: &mut Context) {
+        for slot in 0..self.leases.len() {
+            let Some(lease) = self.leases[slot].filter(|it| it.epoch.claim != self.claim) else {
+                continue;
+            };
+            context.needs_sweep = true;
+            if self.may_renew(context, lease.node)
+                && context.is_responsive(lease.node)
+                && (self.is_follower() || context.subscription_budget.take_for_repair())
+            {
+                self.send_request(context, lease.node, slot, lease.role, ChangeReason::Claim);
+            }
+        }
+    }
+
+    /// Returns an empty slot, or else one whose lease needs a replacement.
+    fn find_faulty_slot(&self, context: &Context) -> Option<(usize, ChangeReason)> {
+        let empty_slot = self.leases.iter().position(Option::is_none);
+        let mut slots = self.leases.iter().flatten().enumerate();
+        (empty_slot.map(|slot| (slot, self.vacancy_reasons[slot])))
+            .or_else(|| slots.find_map(|(slot, lease)| Some((slot, find_fault(context, lease)?))))
+    }
+
+    fn find_worse_slot(&self, context: &Context) -> usize {
+        let ranks = self.leases.each_ref().map(|lease| {
+            let lease = lease.as_ref()?;
+            let is_responsive = context.is_responsive(lease.node);
+            let is_healthy = find_fault(context, lease).is_none();
+            Some((is_responsive, is_healthy, lease.commit_lsn))
+        });
+        usize::from(ranks[1] < ranks[0])
+    }
+
+    /// Returns the empty slot in which `node` was the last source, or else `slot`.
+    fn select_slot(&self, node: NodeId, slot: usize) -> usize {
+        let is_former_slot =
+            self.leases[1 - slot].is_none() && self.sources[1 - slot] == Some(node);
+        if is_former_slot { 1 - slot } else { slot }
+    }
+
+    fn repair_slot(&mut self, context: &mut Context, slot: usize, reason: ChangeReason) {
+        context.needs_sweep = true;
+        // A slow source is better than none, so only a member without a record of lateness replaces it.
+        let is_acceptable = |member: &Member| match reason {
+            ChangeReason::Slow
+                if self.leases[slot].is_some_and(|it| context.is_responsive(it.node)) =>
+            {
+                member.may_retry(context.now, MAX_DOUBLINGS)
+                    && !context.nodes.get_node(member.node).is_slow
+            }
+            _ if self.is_follower() => member.may_retry(context.now, MAX_FOLLOWER_DOUBLINGS),
+            _ => member.may_retry(context.now, MAX_REPAIR_DOUBLINGS),
+        };
+        if let Some(node) = self.select_member(context, is_acceptable)
+            && (self
+                .wait
+                .is_some_and(|(_, time)| context.now - time >= context.settings.lag_timeout)
+                || context.subscription_budget.take_for_repair())
+        {
+            let has_primary = self.leases[1 - slot].is_some_and(|it| it.role == Role::Primary);
+            let role = match has_primary {
+                true => Role::Standby,
+                false => Role::Primary,
+            };
+            self.send_request(context, node, slot, role, reason);
+        }
+    }
+
+    fn continue_round(&mut self, context: &mut Context) {
+        let now = context.now;
+        // The first selection waits for all sessions, or the first one to open would get every stream.
+        let is_connecting = self.sources == [None; 2]
+            && (self.members.iter())
+                .any(|member| context.nodes.get_node(member.node).status == LinkStatus::Connecting);
+        let outage = self.outage.get_or_insert_with(|| {
+            Box::new(Outage {
+                round_start_time: now,
+                ..Outage::default()
             })
         });
-        self.schedule_lag_review(context);
-    }
-
-    /// Retries `node` alone while a new timeline has nothing to deliver. Otherwise the first node
-    /// to read a bulk creation from the catalog would become the source of all its timelines.
-    pub(super) fn wait_for_new_replica(&mut self, context: &mut Context, node: NodeId) {
-        let is_new = self.last_source_node.is_none()
-            && context.now - self.start_time < context.settings.stall_timeout;
-        if is_new && self.get_highest_commit_lsn() == self.lsn {
-            for replica in &mut self.replicas {
-                replica.is_attempted = replica.node != node;
-            }
-            self.delay_round(context, CREATION_RETRY_DELAY);
+        let start_time = outage.round_start_time;
+        if is_connecting || now < start_time {
+            return;
         }
-    }
-
-    fn review_lag(&mut self, context: &mut Context) {
-        match self.get_lag_status(context).zip(self.source) {
-            Some((LagStatus::Current, _)) => self.restart_lag_probe(context),
-            Some((LagStatus::Delayed, source)) if context.detector.is_responsive(source.node) => {
-                context.delays.record_delay(context.now, source.node)
-            }
-            _ => {}
-        }
-        self.schedule_lag_review(context);
-    }
-
-    fn schedule_lag_review(&mut self, context: &mut Context) {
-        if let Some(probe) = &mut self.lag_probe
-            && let Some(delay) = probe.take_review_delay(context.now, &context.settings)
-        {
-            context.schedule_review(self.timeline, delay);
-        }
-    }
-
-    fn get_lag_status(&self, context: &Context) -> Option<LagStatus> {
-        let (probe, source) = self.lag_probe.zip(self.source)?;
-        Some(probe.get_status(context.now, &context.settings, self.lsn, source.commit_lsn))
-    }
-
-    fn find_change_reason(&self, context: &Context) -> Option<ChangeReason> {
-        let Some(Lease { node, .. }) = self.source else {
-            return Some(self.change_reason);
+        let is_untried = |member: &Member| {
+            member.failure_count == 0 || member.failure_time + RETRY_DELAY <= start_time
         };
-        if !context.detector.is_responsive(node) {
-            Some(ChangeReason::Silent)
-        } else if self.replicas.iter().all(|replica| replica.node != node) {
-            Some(ChangeReason::Membership)
-        } else if context.loads.is_draining(node) {
-            Some(ChangeReason::Draining)
-        } else {
-            match self.get_lag_status(context)? {
-                LagStatus::Lagging => Some(ChangeReason::Lagging),
-                LagStatus::Delayed if context.delays.is_slow(context.now, node) => {
-                    Some(ChangeReason::Slow)
-                }
-                _ => None,
-            }
-        }
-    }
-
-    /// Returns whether `candidate` replaces the source although it has delivered nothing new.
-    ///
-    /// A source that is only suspected stays until the candidate delivers new bytes first, so a
-    /// false suspicion moves only the timelines whose delivery was delayed.
-    fn is_promotable(&self, context: &Context, candidate: &Lease) -> bool {
-        let needs_new_data = self.source.is_some_and(|source| {
-            let is_suspected = context.detector.get_status(source.node) == LinkStatus::Suspected;
-            matches!(
-                self.change_reason,
-                ChangeReason::Lagging | ChangeReason::Slow
-            ) || is_suspected
+        let Some(node) = self.select_member(context, is_untried) else {
+            return self.end_round(context);
+        };
+        let slot = self.select_slot(node, self.find_worse_slot(context));
+        let reason = self.leases[slot].map_or(self.vacancy_reasons[slot], |lease| {
+            find_fault(context, &lease).unwrap_or(ChangeReason::Silent)
         });
-        !needs_new_data
-            && candidate.term == Some(self.term)
-            && candidate.next_lsn == self.lsn
-            && context.detector.is_responsive(candidate.node)
+        self.send_request(context, node, slot, Role::Primary, reason);
     }
 
-    /// The last candidate of a round outlasts a suspicion, because on slow links every candidate
-    /// is suspected before its first message is complete.
-    fn is_expired(&self, context: &Context, candidate: &Lease) -> bool {
-        let age = context.now - candidate.grant_time;
-        age >= context.settings.stall_timeout
-            || (!context.detector.is_responsive(candidate.node)
-                && (age >= self.get_candidate_timeout(context)
-                    || self.select_replica(context).is_some()))
-    }
-
-    fn get_candidate_timeout(&self, context: &Context) -> Duration {
-        context.settings.failure_timeout * (1 << self.failed_round_count.min(2))
-    }
-
-    /// The first selection waits for all sessions, or the first one to open would get every stream.
-    fn is_connecting(&self, context: &Context) -> bool {
-        let mut statuses = self
-            .replicas
-            .iter()
-            .map(|replica| context.detector.get_status(replica.node));
-        self.last_source_node.is_none() && statuses.any(|status| status == LinkStatus::Connecting)
-    }
-
-    /// Reports may be stale, so the replica itself checks its term and position on subscription.
-    fn is_eligible(&self, context: &Context, replica: &Replica) -> bool {
-        let is_improvement = match self.change_reason {
-            ChangeReason::Lagging => replica.commit_lsn > Some(self.lsn),
-            ChangeReason::Slow => {
-                replica.commit_lsn > Some(self.lsn)
-                    && context.delays.is_fast(context.now, replica.node)
+    fn end_round(&mut self, context: &mut Context) {
+        let has_source = self.iter_leases().any(|it| context.is_responsive(it.node));
+        let max_doublings = match self.is_follower() {
+            true => MAX_FOLLOWER_DOUBLINGS,
+            false => MAX_ROUND_DOUBLINGS,
+        };
+        let Some(outage) = &mut self.outage else {
+            return;
+        };
+        for member in self.members.iter().filter(|_| !has_source) {
+            if context.is_responsive(member.node) {
+                let request = RequestBody::Recover(self.term);
+                (context.links).send_request(member.node, self.timeline, request);
             }
-            ChangeReason::Draining => !context.loads.is_draining(replica.node),
-            _ => true,
-        };
-        is_improvement
-            && !replica.is_attempted
-            && context.detector.is_responsive(replica.node)
-            && self.source.is_none_or(|source| source.node != replica.node)
+        }
+        // One failed round is normal during an election.
+        if !has_source && outage.failed_round_count == 1 {
+            let cause = match &outage.last_refusal {
+                Some(refusal) => refusal.to_string(),
+                None => "no replica responds".to_owned(),
+            };
+            let timeline = self.timeline;
+            (context.events).push(ConsumerEvent::SourceUnavailable { timeline, cause });
+        }
+        let delay = RETRY_DELAY * (1 << outage.failed_round_count.min(max_doublings));
+        outage.round_start_time = context.now + delay;
+        outage.failed_round_count = outage.failed_round_count.saturating_add(1);
+        context.start_timer(Timer::Review, self.timeline, delay);
     }
 
-    fn select_replica(&self, context: &Context) -> Option<NodeId> {
-        let compute_rank = |replica: &Replica| {
-            // Neither reason shows a fault: a report of an election can overtake the source's last
-            // data of the previous term.
-            let is_resubscription = matches!(
-                self.change_reason,
-                ChangeReason::StaleTerm | ChangeReason::Resumed
-            ) && self.last_source_node == Some(replica.node);
-            let cost = match self.last_source_node {
-                None => context
-                    .loads
-                    .compute_first_cost(self.timeline, replica.node),
-                Some(_) => context
-                    .loads
-                    .compute_failover_cost(self.timeline, replica.node),
+    fn is_available(&self, context: &Context, member: &Member) -> bool {
+        let node = context.nodes.get_node(member.node);
+        node.is_responsive()
+            && !node.is_draining
+            && member.request.is_none()
+            && self.find_slot(member.node).is_none()
+    }
+
+    /// Reports may be stale, so they only rank the members. The replica itself checks its term and
+    /// position on subscription.
+    fn select_member(
+        &self,
+        context: &Context,
+        is_acceptable: impl Fn(&Member) -> bool,
+    ) -> Option<NodeId> {
+        let compute_rank = |member: &Member| {
+            let node = context.nodes.get_node(member.node);
+            let cost = match self.sources.contains(&None) {
+                true => context.nodes.compute_first_cost(self.timeline, member.node),
+                false => (context.nodes).compute_failover_cost(self.timeline, member.node),
             };
-            (
-                (
-                    context.loads.is_draining(replica.node),
-                    !is_resubscription,
-                    context.loads.is_recovering(replica.node),
-                ),
-                cost,
-                replica.node,
-            )
+            // A pause or an election ends a lease without a fault of its source.
+            let is_new = !self.sources.contains(&Some(member.node));
+            let defects = (node.is_slow, node.is_recovering, member.failure_count);
+            ((defects, is_new), cost, member.node)
         };
-        self.replicas
-            .iter()
-            .filter(|replica| self.is_eligible(context, replica))
+        (self.members.iter())
+            .filter(|member| self.is_available(context, member) && is_acceptable(member))
             .map(compute_rank)
             .min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)))
             .map(|(_, _, node)| node)
     }
+}
 
-    fn subscribe_candidate(&mut self, context: &mut Context, node: NodeId) {
-        let request = Subscribe {
-            epoch: context.allocate_epoch(self.claim),
-            lsn: self.lsn,
-            term: self.term,
-            max_copy_rate: None,
-        };
-        self.candidate = Some(context.grant_lease(self.timeline, node, request));
-        if self.source.is_none() {
-            context
-                .loads
-                .move_own_stream(&mut self.counted_node, Some(node));
-        }
-        self.mark_attempted(node);
-        context.schedule_review(self.timeline, self.get_candidate_timeout(context));
-        context.schedule_review(self.timeline, context.settings.stall_timeout);
-    }
-
-    fn end_round(&mut self, context: &mut Context) {
-        let has_source = self
-            .source
-            .is_some_and(|source| context.detector.is_responsive(source.node));
-        for replica in &mut self.replicas {
-            replica.is_attempted = false;
-            if !has_source && context.detector.is_responsive(replica.node) {
-                context.links.send_request(
-                    replica.node,
-                    self.timeline,
-                    RequestBody::Recover(self.term),
-                );
-            }
-        }
-        // One failed round is normal during an election.
-        if !has_source && self.failed_round_count == 1 {
-            let cause = match &self.last_refusal {
-                Some(refusal) => refusal.to_string(),
-                None => "no replica responds".to_owned(),
-            };
-            context.events.push(ConsumerEvent::SourceUnavailable {
-                timeline: self.timeline,
-                cause,
-            });
-        }
-        self.delay_round(context, ROUND_DELAY * (1 << self.failed_round_count.min(4)));
-        self.failed_round_count = self.failed_round_count.saturating_add(1);
-    }
-
-    fn delay_round(&mut self, context: &mut Context, delay: Duration) {
-        self.next_round_time = context.now + delay;
-        context.schedule_review(self.timeline, delay);
-    }
-
-    fn reset_rounds(&mut self, context: &Context) {
-        self.failed_round_count = 0;
-        self.next_round_time = context.now;
-        self.last_refusal = None;
-        for replica in &mut self.replicas {
-            replica.is_attempted = false;
-        }
+fn find_fault(context: &Context, lease: &Lease) -> Option<ChangeReason> {
+    let node = context.nodes.get_node(lease.node);
+    if node.status == LinkStatus::Failed {
+        Some(ChangeReason::Silent)
+    } else if node.is_draining {
+        Some(ChangeReason::Draining)
+    } else if node.is_slow || lease.is_slow(context.now, context.settings.lag_timeout) {
+        Some(ChangeReason::Slow)
+    } else {
+        None
     }
 }

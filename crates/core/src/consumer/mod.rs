@@ -1,29 +1,31 @@
-//! Streams committed bytes of many timelines, and fails over between their replicas.
+//! Streams committed bytes of many timelines, each from two of its replicas at once.
 //!
-//! The consumer keeps a session open with every member, and detects failures per session. A
-//! failover therefore costs the suspicion timeout and one round trip, and needs no broker.
+//! The first copy of each byte is delivered, so the failure of one source delays nothing and needs no
+//! detection. The consumer replaces that source afterwards, with or without a broker.
 
 mod context;
-mod detector;
 mod failover;
-mod lag;
-mod load;
+mod hedge;
+mod lease;
+mod nodes;
 mod output;
 mod settings;
 mod stream;
+mod stream_table;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
-
-use self::context::Context;
-use self::detector::LinkStatus;
+use self::context::{Context, Timer};
+use self::lease::Role;
+use self::nodes::LinkStatus;
 pub use self::output::{ChangeReason, Chunk, ConsumerEvent};
-pub use self::settings::{ConsumerSettings, ConsumerSettingsError, Detection};
-use self::stream::Stream;
+pub use self::settings::{ConsumerSettings, ConsumerSettingsError};
+use self::stream::{Stream, StreamState};
+use self::stream_table::StreamTable;
 use crate::catalog::TimelineSpec;
 use crate::links::{LinkEvent, Links};
 use crate::prefetch::prefetch_values;
@@ -33,18 +35,15 @@ use crate::protocol::{
 };
 use crate::{Instant, Lsn, Membership, NodeId, Term, TimelineId};
 
-/// The interval at which the driver calls [`Consumer::handle_tick`].
-pub const TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// The interval between the steps of a sweep, and between the checks of the sessions' timeouts.
+pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The most that one tick adds to any timeout. The rest of a longer gap is the consumer's own
-/// pause or backpressure, during which it could not have received a response.
-const MAX_TICK_DURATION: Duration = Duration::from_millis(60);
+/// Any more time past a deadline is the consumer's own pause or backpressure, during which it could
+/// not have received a response.
+const MAX_WAKE_DELAY: Duration = Duration::from_millis(10);
 
 /// Credit is returned in units of this size, so that a live stream needs almost no requests.
 const CREDIT_UNIT_BYTES: u64 = STREAM_WINDOW_BYTES / 8;
-
-/// Large enough to batch polls per link, and small enough not to delay live data.
-const MAX_POLLED_TIMELINES_PER_TICK: usize = 1024;
 
 /// The stream state of all timelines of one page server or external consumer.
 ///
@@ -53,19 +52,17 @@ const MAX_POLLED_TIMELINES_PER_TICK: usize = 1024;
 #[derive(Clone, Debug, Default)]
 pub struct Consumer {
     context: Context,
-    streams: FxHashMap<TimelineId, Stream>,
-    last_tick_time: Option<Instant>,
-    /// The stream bytes received on each session and not yet returned as credit.
-    uncredited_bytes: FxHashMap<NodeId, u64>,
+    streams: StreamTable,
+    /// The caller's time at `context.now`.
+    clock_time: Option<Instant>,
+    last_step_time: Instant,
+    /// The streams below this index have yet to be visited by the current sweep.
+    sweep_index: usize,
+    sweep_start_time: Instant,
+    /// Whether a node's status has changed since all streams were reviewed.
+    needs_review: bool,
     checkpoint_requesters: BTreeSet<NodeId>,
-    /// The nodes of which the broker delivered a provably recent report in this poll interval.
-    reporting_nodes: FxHashSet<NodeId>,
-    poll_queue: Vec<TimelineId>,
-    last_poll_time: Instant,
-    /// The timelines whose applied position is published at the next report interval.
-    advanced_timelines: FxHashSet<TimelineId>,
-    publishable_timelines: FxHashSet<TimelineId>,
-    last_report_time: Instant,
+    publishable_timelines: Vec<TimelineId>,
 }
 
 impl Consumer {
@@ -88,104 +85,98 @@ impl Consumer {
     /// it is never fenced, fences nobody and publishes no progress.
     pub fn add_timeline(&mut self, spec: &TimelineSpec, claim: u64, lsn: Lsn, term: Term) {
         self.remove_timeline(spec.id);
-        self.context.connect_nodes(spec.membership.iter_nodes());
-        let mut stream = Stream::new(self.context.now, spec, claim, lsn, term);
-        stream.review_source(&mut self.context);
-        self.streams.insert(spec.id, stream);
+        for node in spec.membership.members {
+            self.context.add_member(node);
+        }
+        let mut stream = Stream::new(spec, claim, lsn, term);
+        stream.review_sources(&mut self.context);
+        self.streams.insert_stream(stream);
+        self.context.needs_sweep = true;
     }
 
     /// Continues the timeline's stream under another claim, as when a follower becomes the owner.
-    /// Chunks of the previous claim may still follow.
+    /// The leases of the previous claim deliver until they are renewed, which can take seconds.
     pub fn change_claim(&mut self, spec: &TimelineSpec, claim: u64) {
-        if let Some(stream) = self.streams.get_mut(&spec.id) {
-            stream.revoke_leases(&mut self.context);
-            let counted_node = stream.counted_node;
-            *stream = Stream::new(self.context.now, spec, claim, stream.lsn, stream.term);
-            stream.counted_node = counted_node;
-            stream.review_source(&mut self.context);
+        if let Some(stream) = self.streams.get_stream_mut(spec.id) {
+            (stream.claim, stream.durable_lsn) = (claim, Lsn(0));
+            if stream.state == StreamState::Fenced {
+                stream.state = StreamState::Active;
+            }
+            stream.review_sources(&mut self.context);
         }
     }
 
     /// Returns whether the timeline is streamed as a follower.
     pub fn is_follower(&self, timeline: TimelineId) -> bool {
-        self.streams.get(&timeline).is_some_and(|it| it.is_follower)
+        self.streams
+            .get_stream(timeline)
+            .is_some_and(Stream::is_follower)
     }
 
     /// Ends the timeline's stream and discards its queued chunks.
     pub fn remove_timeline(&mut self, timeline: TimelineId) {
-        if let Some(mut stream) = self.streams.remove(&timeline) {
-            stream.revoke_leases(&mut self.context);
-            self.context
-                .loads
-                .move_own_stream(&mut stream.counted_node, None);
-            self.context
-                .chunks
-                .retain(|chunk| chunk.timeline != timeline);
+        if let Some(mut stream) = self.streams.remove_stream(timeline) {
+            let context = &mut self.context;
+            stream.set_state(context, StreamState::Paused);
+            for member in &stream.members {
+                context.remove_member(member.node);
+            }
+            context.chunks.retain(|chunk| chunk.timeline != timeline);
+            context.needs_sweep = true;
         }
     }
 
     /// Stops or continues delivery of one timeline, as backpressure. Queued chunks stay queued, and
     /// [`Self::report_durable`] keeps working.
     pub fn set_paused(&mut self, timeline: TimelineId, is_paused: bool) {
-        if let Some(stream) = self.streams.get_mut(&timeline) {
-            stream.set_paused(&mut self.context, is_paused);
+        if let Some(stream) = self.streams.get_stream_mut(timeline) {
+            let state = match is_paused {
+                true => StreamState::Paused,
+                false => StreamState::Active,
+            };
+            stream.set_state(&mut self.context, state);
         }
     }
 
     /// Follows a newer membership of the timeline, and ignores any other.
     pub fn update_membership(&mut self, timeline: TimelineId, membership: &Membership) {
-        if let Some(stream) = self.streams.get_mut(&timeline) {
+        if let Some(stream) = self.streams.get_stream_mut(timeline) {
             stream.update_membership(&mut self.context, membership);
+            self.context.needs_sweep = true;
         }
     }
 
     /// Publishes that the log below `lsn` is no longer needed, which permits trimming. The value
     /// never decreases, and is limited to the end of the delivered bytes.
     pub fn report_durable(&mut self, timeline: TimelineId, lsn: Lsn) {
-        if let Some(stream) = self.streams.get_mut(&timeline) {
+        if let Some(stream) = self.streams.get_stream_mut(timeline) {
             stream.durable_lsn = lsn.clamp(stream.durable_lsn, stream.lsn);
-            self.publishable_timelines.insert(timeline);
+            self.publishable_timelines.push(timeline);
         }
     }
 
-    /// Handles an event of the session with `node`. It counts as received at the last tick.
+    /// Sets the time at which the following inputs arrive.
+    pub fn advance_clock(&mut self, now: Instant) {
+        let elapsed = now - self.clock_time.replace(now).unwrap_or(now);
+        let limit = self.last_step_time + TICK_INTERVAL + MAX_WAKE_DELAY;
+        self.context.now = (self.context.now + elapsed).min(limit);
+    }
+
+    /// Handles an event of the session with `node`.
     pub fn handle_link_event(&mut self, node: NodeId, event: LinkEvent) {
         match event {
             // The node becomes eligible with its first responses, which carry its load.
             LinkEvent::Opened => self.reset_link(node, LinkStatus::Connecting),
             LinkEvent::Closed => self.reset_link(node, LinkStatus::Closed),
-            LinkEvent::Responses(responses) => {
-                let mut needs_review = self
-                    .context
-                    .detector
-                    .record_response(self.context.now, node);
-                self.prefetch_streams(responses.iter().filter_map(Response::get_timeline));
-                for response in responses {
-                    match response {
-                        Response::Generations(_) | Response::PeerStatus(_) => {}
-                        Response::Heartbeat(heartbeat) => {
-                            needs_review |= self.handle_heartbeat(node, &heartbeat)
-                        }
-                        Response::Reply { timeline, body } => {
-                            self.handle_reply(node, timeline, body)
-                        }
-                    }
-                }
-                if needs_review {
-                    self.review_all_streams();
-                }
-            }
+            LinkEvent::Responses(responses) => self.handle_responses(node, responses),
         }
     }
 
     /// Handles a report from the broker, of any age.
     pub fn handle_report(&mut self, report: &Report) {
         if report.role == NodeRole::LogNode
-            && let Some(stream) = self.streams.get_mut(&report.timeline)
+            && let Some(stream) = self.streams.get_stream_mut(report.timeline)
         {
-            if report.progress.commit_lsn > stream.poll_baseline_lsn {
-                self.reporting_nodes.insert(report.node);
-            }
             stream.handle_progress(&mut self.context, report.node, &report.progress);
         }
     }
@@ -193,41 +184,51 @@ impl Consumer {
     /// Loads the state of `timelines` into the processor's cache, before a batch of their reports.
     pub fn prefetch_streams(&self, timelines: impl Iterator<Item = TimelineId>) {
         let streams: Vec<_> = timelines
-            .filter_map(|timeline| self.streams.get(&timeline))
+            .filter_map(|timeline| self.streams.get_stream(timeline))
             .collect();
         prefetch_values(streams.into_iter().map(|stream| {
-            stream.lsn.0
-                ^ u64::from(stream.replicas[1].node.0 ^ stream.failed_round_count)
-                ^ u64::from(stream.source.is_some() ^ stream.lag_probe.is_some())
+            stream.lsn.0 ^ stream.members[0].reported_lsn.0 ^ stream.members[2].reported_lsn.0
         }));
     }
 
-    /// Applies the timeouts. It visits all timelines only when a link changes its status, and once
-    /// per poll interval.
+    /// Returns when [`Self::handle_tick`] is due, on the clock of the last call that passed a time.
+    pub fn get_next_deadline(&self) -> Instant {
+        let step_time = match self.needs_review {
+            true => self.context.now,
+            false => self.last_step_time + TICK_INTERVAL,
+        };
+        let timer = self.context.timers.peek();
+        let deadline = timer.map_or(step_time, |Reverse((time, ..))| step_time.min(*time));
+        self.clock_time.unwrap_or_default() + (deadline - self.context.now)
+    }
+
+    /// Runs what is due. It visits all timelines at once only when a node changes its status.
     pub fn handle_tick(&mut self, now: Instant) {
-        let elapsed = now - self.last_tick_time.replace(now).unwrap_or(now);
+        self.advance_clock(now);
         let context = &mut self.context;
-        context.now = context.now + elapsed.min(MAX_TICK_DURATION);
-        context.loads.estimate_consumer_count(self.streams.len());
-        if context
-            .detector
-            .check_timeouts(context.now, &context.settings)
-        {
-            self.review_all_streams();
+        let elapsed = context.now - self.last_step_time;
+        if elapsed >= TICK_INTERVAL {
+            self.last_step_time = context.now;
+            self.needs_review |= context.nodes.check_timeouts(context.now, &context.settings);
+            (context.subscription_budget).add_time(elapsed, self.streams.as_slice().len());
+            self.advance_sweep();
         }
-        while let Some(&(due_time, timeline)) = self.context.reviews.first()
-            && due_time <= self.context.now
-        {
-            self.context.reviews.pop_first();
-            if let Some(stream) = self.streams.get_mut(&timeline) {
-                stream.review_source(&mut self.context);
+        let context = &mut self.context;
+        if std::mem::take(&mut self.needs_review) {
+            context.needs_sweep = true;
+            for stream in self.streams.as_mut_slice() {
+                stream.review_outage(context);
             }
         }
-        self.poll_replicas();
-        if now - self.last_report_time >= self.context.settings.report_interval {
-            self.last_report_time = now;
-            self.publishable_timelines
-                .extend(self.advanced_timelines.drain());
+        while let Some(&Reverse((time, timer, timeline))) = context.timers.peek()
+            && time <= context.now
+        {
+            context.timers.pop();
+            match (self.streams.get_stream_mut(timeline), timer) {
+                (Some(stream), Timer::Hedge) => stream.handle_hedge_timer(context),
+                (Some(stream), Timer::Review) => stream.review_sources(context),
+                (None, _) => {}
+            }
         }
     }
 
@@ -238,10 +239,7 @@ impl Consumer {
 
     /// Removes and returns the delivered chunks, in log order per timeline.
     pub fn take_chunks(&mut self) -> Vec<Chunk> {
-        let chunks = std::mem::take(&mut self.context.chunks);
-        self.advanced_timelines
-            .extend(chunks.iter().map(|chunk| chunk.timeline));
-        chunks
+        std::mem::take(&mut self.context.chunks)
     }
 
     /// Removes and returns the events, oldest first.
@@ -253,24 +251,32 @@ impl Consumer {
     pub fn take_progress(&mut self) -> impl Iterator<Item = (TimelineId, Progress)> {
         std::mem::take(&mut self.publishable_timelines)
             .into_iter()
-            .filter_map(|timeline| self.streams.get(&timeline))
-            .filter(|stream| !stream.is_follower)
+            .filter_map(|timeline| self.streams.get_stream(timeline))
+            .filter(|stream| !stream.is_follower())
             .map(|stream| (stream.timeline, stream.get_progress()))
     }
 
-    /// Returns the log node that streams the timeline.
+    /// Returns the log node that sends all of the timeline's bytes, or else its standby.
     pub fn get_source(&self, timeline: TimelineId) -> Option<NodeId> {
-        Some(self.streams.get(&timeline)?.source?.node)
+        let leases = self.streams.get_stream(timeline)?.iter_leases();
+        let lease = leases.min_by_key(|lease| lease.role != Role::Primary)?;
+        Some(lease.node)
+    }
+
+    /// Iterates over the log nodes that stream the timeline: two, unless some replicas fail.
+    pub fn iter_sources(&self, timeline: TimelineId) -> impl Iterator<Item = NodeId> {
+        let leases = (self.streams.get_stream(timeline).into_iter()).flat_map(Stream::iter_leases);
+        leases.map(|lease| lease.node)
     }
 
     /// Returns whether the consumer has timelines and hears from no log node.
     pub fn is_isolated(&self) -> bool {
-        !self.streams.is_empty() && !self.context.detector.has_responsive_link()
+        !self.streams.as_slice().is_empty() && !self.context.nodes.has_responsive_node()
     }
 
     /// Iterates over the added timelines.
     pub fn iter_timelines(&self) -> impl Iterator<Item = TimelineId> {
-        self.streams.keys().copied()
+        self.streams.as_slice().iter().map(|stream| stream.timeline)
     }
 
     /// Returns the log nodes that ask for a checkpoint because of disk pressure.
@@ -278,104 +284,108 @@ impl Consumer {
         &self.checkpoint_requesters
     }
 
-    fn reset_link(&mut self, node: NodeId, status: LinkStatus) {
-        self.context
-            .links
-            .set_open(node, status != LinkStatus::Closed);
-        self.context
-            .detector
-            .set_status(self.context.now, node, status);
-        self.context.loads.remove_node(node);
-        self.uncredited_bytes.remove(&node);
-        self.checkpoint_requesters.remove(&node);
-        self.review_all_streams();
-    }
-
-    fn review_all_streams(&mut self) {
-        for stream in self.streams.values_mut() {
-            stream.review_source(&mut self.context);
-        }
-    }
-
-    /// Returns whether the node started or stopped draining.
-    fn handle_heartbeat(&mut self, node: NodeId, heartbeat: &Heartbeat) -> bool {
-        if heartbeat.load.needs_checkpoint() {
-            self.checkpoint_requesters.insert(node);
-        } else {
-            self.checkpoint_requesters.remove(&node);
-        }
-        self.context.loads.record_heartbeat(node, heartbeat)
-    }
-
-    fn handle_reply(&mut self, node: NodeId, timeline: TimelineId, body: ReplyBody) {
+    /// Visits each stream once per report interval, a slice per step, unless all are idle and healthy.
+    fn advance_sweep(&mut self) {
         let context = &mut self.context;
-        if let ReplyBody::Data(message) = &body {
-            let byte_count = self.uncredited_bytes.entry(node).or_default();
-            *byte_count += message.data.len() as u64;
-            if *byte_count >= CREDIT_UNIT_BYTES {
-                context.links.send_request(
-                    node,
-                    timeline,
-                    RequestBody::Credit(std::mem::take(byte_count)),
-                );
+        let interval = context.settings.report_interval;
+        if self.sweep_index == 0
+            && context.now - self.sweep_start_time + TICK_INTERVAL / 2 >= interval
+            && std::mem::take(&mut context.needs_sweep)
+        {
+            (self.sweep_index, self.sweep_start_time) =
+                (self.streams.as_slice().len(), context.now);
+            // Otherwise shard moves would leave each page server connected to every log node.
+            (context.links).retain_nodes(|node| context.nodes.get_node(node).timeline_count > 0);
+        }
+        // A removal moves the last stream down, so a descending sweep misses none.
+        let end_index = self.sweep_index.min(self.streams.as_slice().len());
+        let remaining_time = interval.saturating_sub(context.now - self.sweep_start_time);
+        let step_count = remaining_time.div_duration_f64(TICK_INTERVAL).max(1.0);
+        self.sweep_index = end_index - (end_index as f64 / step_count).ceil() as usize;
+        for stream in &mut self.streams.as_mut_slice()[self.sweep_index..end_index] {
+            stream.review_sources(context);
+            stream.balance_sources(context);
+            if std::mem::take(&mut stream.has_unpublished_progress) && !stream.is_follower() {
+                self.publishable_timelines.push(stream.timeline);
             }
         }
-        let Some(stream) = self.streams.get_mut(&timeline) else {
-            return;
+    }
+
+    fn reset_link(&mut self, node: NodeId, status: LinkStatus) {
+        let context = &mut self.context;
+        let was_open = context.links.is_open(node);
+        context.links.set_open(node, status != LinkStatus::Closed);
+        if was_open {
+            for stream in self.streams.as_mut_slice() {
+                stream.leave_node(context, node, ChangeReason::Disconnected);
+            }
+        }
+        (context.nodes.get_node_mut(node)).reset_session(context.now, status);
+        self.checkpoint_requesters.remove(&node);
+        self.needs_review = true;
+    }
+
+    fn handle_responses(&mut self, id: NodeId, responses: Vec<Response>) {
+        let now = self.context.now;
+        self.needs_review |= self.context.nodes.get_node_mut(id).record_response(now);
+        // The streams do not fit the processor's caches, so all loads start before any is needed.
+        let indexes: Vec<_> = (responses.iter())
+            .map(|response| self.streams.find_index(response.get_timeline()?))
+            .collect();
+        prefetch_values(indexes.iter().flatten().map(|&index| {
+            let stream = &self.streams.as_slice()[index];
+            stream.lsn.0 ^ u64::from(stream.leases[1].is_some() ^ stream.hedge_lsn.is_some())
+        }));
+        let mut byte_count = 0;
+        for (response, index) in responses.into_iter().zip(indexes) {
+            match response {
+                Response::Heartbeat(heartbeat) => self.handle_heartbeat(id, &heartbeat),
+                Response::Reply { body, .. } => byte_count += self.handle_reply(id, index, body),
+                _ => {}
+            }
+        }
+        let context = &mut self.context;
+        let node = context.nodes.get_node_mut(id);
+        let arrivals = std::mem::take(&mut context.arrivals);
+        node.record_arrivals(now, arrivals, context.settings.lag_timeout);
+        node.uncredited_bytes += byte_count;
+        if node.uncredited_bytes >= CREDIT_UNIT_BYTES {
+            let credit = RequestBody::Credit(std::mem::take(&mut node.uncredited_bytes));
+            (context.links).send_request(id, TimelineId::default(), credit);
+        }
+    }
+
+    fn handle_heartbeat(&mut self, id: NodeId, heartbeat: &Heartbeat) {
+        if heartbeat.load.needs_checkpoint() {
+            self.checkpoint_requesters.insert(id);
+        } else {
+            self.checkpoint_requesters.remove(&id);
+        }
+        let node = self.context.nodes.get_node_mut(id);
+        self.needs_review |= node.is_draining != heartbeat.is_draining;
+        self.context.needs_sweep |= node.record_heartbeat(heartbeat);
+    }
+
+    /// Returns the reply's stream bytes. `index` is that of its stream.
+    fn handle_reply(&mut self, node: NodeId, index: Option<usize>, body: ReplyBody) -> u64 {
+        let byte_count = match &body {
+            ReplyBody::Data(message) => message.data.len() as u64,
+            _ => 0,
         };
-        match body {
-            ReplyBody::Data(message) => stream.handle_data(context, node, message),
-            ReplyBody::State(state) => stream.handle_progress(context, node, &state.progress),
-            ReplyBody::Refused(refused) => {
+        match (
+            index.map(|index| &mut self.streams.as_mut_slice()[index]),
+            body,
+        ) {
+            (Some(stream), ReplyBody::Data(message)) => {
+                stream.handle_data(&mut self.context, node, message)
+            }
+            (Some(stream), ReplyBody::Refused(refused)) => {
                 if let RequestTag::Stream(epoch) = refused.tag {
-                    stream.handle_refusal(context, node, epoch, refused.refusal);
+                    stream.handle_refusal(&mut self.context, node, epoch, refused.refusal);
                 }
             }
             _ => {}
         }
-    }
-
-    /// Asks for the state of the replicas that could reveal a lagging source, except on nodes whose
-    /// reports arrive. This covers a dead broker, a stale one and a node that cannot reach it.
-    fn poll_replicas(&mut self) {
-        let context = &mut self.context;
-        if self.poll_queue.is_empty() {
-            if context.now - self.last_poll_time < context.settings.poll_interval {
-                return;
-            }
-            self.last_poll_time = context.now;
-            self.poll_queue.extend(self.streams.keys());
-            // Otherwise shard moves would leave each page server connected to every log node.
-            let members: FxHashSet<_> = self
-                .streams
-                .values()
-                .flat_map(|stream| stream.replicas.map(|replica| replica.node))
-                .collect();
-            context.links.retain_nodes(|node| members.contains(&node));
-        }
-        let remaining_count = self
-            .poll_queue
-            .len()
-            .saturating_sub(MAX_POLLED_TIMELINES_PER_TICK);
-        for timeline in self.poll_queue.drain(remaining_count..) {
-            let Some(stream) = self.streams.get_mut(&timeline) else {
-                continue;
-            };
-            stream.poll_baseline_lsn = stream.get_highest_commit_lsn();
-            for node in stream.replicas.map(|replica| replica.node) {
-                if !stream.is_follower
-                    && stream.source.is_some_and(|source| source.node != node)
-                    && !self.reporting_nodes.contains(&node)
-                    && context.detector.is_responsive(node)
-                {
-                    context
-                        .links
-                        .send_request(node, timeline, RequestBody::GetState);
-                }
-            }
-        }
-        if self.poll_queue.is_empty() {
-            self.reporting_nodes.clear();
-        }
+        byte_count
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Lsn, NodeId, StreamEpoch, Term, TimelineId};
 
 /// Committed bytes at `lsn`, contiguous with the timeline's previous chunk. `data` is not empty,
-/// and neither `term` nor `epoch` ever decreases.
+/// and `term` never decreases. `source` and `epoch` alternate between the timeline's two leases.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Chunk {
     pub timeline: TimelineId,
@@ -14,6 +14,7 @@ pub struct Chunk {
     /// The elected term whose log `source` follows.
     pub term: Term,
     pub source: NodeId,
+    /// The consumer's current claim, and the counter of the lease that `source` holds.
     pub epoch: StreamEpoch,
     pub data: Bytes,
 }
@@ -22,7 +23,7 @@ pub struct Chunk {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ChangeReason {
-    /// The timeline had no source yet.
+    /// The timeline had not had two sources yet.
     Initial,
     /// The caller had paused the stream.
     Resumed,
@@ -32,9 +33,9 @@ pub enum ChangeReason {
     Disconnected,
     /// The source announced its exit.
     Draining,
-    /// The source did not deliver bytes that another replica had committed.
+    /// Neither source delivered bytes that were known to be committed.
     Lagging,
-    /// The source's node repeatedly delivered later than other replicas could have.
+    /// The source kept delivering later than the other one.
     Slow,
     /// The source left the replica set.
     Membership,
@@ -44,16 +45,22 @@ pub enum ChangeReason {
     StaleTerm,
     /// The source sent data that was not contiguous or not committed.
     InvalidData,
+    /// The source's node had more streams than the third replica's.
+    Balance,
+    /// The same replica became the primary or the standby.
+    Role,
+    /// The same replica continues under the consumer's new claim.
+    Claim,
 }
 
 /// An event for the audit log and for metrics.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum ConsumerEvent {
-    /// The chunks from `lsn` on come from `source` under `epoch`.
+    /// From `lsn` on, `source` replaces `previous` as one of the timeline's two sources.
     SourceChanged {
         timeline: TimelineId,
-        /// `None` for the first lease. Equal to `source` if only the epoch changed.
+        /// `None` for the first two leases. Equal to `source` if only the epoch changed.
         previous: Option<NodeId>,
         source: NodeId,
         epoch: StreamEpoch,

@@ -12,56 +12,38 @@ use crate::protocol::SessionRole;
 /// enough to resume within 10 s when its node is the last reachable replica.
 const SESSION_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// How long a link must be silent before it is suspected.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Detection {
-    /// For [`ConsumerSettings::suspicion_timeout`].
-    #[default]
-    Fixed,
-    /// For 1.5 times the longest recent silence from which any link recovered, within
-    /// [`ConsumerSettings::suspicion_timeout`] and [`ConsumerSettings::failure_timeout`].
-    ///
-    /// It avoids most of the source changes that repeated short pauses cause. It is off by default,
-    /// because a real failure within 30 s of a pause then stalls delivery for up to
-    /// `failure_timeout`. Turn it on where log nodes pause often, and source changes cost more than
-    /// that stall. `journal/source-failover.md` has the measurements.
-    Adaptive,
-}
-
 /// The policies and timeouts of a [`super::Consumer`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ConsumerSettings {
-    pub detection: Detection,
     /// The idle time after which a log node sends a heartbeat.
     pub heartbeat_interval: Duration,
-    /// The silence after which a link's streams subscribe to other replicas.
+    /// The silence of both sources after which a stream also subscribes to the third replica.
     pub suspicion_timeout: Duration,
-    /// The silence after which even a link's idle streams leave it.
+    /// The silence after which a source is replaced.
     pub failure_timeout: Duration,
-    /// The time that a source has to reach a `commit_lsn` that another replica reported. A node that
-    /// keeps needing more than a fifth of it has only that fifth.
+    /// A source is replaced once it has been later than the other for this long in all, with no
+    /// timely arrival between.
     pub lag_timeout: Duration,
     /// The time that a responsive source has to deliver any of the bytes that it announced.
     pub stall_timeout: Duration,
-    /// The interval between polls of the log nodes whose reports do not arrive from a broker.
-    pub poll_interval: Duration,
-    /// The interval between publications of the applied positions.
+    /// The interval between publications of the applied positions, and between reviews of a stream.
     pub report_interval: Duration,
+    /// The bytes per second up to which a timeline's standby sends a copy. Above it, the standby sends
+    /// notices, and the consumer fetches only the bytes that are overdue.
+    pub max_copy_rate: u32,
 }
 
 impl Default for ConsumerSettings {
     fn default() -> Self {
         Self {
-            detection: Detection::default(),
             heartbeat_interval: Duration::from_millis(100),
             suspicion_timeout: Duration::from_millis(300),
             failure_timeout: Duration::from_secs(1),
             lag_timeout: Duration::from_secs(1),
             stall_timeout: Duration::from_secs(4),
-            poll_interval: Duration::from_millis(2500),
             report_interval: Duration::from_secs(1),
+            max_copy_rate: 256 << 10,
         }
     }
 }
@@ -88,12 +70,6 @@ impl ConsumerSettings {
         }
     }
 
-    /// Returns what replaces `lag_timeout` for a log node that keeps exceeding this time. It is
-    /// below the 250 ms that a replica waits before it fetches a reported commit from a peer.
-    pub(super) fn get_delay_timeout(&self) -> Duration {
-        self.lag_timeout / 5
-    }
-
     /// Checks the order of the timeouts, and that they resume a stream within 10 s.
     pub fn validate_timeouts(&self) -> Result<(), ConsumerSettingsError> {
         let heartbeats = (
@@ -103,11 +79,11 @@ impl ConsumerSettings {
         let suspicion = ("suspicion_timeout", self.suspicion_timeout);
         let failure = ("failure_timeout", self.failure_timeout);
         let stall = ("stall_timeout", self.stall_timeout);
-        // One interval reveals that reports have stopped, and the next one ends with a poll.
-        let poll_delay = self.poll_interval.saturating_mul(2);
+        // One review notices that bytes are missing, and another that their time is over.
+        let review_delay = self.report_interval.saturating_mul(2);
         let slowest_detection = (
-            "2 * poll_interval + stall_timeout",
-            poll_delay.saturating_add(self.stall_timeout),
+            "2 * report_interval + stall_timeout",
+            review_delay.saturating_add(self.stall_timeout),
         );
         let resume_limit = ("the limit for resuming a stream", Duration::from_secs(10));
         for ((name, value), (limit_name, limit)) in [

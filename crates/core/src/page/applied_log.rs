@@ -11,7 +11,8 @@ use super::{PAGE_SIZE, Record, RecordDecoder};
 use crate::consumer::Chunk;
 use crate::{Lsn, NodeId, StreamEpoch, Term, TimelineId};
 
-const FORMAT_VERSION: u8 = 1;
+/// Version 1 lacks [`Entry::Swap`].
+const FORMAT_VERSION: u8 = 2;
 
 /// Above the size of [`Entry::Stream`] with every integer at its maximum.
 const MAX_ENTRY_BYTES: usize = 128;
@@ -60,12 +61,39 @@ enum Entry {
         byte_count: u32,
         checksum: [u8; 4],
     },
+    /// The next range comes from the stream's previous source and epoch.
+    Swap {
+        handle: u64,
+    },
+}
+
+/// A stream and its previous source. Ranges alternate between two sources, so that change is short.
+#[derive(Clone, Copy, Debug)]
+struct StreamState {
+    stream: Stream,
+    previous: (NodeId, StreamEpoch),
+}
+
+impl StreamState {
+    fn new(stream: Stream, earlier: Option<&Self>) -> Self {
+        let previous = match earlier {
+            Some(earlier) if earlier.stream.source == stream.source => earlier.previous,
+            Some(earlier) => (earlier.stream.source, earlier.stream.epoch),
+            None => (stream.source, stream.epoch),
+        };
+        Self { stream, previous }
+    }
+
+    fn swap_sources(&mut self) {
+        let current = (self.stream.source, self.stream.epoch);
+        (self.stream.source, self.stream.epoch) = std::mem::replace(&mut self.previous, current);
+    }
 }
 
 /// Encodes the applied log of one process.
 #[derive(Debug)]
 pub struct AppliedLogEncoder {
-    streams: FxHashMap<TimelineId, Stream>,
+    streams: FxHashMap<TimelineId, StreamState>,
     handle_count: u64,
     monotonic_nanos: u64,
     entries: Vec<u8>,
@@ -95,7 +123,16 @@ impl AppliedLogEncoder {
         self.monotonic_nanos = monotonic_nanos;
         self.push_entry(&Entry::Time { elapsed_nanos });
         for chunk in chunks {
-            let expected = self.streams.get(&chunk.timeline).copied();
+            let mut state = self.streams.get(&chunk.timeline).copied();
+            if let Some(state) = &mut state
+                && state.stream.source != chunk.source
+                && state.previous == (chunk.source, chunk.epoch)
+            {
+                state.swap_sources();
+                let handle = state.stream.handle;
+                self.push_entry(&Entry::Swap { handle });
+            }
+            let expected = state.map(|state| state.stream);
             let mut stream = Stream {
                 handle: expected.map_or(self.handle_count, |stream| stream.handle),
                 timeline: chunk.timeline,
@@ -114,7 +151,8 @@ impl AppliedLogEncoder {
                 checksum: (xxh3_64(&chunk.data) as u32).to_le_bytes(),
             });
             stream.lsn = stream.lsn + chunk.data.len() as u64;
-            self.streams.insert(chunk.timeline, stream);
+            self.streams
+                .insert(chunk.timeline, StreamState::new(stream, state.as_ref()));
         }
     }
 
@@ -151,7 +189,7 @@ impl AppliedLogEncoder {
 /// Why an applied log cannot be decoded.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AppliedLogError {
-    #[error("the applied log has format version {0}, expected {FORMAT_VERSION}")]
+    #[error("the applied log has format version {0}, expected 1 to {FORMAT_VERSION}")]
     UnsupportedVersion(u8),
     #[error("the applied log refers to the undefined stream handle {0}")]
     UnknownHandle(u64),
@@ -187,7 +225,7 @@ impl AppliedLogDecoder {
 struct ProcessState {
     node: NodeId,
     monotonic_nanos: u64,
-    streams: FxHashMap<u64, Stream>,
+    streams: FxHashMap<u64, StreamState>,
 }
 
 impl ProcessState {
@@ -201,7 +239,7 @@ impl ProcessState {
             (entry, entries) = postcard::take_from_bytes(entries)?;
             match entry {
                 Entry::Start {
-                    version: FORMAT_VERSION,
+                    version: 1..=FORMAT_VERSION,
                     node,
                 } => {
                     *self = Self {
@@ -216,16 +254,18 @@ impl ProcessState {
                     self.monotonic_nanos = self.monotonic_nanos.wrapping_add(elapsed_nanos);
                 }
                 Entry::Stream(stream) => {
-                    self.streams.insert(stream.handle, stream);
+                    let state = StreamState::new(stream, self.streams.get(&stream.handle));
+                    self.streams.insert(stream.handle, state);
                 }
+                Entry::Swap { handle } => (self.streams.get_mut(&handle))
+                    .ok_or(AppliedLogError::UnknownHandle(handle))?
+                    .swap_sources(),
                 Entry::Data {
                     handle,
                     byte_count,
                     checksum,
                 } => {
-                    let stream = self
-                        .streams
-                        .get_mut(&handle)
+                    let StreamState { stream, .. } = (self.streams.get_mut(&handle))
                         .ok_or(AppliedLogError::UnknownHandle(handle))?;
                     handle_range(AppliedRange {
                         node: self.node,
@@ -260,7 +300,7 @@ mod tests {
 
         #[test]
         fn decodes_a_process_that_follows_a_torn_tail(
-            steps in vec((0..4usize, 0..2u32, 0..40usize), 0..900),
+            steps in vec((0..4usize, 0..3u32, 0..40usize), 0..900),
             cut: Index,
         ) {
             let mut encoder = AppliedLogEncoder::new(NodeId(9));

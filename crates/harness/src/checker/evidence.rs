@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use walbroker_core::consumer::ChangeReason;
 use walbroker_core::progress::Progress;
 use walbroker_core::{LeaseEpoch, Lsn, NodeId, SegmentIndex, ShardId, StreamEpoch, Term};
 
@@ -80,6 +81,8 @@ pub(super) struct TimelineEvidence {
     /// Those of one page server and claim are in the order in which they were applied. Followers
     /// have claim 0.
     pub(super) streams: Vec<Stream>,
+    /// Those of one page server are in order of time. Renewals of a source's lease are left out.
+    pub(super) source_changes: Vec<SourceChange>,
     pub(super) checkpoints: Vec<Checkpoint>,
     pub(super) trims: Vec<Trim>,
     pub(super) leases: Vec<LeaseUse>,
@@ -128,7 +131,7 @@ pub(super) struct Acknowledgement {
     pub(super) time: Micros,
 }
 
-/// Contiguous ranges that a page server applied from one source.
+/// Contiguous ranges that a page server applied from at most two leases.
 #[derive(Clone, Debug)]
 pub(super) struct Stream {
     pub(super) time: Micros,
@@ -136,9 +139,27 @@ pub(super) struct Stream {
     pub(super) source: NodeId,
     pub(super) term: Term,
     pub(super) epoch: StreamEpoch,
+    /// The source of the ranges that `source` did not deliver first, and its epoch.
+    pub(super) other_lease: Option<(NodeId, StreamEpoch)>,
     pub(super) lsn: Lsn,
     pub(super) end_lsn: Lsn,
     pub(super) chunks: Vec<Chunk>,
+}
+
+impl Stream {
+    pub(super) fn iter_leases(&self) -> impl Iterator<Item = (NodeId, StreamEpoch)> + use<> {
+        std::iter::once((self.source, self.epoch)).chain(self.other_lease)
+    }
+}
+
+/// A page server's statement that `source` replaces `previous` as one of its two sources.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SourceChange {
+    pub(super) time: Micros,
+    pub(super) page_server: NodeId,
+    pub(super) previous: Option<NodeId>,
+    pub(super) source: NodeId,
+    pub(super) reason: ChangeReason,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -91,29 +91,26 @@ fn build_stream_report(evidence: &Evidence, windows: &Windows, tally: &Tally) ->
         evidence.plan.timelines.len() as f64 * windows.get_time_outside_faults() as f64 / 60e6;
     let worst_stalls =
         [Delay::Delivery, Delay::DeliveryInFaults].map(|delay| delays[delay].get_quantile_ms(1.0));
-    let load_ratios = windows
-        .faults
-        .iter()
-        .enumerate()
-        .filter_map(|(index, fault)| {
-            let survivors = evidence
-                .iter_nodes(Role::LogNode)
-                .filter(|node| !fault.nodes.contains(node));
-            let stream_counts: Vec<_> = survivors
-                .map(|node| {
-                    tally
-                        .stream_counts
-                        .get(&(index, node))
-                        .copied()
-                        .unwrap_or(0)
-                })
-                .collect();
-            let max_count = stream_counts.iter().max()?;
-            compute_ratio(
-                (max_count * stream_counts.len() as u64) as f64,
-                stream_counts.iter().sum::<u64>() as f64,
-            )
-        });
+    let compute_load_ratio = |index: Option<usize>| {
+        let is_failed =
+            |node| index.is_some_and(|index| windows.faults[index].nodes.contains(&node));
+        let stream_counts: Vec<_> = (evidence.iter_nodes(Role::LogNode))
+            .filter(|&node| !is_failed(node))
+            .map(|node| {
+                tally
+                    .stream_counts
+                    .get(&(index, node))
+                    .copied()
+                    .unwrap_or(0)
+            })
+            .collect();
+        let max_count = stream_counts.iter().max()?;
+        compute_ratio(
+            (max_count * stream_counts.len() as u64) as f64,
+            stream_counts.iter().sum::<u64>() as f64,
+        )
+    };
+    let load_ratios = (0..windows.faults.len()).filter_map(|index| compute_load_ratio(Some(index)));
     let get_p99 = |delay: Delay| delays[delay].get_quantile_ms(0.99);
     let get_calm_p99 = |delay| get_p99(delay).filter(|_| counts[Count::MissingCalmPeriods] == 0);
     StreamReport {
@@ -138,6 +135,9 @@ fn build_stream_report(evidence: &Evidence, windows: &Windows, tally: &Tally) ->
             get_p99(Delay::FailoverStall),
         ),
         source_load_ratio: load_ratios.reduce(f64::max),
+        final_source_load_ratio: compute_load_ratio(None),
+        source_repair_max_ms: delays[Delay::SourceRepair].get_quantile_ms(1.0),
+        source_rebalances: counts[Count::SourceRebalances],
         source_changes: counts[Count::SourceChanges],
         source_changes_outside_faults: counts[Count::SourceChangesOutsideFaults],
         source_change_percent_per_minute: compute_ratio(

@@ -25,6 +25,7 @@ pub(super) enum Count {
     TrimmedBytes,
     SourceChanges,
     SourceChangesOutsideFaults,
+    SourceRebalances,
     LeaseChanges,
     LeaseChangesWithoutSegment,
     LeaseChangesAfterReturn,
@@ -46,6 +47,7 @@ pub(super) enum Delay {
     CalmStall,
     ReadStall,
     CalmReadStall,
+    SourceRepair,
     UploadLag,
     TrimLag,
     LogRead,
@@ -112,8 +114,8 @@ pub(super) struct Tally {
     pub(super) classes: BTreeMap<(usize, usize), ClassTally>,
     /// Delivery delays by the interval of the load in which the record was acknowledged.
     pub(super) delivery_series: BTreeMap<u64, Distribution>,
-    /// The streams of each surviving log node just before a fault is healed, by fault index.
-    pub(super) stream_counts: BTreeMap<(usize, NodeId), u64>,
+    /// The streams of each log node just before the fault with an index is healed, or as the load ends.
+    pub(super) stream_counts: BTreeMap<(Option<usize>, NodeId), u64>,
     /// The untrimmed bytes of each log node at each of the windows' `disk_sample_times`.
     pub(super) live_bytes: BTreeMap<NodeId, [u64; MAX_DISK_SAMPLES]>,
 }

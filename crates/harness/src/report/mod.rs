@@ -90,6 +90,12 @@ pub struct StreamReport {
     pub read_to_failover_stall_ratio: Option<f64>,
     /// Streams on the busiest surviving log node over the survivors' mean, at the worst fault.
     pub source_load_ratio: Option<f64>,
+    /// The same ratio over all log nodes, as the load ends.
+    pub final_source_load_ratio: Option<f64>,
+    /// From the start of a fault until the last of its nodes' streams was replaced.
+    pub source_repair_max_ms: Option<f64>,
+    /// Moves for balance, which `source_changes` leaves out.
+    pub source_rebalances: u64,
     pub source_changes: u64,
     pub source_changes_outside_faults: u64,
     /// Source changes outside faults, as a percentage of the timelines.

@@ -15,7 +15,8 @@ pub(crate) struct AppliedLog {
     /// The highest term of any chunk or member's report.
     pub(crate) term: Term,
     pub(crate) epoch: StreamEpoch,
-    source: Option<NodeId>,
+    /// The epoch of each source's last chunk.
+    source_epochs: BTreeMap<NodeId, StreamEpoch>,
 }
 
 impl AppliedLog {
@@ -24,7 +25,7 @@ impl AppliedLog {
             lsn,
             term,
             epoch: StreamEpoch { claim, counter: 0 },
-            source: None,
+            source_epochs: BTreeMap::new(),
         }
     }
 
@@ -36,29 +37,24 @@ impl AppliedLog {
             epoch,
             ..
         } = *chunk;
-        let source = Some(chunk.source);
         assert_eq!(lsn, self.lsn, "P3: a chunk of {timeline} is out of order");
         assert!(
             term >= self.term,
             "P3: a chunk of {timeline} has term {term} after term {}",
             self.term
         );
+        let previous = self.source_epochs.insert(chunk.source, epoch);
         assert!(
-            epoch >= self.epoch && epoch.claim == self.epoch.claim,
-            "P3: a chunk of {timeline} has {epoch:?} after {:?}",
-            self.epoch
+            previous <= Some(epoch) && epoch.claim == self.epoch.claim,
+            "P3: a chunk of {timeline} has {epoch:?} after {previous:?}, under claim {}",
+            self.epoch.claim
         );
         assert!(
-            epoch > self.epoch || source == self.source,
+            (self.source_epochs.iter()).all(|(&node, &it)| node == chunk.source || it != epoch),
             "lease: {epoch:?} of {timeline} has two sources"
         );
         world.check_committed("a delivery", timeline, lsn, &chunk.data);
-        *self = Self {
-            lsn: lsn + chunk.data.len() as u64,
-            term,
-            epoch,
-            source,
-        };
+        (self.lsn, self.term) = (lsn + chunk.data.len() as u64, term);
     }
 }
 

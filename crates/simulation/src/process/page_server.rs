@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use walbroker_core::consumer::{Consumer, ConsumerEvent, TICK_INTERVAL};
+use walbroker_core::consumer::{Consumer, ConsumerEvent};
 use walbroker_core::progress::{Incarnation, NodeRole};
 use walbroker_core::{Generation, Instant, Lsn, TimelineId};
 
@@ -203,10 +203,12 @@ impl PageServerProcess {
 
 impl Process for PageServerProcess {
     fn get_tick_interval(&self) -> Duration {
-        TICK_INTERVAL
+        // Shorter than the consumer's interval, because its hedges have deadlines between two ticks.
+        Duration::from_millis(20)
     }
 
     fn handle_input(&mut self, environment: &mut Environment<'_>, input: Input) {
+        self.consumer.advance_clock(environment.now);
         match input {
             Input::Tick => self.handle_tick(environment),
             Input::Packet(socket, packet) => match self.progress.find_broker(socket) {

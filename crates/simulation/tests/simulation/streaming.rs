@@ -4,6 +4,11 @@ use walbroker_simulation::*;
 
 use crate::scenario::*;
 
+/// Counts the leases after the first two, except those that only change a source's role.
+fn count_source_changes(simulation: &Simulation) -> u64 {
+    simulation.get_count("consumer.SourceChanged") - simulation.get_count("source.Role") - 2
+}
+
 #[test]
 fn delayed_reports_change_no_source() {
     let mut simulation = start_scenario(0);
@@ -17,7 +22,7 @@ fn delayed_reports_change_no_source() {
         simulation.remove_fault(fault);
     }
     simulation.check_convergence();
-    assert_eq!(simulation.get_count("consumer.SourceChanged"), 1);
+    assert_eq!(count_source_changes(&simulation), 0);
 }
 
 #[test]
@@ -39,7 +44,7 @@ fn any_source_serves_again_after_minutes_of_outage() {
         simulation.wait_for_delivery();
         simulation.run_seconds(60);
         assert_eq!(simulation.get_source(TIMELINE), Some(restored));
-        assert_eq!(simulation.get_count("consumer.SourceChanged"), 2);
+        assert_eq!(count_source_changes(&simulation), 1);
     }
 }
 
@@ -69,14 +74,14 @@ fn failed_source_is_replaced_while_the_subscription_is_silent() {
 }
 
 #[test]
-fn silent_source_stalls_delivery_for_under_400_ms() {
+fn silent_source_stalls_delivery_for_under_100_ms() {
     for seed in 0..16 {
         let mut simulation = start_scenario(seed);
         simulation.stop_node(BROKER, Shutdown::PowerLoss);
         let end_lsn = simulation.commit_bytes(100) + 100;
         simulation.add_fault(Fault::Isolation(simulation.get_source(TIMELINE).unwrap()));
         simulation.append_bytes(WRITER, TIMELINE, 100);
-        simulation.run_for(Duration::from_millis(400));
+        simulation.run_for(Duration::from_millis(100));
         assert_eq!(simulation.get_applied_lsn(TIMELINE), Some(end_lsn));
     }
 }
@@ -91,7 +96,7 @@ fn broker_restart_moves_no_stream_and_no_lease() {
         }
         simulation.check_recovery();
     }
-    assert_eq!(simulation.get_count("consumer.SourceChanged"), 1);
+    assert_eq!(count_source_changes(&simulation), 0);
     assert_eq!(simulation.get_count("lease.takeover"), 0);
 }
 

@@ -2,7 +2,7 @@ use super::*;
 
 /// Returns the message that `source` would send for the next 10 bytes.
 fn build_next_message(fixture: &Fixture, source: NodeId) -> StreamData {
-    let (epoch, lsn) = fixture.nodes[&source].streams[&(0, TIMELINE)];
+    let ScriptedStream { epoch, lsn, .. } = fixture.nodes[&source].streams[&(0, TIMELINE)];
     StreamData {
         epoch,
         term: Term(0),
@@ -24,10 +24,14 @@ fn inject_message(fixture: &mut Fixture, source: NodeId, message: StreamData) ->
 #[test]
 fn only_contiguous_committed_data_of_the_current_epoch_is_delivered() {
     let count_chunks = |modify_message: fn(&mut StreamData)| {
-        let (mut fixture, source, _) = start_stream();
-        let mut message = build_next_message(&fixture, source);
-        modify_message(&mut message);
-        inject_message(&mut fixture, source, message).len()
+        let counts = [0, 1].map(|slot| {
+            let (mut fixture, nodes) = start_stream();
+            let mut message = build_next_message(&fixture, nodes[slot]);
+            modify_message(&mut message);
+            inject_message(&mut fixture, nodes[slot], message).len()
+        });
+        assert_eq!(counts[0], counts[1], "primary and standby must agree");
+        counts[0]
     };
     assert_eq!(count_chunks(|_| {}), 1);
     assert_eq!(count_chunks(|message| message.epoch.counter -= 1), 0);
@@ -42,18 +46,56 @@ fn only_contiguous_committed_data_of_the_current_epoch_is_delivered() {
 
 #[test]
 fn data_of_a_lower_term_is_requested_again_from_the_same_source() {
-    let (mut fixture, source, others) = start_stream();
-    for node in fixture.nodes.values_mut() {
-        node.term = Term(2);
+    for slot in [0, 1] {
+        let (mut fixture, nodes) = start_stream();
+        for node in fixture.nodes.values_mut() {
+            node.term = Term(2);
+        }
+        let report = fixture.build_report(TIMELINE, nodes[2]);
+        fixture.consumers[0].handle_report(&report);
+        let message = build_next_message(&fixture, nodes[slot]);
+        assert_eq!(inject_message(&mut fixture, nodes[slot], message), []);
+        fixture.commit_bytes(10);
+        fixture.run_millis(20);
+        assert_eq!(fixture.applied_lsns[&TIMELINE], Lsn(110));
+        assert_eq!(list_sources(&fixture), nodes[..2]);
     }
-    let report = fixture.build_report(TIMELINE, others[0]);
-    fixture.consumers[0].handle_report(&report);
-    let message = build_next_message(&fixture, source);
-    assert_eq!(inject_message(&mut fixture, source, message), []);
+}
+
+#[test]
+fn standby_in_an_old_term_delivers_nothing() {
+    let (mut fixture, [primary, standby, _]) = start_stream();
+    fixture.get_node(primary).term = Term(2);
     fixture.commit_bytes(10);
     fixture.run_millis(20);
+    assert_eq!(list_sources(&fixture), [primary, standby]);
+    fixture.get_node(standby).commit_lsn = Lsn(120);
+    fixture.run_millis(5000);
     assert_eq!(fixture.applied_lsns[&TIMELINE], Lsn(110));
-    assert_eq!(fixture.get_move_reasons(), []);
+    assert_eq!(list_sources(&fixture), [primary]);
+}
+
+#[test]
+fn claim_changes_without_a_gap_even_if_the_replicas_refuse_it_at_first() {
+    let mut fixture = Fixture::new(ConsumerSettings::default(), 1);
+    let spec = fixture.add_timeline(TIMELINE, [0, 1, 2]);
+    fixture.run_millis(1200);
+    for claim in [StreamEpoch::FOLLOWER_CLAIM, CLAIM + 1] {
+        fixture.consumers[0].change_claim(&spec, claim);
+        for refusal in [Some(Refusal::Unavailable(String::new())), None] {
+            for node in fixture.nodes.values_mut() {
+                node.refusal = refusal.clone();
+            }
+            assert_eq!(fixture.measure_stall_millis(10, 2500), 0);
+        }
+        let streams = fixture
+            .nodes
+            .values()
+            .flat_map(|node| node.streams.values());
+        assert_eq!(Vec::from_iter(streams.map(|it| it.epoch.claim)), [claim; 2]);
+        let has_progress = fixture.consumers[0].take_progress().count() > 0;
+        assert_eq!(has_progress, claim != StreamEpoch::FOLLOWER_CLAIM);
+    }
 }
 
 #[test]
@@ -81,7 +123,7 @@ fn higher_claim_stops_the_stream_and_an_equal_one_raises_the_counter() {
             );
         } else {
             assert!(
-                matches!(fixture.events[..], [ConsumerEvent::SourceChanged { epoch: granted, .. }] if granted > epoch)
+                matches!(fixture.events[..], [ConsumerEvent::SourceChanged { epoch: granted, .. }, _] if granted > epoch)
             );
         }
     }
@@ -89,7 +131,7 @@ fn higher_claim_stops_the_stream_and_an_equal_one_raises_the_counter() {
 
 #[test]
 fn discarded_bytes_are_returned_as_credit() {
-    let (mut fixture, source, _) = start_stream();
+    let (mut fixture, [source, ..]) = start_stream();
     let message = StreamData {
         data: build_data(0, CREDIT_UNIT_BYTES),
         ..build_next_message(&fixture, source)

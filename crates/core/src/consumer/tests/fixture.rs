@@ -1,6 +1,6 @@
-//! Consumers joined to scripted log nodes, which answer within the same tick.
+//! Consumers joined to scripted log nodes, which answer within the same step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,22 +13,36 @@ use crate::protocol::*;
 use crate::*;
 
 pub(super) const CLAIM: u64 = 5;
+pub(super) const STEP_MILLIS: u64 = 5;
+
+#[derive(Clone, Copy)]
+pub(super) struct ScriptedStream {
+    pub(super) epoch: StreamEpoch,
+    pub(super) lsn: Lsn,
+    pub(super) is_standby: bool,
+}
 
 /// All timelines of a scripted node have the same term and length.
 #[derive(Default)]
 pub(super) struct ScriptedNode {
     pub(super) term: Term,
     pub(super) commit_lsn: Lsn,
-    /// The limit on the bytes of one stream per tick.
-    pub(super) max_tick_bytes: Option<u64>,
+    /// The limit on the bytes of one stream per step.
+    pub(super) max_step_bytes: Option<u64>,
     pub(super) refusal: Option<Refusal>,
     pub(super) is_silent: bool,
     pub(super) is_draining: bool,
     pub(super) is_recovering: bool,
-    /// The epoch and next LSN, by consumer index and timeline.
-    pub(super) streams: BTreeMap<(usize, TimelineId), (StreamEpoch, Lsn)>,
+    /// A standby sends notices instead of bytes.
+    pub(super) is_bulk: bool,
+    pub(super) delay_millis: u64,
+    pub(super) sent_bytes: u64,
+    /// By consumer index and timeline.
+    pub(super) streams: BTreeMap<(usize, TimelineId), ScriptedStream>,
     pub(super) handled_requests: Vec<RequestBody>,
     inbox: Vec<(usize, Request)>,
+    /// The responses to each consumer, with the time at which they arrive.
+    outbox: VecDeque<(u64, Vec<Vec<Response>>)>,
 }
 
 pub(super) fn build_data(start_lsn: u64, end_lsn: u64) -> Bytes {
@@ -60,7 +74,15 @@ impl ScriptedNode {
                     })));
                 }
                 let Subscribe { epoch, lsn, .. } = request;
-                self.streams.insert(key, (epoch, lsn));
+                let is_standby = request.max_copy_rate.is_some();
+                self.streams.insert(
+                    key,
+                    ScriptedStream {
+                        epoch,
+                        lsn,
+                        is_standby,
+                    },
+                );
                 Some(ReplyBody::Data(StreamData {
                     epoch,
                     term,
@@ -69,11 +91,9 @@ impl ScriptedNode {
                     data: Bytes::new(),
                 }))
             }
-            RequestBody::Unsubscribe(_) => self.streams.remove(&key).and(None),
-            RequestBody::GetState => Some(ReplyBody::State(Box::new(ReplicaState {
-                progress: self.get_progress(),
-                ..ReplicaState::default()
-            }))),
+            RequestBody::Unsubscribe(epoch) if self.streams.get(&key)?.epoch == epoch => {
+                self.streams.remove(&key).and(None)
+            }
             _ => None,
         }
     }
@@ -88,12 +108,21 @@ impl ScriptedNode {
             let reply = self.handle_request((index, timeline), body);
             responses[index].extend(reply.map(|body| Response::Reply { timeline, body }));
         }
-        for (&(index, timeline), (epoch, lsn)) in &mut self.streams {
+        for (&(index, timeline), stream) in &mut self.streams {
+            let ScriptedStream {
+                epoch,
+                lsn,
+                is_standby,
+            } = stream;
             let end_lsn = self
                 .commit_lsn
-                .min(*lsn + self.max_tick_bytes.unwrap_or(u64::MAX));
+                .min(*lsn + self.max_step_bytes.unwrap_or(u64::MAX));
             if end_lsn > *lsn {
+                let is_notice = *is_standby && self.is_bulk;
+                let end_lsn = if is_notice { self.commit_lsn } else { end_lsn };
+                *lsn = if is_notice { end_lsn } else { *lsn };
                 let data = build_data(lsn.0, end_lsn.0);
+                self.sent_bytes += data.len() as u64;
                 let lsn = std::mem::replace(lsn, end_lsn);
                 let body = ReplyBody::Data(StreamData {
                     epoch: *epoch,
@@ -128,7 +157,7 @@ pub(super) struct Fixture {
     pub(super) nodes: BTreeMap<NodeId, ScriptedNode>,
     pub(super) events: Vec<ConsumerEvent>,
     pub(super) applied_lsns: BTreeMap<TimelineId, Lsn>,
-    tick_count: u32,
+    millis: u64,
 }
 
 impl Fixture {
@@ -139,7 +168,7 @@ impl Fixture {
         }
     }
 
-    pub(super) fn add_timeline(&mut self, id: TimelineId, members: [u32; 3]) {
+    pub(super) fn add_timeline(&mut self, id: TimelineId, members: [u32; 3]) -> TimelineSpec {
         let spec = TimelineSpec {
             id,
             tenant: TenantId(0),
@@ -152,6 +181,7 @@ impl Fixture {
         let index = id.low as usize % self.consumers.len();
         self.consumers[index].add_timeline(&spec, CLAIM, Lsn(0), Term(0));
         self.applied_lsns.insert(id, Lsn(0));
+        spec
     }
 
     pub(super) fn get_node(&mut self, node: NodeId) -> &mut ScriptedNode {
@@ -187,29 +217,50 @@ impl Fixture {
         reasons.collect()
     }
 
-    /// Advances the clock without running anything.
-    pub(super) fn skip_millis(&mut self, millis: u64) {
-        self.tick_count += count_ticks(millis);
+    /// Commits `byte_count` bytes in each step, and returns the longest delivery delay.
+    pub(super) fn measure_stall_millis(&mut self, byte_count: u64, millis: u64) -> u64 {
+        let mut max_lag_bytes = 0;
+        for _ in 0..millis / STEP_MILLIS {
+            self.commit_bytes(byte_count);
+            self.run_millis(STEP_MILLIS);
+            let commit_lsn = self.nodes.values().map(|node| node.commit_lsn).max();
+            let applied_lsn = self.applied_lsns.values().min();
+            max_lag_bytes = max_lag_bytes.max(commit_lsn.unwrap() - *applied_lsn.unwrap());
+        }
+        max_lag_bytes / byte_count * STEP_MILLIS
     }
 
-    /// Runs ticks, and checks that every chunk is contiguous and has the right content.
+    /// Advances the clock without running anything.
+    pub(super) fn skip_millis(&mut self, millis: u64) {
+        self.millis += millis;
+    }
+
+    /// Runs steps, and checks that every chunk is contiguous and has the right content.
     pub(super) fn run_millis(&mut self, millis: u64) {
-        for _ in 0..count_ticks(millis) {
-            self.tick_count += 1;
+        for _ in 0..millis / STEP_MILLIS {
+            self.millis += STEP_MILLIS;
+            let now = Instant::ZERO + Duration::from_millis(self.millis);
             for index in 0..self.consumers.len() {
-                self.consumers[index].handle_tick(Instant::ZERO + TICK_INTERVAL * self.tick_count);
+                self.consumers[index].advance_clock(now);
                 self.send_requests(index);
             }
             for (&id, node) in self.nodes.iter_mut().filter(|(_, node)| !node.is_silent) {
                 let batches =
-                    node.build_responses(self.consumers.len(), self.tick_count.is_multiple_of(5));
-                for (consumer, batch) in self.consumers.iter_mut().zip(batches) {
-                    if !batch.is_empty() {
-                        consumer.handle_link_event(id, LinkEvent::Responses(batch));
+                    node.build_responses(self.consumers.len(), self.millis.is_multiple_of(100));
+                node.outbox
+                    .push_back((self.millis + node.delay_millis, batches));
+                while let Some((_, batches)) = node.outbox.pop_front_if(|it| it.0 <= self.millis) {
+                    for (consumer, batch) in self.consumers.iter_mut().zip(batches) {
+                        if !batch.is_empty() {
+                            consumer.handle_link_event(id, LinkEvent::Responses(batch));
+                        }
                     }
                 }
             }
             for consumer in &mut self.consumers {
+                if consumer.get_next_deadline() <= now {
+                    consumer.handle_tick(now);
+                }
                 self.events.extend(consumer.take_events());
                 for chunk in consumer.take_chunks() {
                     let end_lsn = chunk.lsn + chunk.data.len() as u64;
@@ -247,8 +298,4 @@ impl Fixture {
             }
         }
     }
-}
-
-fn count_ticks(millis: u64) -> u32 {
-    (Duration::from_millis(millis).as_micros() / TICK_INTERVAL.as_micros()) as u32
 }

@@ -2,6 +2,7 @@ mod balance;
 mod failover;
 mod fencing;
 mod fixture;
+mod hedges;
 mod slow_sources;
 
 use self::fixture::*;
@@ -11,37 +12,39 @@ use crate::*;
 
 const TIMELINE: TimelineId = TimelineId { high: 0, low: 1 };
 
-/// Returns a fixture that has streamed 100 bytes of one timeline, its source, and the other members.
-fn start_stream() -> (Fixture, NodeId, [NodeId; 2]) {
-    start_stream_with(ConsumerSettings::default())
-}
-
-fn start_stream_with(settings: ConsumerSettings) -> (Fixture, NodeId, [NodeId; 2]) {
-    let mut fixture = Fixture::new(settings, 1);
+/// Returns a fixture that has streamed 100 bytes of one timeline, and its primary, its standby and
+/// its third member.
+fn start_stream() -> (Fixture, [NodeId; 3]) {
+    let mut fixture = Fixture::new(ConsumerSettings::default(), 1);
     fixture.add_timeline(TIMELINE, [0, 1, 2]);
-    fixture.run_millis(100);
+    fixture.run_millis(1200);
     fixture.commit_bytes(100);
     fixture.run_millis(100);
     assert_eq!(fixture.applied_lsns[&TIMELINE], Lsn(100));
-    let source = fixture.consumers[0].get_source(TIMELINE).unwrap();
+    let [primary, standby] = list_sources(&fixture)[..] else {
+        panic!("the stream must have two sources");
+    };
     (
         fixture,
-        source,
-        [1, 2].map(|offset| NodeId((source.0 + offset) % 3)),
+        [primary, standby, NodeId(3 - primary.0 - standby.0)],
     )
+}
+
+fn list_sources(fixture: &Fixture) -> Vec<NodeId> {
+    fixture.consumers[0].iter_sources(TIMELINE).collect()
 }
 
 #[test]
 fn timeouts_that_cannot_resume_in_10_seconds_are_refused() {
     let settings = ConsumerSettings {
-        poll_interval: Duration::from_secs(5),
+        report_interval: Duration::from_secs(5),
         ..ConsumerSettings::default()
     };
     assert!(
         Consumer::new(settings)
             .unwrap_err()
             .to_string()
-            .contains("poll_interval")
+            .contains("report_interval")
     );
 }
 
@@ -57,7 +60,7 @@ fn durable_lsn_is_monotonic_and_limited_to_delivered_bytes() {
 }
 
 #[test]
-fn paused_stream_resumes_at_its_position_on_its_source() {
+fn paused_stream_resumes_at_its_position_on_its_sources() {
     let (mut fixture, ..) = start_stream();
     fixture.consumers[0].set_paused(TIMELINE, true);
     fixture.commit_bytes(100);
@@ -66,12 +69,13 @@ fn paused_stream_resumes_at_its_position_on_its_source() {
     fixture.consumers[0].set_paused(TIMELINE, false);
     fixture.run_millis(20);
     assert_eq!(fixture.applied_lsns[&TIMELINE], Lsn(200));
+    assert_eq!(list_sources(&fixture).len(), 2);
     assert_eq!(fixture.get_move_reasons(), []);
 }
 
 #[test]
 fn session_closes_with_its_last_timeline_and_opens_again_for_a_new_one() {
-    let (mut fixture, source, _) = start_stream();
+    let (mut fixture, [source, ..]) = start_stream();
     fixture.consumers[0].remove_timeline(TIMELINE);
     fixture.run_millis(3000);
     assert!(!fixture.consumers[0].links_mut().is_open(source));
@@ -85,14 +89,34 @@ fn session_closes_with_its_last_timeline_and_opens_again_for_a_new_one() {
 
 #[test]
 fn recovering_node_becomes_a_source_only_if_no_other_replica_works() {
-    for index in 0..2 {
-        let (mut fixture, source, others) = start_stream();
-        let (recovering, current) = (others[index], others[1 - index]);
+    for recovering in [0, 1, 2].map(NodeId) {
+        let mut fixture = Fixture::new(ConsumerSettings::default(), 1);
         fixture.get_node(recovering).is_recovering = true;
-        for (failed, expected) in [(source, current), (current, recovering)] {
-            fixture.get_node(failed).is_silent = true;
-            fixture.run_millis(1500);
-            assert_eq!(fixture.consumers[0].get_source(TIMELINE), Some(expected));
-        }
+        fixture.add_timeline(TIMELINE, [0, 1, 2]);
+        fixture.run_millis(3000);
+        let sources = list_sources(&fixture);
+        assert!(!sources.contains(&recovering));
+        fixture.get_node(sources[0]).is_silent = true;
+        fixture.run_millis(2500);
+        assert_eq!(list_sources(&fixture), [recovering, sources[1]]);
     }
+}
+
+#[test]
+fn idle_streams_send_and_publish_nothing() {
+    let (mut fixture, _) = start_stream();
+    fixture.run_millis(2000);
+    assert_eq!(fixture.consumers[0].take_progress().count(), 1);
+    for node in fixture.nodes.values_mut() {
+        node.handled_requests.clear();
+    }
+    fixture.run_millis(30_000);
+    assert!(!fixture.consumers[0].context.needs_sweep);
+    assert_eq!(fixture.consumers[0].take_progress().count(), 0);
+    assert!(
+        fixture
+            .nodes
+            .values()
+            .all(|it| it.handled_requests.is_empty())
+    );
 }

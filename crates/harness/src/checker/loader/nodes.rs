@@ -4,18 +4,33 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 
 use anyhow::Result;
+use walbroker_core::consumer::ChangeReason;
 use walbroker_core::log_node::{Event, UploadOutcome};
 use walbroker_core::page::{AppliedLogDecoder, AppliedRange, PageServerEvent};
-use walbroker_core::{NodeId, ShardId};
+use walbroker_core::{NodeId, ShardId, TimelineId};
 use walbroker_remote_store::keys::{CHECKPOINTS_PREFIX, TAILS_PREFIX, parse_segment_key};
 
 use super::{Loader, Source, read_json_lines};
 use crate::checker::evidence::{
-    Checkpoint, Chunk, LeaseUse, ManifestCommit, SegmentPut, StoreEvidence, Stream,
+    Checkpoint, Chunk, LeaseUse, ManifestCommit, SegmentPut, SourceChange, StoreEvidence, Stream,
     TimelineEvidence, Trim,
 };
 use crate::history::Micros;
 use crate::store_service::{RequestMethod, RequestOutcome, RequestRecord};
+
+/// The part of a page server's event log that names its sources.
+#[derive(serde::Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+enum SourceEvent {
+    SourceChanged {
+        timeline: TimelineId,
+        previous: Option<NodeId>,
+        source: NodeId,
+        reason: ChangeReason,
+    },
+    #[serde(other)]
+    Other,
+}
 
 impl Loader<'_> {
     pub(super) fn load_log_node_events(&self, source: &Source, node: NodeId) -> Result<()> {
@@ -58,6 +73,7 @@ impl Loader<'_> {
         source: &Source,
         page_server: NodeId,
     ) -> Result<()> {
+        self.load_source_changes(source, page_server)?;
         source.read_events(|time, event| {
             let (commit, positions) = match event {
                 PageServerEvent::ShardClaimed {
@@ -98,6 +114,27 @@ impl Loader<'_> {
                     })
                 });
             }
+        })
+    }
+
+    fn load_source_changes(&self, file: &Source, page_server: NodeId) -> Result<()> {
+        file.read_events(|time, event| match event {
+            SourceEvent::SourceChanged {
+                timeline,
+                previous,
+                source,
+                reason,
+            } if previous != Some(source) => {
+                let change = SourceChange {
+                    time,
+                    page_server,
+                    previous,
+                    source,
+                    reason,
+                };
+                self.update_timeline(timeline, |timeline| timeline.source_changes.push(change))
+            }
+            _ => {}
         })
     }
 
@@ -157,7 +194,8 @@ fn parse_manifest_key(key: &str) -> Option<(ShardId, u64)> {
     Some((shard.parse().ok()?, number.parse().ok()?))
 }
 
-/// Extends the latest stream of the range's claim, or starts a new stream if anything differs.
+/// Extends the latest stream of the range's claim, or starts a new stream after a gap, a new
+/// term or a third lease.
 fn add_range(timeline: &mut TimelineEvidence, time: Micros, range: AppliedRange) {
     let AppliedRange {
         node,
@@ -181,9 +219,13 @@ fn add_range(timeline: &mut TimelineEvidence, time: Micros, range: AppliedRange)
         .rfind(|stream| (stream.page_server, stream.epoch.claim) == (node, epoch.claim))
     {
         Some(stream)
-            if (stream.source, stream.term, stream.epoch, stream.end_lsn)
-                == (source, term, epoch, start_lsn) =>
+            if (stream.term, stream.end_lsn) == (term, start_lsn)
+                && (stream.iter_leases().any(|lease| lease == (source, epoch))
+                    || (stream.other_lease.is_none() && stream.source != source)) =>
         {
+            if stream.source != source {
+                stream.other_lease = Some((source, epoch));
+            }
             stream.end_lsn = end_lsn;
             stream.chunks.extend(chunk);
         }
@@ -193,6 +235,7 @@ fn add_range(timeline: &mut TimelineEvidence, time: Micros, range: AppliedRange)
             source,
             term,
             epoch,
+            other_lease: None,
             lsn: start_lsn,
             end_lsn,
             chunks: Vec::from_iter(chunk),

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use walbroker_core::consumer::ChangeReason;
 use walbroker_core::{Lsn, NodeId};
 
 use super::fixture::{SECOND, write_evidence};
 use super::{add_fault, create_cut, create_evidence, get_time_at, stall_delivery};
-use crate::checker::evidence::SegmentPut;
+use crate::checker::evidence::{SegmentPut, SourceChange};
 use crate::checker::{check_evidence, check_run};
 use crate::history::{Read, ReadResult, RunEvent, compute_checksum};
 use crate::scenario::{FaultKind, Surge};
@@ -35,6 +36,25 @@ fn failover_is_measured_apart_from_the_steady_state() {
     for (timeline, source) in evidence.timelines.iter_mut().zip([2, 2, 3]) {
         timeline.streams[1].source = NodeId(source);
         timeline.streams[1].epoch.counter += 1;
+        let page_server = timeline.streams[1].page_server;
+        let changes = [
+            (0, None, 1),
+            (0, None, 5 - source),
+            (30, Some(NodeId(1)), source),
+        ];
+        timeline
+            .source_changes
+            .extend(changes.map(|(seconds, previous, source)| SourceChange {
+                time: get_time_at(seconds),
+                page_server,
+                previous,
+                source: NodeId(source),
+                reason: ChangeReason::Silent,
+            }));
+        // This timeline never gets a second source besides the failed one.
+        if source == 3 {
+            timeline.source_changes.remove(1);
+        }
     }
     let puts = &mut evidence.timelines[0].puts;
     puts.extend(puts.clone().into_iter().map(|put| SegmentPut {
@@ -47,7 +67,9 @@ fn failover_is_measured_apart_from_the_steady_state() {
     assert!((1999.8..2020.0).contains(&streams.failover_stall_max_ms.unwrap()));
     assert_eq!(streams.failover_timelines, 3);
     assert_eq!(streams.delivery_p99_ms, Some(0.1));
-    assert_eq!(streams.source_load_ratio, Some(1.3333));
+    assert_eq!(streams.source_load_ratio, Some(1.2));
+    assert_eq!(streams.final_source_load_ratio, Some(1.8));
+    assert_near(streams.source_repair_max_ms, 2000.0);
     assert_eq!(
         (
             streams.source_changes,

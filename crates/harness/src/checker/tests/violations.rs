@@ -1,6 +1,6 @@
 //! Each rule fails when the evidence breaks it.
 
-use walbroker_core::{LeaseEpoch, Lsn, NodeId, SegmentIndex, ShardId, Term};
+use walbroker_core::{LeaseEpoch, Lsn, NodeId, SegmentIndex, ShardId, StreamEpoch, Term};
 
 use super::fixture::SECOND;
 use super::{add_fault, expect_violations, get_time_at, stall_delivery};
@@ -362,6 +362,22 @@ fn stream_violations_are_detected() {
         timeline.streams[0].term = Term(3)
     });
     expect_timeline_violations(&[StaleSource], |timeline| timeline.replicas[0] = NodeId(9));
+    // The second copy has an older lease of its own, shares an epoch, or comes from a stranger.
+    for (expected, source, counter) in [
+        (&[][..], 2, 0),
+        (&[StaleEpoch], 2, 1),
+        (&[StaleSource], 9, 2),
+    ] {
+        expect_timeline_violations(expected, |timeline| {
+            let epoch = StreamEpoch { claim: 1, counter };
+            timeline.streams[1].other_lease = Some((NodeId(source), epoch));
+        });
+    }
+    // A standby in the old term delivers the bytes of the new one.
+    expect_timeline_violations(&[StaleSource], |timeline| {
+        let stream = &mut timeline.streams[1];
+        (stream.source, stream.epoch.counter, stream.term) = (NodeId(2), 2, Term(1));
+    });
     expect_timeline_violations(&[StreamOrder], |timeline| {
         timeline.streams.insert(0, timeline.streams[0].clone())
     });

@@ -5,6 +5,7 @@ mod failures;
 mod leases;
 mod log;
 mod outages;
+mod sources;
 mod stalls;
 mod streams;
 mod trims;
@@ -46,6 +47,7 @@ pub(super) fn check_timeline(
     evidence
         .streams
         .sort_by_key(|stream| (stream.epoch.claim, stream.page_server));
+    evidence.source_changes.sort_by_key(|change| change.time);
     evidence
         .checkpoints
         .sort_by_key(|checkpoint| checkpoint.commit);

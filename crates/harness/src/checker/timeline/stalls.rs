@@ -23,7 +23,7 @@ impl TimelineCheck<'_> {
             deliveries.push(record.time..time);
         }
         self.measure_stalls(&deliveries);
-        self.count_surviving_sources();
+        self.measure_sources();
     }
 
     /// Returns, in order of time, when the end of each chunk was on a page server that answers
@@ -80,7 +80,7 @@ impl TimelineCheck<'_> {
 
     /// Returns the latest stream of each page server that serves the timeline at `time`. The
     /// highest claim counts too, because a placement is recorded only after it has changed.
-    fn list_current_streams(&self, time: Micros) -> Vec<&Stream> {
+    pub(super) fn list_current_streams(&self, time: Micros) -> Vec<&Stream> {
         let page_servers = self.get_page_servers(time);
         let mut current: Vec<&Stream> = Vec::new();
         for stream in (self.evidence.streams.iter().rev()).filter(|stream| stream.time <= time) {
@@ -127,8 +127,11 @@ impl TimelineCheck<'_> {
         let faults = self.windows.faults.iter().filter(|fault| {
             fault.kind.is_process_fault()
                 && (fault.has_any_node(self.get_owner(fault.start))
-                    || (self.list_current_streams(fault.start).iter())
-                        .any(|stream| fault.has_any_node(&[stream.source, stream.page_server])))
+                    || fault.has_any_node(&self.list_sources(fault.start, &[]))
+                    || self
+                        .list_current_streams(fault.start)
+                        .iter()
+                        .any(|stream| fault.has_any_node(&[stream.page_server])))
         });
         faults.map(|fault| fault.start..fault.end).collect()
     }
@@ -179,23 +182,6 @@ impl TimelineCheck<'_> {
     ) {
         if let Some(longest) = waits.map(|wait| wait.end - wait.start).max() {
             self.tally.delays[delay].add_sample(longest);
-        }
-    }
-
-    fn count_surviving_sources(&mut self) {
-        for (index, fault) in self.windows.faults.iter().enumerate() {
-            let exists = (self.evidence.deletion_time).is_none_or(|time| fault.heal_time < time);
-            if !(fault.is_source_loss() && exists) {
-                continue;
-            }
-            let streams = self.list_current_streams(fault.heal_time);
-            let sources: Vec<_> = (streams.iter())
-                .filter(|stream| !fault.has_any_node(&[stream.source, stream.page_server]))
-                .map(|stream| stream.source)
-                .collect();
-            for source in sources {
-                *self.tally.stream_counts.entry((index, source)).or_default() += 1;
-            }
         }
     }
 }

@@ -1,11 +1,12 @@
 //! Streaming: page servers apply the committed log in order, from a current source, without delay.
 
-use walbroker_core::Lsn;
+use std::collections::BTreeMap;
+
+use walbroker_core::{Lsn, NodeId};
 
 use super::TimelineCheck;
 use crate::checker::ViolationKind::*;
 use crate::checker::evidence::{Acknowledgement, Stream, TimelineEvidence};
-use crate::checker::tally::Count;
 use crate::checker::windows::iter_uncovered;
 use crate::history::Micros;
 
@@ -17,15 +18,21 @@ impl TimelineCheck<'_> {
         // The time at which each end of a chunk was applied.
         let mut applied = Vec::new();
         for claim_streams in self.evidence.streams.chunk_by(is_same_subscriber) {
+            let mut leases = BTreeMap::new();
             self.check_start(&claim_streams[0]);
+            self.check_epochs(&claim_streams[0], &mut leases);
             for [previous, stream] in claim_streams.array_windows() {
                 // A follower begins anew after a restart, a lost claim, or when it falls behind.
                 match stream.epoch.claim == 0
                     && (stream.lsn != previous.end_lsn || self.is_at_checkpoint(stream))
                 {
-                    true => self.check_start(stream),
+                    true => {
+                        leases.clear();
+                        self.check_start(stream)
+                    }
                     false => self.check_succession(previous, stream),
                 }
+                self.check_epochs(stream, &mut leases);
             }
             for stream in claim_streams {
                 self.check_chunks(stream, &mut applied);
@@ -75,16 +82,6 @@ impl TimelineCheck<'_> {
                 format_args!("LSN {lsn} was applied after LSN {expected_lsn}"),
             );
         }
-        let is_new_source = stream.source != previous.source;
-        if stream.epoch < previous.epoch || (stream.epoch == previous.epoch && is_new_source) {
-            self.add_violation(
-                StaleEpoch,
-                format_args!(
-                    "node {} streamed with {:?} after node {} with {:?}",
-                    stream.source, stream.epoch, previous.source, previous.epoch
-                ),
-            );
-        }
         if stream.term < previous.term {
             self.add_violation(
                 StaleSource,
@@ -94,10 +91,31 @@ impl TimelineCheck<'_> {
                 ),
             );
         }
-        if is_new_source && self.windows.measured.contains(&stream.time) {
-            let is_outside_faults = !self.windows.overlaps_fault(&(stream.time..stream.time));
-            self.tally.counts[Count::SourceChanges] += 1;
-            self.tally.counts[Count::SourceChangesOutsideFaults] += u64::from(is_outside_faults);
+    }
+
+    /// An epoch has one source, and the epochs of one source never decrease. `leases` has the last
+    /// epoch of each source of the subscriber's earlier streams.
+    fn check_epochs(&mut self, stream: &Stream, leases: &mut BTreeMap<NodeId, u64>) {
+        for (source, epoch) in stream.iter_leases() {
+            let conflict = leases
+                .iter()
+                .find(|&(&node, &counter)| match node == source {
+                    true => epoch.counter < counter,
+                    false => epoch.counter == counter,
+                });
+            if let Some((node, counter)) = conflict {
+                self.add_violation(
+                    StaleEpoch,
+                    format_args!("node {source} streamed with {epoch:?} after node {node} with counter {counter}"),
+                );
+            }
+            if !self.evidence.replicas.contains(&source) {
+                self.add_violation(
+                    StaleSource,
+                    format_args!("the source {source} is not a replica"),
+                );
+            }
+            leases.insert(source, epoch.counter);
         }
     }
 
@@ -115,12 +133,6 @@ impl TimelineCheck<'_> {
             }
             applied.push((chunk.time, end_lsn));
             lsn = end_lsn;
-        }
-        if !self.evidence.replicas.contains(&source) {
-            self.add_violation(
-                StaleSource,
-                format_args!("the source {source} is not a replica"),
-            );
         }
         let writer_term = self.model.get_term(lsn);
         if !stream.chunks.is_empty() && stream.term < writer_term {

@@ -1,0 +1,218 @@
+//! What the consumer knows of each log node: its session's status, its lateness and its load.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::ConsumerSettings;
+use super::lease::Arrivals;
+use crate::protocol::Heartbeat;
+use crate::{Instant, NodeId, TimelineId};
+
+/// A node with 10% more streams than another is chosen 4.6 times less often. A weight that is
+/// merely inverse to the load cannot offset a node that holds twice the replicas.
+const LOAD_EXPONENT: f64 = 16.0;
+
+/// A stream moves for balance only between two nodes whose loads differ by more than this factor.
+const MAX_LOAD_RATIO: f64 = 1.1;
+
+/// A slow node has no streams left to show its recovery, so it is tried again after this time.
+const SLOW_NODE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A node that has just returned first catches up, and only then gets streams for balance.
+const MIN_STABLE_DURATION: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum LinkStatus {
+    /// The first session is being opened, for at most one heartbeat interval.
+    Connecting,
+    Responsive,
+    /// Open, but silent for `suspicion_timeout`. Any response makes it responsive again.
+    Suspected,
+    /// Open, but silent for `failure_timeout`. Any response makes it responsive again.
+    Failed,
+    #[default]
+    Closed,
+}
+
+/// An unbroken series of late arrivals on any of a node's streams.
+#[derive(Clone, Copy, Debug)]
+struct LateSeries {
+    start_time: Instant,
+    last_time: Instant,
+    total_delay: Duration,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Node {
+    pub(super) status: LinkStatus,
+    pub(super) last_event_time: Instant,
+    pub(super) is_draining: bool,
+    pub(super) is_recovering: bool,
+    pub(super) is_slow: bool,
+    /// The stream bytes received in this session and not yet returned as credit.
+    pub(super) uncredited_bytes: u64,
+    /// The consumer's timelines of which the node is a member.
+    pub(super) timeline_count: u32,
+    /// The consumer's leases and requests for new ones.
+    own_stream_count: u32,
+    /// The streams of all consumers, from the last heartbeat.
+    reported_stream_count: u32,
+    /// The streams that this consumer has added since that heartbeat.
+    added_stream_count: i32,
+    return_time: Instant,
+    late_series: Option<LateSeries>,
+}
+
+impl Node {
+    pub(super) fn is_responsive(&self) -> bool {
+        self.status == LinkStatus::Responsive
+    }
+
+    /// Returns whether the node may get streams that work elsewhere.
+    pub(super) fn is_stable(&self, now: Instant) -> bool {
+        !self.is_recovering && !self.is_slow && now - self.return_time >= MIN_STABLE_DURATION
+    }
+
+    /// Forgets everything that the last session said.
+    pub(super) fn reset_session(&mut self, now: Instant, status: LinkStatus) {
+        *self = Self {
+            status,
+            last_event_time: now,
+            timeline_count: self.timeline_count,
+            own_stream_count: self.own_stream_count,
+            ..Self::default()
+        };
+    }
+
+    pub(super) fn add_streams(&mut self, count: i32) {
+        self.own_stream_count = self.own_stream_count.saturating_add_signed(count);
+        self.added_stream_count += count;
+    }
+
+    /// Records a response, and returns whether the node became responsive.
+    pub(super) fn record_response(&mut self, now: Instant) -> bool {
+        self.last_event_time = now;
+        let previous = std::mem::replace(&mut self.status, LinkStatus::Responsive);
+        if !matches!(previous, LinkStatus::Responsive | LinkStatus::Suspected) {
+            self.return_time = now;
+        }
+        previous != LinkStatus::Responsive
+    }
+
+    /// Returns whether the node's load has changed.
+    pub(super) fn record_heartbeat(&mut self, heartbeat: &Heartbeat) -> bool {
+        let stream_count = heartbeat.load.stream_count;
+        self.added_stream_count = 0;
+        self.is_draining = heartbeat.is_draining;
+        self.is_recovering = heartbeat.is_recovering;
+        std::mem::replace(&mut self.reported_stream_count, stream_count) != stream_count
+    }
+
+    /// Applies the rule of [`super::lease::Lease::is_slow`] to all streams together, so that quiet
+    /// timelines leave a slow node as early as busy ones. One pause delays many streams at once, so
+    /// the series must also span `lag_timeout`.
+    pub(super) fn record_arrivals(
+        &mut self,
+        now: Instant,
+        arrivals: Arrivals,
+        lag_timeout: Duration,
+    ) {
+        if arrivals.has_timely_arrival {
+            (self.late_series, self.is_slow) = (None, false);
+        } else if !arrivals.total_delay.is_zero() {
+            let series = self.late_series.get_or_insert(LateSeries {
+                start_time: now,
+                last_time: now,
+                total_delay: Duration::ZERO,
+            });
+            series.last_time = now;
+            series.total_delay += arrivals.total_delay;
+            self.is_slow = series.total_delay.min(now - series.start_time) >= lag_timeout;
+        }
+    }
+
+    /// Returns whether the status changed.
+    fn check_timeouts(&mut self, now: Instant, settings: &ConsumerSettings) -> bool {
+        (self.late_series).take_if(|series| now - series.last_time >= SLOW_NODE_TIMEOUT);
+        self.is_slow &= self.late_series.is_some();
+        let silence = now - self.last_event_time;
+        self.status = match self.status {
+            LinkStatus::Connecting if silence >= settings.heartbeat_interval => LinkStatus::Closed,
+            LinkStatus::Responsive if silence >= settings.suspicion_timeout => {
+                LinkStatus::Suspected
+            }
+            LinkStatus::Suspected if silence >= settings.failure_timeout => LinkStatus::Failed,
+            _ => return false,
+        };
+        true
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct NodeTable {
+    nodes: FxHashMap<NodeId, Node>,
+    unknown_node: Node,
+    /// The streams of all consumers per stream of this one, on the nodes that it uses.
+    consumer_count: f64,
+}
+
+impl NodeTable {
+    pub(super) fn get_node(&self, node: NodeId) -> &Node {
+        self.nodes.get(&node).unwrap_or(&self.unknown_node)
+    }
+
+    pub(super) fn get_node_mut(&mut self, node: NodeId) -> &mut Node {
+        self.nodes.entry(node).or_default()
+    }
+
+    pub(super) fn has_responsive_node(&self) -> bool {
+        self.nodes.values().any(Node::is_responsive)
+    }
+
+    /// Applies the timeouts, and returns whether any node's status changed.
+    pub(super) fn check_timeouts(&mut self, now: Instant, settings: &ConsumerSettings) -> bool {
+        let (mut has_changed, mut reported_count, mut own_count) = (false, 0.0, 0.0);
+        for node in self.nodes.values_mut() {
+            has_changed |= node.check_timeouts(now, settings);
+            reported_count += f64::from(node.reported_stream_count);
+            own_count += f64::from(node.own_stream_count);
+        }
+        self.consumer_count = (reported_count / own_count.max(1.0)).max(1.0);
+        has_changed
+    }
+
+    /// Returns the cost of `node` as one of a timeline's first sources.
+    ///
+    /// During a bulk creation heartbeats are far behind, so each consumer spreads its own streams.
+    pub(super) fn compute_first_cost(&self, timeline: TimelineId, node: NodeId) -> f64 {
+        compute_rendezvous_cost(timeline, node, self.get_node(node).own_stream_count.into())
+    }
+
+    /// Returns the cost of `node` as the replacement of a source.
+    pub(super) fn compute_failover_cost(&self, timeline: TimelineId, node: NodeId) -> f64 {
+        compute_rendezvous_cost(timeline, node, self.estimate_load(node))
+    }
+
+    /// Returns whether moving a stream from `source` to `target` improves the balance, even if every
+    /// other consumer moves one too.
+    pub(super) fn is_unbalanced(&self, source: NodeId, target: NodeId) -> bool {
+        self.estimate_load(source)
+            > MAX_LOAD_RATIO * self.estimate_load(target) + 2.0 * self.consumer_count.max(1.0)
+    }
+
+    /// All consumers see the same stale heartbeats. Each therefore assumes that the others repeat its
+    /// choices, so that they do not overload one idle node.
+    pub(super) fn estimate_load(&self, node: NodeId) -> f64 {
+        let node = self.get_node(node);
+        let added_count = f64::from(node.added_stream_count) * self.consumer_count.max(1.0);
+        (f64::from(node.reported_stream_count) + added_count).max(0.0)
+    }
+}
+
+/// Returns the logarithm of an exponential variate whose mean grows with `stream_count`. The replica
+/// with the lowest cost wins the weighted rendezvous.
+fn compute_rendezvous_cost(timeline: TimelineId, node: NodeId, stream_count: f64) -> f64 {
+    let uniform = ((timeline.hash_with_node(node) >> 12) as f64 + 0.5) / (1u64 << 52) as f64;
+    LOAD_EXPONENT * stream_count.ln_1p() + (-uniform.ln()).ln()
+}

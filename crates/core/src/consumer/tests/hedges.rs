@@ -1,0 +1,45 @@
+use super::*;
+
+const STEP_BYTES: u64 = 20_000;
+
+fn start_bulk_stream() -> (Fixture, [NodeId; 3]) {
+    let (mut fixture, nodes) = start_stream();
+    for node in fixture.nodes.values_mut() {
+        (node.is_bulk, node.sent_bytes) = (true, 0);
+    }
+    (fixture, nodes)
+}
+
+fn compute_byte_ratio(fixture: &Fixture) -> f64 {
+    let sent_bytes: u64 = fixture.nodes.values().map(|node| node.sent_bytes).sum();
+    sent_bytes as f64 / (fixture.applied_lsns[&TIMELINE].0 - 100) as f64
+}
+
+#[test]
+fn bulk_bytes_are_sent_once_and_survive_a_silent_or_slow_primary() {
+    let faults: [fn(&mut ScriptedNode); 2] =
+        [|node| node.is_silent = true, |node| node.delay_millis = 80];
+    for add_fault in faults {
+        let (mut fixture, [primary, standby, third]) = start_bulk_stream();
+        assert_eq!(fixture.measure_stall_millis(STEP_BYTES, 2000), 0);
+        assert_eq!(compute_byte_ratio(&fixture), 1.0);
+        add_fault(fixture.get_node(primary));
+        assert!(fixture.measure_stall_millis(STEP_BYTES, 3000) <= 20);
+        assert_eq!(list_sources(&fixture), [third, standby]);
+        assert!(compute_byte_ratio(&fixture) <= 1.1);
+    }
+}
+
+#[test]
+fn needless_hedges_cost_at_most_a_tenth_of_the_bytes() {
+    let (mut fixture, nodes) = start_bulk_stream();
+    for index in 0..400 {
+        for (offset, delay_millis) in [(0, 25), (1, 0)] {
+            fixture.get_node(nodes[(index + offset) % 2]).delay_millis = delay_millis;
+        }
+        fixture.measure_stall_millis(STEP_BYTES, 50);
+    }
+    let byte_ratio = compute_byte_ratio(&fixture);
+    assert!(1.0 < byte_ratio && byte_ratio <= 1.1, "{byte_ratio}");
+    assert_eq!(fixture.get_move_reasons(), []);
+}
