@@ -9,6 +9,7 @@ use tokio::process::Child;
 use walbroker_core::NodeId;
 use walbroker_core::catalog::NodeSpec;
 use walbroker_harness::cluster::NodeName;
+use walbroker_harness::faults::ProcessFaults;
 
 use crate::support::{
     TIMEOUT, TestCluster, build_command, expect_failure, expect_success, wait_until,
@@ -117,6 +118,49 @@ async fn replaced_log_node_never_takes_its_id_back() {
     assert_eq!(get_spec(&cluster, LOG_NODE).await.address, old_spec.address);
     let content = cluster.run_command(&["timeline", "read", &timeline]).await;
     assert_eq!(content, "first second");
+}
+
+#[tokio::test]
+async fn node_with_a_stalled_disk_is_replaced_on_request_and_then_exits() {
+    let mut cluster = TestCluster::create(|_| {}).await;
+    let control_directory = cluster.get_directory().join("control");
+    let node = cluster.get_node_mut(LOG_NODE);
+    let faults = ProcessFaults::create(&control_directory, Some(&node.data_directory)).unwrap();
+    node.environment.extend(faults.get_environment());
+    cluster.start_nodes().await.unwrap();
+    let timeline = create_timeline(&cluster).await;
+    append_record(&cluster, &timeline, "first").await;
+    let old_spec = get_spec(&cluster, LOG_NODE).await;
+    faults.set_sync_stalled(true);
+    append_record(&cluster, &timeline, " second").await;
+
+    let rival = spawn_process(build_rival_command(&mut cluster, LOG_NODE));
+    expect_id_conflict(rival, "another process serves").await;
+    let mut command = build_rival_command(&mut cluster, LOG_NODE);
+    command.arg(format!("--replace-generation={}", old_spec.generation));
+    let _replacement = spawn_process(command);
+    wait_for_new_generation(&cluster, LOG_NODE, &old_spec).await;
+    let client = cluster.connect_client().await;
+    wait_until("the replacement is verified", async || {
+        let state = (client.get_reader()).get_replica_state(old_spec.id, timeline.parse().unwrap());
+        state.await.is_ok_and(|state| state.progress.is_verified)
+    })
+    .await;
+    // The replacement is now a member of every quorum.
+    let peer = NodeName::LogNode(NodeId(2));
+    cluster.get_node_mut(peer).kill_process().unwrap();
+    append_record(&cluster, &timeline, " third").await;
+
+    faults.set_sync_stalled(false);
+    let mut exit = None;
+    wait_until("the old process exits", async || {
+        exit = cluster.get_node_mut(LOG_NODE).check_process().err();
+        exit.is_some()
+    })
+    .await;
+    assert_eq!(exit.unwrap().status.code(), Some(3));
+    let content = cluster.run_command(&["timeline", "read", &timeline]).await;
+    assert_eq!(content, "first second third");
 }
 
 #[tokio::test]

@@ -429,3 +429,47 @@ async fn bytes_after_a_lost_tail_object_survive_the_recovery_and_a_reboot() {
     }
     assert!(lost_count > 0, "{reports:?}");
 }
+
+/// The clone's catalog lists the original's addresses, and its operator follows the advice to pass
+/// `--replace-generation`. A registered clone would displace the original node.
+#[tokio::test]
+async fn staging_clone_that_reaches_the_original_exits_and_displaces_no_node() {
+    const CLONE: NodeName = NodeName::LogNode(NodeId(9));
+    let (mut cluster, client, store) = start_cluster().await;
+    let mut log = Log::create(&client).await;
+    log.extend_to(&client, 1).await;
+    log.wait_for_segments(&client, true).await;
+    let original = cluster.get_node(LOG_NODES[0]);
+    let disk = copy_store(&cluster, &original.data_directory, "disk").await;
+    let copy = copy_store(&cluster, &store, "copy").await;
+    let clone = cluster.add_node(CLONE, "unused").unwrap();
+    (clone.store, clone.data_directory) = (StoreSettings::from_directory(copy), disk);
+    let catalog = client.get_catalog_client().refresh_catalog().await.unwrap();
+
+    // The second delay is that of a clone in another region, or of a busy original.
+    for (name, delay_ms) in [(LOG_NODES[0], 0), (LOG_NODES[0], 1000), (PAGE_SERVER, 1000)] {
+        let spec = catalog.get_node(name.get_node_id().unwrap()).unwrap();
+        let clone = cluster.get_node_mut(CLONE);
+        (clone.name, clone.rack) = (name, spec.rack.clone());
+        clone.arguments = vec![format!("--replace-generation={}", spec.generation).into()];
+        let command = clone.build_command();
+        clone.name = CLONE;
+        let answer_late = async {
+            for name in LOG_NODES {
+                cluster.get_node_mut(name).pause_process().unwrap();
+            }
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            for name in LOG_NODES {
+                cluster.get_node_mut(name).resume_process().unwrap();
+            }
+        };
+        tokio::join!(answer_late, expect_failure(command, SEPARATE_STORE_MESSAGE));
+        let settings = walbroker_client::ClientSettings::new(cluster.get_node(CLONE).store.clone());
+        let staging = Client::connect(&settings).await.unwrap();
+        let registered = staging.get_catalog_client().get_catalog();
+        assert_eq!(registered.get_node(spec.id), Some(spec));
+    }
+    log.extend_to(&client, 3).await;
+    log.wait_for_segments(&client, true).await;
+    log.verify_content(&client, 0).await;
+}
