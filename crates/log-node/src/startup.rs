@@ -72,7 +72,7 @@ pub(crate) async fn recover_node(
     if recovery.verification != Verification::Verified
         || registered_address.as_deref() != Some(address)
     {
-        guard.check_before_commit().await?;
+        guard.check_before_commit(address).await?;
     }
     let file = RegistrationFile::new(data_directory, id);
     let disk = DiskState {

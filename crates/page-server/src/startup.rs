@@ -108,7 +108,7 @@ pub async fn run_page_server(
             early_routes,
         );
         let mut guard = StoreGuard::new(node, transport.clone(), catalog.clone(), None);
-        guard.check_before_commit().await?;
+        guard.check_before_commit(&address).await?;
         let generation = server
             .register_node(&catalog, &settings.fleet, DiskState::default(), |_| Ok(()))
             .await?

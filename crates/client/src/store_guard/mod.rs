@@ -28,6 +28,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 /// Shorter, because no witness answers while a whole fleet starts.
 const STARTUP_WITNESS_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long a node at a new address waits for a verdict. It may be a clone on a copied store, whose
+/// new generation would displace the original as soon as it opened a session.
+const NEW_ADDRESS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Writes the marks of one node and has them witnessed. From its creation on, the segments, tail
 /// objects and checkpoints of the catalog's store handle wait for [`Self::run_checks`].
@@ -76,9 +79,20 @@ impl StoreGuard {
 
     /// Fails if the store is known to be wrong. A starting node calls it before it commits to the
     /// catalog, which would tie it to a copy.
-    pub async fn check_before_commit(&mut self) -> Result<(), StoreError> {
+    pub async fn check_before_commit(&mut self, address: &str) -> Result<(), StoreError> {
+        let catalog = self.catalog.get_catalog();
+        let has_moved = (catalog.get_node(self.node)).is_some_and(|spec| spec.address != address);
+        let mut remaining = NEW_ADDRESS_TIMEOUT * u32::from(has_moved);
         loop {
-            match self.check_store(STARTUP_WITNESS_TIMEOUT).await {
+            let start_time = Instant::now();
+            match self
+                .check_store(remaining.max(STARTUP_WITNESS_TIMEOUT))
+                .await
+            {
+                Ok(false) if start_time.elapsed() < remaining => {
+                    sleep(STARTUP_WITNESS_TIMEOUT).await;
+                    remaining = remaining.saturating_sub(start_time.elapsed());
+                }
                 Err(error) if error.is_transient() => sleep(MAX_RETRY_DELAY).await,
                 result => return result.map(drop),
             }
