@@ -1,9 +1,10 @@
-//! What writers and log nodes share to keep their queues short. See `journal/overload.md`.
+//! What writers, log nodes and consumers use to keep their queues short. See `journal/overload.md`.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::Instant;
+use crate::protocol::BACKLOG_SIGNAL_INTERVAL;
 
 /// A message takes as much processor time as this many log bytes.
 const MESSAGE_COST: u64 = 1 << 10;
@@ -17,6 +18,9 @@ const LATENCY_MARGIN: Duration = Duration::from_millis(3);
 const THROUGHPUT_MARGIN: Duration = Duration::from_millis(60);
 /// The limit on the factor by which one sample raises a window's target.
 const MAX_GAIN: f64 = 3.0;
+
+/// A consumer that has not emptied its sockets for this long is behind.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(80);
 
 /// Returns the work that `message_count` messages with `byte_count` log bytes cause, in bytes.
 pub(crate) fn compute_cost(message_count: usize, byte_count: usize) -> u64 {
@@ -95,6 +99,36 @@ impl DelayWindow {
         let weight = sample.cost as f64 / (3 * sample.flight_cost) as f64;
         let size = self.size as f64 * (1.0 - weight) + target * weight;
         self.size = (size as u64).clamp(min_size, max_size);
+    }
+}
+
+/// Decides when a consumer tells the log nodes that it is behind its input.
+#[derive(Debug, Default)]
+pub struct BacklogDetector {
+    /// The start of the oldest read whose input is not handled, or which left input in a socket.
+    read_time: Option<Instant>,
+    has_unread_input: bool,
+    next_signal_time: Instant,
+}
+
+impl BacklogDetector {
+    /// Records that the consumer has read its sessions, starting at `time`.
+    pub fn record_read(&mut self, time: Instant, has_unread_input: bool) {
+        self.read_time.get_or_insert(time);
+        self.has_unread_input = has_unread_input;
+    }
+
+    /// Records that the consumer has handled all that it read. Returns whether a signal is due.
+    pub fn finish_batch(&mut self, now: Instant) -> bool {
+        let is_behind = self
+            .read_time
+            .is_some_and(|time| now - time >= MAX_BACKLOG_DURATION);
+        self.read_time.take_if(|_| !self.has_unread_input);
+        let is_due = is_behind && now >= self.next_signal_time;
+        if is_due {
+            self.next_signal_time = now + BACKLOG_SIGNAL_INTERVAL;
+        }
+        is_due
     }
 }
 

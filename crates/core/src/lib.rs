@@ -11,7 +11,7 @@ pub mod catalog;
 
 pub mod commit_bound;
 
-mod congestion;
+pub mod congestion;
 
 pub mod consumer;
 

@@ -13,17 +13,18 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Sleep};
-use walbroker_core::NodeId;
 use walbroker_core::catalog::Catalog;
+use walbroker_core::congestion::BacklogDetector;
 pub use walbroker_core::links::SessionOptions;
 use walbroker_core::links::{LinkCommand, LinkEvent, Links};
-use walbroker_core::protocol::{Request, Response};
+use walbroker_core::protocol::{Request, RequestBody, Response, SessionRole};
+use walbroker_core::{NodeId, TimelineId};
 use walbroker_proto::log::{BatchSender, SocketSet};
 use walbroker_proto::{Socket, Transport};
 
 use self::link::LinkContext;
 pub use self::link::LinkError;
-use crate::{Pacer, reset_timer};
+use crate::{Clock, Pacer, reset_timer};
 
 /// The limit on unhandled response batches of gRPC sessions. At the limit, they stop reading.
 const MAX_EVENT_COUNT: usize = 128;
@@ -72,6 +73,9 @@ pub struct SessionPool {
     sessions: FxHashMap<NodeId, Session>,
     events: VecDeque<(NodeId, LinkEvent)>,
     pacer: Pacer,
+    /// Present for a consumer.
+    backlog: Option<BacklogDetector>,
+    clock: Clock,
     /// Whether commands were executed since the last iteration.
     has_flushed: bool,
     silence_check_time: Instant,
@@ -105,6 +109,8 @@ impl SessionPool {
             sessions: FxHashMap::default(),
             events: VecDeque::new(),
             pacer: Pacer::new(Duration::ZERO),
+            backlog: matches!(options.role, SessionRole::Consumer { .. }).then(Default::default),
+            clock: Clock::start(),
             has_flushed: false,
             silence_check_time: Instant::now(),
             timer: None,
@@ -133,6 +139,11 @@ impl SessionPool {
     /// sent. Every event that the pool has returned must already be applied to `links`.
     pub fn execute_commands(&mut self, links: &mut Links) -> usize {
         self.has_flushed = true;
+        if (self.backlog.as_mut()).is_some_and(|backlog| backlog.finish_batch(self.clock.now())) {
+            for node in self.iter_open_nodes() {
+                links.send_request(node, TimelineId::from(0), RequestBody::Credit(0));
+            }
+        }
         let mut batch_count = 0;
         while let Some((node, command)) = links.poll_command() {
             match command {
@@ -199,6 +210,7 @@ impl SessionPool {
 
     /// Receives what has arrived, without waiting, for [`Self::try_next_event`].
     pub fn receive_events(&mut self) {
+        let start_time = self.clock.now();
         for _ in 0..MAX_EVENT_COUNT {
             match self.link_events.try_recv() {
                 Ok((node, event)) => self.handle_link_event(node, event),
@@ -211,6 +223,9 @@ impl SessionPool {
             self.read_session(NodeId(id as u32));
         }
         self.ready_ids = ids;
+        if let Some(backlog) = &mut self.backlog {
+            backlog.record_read(start_time, self.sockets.has_ready_sessions());
+        }
         self.check_silence();
     }
 

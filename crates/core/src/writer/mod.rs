@@ -5,6 +5,7 @@
 //! them from its peers.
 
 mod capacity;
+mod flow;
 mod table;
 mod timeline;
 
@@ -14,7 +15,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::capacity::BacklogLimit;
 pub use self::capacity::MAX_BUFFER_BYTES;
+use self::flow::{AppendStatus, FlowControl};
 use self::table::{TimelineIndex, TimelineTable};
 use self::timeline::TimelineWriter;
 use crate::catalog::TimelineSpec;
@@ -94,6 +97,8 @@ struct Context {
     /// Announcements that become due later, in order of time.
     delayed_announcements: VecDeque<(Instant, TimelineIndex)>,
     buffered_bytes: u64,
+    flow: FlowControl,
+    backlog: BacklogLimit,
 }
 
 /// Writes timelines over one session per log node.
@@ -163,6 +168,7 @@ impl Writer {
         if let Some(mut timeline) = self.timelines.remove_timeline(timeline) {
             timeline.announce_commit(&mut self.context);
             self.context.buffered_bytes -= timeline.get_buffered_bytes();
+            timeline.leave_queue(&mut self.context);
         }
     }
 
@@ -268,7 +274,11 @@ impl Writer {
     pub fn get_next_deadline(&self) -> Option<Instant> {
         let timer = self.context.timers.peek().map(|timer| timer.0.0);
         let announcement = self.context.delayed_announcements.front();
-        (timer.into_iter().chain(announcement.map(|entry| entry.0))).min()
+        let review = self.context.flow.get_next_deadline();
+        [timer, announcement.map(|entry| entry.0), review]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns whether a page server waits for a commit that [`Self::links_mut`] will announce.
@@ -287,8 +297,10 @@ impl Writer {
         self.timelines.prefetch_buffers(timelines);
     }
 
-    /// Returns the outgoing requests, after adding the commit announcements that no append carried.
+    /// Returns the outgoing requests, after adding the appends for which the sessions now have room,
+    /// and the commit announcements that no append carried.
     pub fn links_mut(&mut self) -> &mut Links {
+        self.release_appends();
         while let Some(index) = self.context.due_announcements.pop() {
             if let Some(timeline) = self.timelines.get_at_mut(index) {
                 timeline.announce_commit(&mut self.context);
@@ -363,9 +375,28 @@ impl Writer {
         !self.raise_generations([(node, generation)]).is_empty()
     }
 
+    fn release_appends(&mut self) {
+        let context = &mut self.context;
+        context.flow.review_links(context.now, |node, id, end_lsn| {
+            (self.timelines.get_timeline(id)).map_or(AppendStatus::Dropped, |timeline| {
+                timeline.get_append_status(node, end_lsn)
+            })
+        });
+        let mut previous = None;
+        while let Some(key) = context.flow.find_sendable(&context.links, previous) {
+            (self.timelines.get_timeline_mut(key.timeline))
+                .expect("a closed timeline has left the queue")
+                .release_chunk(context);
+            previous = Some(key);
+        }
+        let has_backlog = context.flow.has_waiting_timelines();
+        (context.backlog).update_limit(context.now, context.buffered_bytes, has_backlog);
+    }
+
     fn set_link_open(&mut self, node: NodeId, is_open: bool) {
         self.context.links.set_open(node, is_open);
         self.generations.forget_link(node);
+        self.context.flow.reset_link(node);
         if is_open {
             for timeline in self.timelines.iter_mut() {
                 timeline.synchronize_replica(&mut self.context, node);

@@ -1,6 +1,7 @@
 //! One timeline's writer: its state, appends and commits.
 
 mod election;
+mod held;
 mod refusals;
 mod resend;
 mod unanimity;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::held::HeldChunks;
 use self::resend::merge_chunks;
 use self::unanimity::Unanimity;
 use self::window::SendWindow;
@@ -24,7 +26,8 @@ use crate::protocol::{
     RequestTag, Vote,
 };
 use crate::{
-    Instant, Lsn, Membership, MembershipVersion, NodeId, Term, TermHistory, TimelineId, WriterId,
+    Instant, Lsn, Membership, MembershipVersion, NodeId, TenantId, Term, TermHistory, TimelineId,
+    WriterId,
 };
 
 #[derive(Clone, Debug)]
@@ -64,6 +67,7 @@ enum Throttle {
 pub(super) struct TimelineWriter {
     id: TimelineId,
     index: TimelineIndex,
+    pub(super) tenant: TenantId,
     writer: WriterId,
     /// `Open` becomes `Reopen` when the first adopted log is committed.
     candidacy: Candidacy,
@@ -78,7 +82,11 @@ pub(super) struct TimelineWriter {
     replicas: [Replica; Membership::MAX_NODE_COUNT],
     /// The chunks that end above `commit_lsn`, each with its LSN.
     buffer: VecDeque<(Lsn, Bytes)>,
+    /// The end of `buffer`.
     end_lsn: Lsn,
+    held: Option<Box<HeldChunks>>,
+    /// The [`super::flow::QueueKey::tag`] of the next held message.
+    queue_tag: u64,
     commit_lsn: Lsn,
     announced_lsn: Lsn,
     has_page_server: bool,
@@ -100,6 +108,7 @@ impl TimelineWriter {
         Self {
             id: spec.id,
             index,
+            tenant: spec.tenant,
             writer,
             candidacy,
             is_sealer: false,
@@ -111,6 +120,8 @@ impl TimelineWriter {
             replicas: Default::default(),
             buffer: VecDeque::new(),
             end_lsn: Lsn(0),
+            held: None,
+            queue_tag: 0,
             commit_lsn: Lsn(0),
             announced_lsn: Lsn(0),
             has_page_server: matches!(spec.consumer, ConsumerSpec::Shard(_)),
@@ -127,7 +138,7 @@ impl TimelineWriter {
     }
 
     pub(super) fn get_buffered_bytes(&self) -> u64 {
-        self.end_lsn - self.commit_lsn
+        self.end_lsn - self.commit_lsn + self.get_held_bytes()
     }
 
     pub(super) fn get_refusals(&self) -> Vec<(NodeId, Option<Refusal>)> {
@@ -208,14 +219,12 @@ impl TimelineWriter {
             return Err(WriterError::Refused((**refusal).clone()));
         }
         context.buffered_bytes += data.len() as u64;
+        context.flow.record_submission(context.now, data.len());
         while !data.is_empty() {
             let chunk = data.split_to(data.len().min(MAX_CHUNK_BYTES));
-            let lsn = self.end_lsn;
-            self.end_lsn = lsn + chunk.len() as u64;
-            self.broadcast_append(context, lsn, &chunk);
-            self.buffer.push_back((lsn, chunk));
+            self.submit_chunk(context, chunk);
         }
-        Ok(self.end_lsn)
+        Ok(self.end_lsn + self.get_held_bytes())
     }
 
     pub(super) fn announce_commit(&mut self, context: &mut Context) {
@@ -350,10 +359,16 @@ impl TimelineWriter {
         self.announced_lsn = self.commit_lsn;
         for (node, replica) in self.membership.iter_nodes().zip(&self.replicas) {
             if !replica.is_suspended && (replica.window.is_none() || data.is_empty()) {
-                context
-                    .links
-                    .send_request(node, self.id, self.build_append(lsn, data.clone()));
+                self.send_append(context, node, lsn, data);
             }
+        }
+    }
+
+    fn send_append(&self, context: &mut Context, node: NodeId, lsn: Lsn, data: &Bytes) {
+        let append = self.build_append(lsn, data.clone());
+        if context.links.send_request(node, self.id, append) && !data.is_empty() {
+            let end = (self.id, lsn + data.len() as u64);
+            (context.flow).record_append(context.now, node, end, data.len());
         }
     }
 
@@ -429,6 +444,7 @@ impl TimelineWriter {
 
     fn release_buffer(&mut self, context: &mut Context, commit_lsn: Lsn) {
         context.buffered_bytes -= commit_lsn - self.commit_lsn;
+        context.backlog.record_commit(commit_lsn - self.commit_lsn);
         self.commit_lsn = commit_lsn;
         if self.led_terms.len() > 1 {
             self.led_terms = vec![self.term];

@@ -42,9 +42,7 @@ impl TimelineWriter {
                 return;
             }
             window.byte_count += data.len() as u64;
-            context
-                .links
-                .send_request(node, self.id, self.build_append(*lsn, data.clone()));
+            self.send_append(context, node, *lsn, data);
         }
         if window.byte_count == 0 && self.commit_lsn > Lsn(0) {
             let announcement = self.build_append(self.commit_lsn, Bytes::new());
