@@ -21,19 +21,14 @@ machine had a load average of 140 to 240, so CPU time says more than the rates. 
 | Read 1 MiB | 939 to 1,112 | 1,562 to 1,842 | 481 to 577 |
 | Get one replica state, in bulk | 9.5 to 13.1 | 10.8 to 14.2 | 61,000 to 82,000 |
 
-## Pacing
-
-An unbatched append costs about 90 times the CPU of a batched one. One flush per interval would ensure batching, but a
-single closed-loop writer such as PostgreSQL would then wait for a timer, whose resolution is 1 ms, on every commit.
-`Pacer` budgets batches instead of flushes: an exchange with three nodes stays immediate at a rate at which one with
-90 nodes is batched. The two policies were not timed against each other.
+Rust peers have since left gRPC, and both pacers were replaced: see [framed sessions](framed-sessions.md).
 
 ## Queues and timeouts
 
 - A plain byte limit on a send queue can livelock: a writer resends its whole buffer on each new session, which could
   overflow that session too. The largest single send is therefore exempt.
-- A process that was paused finds all its silence timers expired and its sockets unread. The timer has two stages, so
-  that a quarter of the timeout always remains for reading.
+- A process that was paused finds all its silence timers expired and its sockets unread. Silence is therefore counted in
+  checks that follow a read, so that any pause counts as one of eight.
 - The writer's reserve for quiet timelines first admitted any timeline with an empty buffer. A test showed twelve 1 MiB
   appends entering it, so the check now counts the append itself.
 
