@@ -30,6 +30,13 @@ const MIN_INTERVAL: Duration = Duration::from_millis(1);
 /// After an iteration of this size, wake-ups are negligible and a pause would fill the sockets.
 const BULK_BYTES: usize = 512 << 10;
 
+/// From this rate too, the bytes cost far more than the wake-ups. Bulk writers then keep the machine
+/// busy, and a pause would only delay the small appends beside them.
+const BULK_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
+
+/// An iteration costs a system call or two per session, so few sessions afford short intervals.
+const MAX_INTERVAL_PER_SESSION: Duration = Duration::from_micros(500);
+
 /// The size of the bitmap that counts distinct timelines. It is accurate up to about 50,000.
 const BIT_COUNT: usize = 8192;
 
@@ -48,6 +55,8 @@ pub struct Pacer {
     iteration_bytes: usize,
     window_time: Instant,
     message_count: u64,
+    window_bytes: u64,
+    session_count: u32,
     /// A bit for the hash of each timeline of the window.
     timelines: Box<[u64; BIT_COUNT / 64]>,
     /// Exists while the traffic would permit an interval.
@@ -65,9 +74,16 @@ impl Pacer {
             iteration_bytes: 0,
             window_time: now,
             message_count: 0,
+            window_bytes: 0,
+            session_count: u32::MAX,
             timelines: Box::new([0; _]),
             cpu: None,
         }
+    }
+
+    /// Limits the interval to what is worthwhile for `session_count` sessions.
+    pub fn set_session_count(&mut self, session_count: usize) {
+        self.session_count = session_count.try_into().unwrap_or(u32::MAX);
     }
 
     /// Starts an iteration.
@@ -92,6 +108,7 @@ impl Pacer {
         byte_count: usize,
     ) {
         self.iteration_bytes += byte_count;
+        self.window_bytes += byte_count as u64;
         for timeline in timelines {
             let bit = FxBuildHasher.hash_one(timeline) as usize % BIT_COUNT;
             self.timelines[bit / 64] |= 1 << (bit % 64);
@@ -128,9 +145,13 @@ impl Pacer {
         let bit_count = BIT_COUNT as f64;
         let timeline_count = bit_count * (bit_count / f64::from(zero_count.max(1))).ln();
         let gap = duration.mul_f64(timeline_count / message_count.max(1.0));
-        let limit = gap.mul_f64(MAX_GAP_SHARE).min(self.max_interval);
+        let limit = gap
+            .mul_f64(MAX_GAP_SHARE)
+            .min(self.max_interval)
+            .min(MAX_INTERVAL_PER_SESSION * self.session_count);
+        let byte_rate = std::mem::take(&mut self.window_bytes) as f64 / duration.as_secs_f64();
         let is_useful = message_count * limit.div_duration_f64(duration) >= MIN_MESSAGE_COUNT;
-        if is_useful && limit >= MIN_INTERVAL {
+        if is_useful && limit >= MIN_INTERVAL && byte_rate < BULK_BYTES_PER_SECOND {
             limit
         } else {
             Duration::ZERO

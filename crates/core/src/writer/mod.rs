@@ -274,7 +274,7 @@ impl Writer {
     pub fn get_next_deadline(&self) -> Option<Instant> {
         let timer = self.context.timers.peek().map(|timer| timer.0.0);
         let announcement = self.context.delayed_announcements.front();
-        let review = self.context.flow.get_next_deadline();
+        let review = self.context.flow.get_next_deadline(self.context.now);
         [timer, announcement.map(|entry| entry.0), review]
             .into_iter()
             .flatten()

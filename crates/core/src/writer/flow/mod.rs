@@ -61,8 +61,9 @@ impl FlowControl {
         self.queue.get_share_divisor(tenant)
     }
 
-    pub(super) fn get_next_deadline(&self) -> Option<Instant> {
-        (!self.queue.is_empty()).then(|| self.review_time + REVIEW_INTERVAL)
+    /// The deadline is never due: a driver that defers its sends would otherwise spin on it.
+    pub(super) fn get_next_deadline(&self, now: Instant) -> Option<Instant> {
+        (!self.queue.is_empty()).then(|| now + REVIEW_INTERVAL)
     }
 
     pub(super) fn record_submission(&mut self, now: Instant, byte_count: usize) {
