@@ -22,10 +22,20 @@ const SUBSCRIPTION_BURST_DURATION: Duration = Duration::from_millis(100);
 const BALANCE_COST: f64 = 4.0;
 
 /// A token bucket for the subscriptions that can wait.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct SubscriptionBudget {
     tokens: f64,
     capacity: f64,
+}
+
+impl Default for SubscriptionBudget {
+    fn default() -> Self {
+        let capacity = MIN_SUBSCRIPTION_RATE * SUBSCRIPTION_BURST_DURATION.as_secs_f64();
+        Self {
+            tokens: capacity,
+            capacity,
+        }
+    }
 }
 
 impl SubscriptionBudget {

@@ -1,9 +1,10 @@
-//! Exhaustive model checks of [`walbroker_core::rules`].
+//! Exhaustive model checks of [`walbroker_core::rules`] and of the consumer.
 //!
 //! Each model can also run with one rule removed, and must then find a violation.
 
 mod lease;
 mod replication;
+mod streaming;
 
 use std::fmt::Debug;
 use std::hash::Hash;

@@ -250,11 +250,14 @@ async fn terminated_owner_changes_sources_while_its_successor_cannot_claim() {
             break;
         }
     }
+    wait_until("the former owner has replaced a source", async || {
+        fixture.fetch_metric("source_changes_total").await > 0.0
+    })
+    .await;
     fixture.append_updates().await;
     for timeline in &fixture.timelines {
         assert!(read_first_server(&fixture, timeline, 0).await.unwrap() == timeline.pages[0]);
     }
-    assert!(fixture.fetch_metric("source_changes_total").await > 0.0);
     fixture.store.remove_fault(fault);
     fixture.verify_pages().await;
 }
