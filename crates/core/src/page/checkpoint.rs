@@ -1,10 +1,8 @@
 //! The content of a shard's checkpoint.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
-use super::{PageDelta, RecordDecoder};
+use super::{PageChanges, RecordDecoder};
 use crate::{Lsn, Term, TimelineId};
 
 /// Everything but the pages that is needed to continue replaying a timeline.
@@ -23,7 +21,7 @@ pub struct ReplayPosition {
 #[derive(Clone, Debug, Default)]
 pub struct TimelineCheckpoint {
     pub position: ReplayPosition,
-    pub pages: BTreeMap<u32, PageDelta>,
+    pub pages: PageChanges,
 }
 
 /// The changes of a shard since its previous checkpoint.
@@ -34,11 +32,11 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    pub(super) fn find_delta(&self, timeline: TimelineId, page_number: u32) -> Option<&PageDelta> {
+    pub(super) fn find_changes(&self, timeline: TimelineId) -> Option<&PageChanges> {
         let index = self
             .timelines
             .binary_search_by_key(&timeline, |entry| entry.position.timeline)
             .ok()?;
-        self.timelines[index].pages.get(&page_number)
+        Some(&self.timelines[index].pages)
     }
 }

@@ -5,7 +5,6 @@
 //! one patch over the whole page.
 
 use super::PAGE_SIZE;
-use crate::Lsn;
 
 const PATCH_HEADER_BYTES: usize = 4;
 
@@ -16,8 +15,6 @@ const MERGE_THRESHOLD_BYTES: usize = 2 * PAGE_SIZE;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PageDelta {
     encoded: Vec<u8>,
-    /// No record of the delta ends above it.
-    pub(super) end_lsn: Lsn,
 }
 
 impl PageDelta {
@@ -42,7 +39,6 @@ impl PageDelta {
 
     pub(super) fn append_delta(&mut self, newer: &Self) {
         self.encoded.extend_from_slice(&newer.encoded);
-        self.end_lsn = newer.end_lsn;
     }
 
     /// Returns the encoded delta.
@@ -131,7 +127,7 @@ pub fn is_valid_delta(mut delta: &[u8]) -> bool {
     delta.is_empty()
 }
 
-fn write_patch(output: &mut Vec<u8>, offset: usize, data: &[u8]) {
+pub(super) fn write_patch(output: &mut Vec<u8>, offset: usize, data: &[u8]) {
     output.reserve(PATCH_HEADER_BYTES + data.len());
     output.extend_from_slice(&(offset as u16).to_le_bytes());
     output.extend_from_slice(&(data.len() as u16).to_le_bytes());

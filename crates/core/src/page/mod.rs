@@ -1,6 +1,7 @@
 //! Page records, and the decisions of a page server.
 
 mod applied_log;
+mod changes;
 mod checkpoint;
 mod compaction;
 mod delta;
@@ -13,6 +14,7 @@ mod replay;
 mod shards;
 
 pub use applied_log::{AppliedLogDecoder, AppliedLogEncoder, AppliedLogError, AppliedRange};
+pub use changes::PageChanges;
 pub use checkpoint::{Checkpoint, ReplayPosition, TimelineCheckpoint};
 pub use compaction::{RunSize, plan_compaction};
 pub use delta::{DeltaMerger, PageDelta, apply_delta, is_valid_delta};

@@ -140,6 +140,7 @@ impl Server {
     }
 
     fn handle_batch(&mut self, batch: ConsumerBatch) {
+        self.shards.get_replay().prefetch_timelines(&batch.chunks);
         for chunk in &batch.chunks {
             let outcome = self.shards.apply_chunk(chunk);
             let metrics = &self.shared.metrics;

@@ -9,9 +9,9 @@ use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use tempfile::TempDir;
 use walbroker_core::page::{
-    Checkpoint, PAGE_SIZE, PageDelta, ReplayPosition, TimelineCheckpoint, apply_delta,
+    Checkpoint, PAGE_SIZE, PageChanges, PageDelta, ReplayPosition, TimelineCheckpoint, apply_delta,
 };
-use walbroker_core::{CatalogVersion, Generation, NodeId, ShardId};
+use walbroker_core::{CatalogVersion, Generation, Lsn, NodeId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::BLOCK_ENVELOPE;
@@ -110,17 +110,16 @@ impl Fixture {
 
 /// Fills `pages` of each of `timelines` with `value`.
 fn create_checkpoint(timelines: Range<u128>, pages: Range<u32>, value: u8) -> Checkpoint {
-    let mut delta = PageDelta::default();
-    delta.push_patch(0, &[value; PAGE_SIZE]);
+    let mut changes = PageChanges::default();
+    for page_number in pages {
+        changes.push_patch(page_number, 0, &[value; PAGE_SIZE], Lsn(0));
+    }
     let timelines = timelines.map(|timeline| TimelineCheckpoint {
         position: ReplayPosition {
             timeline: timeline.into(),
             ..ReplayPosition::default()
         },
-        pages: pages
-            .clone()
-            .map(|page_number| (page_number, delta.clone()))
-            .collect(),
+        pages: changes.clone(),
     });
     Checkpoint {
         timelines: timelines.collect(),
@@ -144,11 +143,12 @@ async fn pages_match_a_model_through_concurrent_compactions_and_claims() {
                 .entry((timeline as u128, page_number))
                 .or_insert([0; PAGE_SIZE])[offset..][..data.len()]
                 .copy_from_slice(&data);
-            checkpoint.timelines[timeline]
-                .pages
-                .entry(page_number)
-                .or_default()
-                .push_patch(offset as u16, &data);
+            checkpoint.timelines[timeline].pages.push_patch(
+                page_number,
+                offset as u16,
+                &data,
+                Lsn(0),
+            );
         }
         tokio::try_join!(
             writer.compact_runs(false),

@@ -136,14 +136,14 @@ impl ShardWriter {
         let mut builder = RunBuilder::new(self.shard, chain_end.allocate_run(), false, positions);
 
         for timeline in &checkpoint.timelines {
-            for (&page_number, delta) in &timeline.pages {
+            let entries = timeline.pages.list_deltas();
+            for page_entries in entries.chunk_by(|left, right| left.0 == right.0) {
                 let page = PageKey {
                     timeline: timeline.position.timeline,
-                    page_number,
+                    page_number: page_entries[0].0,
                 };
-
-                self.write_page(&mut builder, page, &[delta.as_bytes()])
-                    .await?;
+                let deltas: Vec<_> = page_entries.iter().map(|(_, delta)| delta).collect();
+                self.write_page(&mut builder, page, &deltas).await?;
             }
         }
         let mut runs = chain_end.view.runs.clone();

@@ -6,8 +6,8 @@
 
 use std::sync::Arc;
 
-use super::{PAGE_OVERHEAD_BYTES, Replay, SHARD_INVARIANT};
-use crate::page::ReplayPosition;
+use super::{Replay, SHARD_INVARIANT};
+use crate::page::{PageChanges, ReplayPosition};
 use crate::{ShardId, TimelineId};
 
 impl Replay {
@@ -31,9 +31,10 @@ impl Replay {
         }
         // A position decreases if the checkpoint has dropped a timeline whose deletion is unknown here.
         let is_covered = (previous_lsn..=timeline.position.lsn).contains(&position.lsn);
-        (timeline.pages).retain(|_, delta| is_covered && delta.end_lsn > position.lsn);
-        if !is_covered {
-            timeline.position = position;
+        if is_covered {
+            timeline.pages.discard_changes(position.lsn);
+        } else {
+            (timeline.position, timeline.pages) = (position, PageChanges::default());
         }
         self.recount_memory(id);
         !is_covered
@@ -61,19 +62,15 @@ impl Replay {
                 continue;
             };
             timeline.pending_bytes = 0;
-            for (page_number, newer) in std::mem::replace(&mut timeline.pages, entry.pages) {
-                let delta = timeline.pages.entry(page_number).or_default();
-                delta.append_delta(&newer);
-            }
+            let newer = std::mem::replace(&mut timeline.pages, entry.pages);
+            timeline.pages.append_changes(newer);
             self.recount_memory(entry.position.timeline);
         }
     }
 
     fn recount_memory(&mut self, id: TimelineId) {
         let timeline = self.timelines.get_mut(&id).expect("the timeline was added");
-        let byte_count: usize = (timeline.pages.values())
-            .map(|delta| PAGE_OVERHEAD_BYTES + delta.get_allocated_bytes())
-            .sum();
+        let byte_count = timeline.pages.get_memory_bytes();
         let previous = std::mem::replace(&mut timeline.active_bytes, byte_count);
         let shard = self.shards.get_mut(&timeline.shard).expect(SHARD_INVARIANT);
         shard.active_bytes = shard.active_bytes + byte_count - previous;

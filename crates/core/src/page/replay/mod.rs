@@ -5,7 +5,7 @@ mod schedule;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,12 +13,10 @@ use rustc_hash::FxHashMap;
 
 pub(super) use self::schedule::CheckpointTicket;
 use self::schedule::Schedule;
-use super::{Checkpoint, PageDelta, Record, ReplayPosition, TimelineCheckpoint};
+use super::{Checkpoint, PageChanges, Record, ReplayPosition, TimelineCheckpoint};
 use crate::consumer::Chunk;
+use crate::prefetch::prefetch_object;
 use crate::{Instant, Lsn, ShardId, TimelineId};
-
-/// An estimate of a page's share of a map node and of the allocator's header.
-const PAGE_OVERHEAD_BYTES: usize = 80;
 
 /// A server whose checkpoint is pending for this long receives no more shards.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -72,7 +70,7 @@ struct Timeline {
     shard: ShardId,
     position: ReplayPosition,
     durable_lsn: Lsn,
-    pages: BTreeMap<u32, PageDelta>,
+    pages: PageChanges,
     /// The memory of `pages`.
     active_bytes: usize,
     /// The memory of this timeline's pages in [`Shard::pending`].
@@ -192,6 +190,18 @@ impl Replay {
             .record_change();
     }
 
+    /// Starts loading the state that `chunks` change into the processor's cache.
+    pub fn prefetch_timelines(&self, chunks: &[Chunk]) {
+        let timelines: Vec<_> = (chunks
+            .iter()
+            .filter_map(|chunk| self.timelines.get(&chunk.timeline)))
+        .inspect(|timeline| prefetch_object(*timeline))
+        .collect();
+        for timeline in timelines {
+            timeline.pages.prefetch_buffer();
+        }
+    }
+
     /// Applies the records that end in `chunk`.
     ///
     /// # Panics
@@ -206,7 +216,7 @@ impl Replay {
             "gap in timeline {}",
             chunk.timeline
         );
-        let (mut record_count, mut added_bytes) = (0, 0);
+        let mut record_count = 0;
         let end_lsn = chunk.lsn + chunk.data.len() as u64;
         let skipped_bytes = timeline
             .position
@@ -219,18 +229,14 @@ impl Replay {
                     data,
                 } = record
                 {
-                    let delta = timeline.pages.entry(page_number).or_insert_with(|| {
-                        added_bytes += PAGE_OVERHEAD_BYTES;
-                        PageDelta::default()
-                    });
-                    let previous_bytes = delta.get_allocated_bytes();
-                    delta.push_patch(offset, data);
-                    delta.end_lsn = end_lsn;
-                    added_bytes += delta.get_allocated_bytes() - previous_bytes;
+                    timeline
+                        .pages
+                        .push_patch(page_number, offset, data, end_lsn);
                 }
             });
         timeline.position.lsn = end_lsn;
         timeline.position.term = chunk.term;
+        let added_bytes = timeline.pages.get_memory_bytes() - timeline.active_bytes;
         timeline.active_bytes += added_bytes;
         let shard = self.shards.get_mut(&timeline.shard).expect(SHARD_INVARIANT);
         shard.active_bytes += added_bytes;
@@ -323,7 +329,7 @@ impl Replay {
             timeline.pending_bytes = std::mem::take(&mut timeline.active_bytes);
             TimelineCheckpoint {
                 position: timeline.position.clone(),
-                pages: std::mem::take(&mut timeline.pages),
+                pages: timeline.pages.take_changes(),
             }
         });
         shard.pending = Some(Arc::new(Checkpoint {
@@ -369,14 +375,13 @@ impl Replay {
     pub fn get_recent_page(&self, timeline: TimelineId, page_number: u32) -> Option<RecentPage> {
         let state = self.timelines.get(&timeline)?;
         let pending = self.shards[&state.shard].pending.as_ref();
-        let deltas = [
-            pending.and_then(|checkpoint| checkpoint.find_delta(timeline, page_number)),
-            state.pages.get(&page_number),
-        ];
+        let pending = pending.and_then(|checkpoint| checkpoint.find_changes(timeline));
+        let mut delta = Vec::new();
+        for changes in pending.into_iter().chain([&state.pages]) {
+            changes.copy_delta(page_number, &mut delta);
+        }
         Some(RecentPage {
-            delta: deltas
-                .map(|delta| delta.map(PageDelta::as_bytes).unwrap_or_default())
-                .concat(),
+            delta,
             lsn: state.position.lsn,
             durable_lsn: state.durable_lsn,
         })

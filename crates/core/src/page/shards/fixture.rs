@@ -198,9 +198,9 @@ impl Fleet {
                     .as_ref()
                     .map(|checkpoint| &checkpoint.timelines[0])
                 {
-                    for (page_number, delta) in &entry.pages {
-                        let page = Arc::make_mut(&mut latest.pages).entry(*page_number);
-                        page.or_default().extend(delta.as_bytes());
+                    for (page_number, delta) in entry.pages.list_deltas() {
+                        let page = Arc::make_mut(&mut latest.pages).entry(page_number);
+                        page.or_default().extend(delta);
                     }
                     (latest.number, latest.position) =
                         (latest.number + 1, Some(entry.position.clone()));

@@ -13,7 +13,8 @@ fn every_answer_is_exact_in_any_order_of_moves_checkpoints_and_chunks() {
     for seed in 0..100 {
         let mut numbers = (0u64..).map(|index| xxh3_64_with_seed(&index.to_le_bytes(), seed));
         let mut draw_number = |limit| numbers.next().unwrap() as usize % limit;
-        let mut fleet = Fleet::new(true);
+        // Large records fill the buffer of a timeline, which is then sorted by page.
+        let (mut fleet, scale) = (Fleet::new(true), [1, 70][seed as usize % 2]);
         for _ in 0..2000 {
             let (index, page_number) = (draw_number(3), draw_number(4) as u32);
             match draw_number(100) {
@@ -26,13 +27,13 @@ fn every_answer_is_exact_in_any_order_of_moves_checkpoints_and_chunks() {
                 }
                 24..38 => fleet.execute_task(index),
                 38..52 => fleet.deliver_event(index),
-                52..76 => fleet.deliver_bytes(index, 1 + draw_number(300)),
+                52..76 => fleet.deliver_bytes(index, 1 + draw_number(300 * scale)),
                 76..86 => {
-                    let data = vec![draw_number(256) as u8; draw_number(100)];
+                    let data = vec![draw_number(256) as u8; draw_number(100) * scale];
                     fleet.append_update(page_number, draw_number(200) as u16, &data);
                 }
                 _ => {
-                    let min_lsn = fleet.log.len().saturating_sub(draw_number(600));
+                    let min_lsn = fleet.log.len().saturating_sub(draw_number(600 * scale));
                     let lsn = fleet.verify_page(index, page_number, min_lsn);
                     follower_answer_count +=
                         u32::from(lsn.is_some() && fleet.servers[index].claim == Some(0));
