@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tonic::{Code, Status};
-use walbroker_client::Clock;
+use walbroker_client::internal::Clock;
 use walbroker_core::broker::{
     ClientMessage, Participant, Publication, Router, RouterSettings, SessionError, SessionId,
 };

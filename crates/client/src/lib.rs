@@ -15,14 +15,22 @@ mod sessions;
 mod store_guard;
 mod writer;
 
-pub use catalog::add_catalog_services;
 pub use client::{Client, ClientSettings};
-pub use clock::{Clock, reset_timer};
 pub use consumer::{ConsumerArguments, ConsumerBatch, ConsumerError, LogConsumer};
 pub use error::{ClientError, ReplicaError, ReplicaErrors};
-pub use pacer::Pacer;
 pub use page_reader::{Page, PageReadError, PageReader};
 pub use reader::{LogReader, ReplicaStates};
-pub use sessions::{LinkError, SessionOptions, SessionPool};
-pub use store_guard::{StoreGuard, WitnessService};
+pub use sessions::LinkError;
 pub use writer::{BatchWriter, LogWriter, MAX_APPEND_BYTES, TimelineWriter, WriterOptions};
+
+use self::internal::{Clock, Pacer, SessionOptions, SessionPool, reset_timer};
+
+/// What walbroker's own nodes share with the clients. Any release may change it.
+#[doc(hidden)]
+pub mod internal {
+    pub use crate::catalog::add_catalog_services;
+    pub use crate::clock::{Clock, reset_timer};
+    pub use crate::pacer::Pacer;
+    pub use crate::sessions::{SessionOptions, SessionPool};
+    pub use crate::store_guard::{StoreGuard, WitnessService};
+}

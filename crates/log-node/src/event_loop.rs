@@ -9,8 +9,8 @@ use futures::FutureExt;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Sleep;
+use walbroker_client::internal::{Clock, Pacer, SessionPool, reset_timer};
 use walbroker_client::progress::{Participant, ProgressClient, Reporter};
-use walbroker_client::{Clock, Pacer, SessionPool, reset_timer};
 use walbroker_core::admission::AdmissionError;
 use walbroker_core::catalog::Catalog;
 use walbroker_core::log_node::{

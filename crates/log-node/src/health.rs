@@ -4,7 +4,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::sync::mpsc;
-use walbroker_client::Clock;
+use walbroker_client::internal::Clock;
 use walbroker_core::Instant;
 use walbroker_core::health::{LogNodeFacts, ProcessFacts};
 use walbroker_core::log_node::{LogNode, RefusalCounts};

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use tokio_util::task::AbortOnDropHandle;
-use walbroker_client::{StoreGuard, add_catalog_services};
+use walbroker_client::internal::{StoreGuard, add_catalog_services};
 use walbroker_core::admission::AdmissionError;
 use walbroker_core::health::Cause;
 use walbroker_core::progress::NodeRole;

@@ -7,8 +7,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::task::{JoinError, spawn_blocking};
-use walbroker_client::Clock;
 use walbroker_client::fleet::send_probe;
+use walbroker_client::internal::Clock;
 use walbroker_core::catalog::Catalog;
 use walbroker_core::fleet::{
     ROUND_INTERVAL, ReplacementBlocker, ReplacementSettings, ReplacementStatus, Replacer,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use tokio::task::spawn_blocking;
-use walbroker_client::{Clock, StoreGuard};
+use walbroker_client::internal::{Clock, StoreGuard};
 use walbroker_core::ClusterId;
 use walbroker_core::admission::DiskState;
 use walbroker_core::catalog::CatalogScope;
