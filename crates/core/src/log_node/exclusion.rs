@@ -96,6 +96,14 @@ impl Context {
         ))
     }
 
+    /// Returns whether the catalog admits the newest known generation of `node`.
+    pub(super) fn is_admitted_by_catalog(&self, node: NodeId) -> bool {
+        let generation = self.get_generation(node);
+        let entry = self.exclusion.entries.get(&node);
+        let catalog_epoch = entry.map_or(0, |entry| entry.generation.get_exclusion_epoch());
+        !generation.is_excluded() && generation.get_exclusion_epoch() <= catalog_epoch
+    }
+
     /// Returns whether the operator has declared the disk of `peer` lost, and it is indeed silent.
     pub(super) fn is_peer_lost(&self, peer: NodeId) -> bool {
         (self.exclusion.entries.get(&peer)).is_some_and(|entry| entry.is_declared_lost)

@@ -19,6 +19,8 @@ const OFFLOAD_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct PeerState {
     pub(super) last_response_time: Instant,
+    /// When the confirmation of an election last gave up on the peer's answer.
+    pub(super) missed_answer_time: Option<Instant>,
     pub(super) is_draining: bool,
     pub(super) upload_limit: Option<UploadLimit>,
     /// The newest process that has sent a heartbeat or a lease request.

@@ -105,6 +105,12 @@ impl Log {
         self.is_metadata_dirty = true;
     }
 
+    /// Returns whether everything that has changed this replica or the node's metadata is durable.
+    pub(super) fn is_durable(&self, context: &mut Context) -> bool {
+        let batch = self.batch.max(context.metadata_batch);
+        context.disk.find_waiting_outputs(batch).is_none()
+    }
+
     /// Emits `output` once everything that has changed this replica so far is durable.
     pub(super) fn emit_when_durable(&self, context: &mut Context, output: Output) {
         context.emit_after(self.batch, output);

@@ -55,6 +55,7 @@ impl LogNode {
         if !self.context.is_disk_stalled() {
             self.release_early_requests();
             self.sweep.tick_count += 1;
+            self.run_short_timeouts(gap);
             self.maintain_replicas();
             self.publish_reports();
             self.maintain_tails();
@@ -148,6 +149,17 @@ impl LogNode {
         Slice {
             number: (self.sweep.tick_count - 1) % tick_count,
             count: tick_count,
+        }
+    }
+
+    /// Runs the timeouts that cannot wait for a sweep, and have expired within the last `tick_gap`.
+    fn run_short_timeouts(&mut self, tick_gap: Duration) {
+        let timelines: Vec<_> = (self.replicas.iter_unsettled())
+            .filter(|replica| replica.has_short_timeout(&self.context, tick_gap))
+            .map(|replica| replica.spec.id)
+            .collect();
+        for timeline in timelines {
+            self.update_replica(timeline, Replica::handle_short_timeout);
         }
     }
 

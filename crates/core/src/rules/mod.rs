@@ -2,6 +2,7 @@
 //! implementation can use without [`crate::log_node`].
 
 mod acceptor;
+mod commit;
 mod disk_budget;
 mod election;
 mod exclusion;
@@ -12,6 +13,7 @@ mod retention;
 mod seal;
 
 pub use acceptor::{Acceptor, StaleTerm};
+pub use commit::{find_acknowledged_lsn, find_proven_commit};
 pub use disk_budget::{
     compute_quiet_allowance, compute_reconciliation_allowance, compute_retention_allowance,
     compute_uncommitted_allowance, is_within_fair_share,

@@ -10,7 +10,9 @@ use smallvec::SmallVec;
 use stateright::{Checker, Model, Property};
 use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{Candidacy, Elected, ReplicaState, Vote};
-use walbroker_core::rules::{Acceptor, Readmission, Reconciliation, Takeover, UnverifiedCause};
+use walbroker_core::rules::{
+    Acceptor, Readmission, Reconciliation, Takeover, UnverifiedCause, find_acknowledged_lsn,
+};
 use walbroker_core::{
     Generation, Lsn, Membership, MembershipVersion, NodeId, Replacement, Term, TermHistory,
     WriterId,
@@ -44,6 +46,7 @@ enum Defect {
     ReturnAfterOnePeer,
     KeepLostConfirmation,
     TrustDamagedDisk,
+    CountStateAfterPromise,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -119,6 +122,11 @@ enum Step {
         node: usize,
     },
     Append {
+        writer: usize,
+        node: usize,
+    },
+    /// The node's state counts toward a commit, as it does for a replica whose writer is silent.
+    ReportState {
         writer: usize,
         node: usize,
     },
@@ -276,6 +284,24 @@ impl Replication {
                 flushes[node] = Some((disk.log.len(), replica.generations));
             }
             _ => return None,
+        }
+        Some(())
+    }
+
+    fn report_state(&self, state: &mut State, index: usize, node: usize) -> Option<()> {
+        let (replica, writer) = (&state.replicas[node], &mut state.writers[index]);
+        let (generation, term) = (replica.generations[node], Term(self.terms[index]));
+        let is_admitted_by_catalog = !generation.is_excluded()
+            && generation.get_exclusion_epoch() <= state.generations[node].get_exclusion_epoch();
+        let is_member = get_membership(replica.version).contains(NodeId(node as u32));
+        (is_admitted_by_catalog && is_member && replica.version == writer.version).then_some(())?;
+        let mut answer = replica.build_state();
+        if self.defect == Some(Defect::CountStateAfterPromise) {
+            answer.promise.term = term;
+        }
+        let flush_lsn = find_acknowledged_lsn(&answer, term)?;
+        if let Phase::Leading { flushes, .. } = &mut writer.phase {
+            flushes[node] = Some((flush_lsn.0 as usize, replica.generations));
         }
         Some(())
     }
@@ -505,6 +531,7 @@ impl Model for Replication {
                     Phase::Leading { .. } => steps.extend([
                         Step::Announce { writer, node },
                         Step::Append { writer, node },
+                        Step::ReportState { writer, node },
                     ]),
                 }
             }
@@ -572,6 +599,7 @@ impl Model for Replication {
             | Step::Append { writer, node } => {
                 self.deliver_request(&mut state, step, writer, node)?
             }
+            Step::ReportState { writer, node } => self.report_state(&mut state, writer, node)?,
             Step::CountQuorum { writer, mask } => {
                 self.count_quorum(&mut state.writers[writer], writer, mask)?
             }
@@ -781,6 +809,7 @@ fn each_removed_rule_causes_a_violation() {
             Defect::AdoptLongestLog,
         ),
         (MOVE, Defect::FinalizeBeforeVerified),
+        (CATCH_UP, Defect::CountStateAfterPromise),
     ] {
         let checker = check_model(Replication {
             defect: Some(defect),

@@ -119,6 +119,11 @@ fn unannounced_commit_is_delivered_and_its_writer_continues() {
         for node in MEMBERS {
             simulation.add_fault(Fault::Delay(node, Duration::from_millis(150)));
         }
+        // No two replicas that hold the record can compare their logs, so only an election helps.
+        let [first, second, third] = MEMBERS;
+        for (from, to) in [(WRITER, third), (first, second), (second, first)] {
+            cut_link(&mut simulation, from, to);
+        }
         simulation.append_bytes(WRITER, TIMELINE, 100);
         simulation.run_for(Duration::from_millis(50));
         MEMBERS
@@ -166,4 +171,54 @@ fn first_append_follows_the_votes_only_if_all_members_hold_the_same_committed_lo
         assert_eq!(is_open, !is_member_behind);
         simulation.check_recovery();
     }
+}
+
+#[test]
+fn last_record_of_a_writer_that_dies_with_a_member_is_delivered_in_250_ms_without_an_election() {
+    for seed in 0..24 {
+        let (mut simulation, lost) = (start_scenario(seed), MEMBERS[seed as usize % 3]);
+        simulation.run_for(Duration::from_millis(seed * 7));
+        for node in MEMBERS {
+            simulation.add_fault(Fault::Delay(node, Duration::from_millis(10)));
+        }
+        simulation.append_bytes(WRITER, TIMELINE, 100);
+        simulation.wait_until(1, |simulation| {
+            (MEMBERS.iter()).all(|&node| simulation.get_disk_range(node, TIMELINE).end == Lsn(100))
+        });
+        for node in MEMBERS {
+            cut_link(&mut simulation, WRITER, node);
+        }
+        simulation.wait_until(1, |it| it.get_count("writer.Committed") == 1);
+        simulation.add_fault(Fault::Isolation(lost));
+        let is_known = |simulation: &Simulation, node| {
+            let progress = simulation.get_progress(node, TIMELINE);
+            node == lost || progress.is_some_and(|progress| progress.commit_lsn == Lsn(100))
+        };
+        assert!(!MEMBERS.iter().all(|&node| is_known(&simulation, node)));
+        assert!(
+            simulation.run_until(Duration::from_millis(250), |simulation| {
+                simulation.get_applied_lsn(TIMELINE) == Some(Lsn(100))
+            }),
+            "seed {seed}"
+        );
+        simulation.run_seconds(3);
+        assert_eq!(simulation.get_count("event.TailRecovered"), 0);
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn only_the_first_opening_waits_for_a_silent_member() {
+    let mut simulation = start_scenario(0);
+    simulation.add_fault(Fault::Pause(MEMBERS[2]));
+    for (open_count, timeout_millis) in [(2, 200), (3, 60), (4, 60)] {
+        simulation.open_timeline(WRITER, TIMELINE);
+        assert!(
+            simulation.run_until(Duration::from_millis(timeout_millis), |simulation| {
+                simulation.get_count("writer.Opened") == open_count
+            }),
+            "opening {open_count}"
+        );
+    }
+    simulation.check_recovery();
 }

@@ -59,14 +59,17 @@ impl Replica {
         }
     }
 
-    /// While both peers serve, nothing waits for this replica. A returning rack has 100,000 such
-    /// replicas, whose fetches would take the processors from commits.
+    /// Nothing waits for a takeover, or for a lagging replica while both peers serve. A rack that
+    /// leaves or returns has 100,000 of these, whose fetches would take the processors from commits.
     fn is_deferrable(&self, context: &Context) -> bool {
-        self.is_verified()
-            && !self.uploader.has_backlog()
-            && self.acceptor.end_lsn < self.get_claimed_commit_lsn()
-            && self.get_lag_bytes() < MAX_DEFERRED_LAG_BYTES
-            && self.iter_reachable_peers(context).count() >= 2
+        let is_spare = || {
+            self.is_verified()
+                && !self.uploader.has_backlog()
+                && self.acceptor.end_lsn < self.get_claimed_commit_lsn()
+                && self.iter_reachable_peers(context).count() >= 2
+        };
+        self.get_lag_bytes() < MAX_DEFERRED_LAG_BYTES
+            && (!self.is_log_unsettled(context) || is_spare())
     }
 
     fn get_lag_bytes(&self) -> u64 {

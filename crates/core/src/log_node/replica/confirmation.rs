@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::Replica;
-
 use crate::log_node::SessionId;
 use crate::log_node::context::Context;
 use crate::log_node::record_cache::ENTRY_OVERHEAD_BYTES;
@@ -13,8 +12,14 @@ use crate::protocol::{
 use crate::rules::{confirm_election, find_followed_history};
 use crate::{Instant, NodeId, Term};
 
-/// How long a confirmation by a quorum waits for an objection from the remaining member.
+/// How long a confirmation by a quorum waits for an objection from a silent remaining member.
 const LAST_ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
+/// The same for a member that responds, and may be holding its vote behind a rival's announcement.
+const RESPONSIVE_ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
+/// A peer that has been silent for this long has missed a heartbeat by more than that timeout.
+const OVERDUE_HEARTBEAT_SILENCE: Duration = Duration::from_millis(1200);
+/// The states that were requested with a vote serve an announcement that arrives within this time.
+const EARLY_ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Several rounds of requests, and less than a writer's adoption timeout.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Further votes supersede the announcement at once.
@@ -27,6 +32,15 @@ enum Answer {
     /// The peer is unverified, or has refused.
     Unusable,
     State(Box<ReplicaState>),
+}
+
+/// The peers' answers since this replica's vote. They travel while the writer counts the votes, which
+/// saves the confirmation a round trip.
+#[derive(Debug)]
+pub(super) struct EarlyAnswers {
+    term: Term,
+    start_time: Instant,
+    answers: Vec<(NodeId, Option<Box<ReplicaState>>)>,
 }
 
 #[derive(Debug)]
@@ -48,6 +62,11 @@ impl PendingElection {
         self.elected.history.get_term()
     }
 
+    /// Returns whether the wait for the remaining member has ended within the last `tick_gap`.
+    pub(super) fn has_last_answer_expired(&self, now: Instant, tick_gap: Duration) -> bool {
+        (LAST_ANSWER_TIMEOUT..LAST_ANSWER_TIMEOUT + tick_gap).contains(&(now - self.start_time))
+    }
+
     fn find_answer(&self, peer: NodeId) -> Option<&Answer> {
         (self.answers.iter()).find_map(|(node, answer)| (*node == peer).then_some(answer))
     }
@@ -64,6 +83,18 @@ impl PendingElection {
 }
 
 impl Replica {
+    /// Asks the peers for their states after a vote for `term`.
+    pub(super) fn request_early_answers(&mut self, context: &mut Context, term: Term) {
+        if self.election.is_none() && term > self.acceptor.history.get_term() {
+            self.early_answers = Some(Box::new(EarlyAnswers {
+                term,
+                start_time: context.now,
+                answers: Vec::new(),
+            }));
+            self.request_peer_states(context);
+        }
+    }
+
     /// Starts to confirm `elected`, whose term is at least the promised one.
     pub(super) fn start_confirmation(
         &mut self,
@@ -71,10 +102,14 @@ impl Replica {
         session: SessionId,
         elected: Elected,
     ) {
+        let early = self.early_answers.take().filter(|early| {
+            early.term == elected.history.get_term()
+                && context.now - early.start_time < EARLY_ANSWER_TIMEOUT
+        });
         let mut pending = Box::new(PendingElection {
             session,
             elected,
-            start_time: context.now,
+            start_time: early.as_ref().map_or(context.now, |early| early.start_time),
             answers: Vec::new(),
             appends: Vec::new(),
             append_bytes: 0,
@@ -98,7 +133,13 @@ impl Replica {
             acceptor.grant_vote(&pending.build_vote()).ok()
         });
         self.election = Some(pending);
-        self.request_peer_states(context);
+        let Some(early) = early else {
+            return self.request_peer_states(context);
+        };
+        for (peer, state) in early.answers {
+            self.record_answer(context, peer, state);
+        }
+        self.review_election(context);
     }
 
     /// Queues `append` behind the announcement of its term, or else returns it.
@@ -143,6 +184,7 @@ impl Replica {
     }
 
     pub(super) fn take_election(&mut self, context: &mut Context) -> Option<Box<PendingElection>> {
+        self.early_answers = None;
         let pending = self.election.take()?;
         context.gap_bytes -= pending.append_bytes;
         Some(pending)
@@ -167,7 +209,23 @@ impl Replica {
         if let Some(state) = &state {
             self.peer_promised_term = self.peer_promised_term.max(state.promise.term);
             self.learn_peer_progress(context, &state.progress);
+            self.learn_proven_commit(context, peer, state);
         }
+        if let (Some(early), None) = (&mut self.early_answers, &self.election) {
+            early.answers.retain(|(node, _)| *node != peer);
+            early.answers.push((peer, state));
+        } else {
+            self.record_answer(context, peer, state);
+            self.review_election(context);
+        }
+    }
+
+    fn record_answer(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        state: Option<Box<ReplicaState>>,
+    ) {
         let Some(pending) = &mut self.election else {
             return;
         };
@@ -189,11 +247,12 @@ impl Replica {
         };
         pending.answers.retain(|(node, _)| *node != peer);
         pending.answers.push((peer, answer));
-        self.review_election(context);
     }
 
     /// Runs the timeouts of a pending election, and repeats its requests.
     pub(in crate::log_node) fn maintain_election(&mut self, context: &mut Context) {
+        (self.early_answers)
+            .take_if(|early| context.now - early.start_time >= EARLY_ANSWER_TIMEOUT);
         self.review_election(context);
         if let Some(pending) = &mut self.election {
             (pending.answers).retain(|(_, answer)| !matches!(answer, Answer::AwaitingPromise));
@@ -201,7 +260,7 @@ impl Replica {
         }
     }
 
-    fn review_election(&mut self, context: &mut Context) {
+    pub(super) fn review_election(&mut self, context: &mut Context) {
         let Some(pending) = &self.election else {
             return;
         };
@@ -217,10 +276,9 @@ impl Replica {
             matches!(
                 pending.find_answer(peer),
                 None | Some(Answer::AwaitingPromise)
-            ) && context.is_peer_reachable(peer)
+            ) && is_answer_expected(context, peer, pending.start_time)
         };
-        let may_confirm = age >= LAST_ANSWER_TIMEOUT
-            || !membership.iter_peers(context.node).any(is_answer_due)
+        let may_confirm = !membership.iter_peers(context.node).any(is_answer_due)
             || find_followed_history(claimed, &states).is_some();
         let history = confirm_election(&membership, claimed, &states).filter(|_| may_confirm);
         let is_superseded =
@@ -229,6 +287,14 @@ impl Replica {
             return;
         }
         let has_quorum = membership.has_quorum(|node| states.iter().any(|entry| entry.0 == node));
+        if age >= LAST_ANSWER_TIMEOUT {
+            for peer in membership.iter_peers(context.node) {
+                let state = context.peers.track_peer(context.now, peer);
+                if state.last_response_time < pending.start_time {
+                    state.missed_answer_time = Some(context.now);
+                }
+            }
+        }
         let Some(pending) = self.take_election(context) else {
             return;
         };
@@ -266,4 +332,17 @@ impl Replica {
         }
         self.resume_votes(context, rival_votes);
     }
+}
+
+/// Returns whether a confirmation that began at `start_time` still waits for `peer`.
+fn is_answer_expected(context: &Context, peer: NodeId, start_time: Instant) -> bool {
+    let state = context.peers.get_state(peer);
+    let timeout = match state.last_response_time > start_time {
+        true => RESPONSIVE_ANSWER_TIMEOUT,
+        false => LAST_ANSWER_TIMEOUT,
+    };
+    context.now - start_time < timeout
+        && context.is_peer_reachable(peer)
+        && context.now - state.last_response_time < OVERDUE_HEARTBEAT_SILENCE
+        && state.missed_answer_time <= Some(state.last_response_time)
 }

@@ -93,6 +93,7 @@ impl Replica {
 
             last_writer_time: context.now,
             election: None,
+            early_answers: None,
             peer_promised_term: Default::default(),
             gap: None,
             catch_up: None,

@@ -10,14 +10,17 @@ mod progress;
 mod reads;
 mod replication;
 mod retention;
+mod silent_writer;
 mod streaming;
 mod tail_recovery;
 mod takeover;
 mod upload;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
-use self::confirmation::PendingElection;
+use self::confirmation::{EarlyAnswers, PendingElection};
 pub(super) use self::reads::refuse_read;
 use self::replication::Gap;
 use super::catch_up::CatchUp;
@@ -63,6 +66,7 @@ pub(super) struct Replica {
     writer_session: Option<SessionId>,
     last_writer_time: Instant,
     election: Option<Box<PendingElection>>,
+    early_answers: Option<Box<EarlyAnswers>>,
     /// The highest term that a peer is known to have promised.
     peer_promised_term: Term,
     gap: Option<Box<Gap>>,
@@ -100,6 +104,21 @@ impl Replica {
         self.trim_log(context);
     }
 
+    /// Returns whether [`Self::handle_short_timeout`] has become due within the last `tick_gap`.
+    pub(super) fn has_short_timeout(&self, context: &Context, tick_gap: Duration) -> bool {
+        match &self.election {
+            Some(pending) => pending.has_last_answer_expired(context.now, tick_gap),
+            None => self.is_probe_due(context, tick_gap),
+        }
+    }
+
+    pub(super) fn handle_short_timeout(&mut self, context: &mut Context) {
+        match self.election {
+            Some(_) => self.review_election(context),
+            None => self.request_peer_states(context),
+        }
+    }
+
     pub(super) fn request_review(&mut self) {
         self.needs_review = true;
     }
@@ -111,6 +130,7 @@ impl Replica {
             || self.reconciliation.is_some()
             || self.alarm.is_some()
             || self.election.is_some()
+            || self.early_answers.is_some()
             || self.gap.is_some()
             || self.catch_up.is_some()
             || self.uploader.has_backlog();

@@ -46,6 +46,9 @@ impl Replica {
         self.update_acceptor(context, |acceptor| acceptor.grant_vote(vote))?;
         self.record_election_activity(context, vote.candidacy);
         self.send_state(context, session, ReplyBody::Voted);
+        if !is_recovery {
+            self.request_early_answers(context, vote.term);
+        }
         Ok(())
     }
 
