@@ -167,7 +167,7 @@ impl SharedStore {
     fn write_batch(&self, operations: Vec<WriteOperation>) -> Option<WriteResult> {
         self.use_store(|store| {
             // While this retries, the node counts as stalled and its roles move to its peers.
-            while let Err(error) = store.write_batch(operations.clone()) {
+            while let Err(error) = store.write_batch(&operations) {
                 if !matches!(error, StoreError::DiskFull { .. }) || self.results.is_closed() {
                     return Err(error);
                 }

@@ -145,7 +145,7 @@ impl<'a> Workload<'a> {
             timeline: timeline.id,
             lsn: Lsn(0),
         });
-        store.write_batch(resets.collect())?;
+        store.write_batch(Vec::from_iter(resets))?;
         let start_time = Instant::now();
         let mut append_count = 0;
         while append_count < self.arguments.appends {

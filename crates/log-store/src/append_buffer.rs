@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use walbroker_core::Lsn;
@@ -18,7 +19,8 @@ const HEADER_SIZE: usize = 16;
 pub(crate) struct AppendBuffer {
     /// The position of the first chunk. Positions are never reused.
     start_position: u64,
-    sealed_chunks: VecDeque<Bytes>,
+    /// Shared, so that a clone under the state lock is cheap.
+    sealed_chunks: Arc<VecDeque<Bytes>>,
     open_chunk: Vec<u8>,
 }
 
@@ -52,14 +54,14 @@ impl AppendBuffer {
     /// Ends the open chunk, after which a clone shares all records.
     pub(crate) fn seal_chunk(&mut self) {
         if !self.open_chunk.is_empty() {
-            self.sealed_chunks
+            Arc::make_mut(&mut self.sealed_chunks)
                 .push_back(std::mem::take(&mut self.open_chunk).into());
         }
     }
 
     /// Removes the sealed chunks of `snapshot`, a clone that was made after the last removal.
     pub(crate) fn remove_prefix(&mut self, snapshot: &Self) {
-        self.sealed_chunks.drain(..snapshot.sealed_chunks.len());
+        Arc::make_mut(&mut self.sealed_chunks).drain(..snapshot.sealed_chunks.len());
         self.start_position += (snapshot.sealed_chunks.len() * CHUNK_SIZE) as u64;
     }
 

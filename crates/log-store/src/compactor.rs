@@ -1,6 +1,7 @@
 //! Executes checkpoints and merges, and removes obsolete files.
 
 use std::cell::Cell;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -10,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
 
 use crate::block::{BLOCK_SIZE, FileId, PAYLOAD_SIZE};
-use crate::index::{Index, Relocation, Selection};
+use crate::index::{Relocation, Selection, Selector};
 use crate::manifest::{Boot, MANIFEST_NAME, append_manifest, encode_envelope};
 use crate::policy::{Activity, MergePlan, plan_merge, plan_reclamation};
 use crate::run_writer::{RunTarget, write_replacements, write_run};
@@ -88,15 +89,12 @@ impl Compactor {
                 false => Ok(false),
             };
         }
-        let reclamation = plan_reclamation(&state.index, &limits, activity);
-        let is_due = reclamation.is_due || state.get_backlog_percent(&self.shared.limits) >= 100;
-        let extent_count: u64 = state
-            .index
-            .files
-            .values()
-            .map(|file| file.extent_count)
-            .sum();
+        let index = state.index.clone_files();
+        let backlog_percent = state.get_backlog_percent(&self.shared.limits);
         drop(state);
+        let reclamation = plan_reclamation(&index, &limits, activity);
+        let is_due = reclamation.is_due || backlog_percent >= 100;
+        let extent_count: u64 = index.files.values().map(|file| file.extent_count).sum();
         if is_due {
             match self.write_checkpoint(&reclamation.inputs) {
                 // Without the copies, a checkpoint still frees the files that have no live byte.
@@ -131,19 +129,19 @@ impl Compactor {
         &mut self,
         inputs: &FxHashSet<FileId>,
     ) -> Result<(), StoreError> {
-        let mut snapshot = self.take_snapshot();
+        let mut snapshot = self.shared.take_snapshot();
         let is_selected = |location| match location {
             Location::File(id) => inputs.contains(&id),
             _ => true,
         };
-        let selections = snapshot.select_extents(is_selected, u64::MAX);
+        let mut selector = Selector::new(is_selected, u64::MAX);
+        _ = (snapshot.sort_timelines().into_iter())
+            .try_for_each(|(id, timeline)| selector.select_extents(id, timeline));
+        let selections = selector.selections;
         let relocation = self.copy_extents(&selections, self.allocate_run(), 0)?;
         snapshot.apply_relocation(&relocation);
-        {
-            let index = &mut self.shared.state.lock().index;
-            index.apply_relocation(&relocation);
-            index.buffer.remove_prefix(&snapshot.buffer);
-        }
+        self.shared.apply_relocation(&relocation);
+        (self.shared.state.lock().index.buffer).remove_prefix(&snapshot.buffer);
         // No later batch can reference a sealed file, so these are obsolete in the live index too.
         let cursor = snapshot.cursor;
         let obsolete_files: Vec<_> = (snapshot.files)
@@ -173,18 +171,14 @@ impl Compactor {
         &self,
         replacements: impl Iterator<Item = (DamagedRange, Bytes)>,
     ) -> Result<(), StoreError> {
-        self.shared.state.lock().index.begin_relocation();
+        self.shared.visit_timelines(|_, timeline| {
+            timeline.begin_relocation();
+            ControlFlow::Continue(())
+        });
         let run = self.allocate_run();
         let relocation = write_replacements(&self.shared, replacements, run, &self.next_number)?;
-        self.shared.state.lock().index.apply_relocation(&relocation);
+        self.shared.apply_relocation(&relocation);
         Ok(())
-    }
-
-    fn take_snapshot(&self) -> Index {
-        let index = &mut self.shared.state.lock().index;
-        index.buffer.seal_chunk();
-        index.begin_relocation();
-        index.clone()
     }
 
     fn release_files(&self, files: Vec<FileId>) -> Result<(), StoreError> {
@@ -211,28 +205,31 @@ impl Compactor {
     /// Writes one file of a merge. The next checkpoint makes it part of the durable index.
     fn advance_merge(&mut self) -> Result<bool, StoreError> {
         let limits = &self.shared.limits;
-        let mut state = self.shared.state.lock();
+        let index = self.shared.state.lock().index.clone_files();
         let tier_limit = self
             .merges
             .last()
             .map_or(u8::MAX, |(plan, _)| plan.output_tier - 1);
-        if let Some(plan) = plan_merge(&state.index, limits, tier_limit) {
+        if let Some(plan) = plan_merge(&index, limits, tier_limit) {
             self.merges.push((plan, self.allocate_run()));
         }
         let Some((plan, run)) = self.merges.last() else {
             return Ok(false);
         };
-        state.index.begin_relocation();
         let is_selected =
             |location| matches!(location, Location::File(id) if plan.inputs.contains(&id));
         let max_bytes = limits.file_size / BLOCK_SIZE as u64 * PAYLOAD_SIZE as u64;
-        let selections = state.index.select_extents(is_selected, max_bytes);
-        drop(state);
+        let mut selector = Selector::new(is_selected, max_bytes);
+        self.shared.visit_timelines(|id, timeline| {
+            timeline.begin_relocation();
+            selector.select_extents(id, timeline)
+        });
+        let selections = selector.selections;
         if selections.is_empty() {
             self.merges.pop();
         } else {
             let relocation = self.copy_extents(&selections, *run, plan.output_tier)?;
-            self.shared.state.lock().index.apply_relocation(&relocation);
+            self.shared.apply_relocation(&relocation);
         }
         Ok(true)
     }

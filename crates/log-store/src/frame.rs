@@ -59,12 +59,12 @@ pub(crate) fn get_appended_data(operation: &WriteOperation) -> &[u8] {
 /// Returns the header of a frame and the bytes that precede its appended data.
 pub(crate) fn encode_prefix(
     sequence: u64,
-    operations: &[WriteOperation],
+    operations: &[&WriteOperation],
 ) -> (FrameHeader, Vec<u8>) {
     let mut prefix = Vec::with_capacity(FrameHeader::SIZE + 32 * operations.len());
     prefix.resize(FrameHeader::SIZE, 0);
     let mut data_length = 0;
-    for operation in operations {
+    for &operation in operations {
         let descriptor = match *operation {
             WriteOperation::Reset { timeline, lsn } => Descriptor::Reset(timeline, lsn),
             WriteOperation::Append {

@@ -1,6 +1,6 @@
 //! The state of all timelines after some batch, and the location of their bytes. It does no I/O.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -82,6 +82,69 @@ pub(crate) struct Selection {
     pub(crate) extents: Vec<Extent>,
 }
 
+/// Collects the first `remaining_bytes` of the selected locations.
+pub(crate) struct Selector<Predicate> {
+    is_selected: Predicate,
+    remaining_bytes: u64,
+    pub(crate) selections: Vec<Selection>,
+}
+
+impl<Predicate: Fn(Location) -> bool> Selector<Predicate> {
+    pub(crate) fn new(is_selected: Predicate, max_bytes: u64) -> Self {
+        Self {
+            is_selected,
+            remaining_bytes: max_bytes,
+            selections: Vec::new(),
+        }
+    }
+
+    /// Ignores the timeline's tail. Breaks once the limit is reached.
+    pub(crate) fn select_extents(
+        &mut self,
+        id: TimelineId,
+        timeline: &Timeline,
+    ) -> ControlFlow<()> {
+        let extents: Vec<_> = (timeline.extents.iter())
+            .filter(|extent| (self.is_selected)(extent.location))
+            .map_while(|extent| {
+                let extent =
+                    extent.intersect_range(extent.lsn..extent.lsn + self.remaining_bytes)?;
+                self.remaining_bytes -= u64::from(extent.length);
+                Some(extent)
+            })
+            .collect();
+        if !extents.is_empty() {
+            self.selections.push(Selection {
+                timeline: id,
+                extents,
+            });
+        }
+        match self.remaining_bytes {
+            0 => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        }
+    }
+}
+
+/// The timelines of the snapshot in progress. Each is captured before its next change.
+#[derive(Debug, Default)]
+pub(crate) struct Capture {
+    snapshot_number: u32,
+    timelines: Vec<(TimelineId, Timeline)>,
+}
+
+impl Capture {
+    fn add_timeline(&mut self, id: TimelineId, timeline: &mut Timeline) {
+        if timeline.snapshot_number != self.snapshot_number {
+            timeline.snapshot_number = self.snapshot_number;
+            // Later appends must not extend an extent in the snapshot's part of the buffer.
+            timeline.seal_tail();
+            timeline.begin_relocation();
+            self.timelines.push((id, timeline.clone()));
+        }
+    }
+}
+
 /// Durable run files, and the copies that they contain.
 #[derive(Default)]
 pub(crate) struct Relocation {
@@ -89,7 +152,7 @@ pub(crate) struct Relocation {
     pub(crate) extents: Vec<(TimelineId, Extent)>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub(crate) struct Index {
     pub(crate) cursor: LogCursor,
     pub(crate) node_metadata: Option<Bytes>,
@@ -98,16 +161,17 @@ pub(crate) struct Index {
     /// The total length of all timelines.
     pub(crate) live_bytes: u64,
     pub(crate) buffer: AppendBuffer,
+    pub(crate) capture: Capture,
 }
 
-fn are_appends_to_one_timeline(left: &WriteOperation, right: &WriteOperation) -> bool {
+fn are_appends_to_one_timeline(left: &&WriteOperation, right: &&WriteOperation) -> bool {
     use WriteOperation::Append;
     matches!((left, right), (Append { timeline: left, .. }, Append { timeline: right, .. }) if left == right)
 }
 
 impl Index {
-    /// Checks the preconditions of `operations`, which are sorted by timeline.
-    pub(crate) fn check_batch(&self, operations: &[WriteOperation]) -> Result<(), StoreError> {
+    /// Checks the preconditions of `operations`, which are grouped by timeline.
+    pub(crate) fn check_batch(&self, operations: &[&WriteOperation]) -> Result<(), StoreError> {
         for group in
             operations.chunk_by(|left, right| left.get_timeline_id() == right.get_timeline_id())
         {
@@ -127,7 +191,7 @@ impl Index {
     }
 
     /// Applies the frame at the cursor, whose `operations` have passed [`Self::check_batch`].
-    pub(crate) fn apply_batch(&mut self, header: FrameHeader, operations: &[WriteOperation]) {
+    pub(crate) fn apply_batch(&mut self, header: FrameHeader, operations: &[&WriteOperation]) {
         let LogCursor {
             salt,
             file_size: size,
@@ -154,19 +218,23 @@ impl Index {
     }
 
     /// Applies one operation, or consecutive appends whose bytes are at `log_range`.
-    pub(crate) fn apply_group(&mut self, group: &[WriteOperation], log_range: Range<u64>) {
+    pub(crate) fn apply_group(&mut self, group: &[&WriteOperation], log_range: Range<u64>) {
         // Metadata is copied so that it does not keep a larger allocation alive.
-        if let WriteOperation::SetNodeMetadata { metadata } = &group[0] {
+        if let WriteOperation::SetNodeMetadata { metadata } = group[0] {
             self.node_metadata = Some(Bytes::copy_from_slice(metadata));
         }
         let Some(id) = group[0].get_timeline_id() else {
             return;
         };
         let files = &mut self.files;
-        let timeline = self.timelines.entry(id).or_default();
+        let timeline = self.timelines.entry(id).or_insert_with(|| Timeline {
+            snapshot_number: self.capture.snapshot_number,
+            ..Timeline::default()
+        });
+        self.capture.add_timeline(id, timeline);
         self.live_bytes -= timeline.end_lsn - timeline.start_lsn;
         let length = log_range.end - log_range.start;
-        match group[0] {
+        match *group[0] {
             WriteOperation::Append { .. } if length >= MIN_IN_PLACE_LENGTH => {
                 for (file, range) in self.cursor.split_range(log_range) {
                     timeline.append_extent(
@@ -179,11 +247,7 @@ impl Index {
             }
             WriteOperation::Append { .. } => {
                 for operation in group {
-                    timeline.append_to_buffer(
-                        get_appended_data(operation),
-                        &mut self.buffer,
-                        files,
-                    );
+                    timeline.append_to_buffer(get_appended_data(operation), &mut self.buffer);
                 }
             }
             WriteOperation::Reset { lsn, .. } => timeline.reset_range(lsn, files),
@@ -209,48 +273,53 @@ impl Index {
         }
     }
 
-    /// Starts to track which bytes change before the next [`Self::apply_relocation`].
-    pub(crate) fn begin_relocation(&mut self) {
-        for timeline in self.timelines.values_mut() {
-            timeline.stable_lsn = timeline.end_lsn;
+    pub(crate) fn list_timelines(&self) -> Vec<TimelineId> {
+        self.timelines.keys().copied().collect()
+    }
+
+    /// Returns what [`crate::policy`] needs: a copy without timelines, metadata and the buffer.
+    pub(crate) fn clone_files(&self) -> Self {
+        Self {
+            cursor: self.cursor,
+            files: self.files.clone(),
+            live_bytes: self.live_bytes,
+            ..Self::default()
         }
     }
 
-    /// Returns the first `max_bytes` of the selected locations, in timeline and LSN order.
-    pub(crate) fn select_extents(
-        &self,
-        is_selected: impl Fn(Location) -> bool,
-        mut max_bytes: u64,
-    ) -> Vec<Selection> {
-        let mut selections = Vec::new();
-        for (id, timeline) in self.sort_timelines() {
-            if max_bytes == 0 {
-                break;
-            }
-            let extents: Vec<_> = (timeline.extents.iter())
-                .filter(|extent| is_selected(extent.location))
-                .map_while(|extent| {
-                    let extent = extent.intersect_range(extent.lsn..extent.lsn + max_bytes)?;
-                    max_bytes -= u64::from(extent.length);
-                    Some(extent)
-                })
-                .collect();
-            if !extents.is_empty() {
-                selections.push(Selection {
-                    timeline: id,
-                    extents,
-                });
-            }
+    /// Returns a copy without timelines. Once [`Self::capture_timeline`] was called for each
+    /// timeline that exists now, [`Self::finish_snapshot`] returns them in their present state.
+    pub(crate) fn begin_snapshot(&mut self) -> Self {
+        self.buffer.seal_chunk();
+        self.capture.snapshot_number = self.capture.snapshot_number.wrapping_add(1);
+        self.capture.timelines.reserve_exact(self.timelines.len());
+        Self {
+            node_metadata: self.node_metadata.clone(),
+            buffer: self.buffer.clone(),
+            ..self.clone_files()
         }
-        selections
+    }
+
+    pub(crate) fn capture_timeline(&mut self, id: TimelineId) {
+        if let Some(timeline) = self.timelines.get_mut(&id) {
+            self.capture.add_timeline(id, timeline);
+        }
+    }
+
+    pub(crate) fn finish_snapshot(&mut self) -> Vec<(TimelineId, Timeline)> {
+        std::mem::take(&mut self.capture.timelines)
     }
 
     pub(crate) fn apply_relocation(&mut self, relocation: &Relocation) {
         self.files.extend(relocation.files.iter().copied());
-        for (id, extent) in &relocation.extents {
-            if let Some(timeline) = self.timelines.get_mut(id) {
-                timeline.relocate_extent(*extent, &mut self.files);
-            }
+        for &(id, extent) in &relocation.extents {
+            self.relocate_extent(id, extent);
+        }
+    }
+
+    pub(crate) fn relocate_extent(&mut self, id: TimelineId, copy: Extent) {
+        if let Some(timeline) = self.timelines.get_mut(&id) {
+            timeline.relocate_extent(copy, &mut self.files);
         }
     }
 

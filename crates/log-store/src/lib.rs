@@ -34,6 +34,7 @@
 //! ```
 
 mod append_buffer;
+mod batch;
 mod block;
 mod compactor;
 mod directory;
@@ -56,6 +57,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod traversal;
 
 pub use error::{Corruption, ReadError, StoreError};
 pub use file_system::{File, FileSystem, OpenMode, OsFileSystem};

@@ -81,14 +81,14 @@ impl LogWriter {
         &mut self,
         length: u64,
         prefix: &[u8],
-        operations: &[WriteOperation],
+        operations: &[&WriteOperation],
     ) -> Result<(), StoreError> {
         let size = (length as usize).div_ceil(PAYLOAD_SIZE) * BLOCK_SIZE;
         self.reserve_space(size)?;
         let thread_count = size.div_ceil(MAX_WRITE_SIZE).min(MAX_THREAD_COUNT);
         let cursor = Mutex::new(FrameCursor {
             part: prefix,
-            later_parts: operations.iter().map(get_appended_data),
+            later_parts: operations.iter().copied().map(get_appended_data),
             writes: plan_writes(&mut self.files, size).into_iter(),
         });
         let write_blocks = |buffer: &mut BlockBuffer| loop {

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use walbroker_core::{Lsn, TimelineId};
 
+use crate::append_buffer::AppendBuffer;
 use crate::block::{BLOCK_SIZE, get_block_range};
 use crate::directory::{ReadRequest, ReadWindow};
 use crate::shared::Shared;
@@ -36,7 +37,8 @@ pub struct Usage {
 }
 
 enum Part {
-    Memory(Vec<u8>),
+    /// A range of the append buffer, and the position of its last record.
+    Memory(u64, Range<Lsn>),
     File(ReadRequest),
 }
 
@@ -51,12 +53,12 @@ impl LogReader {
     /// Returns exactly the bytes in `range`, after verifying their checksums.
     pub fn read_range(&self, timeline: TimelineId, range: Range<Lsn>) -> Result<Bytes, ReadError> {
         let _barrier = self.shared.read_barrier.read();
-        let parts = self.find_parts(timeline, range.clone())?;
+        let (parts, buffer) = self.find_parts(timeline, range.clone())?;
         let mut output = Vec::with_capacity((range.end - range.start) as usize);
         let mut window = ReadWindow::default();
         for part in parts {
             match part {
-                Part::Memory(data) => output.extend_from_slice(&data),
+                Part::Memory(position, range) => buffer.read_range(position, range, &mut output),
                 Part::File(request) => self
                     .prefetch_blocks(&request)
                     .and_then(|()| {
@@ -81,7 +83,12 @@ impl LogReader {
         }
     }
 
-    fn find_parts(&self, timeline: TimelineId, range: Range<Lsn>) -> Result<Vec<Part>, ReadError> {
+    /// Also returns a clone of the append buffer if a part needs it, to copy without the lock.
+    fn find_parts(
+        &self,
+        timeline: TimelineId,
+        range: Range<Lsn>,
+    ) -> Result<(Vec<Part>, AppendBuffer), ReadError> {
         if self.shared.is_closing.load(Relaxed) {
             return Err(ReadError::Io(io::Error::other("the log store is closed")));
         }
@@ -99,11 +106,7 @@ impl LogReader {
             .iter_extents(range)
             .map(|extent| match extent.location {
                 Location::Buffer(position) => {
-                    let mut data = Vec::new();
-                    index
-                        .buffer
-                        .read_range(position, extent.lsn..extent.get_end_lsn(), &mut data);
-                    Part::Memory(data)
+                    Part::Memory(position, extent.lsn..extent.get_end_lsn())
                 }
                 Location::File(id) => {
                     // The page cache is not coherent with concurrent direct writes.
@@ -121,7 +124,10 @@ impl LogReader {
                     })
                 }
             });
-        Ok(parts.collect())
+        let parts: Vec<_> = parts.collect();
+        let needs_buffer = parts.iter().any(|part| matches!(part, Part::Memory(..)));
+        let buffer = needs_buffer.then(|| index.buffer.clone());
+        Ok((parts, buffer.unwrap_or_default()))
     }
 
     fn prefetch_blocks(&self, request: &ReadRequest) -> Result<(), StoreError> {

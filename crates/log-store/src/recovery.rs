@@ -204,6 +204,7 @@ impl Scanner<'_> {
         while index.cursor.sequence < last_sequence
             && let Some((header, operations)) = self.read_frame(index.cursor)?
         {
+            let operations: Vec<_> = operations.iter().collect();
             index.check_batch(&operations)?;
             last_frame_range = index.cursor.position..index.cursor.position + header.length;
             index.apply_batch(header, &operations);
@@ -303,7 +304,7 @@ impl Scanner<'_> {
             }));
         }
         for truncation in truncations {
-            index.apply_group(&[truncation], 0..0);
+            index.apply_group(&[&truncation], 0..0);
         }
         // A missing file has no extents now, and there is nothing to remove.
         index

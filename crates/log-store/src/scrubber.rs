@@ -1,6 +1,7 @@
 //! Verifies stored blocks in the background. A quiet timeline's bytes may not be read for days,
 //! and damage to them must be found while the other replicas are intact.
 
+use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
@@ -51,8 +52,7 @@ impl Scrubber {
         if now < self.due_time {
             return Ok(());
         }
-        let state = shared.state.lock();
-        let index = &state.index;
+        let index = shared.state.lock().index.clone_files();
         self.urgent_file_count = self.urgent_file_count.saturating_sub(1);
         let interval = match self.urgent_file_count {
             0 => PASS_DURATION / index.files.len().max(1) as u32,
@@ -68,17 +68,18 @@ impl Scrubber {
         let Some(id) = self.remaining_files.pop() else {
             return Ok(());
         };
-        let mut requests: Vec<_> = (index.timelines.values())
-            .flat_map(|timeline| &timeline.extents)
-            .filter(|extent| extent.location == Location::File(id))
-            .map(|extent| ReadRequest {
+        let mut requests = Vec::new();
+        shared.visit_timelines(|_, timeline| {
+            let extents =
+                (timeline.extents.iter()).filter(|extent| extent.location == Location::File(id));
+            requests.extend(extents.map(|extent| ReadRequest {
                 key: index.get_file_key(id),
                 range: extent.get_offsets(),
                 mode: OpenMode::ReadDirect,
                 readahead_block_count: READAHEAD_BLOCK_COUNT,
-            })
-            .collect();
-        drop(state);
+            }));
+            ControlFlow::Continue(())
+        });
         requests.sort_unstable_by_key(|request| request.range.start);
         let (mut window, mut payload) = (ReadWindow::default(), Vec::new());
         requests.iter().try_for_each(|request| {

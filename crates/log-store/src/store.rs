@@ -11,6 +11,7 @@ use walbroker_core::progress::Incarnation;
 use walbroker_core::storage::WriteOperation;
 use walbroker_core::{ClusterId, Generation, NodeId};
 
+use crate::batch::group_by_timeline;
 use crate::compactor::{Compactor, run_compaction};
 use crate::directory::Directory;
 use crate::frame::{MAX_BATCH_BYTES, encode_prefix};
@@ -160,7 +161,7 @@ impl LogStore {
         let identity = encode_envelope(self.shared.identity, |content| content);
         let result = (self.shared.directory.replace_file(IDENTITY_NAME, &identity))
             .and_then(|()| self.begin_boot(generation))
-            .and_then(|()| self.commit_batch(operations));
+            .and_then(|()| self.commit_batch(&operations));
         if let Err(error) = result {
             self.shared.record_failure(&error);
             self.log_writer = None;
@@ -183,8 +184,11 @@ impl LogStore {
 
     /// Applies `operations` in order and atomically. Returns once they are synced, the marker has
     /// advanced and readers see them. A batch is limited to [`MAX_BATCH_BYTES`].
-    pub fn write_batch(&mut self, operations: Vec<WriteOperation>) -> Result<(), StoreError> {
-        self.commit_batch(operations)
+    pub fn write_batch(
+        &mut self,
+        operations: impl AsRef<[WriteOperation]>,
+    ) -> Result<(), StoreError> {
+        self.commit_batch(operations.as_ref())
             .inspect_err(|error| self.shared.record_failure(error))
     }
 
@@ -218,7 +222,7 @@ impl LogStore {
         self.create_reader().get_usage()
     }
 
-    fn commit_batch(&mut self, mut operations: Vec<WriteOperation>) -> Result<(), StoreError> {
+    fn commit_batch(&mut self, operations: &[WriteOperation]) -> Result<(), StoreError> {
         let log_writer = self
             .log_writer
             .as_mut()
@@ -232,8 +236,7 @@ impl LogStore {
                 compactor.run_step(Activity::Busy)?;
             }
         }
-        // Timelines are independent, and a stable sort makes each one's appends one extent.
-        operations.sort_by_key(WriteOperation::get_timeline_id);
+        let operations = group_by_timeline(operations);
         let sequence = {
             let state = state.lock();
             state.check_failure()?;

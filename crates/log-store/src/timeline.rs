@@ -99,17 +99,47 @@ pub(crate) struct Timeline {
     /// The bytes below it have not changed since the compactor selected its input, so the
     /// compactor's copy of them is current.
     pub(crate) stable_lsn: Lsn,
+    /// The last snapshot of the index that contains this timeline or precedes its creation.
+    pub(crate) snapshot_number: u32,
+    /// The length of the *tail*: the last extent while it grows in the append buffer. It is stored
+    /// here, so that an append does not load `extents`.
+    pub(crate) tail_length: u32,
+    pub(crate) tail_position: u64,
     pub(crate) metadata: Vec<u8>,
-    /// Covers `start_lsn..end_lsn` in order.
+    /// Covers the range from `start_lsn` to the tail in order.
     pub(crate) extents: Vec<Extent>,
 }
 
 impl Timeline {
-    /// Iterates over the parts of the extents that lie in `range`.
+    /// Iterates over the parts of the extents and the tail that lie in `range`.
     pub(crate) fn iter_extents(&self, range: Range<Lsn>) -> impl Iterator<Item = Extent> {
-        self.extents[self.find_overlap(&range)]
-            .iter()
+        (self.extents[self.find_overlap(&range)].iter().copied())
+            .chain([self.get_tail()])
             .filter_map(move |extent| extent.intersect_range(range.clone()))
+    }
+
+    /// The result is empty if there is no tail.
+    fn get_tail(&self) -> Extent {
+        Extent {
+            lsn: Lsn(self.end_lsn.0 - u64::from(self.tail_length)),
+            location: Location::Buffer(self.tail_position),
+            offset: 0,
+            length: self.tail_length,
+        }
+    }
+
+    /// Moves the tail to `extents`.
+    pub(crate) fn seal_tail(&mut self) {
+        if self.tail_length > 0 {
+            reserve_capacity(&mut self.extents, 1);
+            self.extents.push(self.get_tail());
+            self.tail_length = 0;
+        }
+    }
+
+    /// Starts to track which bytes change before the next [`Self::relocate_extent`].
+    pub(crate) fn begin_relocation(&mut self) {
+        self.stable_lsn = self.end_lsn;
     }
 
     pub(crate) fn append_extent(
@@ -119,6 +149,7 @@ impl Timeline {
         length: u32,
         files: &mut FileTable,
     ) {
+        self.seal_tail();
         let extent = Extent {
             lsn: self.end_lsn,
             location,
@@ -131,25 +162,11 @@ impl Timeline {
         self.end_lsn = extent.get_end_lsn();
     }
 
-    pub(crate) fn append_to_buffer(
-        &mut self,
-        data: &[u8],
-        buffer: &mut AppendBuffer,
-        files: &mut FileTable,
-    ) {
-        if let Some(Extent {
-            location: Location::Buffer(position),
-            length,
-            ..
-        }) = self.extents.last_mut()
-        {
-            *position = buffer.push_record(Some(*position), self.end_lsn, data);
-            *length += data.len() as u32;
-            self.end_lsn = self.end_lsn + data.len() as u64;
-        } else if !data.is_empty() {
-            let position = buffer.push_record(None, self.end_lsn, data);
-            self.append_extent(Location::Buffer(position), 0, data.len() as u32, files);
-        }
+    pub(crate) fn append_to_buffer(&mut self, data: &[u8], buffer: &mut AppendBuffer) {
+        let previous_position = (self.tail_length > 0).then_some(self.tail_position);
+        self.tail_position = buffer.push_record(previous_position, self.end_lsn, data);
+        self.tail_length += data.len() as u32;
+        self.end_lsn = self.end_lsn + data.len() as u64;
     }
 
     pub(crate) fn truncate_suffix(&mut self, lsn: Lsn, files: &mut FileTable) {
@@ -190,6 +207,9 @@ impl Timeline {
     ) {
         if range.is_empty() {
             return;
+        }
+        if range.end > self.get_tail().lsn {
+            self.seal_tail();
         }
         let overlap = self.find_overlap(&range);
         let prefix = self.extents[overlap.start].intersect_range(Lsn(0)..range.start);

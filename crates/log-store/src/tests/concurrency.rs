@@ -118,3 +118,35 @@ fn background_thread_frees_space_after_the_last_batch() {
     }
     fixture.assert_verified_restart();
 }
+
+#[test]
+fn snapshot_excludes_batches_between_its_steps() {
+    for seed in 0..40 {
+        let mut fixture = Fixture::new(seed);
+        // A checkpoint would take a snapshot of its own.
+        fixture.limits.buffer_bytes = u64::MAX;
+        fixture.restart_store().unwrap();
+        let shared = fixture.get_store().create_reader().shared;
+        for _ in 0..10 {
+            fixture.run_compaction_step(Activity::Idle).unwrap();
+            fixture.write_random_batch().unwrap();
+            let mut state = shared.state.lock();
+            let expected = state.index.to_stored_state();
+            let mut snapshot = state.index.begin_snapshot();
+            drop(state);
+            for timeline in &expected.timelines {
+                fixture.write_random_batch().unwrap();
+                shared
+                    .state
+                    .lock()
+                    .index
+                    .capture_timeline(timeline.timeline);
+            }
+            fixture.write_random_batch().unwrap();
+            let timelines = shared.state.lock().index.finish_snapshot();
+            snapshot.timelines.extend(timelines);
+            assert_eq!(snapshot.to_stored_state(), expected, "seed {seed}");
+        }
+        fixture.assert_content();
+    }
+}

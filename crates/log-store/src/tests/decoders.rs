@@ -26,7 +26,7 @@ proptest! {
     #[test]
     fn frame_round_trips_and_malformed_frames_do_not_panic(seed: u64, mutations: [(Index, u8); 2], end: Index) {
         let operations = Model::default().generate_batch(&mut StdRng::seed_from_u64(seed));
-        let (_, prefix) = encode_prefix(seed, &operations);
+        let (_, prefix) = encode_prefix(seed, &Vec::from_iter(&operations));
         let data: Vec<u8> = operations.iter().flat_map(get_appended_data).copied().collect();
         let frame = Bytes::from([&prefix[..], &data].concat());
         prop_assert_eq!(decode_operations(&frame), Some(operations));
