@@ -60,11 +60,10 @@ async fn example_configs_start_nodes_that_export_every_monitored_metric() {
         assert!(names.len() > 10);
         for name in names {
             // A healthy fleet has no series of `walbroker_problem`.
-            let forms = [
-                format!("\n{name} "),
-                format!("\n{name}{{"),
-                format!("# TYPE {name} gauge\n"),
-            ];
+            let forms = match name {
+                "walbroker_problem" => vec![format!("# TYPE {name} gauge\n")],
+                _ => vec![format!("\n{name} "), format!("\n{name}{{")],
+            };
             let is_exported = forms.iter().any(|form| metrics.contains(form));
             assert!(is_exported, "no node exports {name}, which {file} uses");
         }

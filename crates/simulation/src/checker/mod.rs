@@ -16,6 +16,7 @@ use walbroker_core::{LeaseEpoch, Lsn, NodeId, Term, TimelineId, WriterId};
 
 pub(crate) use self::promises::UnconfirmedReads;
 pub(crate) use self::reports::ReportOrder;
+pub(crate) use self::retention::ACKNOWLEDGEMENT;
 pub(crate) use self::streaming::{AppliedLog, StreamEpochs};
 
 /// What the checkers remember of a run.
@@ -35,8 +36,10 @@ pub(crate) struct History {
     publications: FxHashMap<(TimelineId, NodeId), Vec<Progress>>,
     /// The replicas that have lost their disk and have not been verified since.
     pub(crate) lost_replicas: BTreeSet<(TimelineId, NodeId)>,
-    /// The timelines of a faulty client, which can call bytes on a single replica committed.
-    pub(crate) misused_timelines: BTreeSet<TimelineId>,
+    /// The timelines of a faulty writer, which can call bytes on a single replica committed.
+    pub(crate) faulty_writer_timelines: BTreeSet<TimelineId>,
+    /// The timelines of a faulty consumer, whose stream epochs expire.
+    pub(crate) faulty_consumer_timelines: BTreeSet<TimelineId>,
     /// The timelines for which a scenario has stored a wrong segment.
     pub(crate) corrupted_timelines: BTreeSet<TimelineId>,
 }

@@ -8,6 +8,8 @@ use crate::world::World;
 
 /// Appends are random, so two logs that agree on this many bytes have the same writer there.
 const COMPARED_SUFFIX_BYTES: u64 = 64;
+/// The observer whose commits rest on no other client's word.
+pub(crate) const ACKNOWLEDGEMENT: &str = "an acknowledgement";
 
 impl World {
     pub(crate) fn get_committed_lsn(&self, timeline: TimelineId) -> Lsn {
@@ -49,7 +51,7 @@ impl World {
 
     /// Checks that two members hold the end of the committed log, counting one whose disk is lost.
     pub(crate) fn check_copies(&self, observer: &str, timeline: TimelineId) {
-        if self.history.misused_timelines.contains(&timeline) {
+        if observer != ACKNOWLEDGEMENT && self.history.faulty_writer_timelines.contains(&timeline) {
             return;
         }
         let end_lsn = self.get_committed_lsn(timeline);

@@ -88,10 +88,9 @@ impl StreamEpochs {
                     if message.epoch.claim == StreamEpoch::FOLLOWER_CLAIM {
                         continue;
                     }
-                    // The epochs of a faulty consumer expire.
                     assert!(
                         self.0.get(timeline) <= Some(&message.epoch)
-                            || world.history.misused_timelines.contains(timeline),
+                            || world.history.faulty_consumer_timelines.contains(timeline),
                         "P3: node {node} streams {timeline} under the stale {:?}",
                         message.epoch
                     );

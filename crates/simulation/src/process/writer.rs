@@ -183,7 +183,7 @@ impl WriterProcess {
                     .expect("writer: commit_lsn is outside its appends");
                 let lsn = std::mem::replace(&mut uncommitted.start_lsn, commit_lsn);
                 world.check_committed(
-                    "an acknowledgement",
+                    crate::checker::ACKNOWLEDGEMENT,
                     timeline,
                     lsn,
                     uncommitted.data.drain(..byte_count).as_slice(),

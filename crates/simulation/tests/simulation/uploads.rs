@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use walbroker_core::{LeaseEpoch, Lsn, SegmentIndex};
+use walbroker_core::{LeaseEpoch, Lsn, NodeId, SegmentIndex};
 use walbroker_simulation::*;
 
 use crate::scenario::*;
@@ -132,18 +132,60 @@ fn upload_of_an_earlier_segment_does_not_clear_a_mismatch_alarm() {
 
 #[test]
 fn holder_that_advances_but_falls_behind_loses_its_lease() {
-    // With the default memory, this holder would overlap enough uploads to keep up.
+    // With the default memory, this holder overlaps enough uploads to keep up.
     let mut settings = SimulationSettings::default();
-    settings.log_node.transfer_bytes = 8 * SEGMENT_BYTES;
-    let mut simulation = start_scenario_with(settings);
-    let latency = StoreFault::Latency(Duration::from_secs(5));
-    simulation.add_fault(Fault::Store(MEMBERS[0], latency));
-    for _ in 0..200 {
-        simulation.append_bytes(WRITER, TIMELINE, SEGMENT_BYTES);
-        simulation.run_for(Duration::from_millis(100));
+    for (transfer_bytes, expected_count) in [
+        (settings.log_node.transfer_bytes, 0),
+        (8 * SEGMENT_BYTES, 1),
+    ] {
+        settings.log_node.transfer_bytes = transfer_bytes;
+        let mut simulation = start_scenario_with(settings);
+        let latency = StoreFault::Latency(Duration::from_secs(5));
+        simulation.add_fault(Fault::Store(MEMBERS[0], latency));
+        for _ in 0..200 {
+            simulation.append_bytes(WRITER, TIMELINE, SEGMENT_BYTES);
+            simulation.run_for(Duration::from_millis(100));
+        }
+        simulation.wait_for_upload(simulation.get_committed_lsn(TIMELINE));
+        assert_eq!(simulation.get_count("lease.takeover"), expected_count);
     }
-    simulation.wait_for_upload(simulation.get_committed_lsn(TIMELINE));
-    assert_eq!(simulation.get_count("lease.takeover"), 1);
+}
+
+fn finish_move(simulation: &mut Simulation, leaving: NodeId) {
+    simulation.begin_move(leaving);
+    simulation.wait_until(10, |simulation| {
+        simulation.get_count("catalog.FinishMove") == 1
+    });
+}
+
+#[test]
+fn joined_replica_does_not_restart_the_stall_timeout() {
+    let (mut simulation, [holder, candidate, dead]) = (start_scenario(0), MEMBERS);
+    simulation.stop_node(dead, Shutdown::Crash);
+    simulation.add_fault(Fault::Store(holder, StoreFault::Latency(Duration::from_secs(60))));
+    // The holder would otherwise grant the lease to the candidate itself.
+    simulation.add_fault(Fault::Cut {
+        from: candidate,
+        to: holder,
+    });
+    let end_lsn = simulation.commit_bytes(SEGMENT_BYTES);
+    simulation.run_seconds(15);
+    finish_move(&mut simulation, dead);
+    simulation.wait_until(7, |simulation| {
+        simulation.get_stored_lsn(TIMELINE) == end_lsn
+    });
+}
+
+#[test]
+fn joined_replica_presumes_only_the_grants_that_its_peers_report() {
+    let (mut simulation, [holder, _, dead]) = (start_scenario(0), MEMBERS);
+    finish_move(&mut simulation, holder);
+    simulation.stop_node(holder, Shutdown::Crash);
+    simulation.stop_node(dead, Shutdown::Crash);
+    let end_lsn = simulation.commit_bytes(SEGMENT_BYTES);
+    simulation.wait_until(2, |simulation| {
+        simulation.get_stored_lsn(TIMELINE) == end_lsn
+    });
 }
 
 /// The holder stores a segment in each period, so it never stalls, but it cannot keep up.
