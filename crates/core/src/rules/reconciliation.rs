@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Acceptor, Exclusion};
 use crate::protocol::ReplicaState;
-use crate::{LogPosition, Lsn, Membership, NodeId};
+use crate::{LogPosition, Lsn, Membership, NodeId, Term};
 
 /// Why a replica may not vote, acknowledge or serve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub enum UnverifiedCause {
 struct Answer {
     position: LogPosition,
     witnessed_lsn: Lsn,
+    /// The term that the peer followed when it reported `witnessed_lsn`.
+    witnessed_term: Term,
     is_verified: bool,
 }
 
@@ -97,19 +99,30 @@ impl Reconciliation {
     /// A lower position replaces the peer's earlier answer, whose log may no longer exist anywhere.
     /// That is as safe as a restart, after which this answer would be the first.
     pub fn record_answer(&mut self, peer: NodeId, state: &ReplicaState) {
-        let is_verified = state.progress.is_verified;
-        if let Some(index) = self.membership.find_index(peer)
-            && state.membership_version >= self.membership.version
-            && self.answers[index].is_none_or(|answer| {
-                (is_verified && !answer.is_verified) || state.get_position() < answer.position
-            })
-        {
-            let witnessed_lsn = self.answers[index].map_or(Lsn(0), |answer| answer.witnessed_lsn);
-            self.answers[index] = Some(Answer {
-                position: state.get_position(),
-                witnessed_lsn: state.witnessed_lsn.max(witnessed_lsn),
-                is_verified,
-            });
+        let Some(index) = (self.membership.find_index(peer))
+            .filter(|_| state.membership_version >= self.membership.version)
+        else {
+            return;
+        };
+        let (is_verified, position) = (state.progress.is_verified, state.get_position());
+        let is_first = self.answers[index].is_none();
+        let answer = self.answers[index].get_or_insert(Answer {
+            position,
+            witnessed_lsn: Lsn(0),
+            witnessed_term: Term(0),
+            is_verified,
+        });
+        let is_replaced = (is_verified && !answer.is_verified) || position < answer.position;
+        if is_replaced {
+            (answer.position, answer.is_verified) = (position, is_verified);
+        }
+        // A later election has refuted what the peer only had a writer's word for.
+        let is_refuted = is_verified
+            && position.last_log_term > answer.witnessed_term
+            && state.witnessed_lsn < answer.witnessed_lsn;
+        if is_refuted || ((is_first || is_replaced) && state.witnessed_lsn > answer.witnessed_lsn) {
+            answer.witnessed_lsn = state.witnessed_lsn;
+            answer.witnessed_term = state.history.get_term();
         }
     }
 
@@ -233,6 +246,30 @@ mod tests {
                 reconciliation.is_complete(&Acceptor::new(Lsn(100))),
                 is_complete
             );
+        }
+    }
+
+    #[test]
+    fn false_claim_ends_when_its_peer_follows_a_term_that_the_other_already_had() {
+        let [node, misled, other] = [1, 2, 3].map(NodeId);
+        let membership = Membership::new([node, misled, other]);
+        let mut reconciliation = Reconciliation::new(UnverifiedCause::Rebooted, node, membership);
+        for (peer, term, is_verified, witnessed_lsn, expected_lsn) in [
+            (misled, 1, true, 900, 900),
+            (other, 2, true, 100, 900),
+            (misled, 1, true, 100, 900),
+            (misled, 2, false, 100, 900),
+            (misled, 2, true, 100, 100),
+        ] {
+            let mut state = ReplicaState {
+                membership_version: membership.version,
+                witnessed_lsn: Lsn(witnessed_lsn),
+                ..ReplicaState::default()
+            };
+            state.history = state.history.start_term(Term(term), Lsn(100));
+            (state.progress.flush_lsn, state.progress.is_verified) = (Lsn(100), is_verified);
+            reconciliation.record_answer(peer, &state);
+            assert_eq!(reconciliation.get_witnessed_lsn(), Lsn(expected_lsn));
         }
     }
 }

@@ -162,7 +162,10 @@ fn finish_move(simulation: &mut Simulation, leaving: NodeId) {
 fn joined_replica_does_not_restart_the_stall_timeout() {
     let (mut simulation, [holder, candidate, dead]) = (start_scenario(0), MEMBERS);
     simulation.stop_node(dead, Shutdown::Crash);
-    simulation.add_fault(Fault::Store(holder, StoreFault::Latency(Duration::from_secs(60))));
+    simulation.add_fault(Fault::Store(
+        holder,
+        StoreFault::Latency(Duration::from_secs(60)),
+    ));
     // The holder would otherwise grant the lease to the candidate itself.
     simulation.add_fault(Fault::Cut {
         from: candidate,
