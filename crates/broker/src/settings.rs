@@ -1,6 +1,7 @@
 //! The settings of `walbroker broker`.
 
-use walbroker_core::broker::{HEARTBEAT_INTERVAL, MAX_HANDLE_COUNT, RouterSettings};
+use walbroker_core::broker::{MAX_HANDLE_COUNT, RouterSettings};
+use walbroker_core::timeouts::BROKER_HEARTBEAT_INTERVAL;
 use walbroker_service::NodeSettings;
 
 /// The settings of a broker.
@@ -33,8 +34,8 @@ pub struct BrokerSettings {
 impl BrokerSettings {
     pub(crate) fn get_router_settings(&self) -> anyhow::Result<RouterSettings> {
         anyhow::ensure!(
-            *self.flush_interval <= HEARTBEAT_INTERVAL,
-            "flush_interval {} exceeds the heartbeat interval of {HEARTBEAT_INTERVAL:?}",
+            *self.flush_interval <= BROKER_HEARTBEAT_INTERVAL,
+            "flush_interval {} exceeds the heartbeat interval of {BROKER_HEARTBEAT_INTERVAL:?}",
             self.flush_interval
         );
         anyhow::ensure!(

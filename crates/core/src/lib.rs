@@ -15,6 +15,8 @@ pub mod congestion;
 
 pub mod consumer;
 
+pub mod failure_detector;
+
 mod generations;
 
 pub mod fleet;
@@ -49,6 +51,8 @@ pub mod storage;
 pub mod store_identity;
 
 mod time;
+
+pub mod timeouts;
 
 pub mod writer;
 

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::hedging::Hedging;
 use crate::protocol::{Request, RequestBody, Response, SessionRole};
+use crate::timeouts::{CLIENT_HEARTBEAT_INTERVAL, CLIENT_SESSION_TIMEOUT};
 use crate::{NodeId, TimelineId};
 
 /// How a driver opens and supervises its sessions.
@@ -26,8 +27,8 @@ impl SessionOptions {
     pub fn for_client(role: SessionRole) -> Self {
         Self {
             role,
-            heartbeat_interval: Duration::from_millis(500),
-            silence_timeout: Duration::from_secs(3),
+            heartbeat_interval: CLIENT_HEARTBEAT_INTERVAL,
+            silence_timeout: CLIENT_SESSION_TIMEOUT,
         }
     }
 }

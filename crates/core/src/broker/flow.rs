@@ -7,17 +7,9 @@ use std::time::Duration;
 
 use super::ProtocolError;
 use crate::Instant;
-
-/// Each end sends a message at least this often.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
-/// A client ends a session whose broker sends nothing for this long.
-pub const BROKER_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A client ends a session whose broker sends heartbeats but acknowledges nothing for this long. It
-/// exceeds the queueing delay of an overloaded broker, which reconnections would overload further.
-const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(20);
-/// A broker ends a session whose client sends nothing for this long. It is long, so that an
-/// operator can still see the last positions of a node that stopped.
-pub const CLIENT_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+use crate::timeouts::{
+    BROKER_ACKNOWLEDGEMENT_TIMEOUT, BROKER_HEARTBEAT_INTERVAL, BROKER_SILENCE_TIMEOUT,
+};
 
 /// The window of a client. It bounds the broker's receive buffers when a fleet republishes at once.
 pub(super) const CLIENT_WINDOW: u64 = 64 << 10;
@@ -76,10 +68,10 @@ impl<const WINDOW: u64> Flow<WINDOW> {
             _ if self.received_cost - self.reported_cost >= ACKNOWLEDGEMENT_COST => send_time,
             Backlog::FullBatch if self.has_credit() => send_time,
             Backlog::PartialBatch if self.has_credit() => {
-                let interval = flush_interval.min(HEARTBEAT_INTERVAL);
+                let interval = flush_interval.min(BROKER_HEARTBEAT_INTERVAL);
                 send_time + get_time_to_multiple(send_time + self.flush_offset, interval)
             }
-            _ => send_time + HEARTBEAT_INTERVAL,
+            _ => send_time + BROKER_HEARTBEAT_INTERVAL,
         }
     }
 
@@ -87,7 +79,7 @@ impl<const WINDOW: u64> Flow<WINDOW> {
         let has_expired =
             |start: Option<Instant>, timeout| start.is_some_and(|start| now - start >= timeout);
         has_expired(self.silent_since, BROKER_SILENCE_TIMEOUT)
-            || has_expired(self.waiting_since, ACKNOWLEDGEMENT_TIMEOUT)
+            || has_expired(self.waiting_since, BROKER_ACKNOWLEDGEMENT_TIMEOUT)
     }
 
     /// Records an outgoing message and returns the `acknowledged_cost` that it must carry.

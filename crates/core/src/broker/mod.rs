@@ -15,7 +15,6 @@ mod rows;
 mod tests;
 
 pub use client::{ClientState, Updates};
-pub use flow::{BROKER_SILENCE_TIMEOUT, CLIENT_SILENCE_TIMEOUT, HEARTBEAT_INTERVAL};
 pub use messages::{
     BrokerMessage, ClientMessage, Participant, ProtocolError, Registration, Reporter,
 };

@@ -5,14 +5,11 @@
 //! and only when nothing else helps.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use super::{Probe, ProbeAnswer};
 use crate::catalog::{AdmissionChange, Catalog, Change};
+use crate::timeouts::LOST_DISK_DELAY;
 use crate::{Instant, NodeId};
-
-/// Longer than a restart of the process, and than the reconciliation beside an excluded node.
-const DECLARATION_DELAY: Duration = Duration::from_secs(10);
 
 /// Watches the rounds of the [`super::Coordinator`] of one removal.
 #[derive(Clone, Debug)]
@@ -47,7 +44,7 @@ impl LostDiskDetector {
             if answers.clone().any(|(probe, _)| probe.0 == node) {
                 *blocking_time = None;
             } else if answers.clone().any(waits_for_node)
-                && now - *blocking_time.get_or_insert(now) >= DECLARATION_DELAY
+                && now - *blocking_time.get_or_insert(now) >= LOST_DISK_DELAY
                 && !catalog.is_disk_declared_lost(node)
             {
                 let generation = catalog.get_quorum_generation(node);
@@ -61,6 +58,8 @@ impl LostDiskDetector {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
     use crate::catalog::tests::build_catalog;
     use crate::progress::Progress;

@@ -7,12 +7,9 @@ use bytesize::ByteSize;
 use super::{Cause, Finding, ReplicaDetail, TimelineFinding};
 use crate::TimelineId;
 use crate::progress::NodeLoad;
+use crate::timeouts::{STREAMING_PROMISE, UPLOAD_PROMISE};
 
-/// The deadline of the upload promise.
-const MAX_UPLOAD_WAIT: Duration = Duration::from_secs(30);
 const MAX_CHECKPOINT_DURATION: Duration = Duration::from_secs(60);
-/// The deadline of the streaming promise. Shorter pauses and claims are routine.
-const MAX_STREAM_INTERRUPTION: Duration = Duration::from_secs(10);
 /// A retry usually overcomes a shorter series of failures.
 const MIN_STORE_FAILURE_DURATION: Duration = Duration::from_secs(2);
 const MAX_CONFIRMATION_WAIT: Duration = Duration::from_secs(10);
@@ -148,7 +145,7 @@ fn diagnose_log_node(facts: &LogNodeFacts) -> Vec<Finding> {
     if let Some(duration) = facts.stalled_write_duration {
         findings.push(create_timed_finding(Cause::DiskStalled, duration));
     }
-    if facts.max_upload_wait > MAX_UPLOAD_WAIT {
+    if facts.max_upload_wait > UPLOAD_PROMISE {
         let duration = facts.max_upload_wait;
         findings.push(create_timed_finding(Cause::UploadLate, duration));
     }
@@ -169,10 +166,10 @@ pub(super) fn diagnose_verification(load: &NodeLoad) -> Option<Finding> {
 fn diagnose_page_server(facts: &PageServerFacts) -> impl Iterator<Item = Finding> {
     #[rustfmt::skip]
     let limits = [
-        (Cause::NoSource, facts.isolated_duration, MAX_STREAM_INTERRUPTION),
-        (Cause::ShardsUnclaimed, facts.unclaimed_duration, MAX_STREAM_INTERRUPTION),
+        (Cause::NoSource, facts.isolated_duration, STREAMING_PROMISE),
+        (Cause::ShardsUnclaimed, facts.unclaimed_duration, STREAMING_PROMISE),
         (Cause::CheckpointStalled, facts.pending_checkpoint_duration, MAX_CHECKPOINT_DURATION),
-        (Cause::StreamsPaused, facts.paused_duration, MAX_STREAM_INTERRUPTION),
+        (Cause::StreamsPaused, facts.paused_duration, STREAMING_PROMISE),
     ];
     (limits.into_iter())
         .filter(|(_, duration, limit)| duration > limit)

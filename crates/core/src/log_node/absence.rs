@@ -7,15 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::protocol::PeerStatus;
+use crate::timeouts::{EXCLUSION_STAGGER, EXCLUSION_TIMEOUT, PEER_SILENCE_TIMEOUT};
 use crate::{Generation, Instant, NodeId, RackKey};
 
-/// A peer sends a heartbeat at least once a second.
-pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
-pub(super) const STATUS_INTERVAL: Duration = Duration::from_secs(1);
-/// By then every witness has reported the silence.
-const EXCLUSION_TIMEOUT: Duration = SILENCE_TIMEOUT.saturating_add(STATUS_INTERVAL);
-/// Each witness waits this long for every one with a lower id, so that usually one commits.
-const STAGGER_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_STAGGER_COUNT: usize = 3;
 /// The timeout doubles up to this many times for a node that keeps returning through the catalog
 /// without reaching this one.
@@ -39,7 +33,7 @@ impl Peer<'_> {
     }
 
     pub(super) fn is_silent(&self) -> bool {
-        self.silence >= SILENCE_TIMEOUT
+        self.silence >= PEER_SILENCE_TIMEOUT
     }
 }
 
@@ -105,7 +99,7 @@ impl AbsenceDetector {
             return false;
         }
         let mut statuses = (self.statuses.iter())
-            .filter(|(_, (time, _))| now - *time < SILENCE_TIMEOUT)
+            .filter(|(_, (time, _))| now - *time < PEER_SILENCE_TIMEOUT)
             .map(|(&sender, (_, status))| (sender, status));
         let witnesses: Vec<_> = (statuses.clone())
             .filter(|(_, status)| status.silent_nodes.contains(&peer.node))
@@ -114,7 +108,7 @@ impl AbsenceDetector {
         !witnesses.is_empty()
             && !statuses.any(|(_, status)| status.responsive_nodes.contains(&peer.node))
             && peer.silence
-                >= EXCLUSION_TIMEOUT + STAGGER_INTERVAL * rank.min(MAX_STAGGER_COUNT) as u32
+                >= EXCLUSION_TIMEOUT + EXCLUSION_STAGGER * rank.min(MAX_STAGGER_COUNT) as u32
     }
 }
 

@@ -4,7 +4,7 @@ use super::LogNode;
 use super::replica::Replica;
 use crate::Instant;
 use crate::catalog::{Catalog, TimelineSpec};
-use crate::page::HANDOVER_TIMEOUT;
+use crate::timeouts::HANDOVER_TIMEOUT;
 
 impl LogNode {
     /// Creates, updates and deletes replicas to match `catalog`.

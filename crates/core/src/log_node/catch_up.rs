@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use super::context::Context;
 use crate::protocol::{Fetch, RequestBody};
+use crate::timeouts::RECOVERY_ELECTION_TIMEOUT;
 use crate::{Instant, Lsn, Membership, NodeId, TimelineId};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
-const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// A peer's first answers can predate the commit of the missing bytes.
 const ALARM_ANSWER_COUNT: u8 = 3;
 
@@ -227,7 +227,7 @@ impl CatchUp {
     pub(super) fn start_tail_recovery(&mut self, now: Instant) -> bool {
         let is_due = self.miss_count >= 2 && self.recovery_deadline.is_none();
         if is_due {
-            self.recovery_deadline = Some(now + ELECTION_TIMEOUT);
+            self.recovery_deadline = Some(now + RECOVERY_ELECTION_TIMEOUT);
         }
         is_due
     }

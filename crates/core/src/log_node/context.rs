@@ -14,9 +14,11 @@ use super::tail_table::TailTable;
 use super::transfers::{PendingRead, TransferQueue};
 use super::upload_queue::UploadQueue;
 use super::{Action, DiskUsage, Event, LogNodeSettings, NodeIdentity, ReadPlan, SessionId, TaskId};
+use crate::failure_detector::FailureDetector;
 use crate::progress::Incarnation;
 use crate::protocol::{Flushed, Refusal, Refused, ReplyBody, RequestTag, Response};
 use crate::storage::TailId;
+use crate::timeouts::MAX_TICK_GAP;
 use crate::writer::{Writer, WriterSettings};
 use crate::{Generation, Instant, Membership, MembershipVersion, NodeId, TimelineId};
 
@@ -42,6 +44,7 @@ pub(super) struct Context {
     /// generation is durable before its reconciliation is answered.
     pub(super) metadata_batch: BatchNumber,
     pub(super) peers: PeerHealth,
+    pub(super) detector: FailureDetector,
     pub(super) exclusion: ExclusionState,
     pub(super) store: StoreHealth,
     pub(super) reads: TransferQueue<TaskId, PendingRead, (PendingRead, ReadPlan)>,
@@ -86,6 +89,7 @@ impl Context {
             disk_usage,
             metadata_batch: BatchNumber::default(),
             peers: PeerHealth::default(),
+            detector: FailureDetector::new(now, MAX_TICK_GAP),
             exclusion: ExclusionState::default(),
             store: StoreHealth::default(),
             reads: TransferQueue::new(MAX_READ_COUNT, settings.transfer_bytes),
@@ -120,8 +124,7 @@ impl Context {
     /// A frozen peer keeps its session open for a while, and would occupy the fetch budget.
     pub(super) fn is_peer_reachable(&self, peer: NodeId) -> bool {
         self.writer.get_links().is_open(peer)
-            && self.now - self.peers.get_state(peer).last_response_time
-                < self.settings.lease_duration * 2 / 3
+            && self.detector.get_silence(self.now, peer) < self.settings.lease_duration * 2 / 3
     }
 
     /// Accepts a request of a replica's membership version or the next, whose quorums the sender

@@ -9,12 +9,12 @@ use super::replica_table::Slice;
 use super::{LogNode, SessionId};
 use crate::catalog::ConsumerSpec;
 use crate::links::LinkEvent;
-use crate::page::HANDOVER_TIMEOUT;
 use crate::progress::{NodeRole, Report};
 use crate::protocol::{
     Candidacy, Hello, Refusal, Refused, ReplyBody, Request, RequestBody, Response,
     STREAM_WINDOW_BYTES, SessionError, SessionRole,
 };
+use crate::timeouts::HANDOVER_TIMEOUT;
 use crate::{Instant, NodeId, TimelineId};
 
 /// Beyond either limit, a request for an unknown timeline is refused, and its sender retries.
@@ -62,8 +62,8 @@ impl LogNode {
                 context.raise_generations([(node, generation)]);
                 context.exclusion.expire_status();
                 // A restarted peer keeps its leases while this node's own session is reconnecting.
-                let peer = context.peers.track_peer(now, node);
-                (peer.last_response_time, peer.is_draining) = (now, false);
+                context.detector.record_response(now, node);
+                context.peers.get_state_mut(node).is_draining = false;
             }
             _ => {}
         }
@@ -201,15 +201,15 @@ impl LogNode {
             });
         }
         if !responses.is_empty() {
-            self.context.peers.track_peer(now, peer).last_response_time = now;
+            self.context.detector.record_response(now, peer);
         }
         for response in responses {
             match response {
                 Response::Generations(raised) => self.context.announce_generations(raised),
                 Response::PeerStatus(status) => self.context.handle_peer_status(peer, *status),
                 Response::Heartbeat(heartbeat) => {
-                    let state = self.context.peers.track_peer(now, peer);
-                    state.record_process(heartbeat.incarnation, heartbeat.is_draining);
+                    let state = self.context.peers.get_state_mut(peer);
+                    state.record_process(now, heartbeat.incarnation, heartbeat.is_draining);
                     state.upload_limit = heartbeat.upload_limit;
                 }
                 Response::Reply { timeline, body } => {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::absence::{AbsenceDetector, Peer, SILENCE_TIMEOUT, STATUS_INTERVAL};
+use super::absence::{AbsenceDetector, Peer};
 use super::context::Context;
 use super::disk_queue::BatchNumber;
 use super::{Action, LogNode};
@@ -12,10 +12,9 @@ use crate::links::{LinkEvent, SessionOptions};
 use crate::progress::NodeRole;
 use crate::protocol::{PeerStatus, Refusal, Response, SessionRole};
 use crate::rules::{Exclusion, Readmission};
+use crate::timeouts::{EXCLUSION_REVIEW_INTERVAL, PEER_SILENCE_TIMEOUT, PEER_STATUS_INTERVAL};
 use crate::{Generation, Instant, Membership, NodeId, RackKey};
 
-/// A review visits every peer. It is shorter than the stagger between two witnesses.
-const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 const COMMIT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// What the catalog says about a log node that is not removed.
@@ -107,7 +106,7 @@ impl Context {
     /// Returns whether the operator has declared the disk of `peer` lost, and it is indeed silent.
     pub(super) fn is_peer_lost(&self, peer: NodeId) -> bool {
         (self.exclusion.entries.get(&peer)).is_some_and(|entry| entry.is_declared_lost)
-            && self.now - self.peers.get_state(peer).last_response_time >= SILENCE_TIMEOUT
+            && self.detector.get_silence(self.now, peer) >= PEER_SILENCE_TIMEOUT
     }
 
     pub(super) fn handle_peer_status(&mut self, peer: NodeId, status: PeerStatus) {
@@ -176,7 +175,7 @@ impl Context {
         {
             return;
         }
-        self.exclusion.next_review_time = now + REVIEW_INTERVAL;
+        self.exclusion.next_review_time = now + EXCLUSION_REVIEW_INTERVAL;
         let entries = std::mem::take(&mut self.exclusion.entries);
         let peers: Vec<_> = (entries.iter())
             .filter(|&(&peer, _)| peer != node && self.writer.get_links().is_requested(peer))
@@ -186,7 +185,7 @@ impl Context {
                 generation: self.get_generation(peer),
                 is_excludable: entry.is_excludable,
                 is_connected: self.writer.get_links().is_open(peer),
-                silence: now - self.peers.get_state(peer).last_response_time,
+                silence: self.detector.get_silence(now, peer),
             })
             .collect();
         // A node that reaches only the store would be excluded again at once.
@@ -242,7 +241,7 @@ impl Context {
         if self.now < self.exclusion.next_status_time || !is_stored {
             return;
         }
-        self.exclusion.next_status_time = self.now + STATUS_INTERVAL;
+        self.exclusion.next_status_time = self.now + PEER_STATUS_INTERVAL;
         let list_nodes = |is_listed: fn(&&Peer<'_>) -> bool| -> Vec<_> {
             let selected = peers.iter().filter(is_listed);
             selected.map(|peer| peer.node).collect()

@@ -18,7 +18,6 @@ const OFFLOAD_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct PeerState {
-    pub(super) last_response_time: Instant,
     /// When the confirmation of an election last gave up on the peer's answer.
     pub(super) missed_answer_time: Option<Instant>,
     pub(super) is_draining: bool,
@@ -34,10 +33,15 @@ impl PeerState {
     /// Ignores a late message of an earlier process, whose draining would otherwise release the
     /// leases of its successor. Processes of version 0.1.0 send no `incarnation`, so among them the
     /// latest message counts.
-    pub(super) fn record_process(&mut self, incarnation: Option<Incarnation>, is_draining: bool) {
+    pub(super) fn record_process(
+        &mut self,
+        now: Instant,
+        incarnation: Option<Incarnation>,
+        is_draining: bool,
+    ) {
         self.is_draining &= self.incarnation.is_some();
         if incarnation > self.incarnation || self.upload_limit.is_none() {
-            self.interruption_time = self.last_response_time;
+            self.interruption_time = now;
         }
         (self.incarnation, self.is_draining) =
             (self.incarnation, self.is_draining).max((incarnation, is_draining));
@@ -50,19 +54,8 @@ pub(super) struct PeerHealth {
 }
 
 impl PeerHealth {
-    /// Returns the state of `peer`, whose silence counts from `now` if it is new.
-    pub(super) fn track_peer(&mut self, now: Instant, peer: NodeId) -> &mut PeerState {
-        self.peers.entry(peer).or_insert(PeerState {
-            last_response_time: now,
-            ..PeerState::default()
-        })
-    }
-
-    /// Subtracts a pause of this process from every peer's silence.
-    pub(super) fn discount_pause(&mut self, now: Instant, pause: Duration) {
-        for peer in self.peers.values_mut() {
-            peer.last_response_time = now.min(peer.last_response_time + pause);
-        }
+    pub(super) fn get_state_mut(&mut self, peer: NodeId) -> &mut PeerState {
+        self.peers.entry(peer).or_default()
     }
 
     pub(super) fn get_state(&self, peer: NodeId) -> PeerState {
@@ -152,12 +145,12 @@ mod tests {
     #[test]
     fn peer_without_an_incarnation_stops_draining_at_its_next_message() {
         let mut peer = PeerState::default();
-        peer.record_process(None, true);
+        peer.record_process(Instant::ZERO, None, true);
         assert!(peer.is_draining);
-        peer.record_process(None, false);
+        peer.record_process(Instant::ZERO, None, false);
         assert!(!peer.is_draining);
-        peer.record_process(Some(Incarnation::default()), false);
-        peer.record_process(None, true);
+        peer.record_process(Instant::ZERO, Some(Incarnation::default()), false);
+        peer.record_process(Instant::ZERO, None, true);
         assert!(!peer.is_draining);
     }
 }

@@ -1,6 +1,7 @@
 //! What a log node tells its health monitor. Nothing here runs for an append or a report.
 
 use super::LogNode;
+use super::replica::Replica;
 use crate::health::{Cause, Finding, LogNodeFacts};
 use crate::protocol::Refusal;
 use crate::{Instant, TimelineId};
@@ -14,20 +15,30 @@ const ROOT_CAUSES: [Cause; 4] = [
 ];
 
 impl LogNode {
-    /// Visits every replica, and describes those of `timelines`. The caller fills in
+    /// Finds the replicas with a problem, and describes those of `timelines`. The caller fills in
     /// `configured_budget_bytes`.
     pub fn inspect_health(&self, now: Instant, timelines: &[TimelineId]) -> LogNodeFacts {
         let (context, statistics) = (&self.context, self.get_statistics());
         let stall_start = (context.disk.get_write_start()).filter(|_| context.is_disk_stalled());
+        let find_problems = |replica: &Replica| replica.iter_problems(context);
+        let replica_problems = if Replica::may_refuse_settled(context, statistics.retained_bytes) {
+            self.replicas
+                .iter_replicas()
+                .flat_map(find_problems)
+                .collect()
+        } else {
+            self.replicas
+                .iter_unsettled()
+                .flat_map(find_problems)
+                .collect()
+        };
         LogNodeFacts {
             load: statistics.load,
             configured_budget_bytes: statistics.load.disk_budget_bytes,
             stalled_write_duration: stall_start.map(|start| now - start),
             max_upload_wait: statistics.max_upload_wait,
             is_upload_limited: context.uploads.get_limit().is_some(),
-            replica_problems: (self.replicas.iter_replicas())
-                .flat_map(|replica| replica.iter_problems(context))
-                .collect(),
+            replica_problems,
             replicas: (timelines.iter())
                 .filter_map(|timeline| Some(self.replicas.get_replica(*timeline)?.build_detail()))
                 .collect(),

@@ -110,13 +110,9 @@ impl LogNode {
                 .push(WriteOperation::SetNodeMetadata { metadata });
         }
         let batch = &mut context.disk.open_batch;
-        for &index in &batch.replicas {
-            batch.operations.extend(
-                self.replicas
-                    .update_at(index, Replica::seal_batch)
-                    .flatten(),
-            );
-        }
+        (self.replicas).update_each(&batch.replicas, |replica| {
+            batch.operations.extend(replica.seal_batch())
+        });
         Some(context.disk.seal_batch(context.now))
     }
 

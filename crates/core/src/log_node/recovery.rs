@@ -75,7 +75,7 @@ impl LogNode {
             catalog_batch_id: metadata.catalog_batch_id,
             deferred_reports: Default::default(),
             former_owners: Default::default(),
-            sweep: Sweep::new(now),
+            sweep: Sweep::default(),
             offloader: Offloader::new(now, settings.transfer_bytes),
         };
         let disk_generation = (metadata.generations.iter())

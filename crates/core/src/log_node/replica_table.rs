@@ -37,6 +37,14 @@ impl Slice {
         number: 0,
         count: 1,
     };
+
+    /// Returns the part whose turn it is at `step` of an endless rotation.
+    pub(super) fn new(step: usize, count: usize) -> Self {
+        Self {
+            number: step % count,
+            count,
+        }
+    }
 }
 
 #[derive(Debug, Default)]

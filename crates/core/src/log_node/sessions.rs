@@ -7,10 +7,8 @@ use rustc_hash::FxHashMap;
 
 use super::SessionId;
 use crate::protocol::{Heartbeat, Hello, Request, Response, STREAM_WINDOW_BYTES, SessionRole};
+use crate::timeouts::MAX_HEARTBEAT_INTERVAL;
 use crate::{Instant, TimelineId};
-
-/// A busy session still needs the load that heartbeats carry.
-const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct Session {

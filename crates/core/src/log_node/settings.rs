@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use crate::links::SessionOptions;
 use crate::protocol::SessionRole;
+use crate::timeouts::{
+    DEFAULT_DISK_STALL_TIMEOUT, DEFAULT_LEASE_DURATION, DEFAULT_REPORT_INTERVAL,
+    DEFAULT_TAIL_RECOVERY_TIMEOUT, DEFAULT_UPLOAD_STALL_TIMEOUT, STREAMING_PROMISE, UPLOAD_PROMISE,
+};
 use crate::{Generation, NodeId};
-
-/// A segment is stored within this time of its last byte committing.
-const UPLOAD_PROMISE: Duration = Duration::from_secs(30);
-/// A page server resumes within this time after its source fails.
-const STREAMING_PROMISE: Duration = Duration::from_secs(10);
 
 /// A setting is out of range, or cannot meet a promise.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,11 +40,11 @@ pub struct LogNodeSettings {
 impl Default for LogNodeSettings {
     fn default() -> Self {
         Self {
-            report_interval: Duration::from_secs(1),
-            lease_duration: Duration::from_secs(3),
-            upload_stall_timeout: Duration::from_secs(10),
-            tail_recovery_timeout: Duration::from_secs(1),
-            disk_stall_timeout: Duration::from_secs(1),
+            report_interval: DEFAULT_REPORT_INTERVAL,
+            lease_duration: DEFAULT_LEASE_DURATION,
+            upload_stall_timeout: DEFAULT_UPLOAD_STALL_TIMEOUT,
+            tail_recovery_timeout: DEFAULT_TAIL_RECOVERY_TIMEOUT,
+            disk_stall_timeout: DEFAULT_DISK_STALL_TIMEOUT,
             timeline_retention_bytes: 64 << 30,
             cache_bytes: 32 << 20,
             transfer_bytes: 32 << 20,

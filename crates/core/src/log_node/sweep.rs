@@ -8,12 +8,9 @@ use super::{Action, DiskUsage, LogNode, NodeStatistics, TICK_INTERVAL};
 use crate::Instant;
 use crate::progress::NodeLoad;
 use crate::protocol::{Heartbeat, SessionRole};
+use crate::timeouts::CACHE_DURATION;
 
 const TICKS_PER_SWEEP: usize = 5;
-/// A longer interval between ticks means that this process was paused.
-const MAX_TICK_GAP: Duration = Duration::from_millis(500);
-/// Long enough for a page server to detect a silent source and resume from memory here.
-const CACHE_DURATION: Duration = Duration::from_secs(2);
 /// Writers reconnect within 1 s, and the reports that reveal a gap take another.
 const MIN_RECOVERY_DURATION: Duration = Duration::from_secs(3);
 
@@ -21,19 +18,9 @@ const MIN_RECOVERY_DURATION: Duration = Duration::from_secs(3);
 pub(super) struct Sweep {
     tick_count: usize,
     last_tick_time: Instant,
-
     statistics: NodeStatistics,
     /// The start time of a restarted node, until it has caught up.
     recovery_start_time: Option<Instant>,
-}
-
-impl Sweep {
-    pub(super) fn new(now: Instant) -> Self {
-        Self {
-            last_tick_time: now,
-            ..Self::default()
-        }
-    }
 }
 
 impl LogNode {
@@ -42,10 +29,7 @@ impl LogNode {
         self.context.now = now;
         self.context.disk_usage = usage;
         let gap = now - std::mem::replace(&mut self.sweep.last_tick_time, now);
-        if gap > MAX_TICK_GAP {
-            self.context.peers.discount_pause(now, gap);
-        }
-        if gap > MAX_TICK_GAP || self.context.is_disk_stalled() {
+        if self.context.detector.handle_tick(now) || self.context.is_disk_stalled() {
             self.context.resume_time = now;
         }
         self.context.writer.handle_tick(now);
@@ -54,10 +38,8 @@ impl LogNode {
         // Outputs would accumulate behind the stalled write.
         if !self.context.is_disk_stalled() {
             self.release_early_requests();
-            self.sweep.tick_count += 1;
             self.run_short_timeouts(gap);
             self.maintain_replicas();
-            self.publish_reports();
             self.maintain_tails();
             self.context.maintain_exclusions();
             self.send_heartbeats();
@@ -144,14 +126,6 @@ impl LogNode {
         }
     }
 
-    /// Returns this tick's part of the work that is spread over `tick_count` ticks.
-    fn get_slice(&self, tick_count: usize) -> Slice {
-        Slice {
-            number: (self.sweep.tick_count - 1) % tick_count,
-            count: tick_count,
-        }
-    }
-
     /// Runs the timeouts that cannot wait for a sweep, and have expired within the last `tick_gap`.
     fn run_short_timeouts(&mut self, tick_gap: Duration) {
         let timelines: Vec<_> = (self.replicas.iter_unsettled())
@@ -167,7 +141,8 @@ impl LogNode {
         if self.context.exclusion.take_generation_change() {
             self.replicas.update_all(Replica::request_review);
         }
-        let slice = self.get_slice(TICKS_PER_SWEEP);
+        let slice = Slice::new(self.sweep.tick_count, TICKS_PER_SWEEP);
+        self.sweep.tick_count += 1;
         let indexes = self.replicas.list_unsettled(slice);
         (self.replicas).update_each(&indexes, |replica| {
             replica.run_maintenance(&mut self.context)
@@ -186,11 +161,17 @@ impl LogNode {
         self.context.uncommitted_bytes = self.sweep.statistics.uncommitted_bytes;
         self.finish_recovery();
         self.update_upload_limit();
+        self.publish_reports();
     }
 
+    /// Runs once per sweep, because each batch of reports wakes the thread that sends it.
     fn publish_reports(&mut self) {
-        let tick_count = (self.context.settings.report_interval).div_duration_f32(TICK_INTERVAL);
-        let slice = self.get_slice(tick_count.round().max(1.0) as usize);
+        let sweep_duration = TICK_INTERVAL * TICKS_PER_SWEEP as u32;
+        let sweep_count = (self.context.settings.report_interval).div_duration_f32(sweep_duration);
+        let slice = Slice::new(
+            self.sweep.tick_count / TICKS_PER_SWEEP - 1,
+            sweep_count.round().max(1.0) as usize,
+        );
         let indexes = self.replicas.take_unreported(slice);
         (self.replicas).update_each(&indexes, |replica| {
             replica.publish_progress(&mut self.context)

@@ -3,25 +3,18 @@
 use std::time::Duration;
 
 use crate::catalog::Catalog;
+use crate::timeouts::{HANDOVER_TIMEOUT, PAGE_SERVER_DRAIN_TIMEOUT};
 use crate::{CatalogVersion, Generation, NodeId, ShardId};
-
-/// How long a server that starts to replay a shard waits for the checkpoint that it has requested.
-pub const HANDOVER_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long a server serves a shard that it neither owns nor follows any more, and how long readers
 /// ask a previous owner. The successor waits up to a second for a log node that is down, and the others
 /// must read the new assignment.
 pub const HANDOVER_OVERLAP_DURATION: Duration = Duration::from_secs(2);
 
-/// How long a replaced owner serves on while it waits for its successor's claim.
-pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
-
-/// The limit on a graceful shutdown, within the 30 s that Kubernetes allows by default.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
-
 // A draining server outlasts the slowest handover.
 const _: () = assert!(
-    HANDOVER_TIMEOUT.as_secs() + HANDOVER_OVERLAP_DURATION.as_secs() < DRAIN_TIMEOUT.as_secs()
+    HANDOVER_TIMEOUT.as_secs() + HANDOVER_OVERLAP_DURATION.as_secs()
+        < PAGE_SERVER_DRAIN_TIMEOUT.as_secs()
 );
 
 /// The progress of a page server that has received the shutdown signal.
@@ -43,7 +36,7 @@ impl DrainState {
 
     /// Returns whether the server exits. An incomplete drain costs only replay time.
     pub fn may_exit(&self) -> bool {
-        self.is_complete() || self.duration >= DRAIN_TIMEOUT
+        self.is_complete() || self.duration >= PAGE_SERVER_DRAIN_TIMEOUT
     }
 }
 

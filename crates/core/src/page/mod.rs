@@ -19,9 +19,7 @@ pub use checkpoint::{Checkpoint, ReplayPosition, TimelineCheckpoint};
 pub use compaction::{RunSize, plan_compaction};
 pub use delta::{DeltaMerger, PageDelta, apply_delta, is_valid_delta};
 pub use event::PageServerEvent;
-pub use handover::{
-    DrainState, HANDOVER_CHECKPOINT_TIMEOUT, HANDOVER_OVERLAP_DURATION, HANDOVER_TIMEOUT,
-};
+pub use handover::{DrainState, HANDOVER_OVERLAP_DURATION};
 pub use hedging::ReadHedging;
 pub use ownership::{PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, StoreProbe};
 pub use record::{MAX_RECORD_BYTES, RECORD_OVERHEAD_BYTES, Record, RecordDecoder, RecordError};

@@ -24,6 +24,7 @@ use crate::catalog::TimelineSpec;
 use crate::generations::GenerationTable;
 use crate::links::{LinkEvent, Links};
 use crate::protocol::{Candidacy, Refusal, Response};
+use crate::timeouts::{ADOPTION_TIMEOUT, MAX_WRITER_RETRY_DELAY};
 use crate::{Generation, Instant, Lsn, Membership, NodeId, Term, TimelineId, WriterId};
 
 /// How long the commit of a timeline without a page server waits for an append to carry it. A
@@ -48,8 +49,8 @@ impl Default for WriterSettings {
     fn default() -> Self {
         Self {
             min_retry_delay: Duration::from_millis(20),
-            max_retry_delay: Duration::from_millis(640),
-            adoption_timeout: Duration::from_secs(2),
+            max_retry_delay: MAX_WRITER_RETRY_DELAY,
+            adoption_timeout: ADOPTION_TIMEOUT,
             throttle_timeout: Duration::from_secs(5),
         }
     }

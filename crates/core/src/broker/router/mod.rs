@@ -18,9 +18,9 @@ pub use self::session::{SessionError, SessionId};
 use self::table::RoutingTable;
 pub use self::unary::Publication;
 pub use self::views::{LagMetric, LagRanking, LagScan, NodeView, ReportView, TimelineView};
-use super::flow::CLIENT_SILENCE_TIMEOUT;
 use super::rows::MAX_HANDLE_COUNT;
 use super::{BrokerMessage, ClientMessage, Participant, ProtocolError, Registration};
+use crate::timeouts::CLIENT_SILENCE_TIMEOUT;
 use crate::{ClusterId, Instant, TenantId};
 
 const MAX_RACK_BYTES: usize = 255;

@@ -9,10 +9,9 @@ use super::table::Topic;
 use crate::broker::Reporter;
 use crate::health::QuorumCensus;
 use crate::progress::{NodeLoad, NodeRole, Progress, Report};
+use crate::timeouts::REPORT_STALE_TIMEOUT;
 use crate::{ClusterId, Instant, Lsn, TenantId, TimelineId};
 
-/// A node that has missed six heartbeats may have newer values than the broker.
-const STALE_AFTER: Duration = Duration::from_secs(3);
 const REPLICA_COUNT: usize = 3;
 
 /// A node with a session.
@@ -181,7 +180,7 @@ impl Router {
                     reporter: node.reporter.clone(),
                     load: node.load,
                     age,
-                    is_stale: age >= STALE_AFTER,
+                    is_stale: age >= REPORT_STALE_TIMEOUT,
                     registration_count: counts.registration_count,
                     report_count: counts.report_count,
                     dirty_count: outbox.count_dirty_handles() as u32,
@@ -251,7 +250,7 @@ impl Router {
                 progress: stored.get_version().progress,
             },
             age: stored.get_age(now),
-            is_stale: self.get_silence(now, stored.session) >= STALE_AFTER,
+            is_stale: self.get_silence(now, stored.session) >= REPORT_STALE_TIMEOUT,
         })
     }
 

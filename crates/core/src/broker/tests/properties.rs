@@ -8,6 +8,7 @@ use proptest::test_runner::RngSeed;
 use super::fixture::*;
 use crate::broker::*;
 use crate::progress::{LeasePromise, Progress};
+use crate::timeouts::BROKER_HEARTBEAT_INTERVAL;
 use crate::{Instant, LeaseEpoch, Lsn, NodeId, Term, TimelineId};
 
 const CLIENT_COUNT: usize = 6;
@@ -209,7 +210,7 @@ proptest! {
         let (mut network, mut request) = prepare_message();
         let [publisher, subscriber] = [0, 1].map(|client| network.get_stream(client, 0).session);
         corrupt_rows(&mut request.rows, &changes);
-        let (router, now) = (&mut network.routers[0], network.now + HEARTBEAT_INTERVAL);
+        let (router, now) = (&mut network.routers[0], network.now + BROKER_HEARTBEAT_INTERVAL);
         let is_accepted = router.handle_message(now, publisher, &request).is_ok();
         prop_assert_eq!(router.get_deadline(publisher).is_ok(), is_accepted);
 

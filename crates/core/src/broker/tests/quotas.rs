@@ -1,6 +1,7 @@
 use super::fixture::*;
 use crate::broker::*;
 use crate::progress::NodeLoad;
+use crate::timeouts::CLIENT_SILENCE_TIMEOUT;
 use crate::{Instant, TenantId, TimelineId};
 
 #[test]

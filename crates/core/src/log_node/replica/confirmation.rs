@@ -10,6 +10,7 @@ use crate::protocol::{
     Append, Candidacy, Elected, Refusal, ReplicaState, RequestBody, RequestTag, TermPromise, Vote,
 };
 use crate::rules::{confirm_election, find_followed_history};
+use crate::timeouts::CONFIRMATION_TIMEOUT;
 use crate::{Instant, NodeId, Term};
 
 /// How long a confirmation by a quorum waits for an objection from a silent remaining member.
@@ -20,8 +21,6 @@ const RESPONSIVE_ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
 const OVERDUE_HEARTBEAT_SILENCE: Duration = Duration::from_millis(1200);
 /// The states that were requested with a vote serve an announcement that arrives within this time.
 const EARLY_ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
-/// Several rounds of requests, and less than a writer's adoption timeout.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Further votes supersede the announcement at once.
 const MAX_RIVAL_VOTE_COUNT: usize = 8;
 
@@ -289,9 +288,8 @@ impl Replica {
         let has_quorum = membership.has_quorum(|node| states.iter().any(|entry| entry.0 == node));
         if age >= LAST_ANSWER_TIMEOUT {
             for peer in membership.iter_peers(context.node) {
-                let state = context.peers.track_peer(context.now, peer);
-                if state.last_response_time < pending.start_time {
-                    state.missed_answer_time = Some(context.now);
+                if context.detector.get_response_time(context.now, peer) < pending.start_time {
+                    context.peers.get_state_mut(peer).missed_answer_time = Some(context.now);
                 }
             }
         }
@@ -336,13 +334,13 @@ impl Replica {
 
 /// Returns whether a confirmation that began at `start_time` still waits for `peer`.
 fn is_answer_expected(context: &Context, peer: NodeId, start_time: Instant) -> bool {
-    let state = context.peers.get_state(peer);
-    let timeout = match state.last_response_time > start_time {
+    let response_time = context.detector.get_response_time(context.now, peer);
+    let timeout = match response_time > start_time {
         true => RESPONSIVE_ANSWER_TIMEOUT,
         false => LAST_ANSWER_TIMEOUT,
     };
     context.now - start_time < timeout
         && context.is_peer_reachable(peer)
-        && context.now - state.last_response_time < OVERDUE_HEARTBEAT_SILENCE
-        && state.missed_answer_time <= Some(state.last_response_time)
+        && context.now - response_time < OVERDUE_HEARTBEAT_SILENCE
+        && context.peers.get_state(peer).missed_answer_time <= Some(response_time)
 }

@@ -5,11 +5,21 @@ use crate::TimelineId;
 use crate::health::{Cause, ReplicaDetail};
 use crate::log_node::context::Context;
 use crate::protocol::Refusal;
+use crate::rules::compute_retention_allowance;
 
 /// Larger than the appends that a nearly full node still accepts from quiet timelines.
 const TEST_APPEND_BYTES: u64 = 64 << 10;
 
 impl Replica {
+    /// Returns whether a settled replica that retains `retained_bytes` could refuse appends.
+    pub(in crate::log_node) fn may_refuse_settled(context: &Context, retained_bytes: u64) -> bool {
+        let usage = context.disk_usage;
+        let used_bytes = usage.used_bytes + context.disk.get_unsynced_bytes() + TEST_APPEND_BYTES;
+        retained_bytes
+            >= compute_retention_allowance(used_bytes, usage.budget_bytes)
+                .min(context.settings.timeline_retention_bytes)
+    }
+
     pub(in crate::log_node) fn iter_problems(
         &self,
         context: &Context,

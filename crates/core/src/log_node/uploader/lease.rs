@@ -54,8 +54,8 @@ impl Uploader {
         candidate: NodeId,
         request: LeaseRequest,
     ) {
-        let peer = context.peers.track_peer(context.now, candidate);
-        peer.record_process(request.incarnation, false);
+        let peer = context.peers.get_state_mut(candidate);
+        peer.record_process(context.now, request.incarnation, false);
         let is_granted = self.decide_lease(context, replica, candidate, request);
         if is_granted && request.is_probe {
             self.yield_to_candidate(context, replica, candidate, request.epoch);
@@ -273,7 +273,8 @@ impl Uploader {
         };
         let peer = context.peers.get_state(holder);
         if holder != context.node
-            && context.now - peer.last_response_time >= context.settings.lease_duration + delay
+            && context.detector.get_silence(context.now, holder)
+                >= context.settings.lease_duration + delay
         {
             HolderStatus::Absent
         } else if peer.is_draining {

@@ -7,7 +7,8 @@ use super::{
     CheckpointRequest, CheckpointView, Role, ShardCommand, ShardTable, StoreTask, TaskEvent, TaskId,
 };
 use crate::page::PageServerEvent;
-use crate::page::handover::{HANDOVER_OVERLAP_DURATION, HANDOVER_TIMEOUT, may_claim_shard};
+use crate::page::handover::{HANDOVER_OVERLAP_DURATION, may_claim_shard};
+use crate::timeouts::HANDOVER_TIMEOUT;
 use crate::{Instant, ShardId, TimelineId};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);

@@ -33,7 +33,7 @@ pub struct TaskId {
 pub enum StoreTask<V> {
     /// Asks a peer to checkpoint the shard, for up to [`HANDOVER_CHECKPOINT_TIMEOUT`].
     ///
-    /// [`HANDOVER_CHECKPOINT_TIMEOUT`]: crate::page::HANDOVER_CHECKPOINT_TIMEOUT
+    /// [`HANDOVER_CHECKPOINT_TIMEOUT`]: crate::timeouts::HANDOVER_CHECKPOINT_TIMEOUT
     RequestCheckpoint(NodeId),
     /// Finds the latest manifest, which is not older than `known` and probably `manifest_hint`.
     Load {

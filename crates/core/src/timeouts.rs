@@ -1,0 +1,127 @@
+//! The timeouts on which two components must agree, and the relations between them.
+//!
+//! The compiler checks each relation. A delay that only one file relies on is defined in that file.
+//! Timeouts that an operator can set appear here with their defaults, and their settings check the
+//! same relations at start-up.
+
+use std::time::Duration;
+
+const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+// Promises
+
+/// A segment is stored within this time of its last byte committing.
+pub const UPLOAD_PROMISE: Duration = millis(30_000);
+/// A page server resumes within this time after its source fails.
+pub const STREAMING_PROMISE: Duration = millis(10_000);
+
+// Defaults of a log node's settings
+
+pub const DEFAULT_REPORT_INTERVAL: Duration = millis(1000);
+pub const DEFAULT_LEASE_DURATION: Duration = millis(3000);
+pub const DEFAULT_UPLOAD_STALL_TIMEOUT: Duration = millis(10_000);
+pub const DEFAULT_TAIL_RECOVERY_TIMEOUT: Duration = millis(1000);
+pub const DEFAULT_DISK_STALL_TIMEOUT: Duration = millis(1000);
+
+// Sessions with log nodes
+
+/// Even a busy session gets a heartbeat this often, for the load that it carries.
+pub const MAX_HEARTBEAT_INTERVAL: Duration = millis(1000);
+/// The heartbeat interval that writers and readers request.
+pub const CLIENT_HEARTBEAT_INTERVAL: Duration = millis(500);
+/// A writer or reader closes a session that is silent for this long.
+pub const CLIENT_SESSION_TIMEOUT: Duration = millis(3000);
+/// A longer interval between two ticks of a log node means that its process was paused.
+pub const MAX_TICK_GAP: Duration = millis(500);
+/// How long a log node keeps an append in memory.
+pub const CACHE_DURATION: Duration = millis(2000);
+
+// Elections
+
+/// The default limit on a writer's delay before it repeats a refused request.
+pub const MAX_WRITER_RETRY_DELAY: Duration = millis(640);
+/// How long a replica asks its peers to confirm an election.
+pub const CONFIRMATION_TIMEOUT: Duration = millis(1000);
+/// By default, a writer stands again if the log that it adopted is not committed in this time.
+pub const ADOPTION_TIMEOUT: Duration = millis(2000);
+/// A replica abandons its own election after this long.
+pub const RECOVERY_ELECTION_TIMEOUT: Duration = millis(3000);
+
+// Exclusions
+
+/// How often a log node tells its peers which nodes it hears.
+pub const PEER_STATUS_INTERVAL: Duration = millis(1000);
+/// A log node reports a peer that is silent for this long.
+pub const PEER_SILENCE_TIMEOUT: Duration = millis(3000);
+/// A log node proposes to exclude a peer that is silent for this long.
+pub const EXCLUSION_TIMEOUT: Duration = millis(4000);
+/// Each witness waits this long for every one with a lower id, so that usually one commits.
+pub const EXCLUSION_STAGGER: Duration = millis(500);
+/// How often a log node reviews the silence of all its peers.
+pub const EXCLUSION_REVIEW_INTERVAL: Duration = millis(250);
+/// How long a removal must be blocked before the node's disk is declared lost.
+pub const LOST_DISK_DELAY: Duration = millis(10_000);
+
+// Shard handovers
+
+/// How long a server that starts to replay a shard waits for the checkpoint that it has requested.
+pub const HANDOVER_CHECKPOINT_TIMEOUT: Duration = millis(2000);
+/// How long a replaced owner serves on while it waits for its successor's claim.
+pub const HANDOVER_TIMEOUT: Duration = millis(15_000);
+/// The limit on a graceful shutdown, within the 30 s that Kubernetes allows by default.
+pub const PAGE_SERVER_DRAIN_TIMEOUT: Duration = millis(20_000);
+
+// Sessions with brokers
+
+/// Each end sends a message at least this often.
+pub const BROKER_HEARTBEAT_INTERVAL: Duration = millis(500);
+/// A client ends a session whose broker sends nothing for this long.
+pub const BROKER_SILENCE_TIMEOUT: Duration = millis(3000);
+/// A node that is silent for this long may have newer values than the broker.
+pub const REPORT_STALE_TIMEOUT: Duration = millis(3000);
+/// A client ends a session whose broker sends heartbeats but acknowledges nothing for this long. It
+/// exceeds the queueing delay of an overloaded broker, which reconnections would overload further.
+pub const BROKER_ACKNOWLEDGEMENT_TIMEOUT: Duration = millis(20_000);
+/// A broker ends a session whose client sends nothing for this long. It is long, so that an
+/// operator can still see the last positions of a node that stopped.
+pub const CLIENT_SILENCE_TIMEOUT: Duration = millis(30_000);
+
+/// Each row states that the sum on the left is at most the timeout on the right.
+macro_rules! assert_relations {
+    ($($first:ident $(* $factor:literal)? $(+ $term:ident $(* $term_factor:literal)?)* <= $limit:ident: $reason:literal;)*) => {$(
+        const _: () = assert!(
+            $first.as_millis() $(* $factor)? $(+ $term.as_millis() $(* $term_factor)?)* <= $limit.as_millis(),
+            $reason
+        );
+    )*};
+}
+
+assert_relations! {
+    DEFAULT_UPLOAD_STALL_TIMEOUT + DEFAULT_LEASE_DURATION * 3 <= UPLOAD_PROMISE:
+        "after a stall, a lease duration each goes to the stagger, the expiry and the upload";
+    DEFAULT_DISK_STALL_TIMEOUT + DEFAULT_TAIL_RECOVERY_TIMEOUT + RECOVERY_ELECTION_TIMEOUT * 2
+        <= STREAMING_PROMISE: "a stream resumes after a stalled disk and a second election";
+    MAX_HEARTBEAT_INTERVAL * 3 <= DEFAULT_LEASE_DURATION: "a lease holder may miss two heartbeats";
+    MAX_HEARTBEAT_INTERVAL * 3 <= PEER_SILENCE_TIMEOUT: "a peer may miss two heartbeats";
+    CLIENT_HEARTBEAT_INTERVAL * 2 <= CLIENT_SESSION_TIMEOUT: "a session may miss a heartbeat";
+    MAX_TICK_GAP + MAX_HEARTBEAT_INTERVAL * 2 <= PEER_SILENCE_TIMEOUT:
+        "a pause that is too short to be noticed makes no peer look silent";
+    DEFAULT_DISK_STALL_TIMEOUT + MAX_TICK_GAP <= CACHE_DURATION:
+        "a stream that leaves a stalled node resumes from another node's memory";
+    MAX_WRITER_RETRY_DELAY <= DEFAULT_TAIL_RECOVERY_TIMEOUT: "a refused writer counts as active";
+    CONFIRMATION_TIMEOUT * 2 <= ADOPTION_TIMEOUT: "a writer outlasts a repeated confirmation";
+    ADOPTION_TIMEOUT <= RECOVERY_ELECTION_TIMEOUT: "a replica's election outlasts its adoption";
+    PEER_SILENCE_TIMEOUT + PEER_STATUS_INTERVAL <= EXCLUSION_TIMEOUT:
+        "every witness reports a silence before the exclusion";
+    EXCLUSION_REVIEW_INTERVAL * 2 <= EXCLUSION_STAGGER: "two witnesses propose in separate reviews";
+    EXCLUSION_TIMEOUT + EXCLUSION_STAGGER * 3 + RECOVERY_ELECTION_TIMEOUT <= LOST_DISK_DELAY:
+        "an exclusion is tried before a disk is declared lost";
+    HANDOVER_CHECKPOINT_TIMEOUT + STREAMING_PROMISE <= HANDOVER_TIMEOUT:
+        "an owner serves until its successor streams";
+    HANDOVER_TIMEOUT <= PAGE_SERVER_DRAIN_TIMEOUT: "a shutdown includes a whole handover";
+    BROKER_HEARTBEAT_INTERVAL * 6 <= BROKER_SILENCE_TIMEOUT: "a broker may miss five heartbeats";
+    BROKER_HEARTBEAT_INTERVAL * 6 <= REPORT_STALE_TIMEOUT: "a node may miss five heartbeats";
+    BROKER_ACKNOWLEDGEMENT_TIMEOUT <= CLIENT_SILENCE_TIMEOUT: "the client ends a stuck session";
+}
