@@ -11,11 +11,9 @@ tests:
       - { series: 'walbroker_broker_refusals_total', values: 0+0x20 }
       - { series: 'walbroker_log_node_corruptions_total', values: 0+0x20 }
       - { series: 'walbroker_log_node_block_repairs_total', values: 0+0x20 }
-      - { series: 'walbroker_log_node_streams', values: 10+0x20 }
       - { series: 'walbroker_log_node_upload_failures_total', values: 0+1x20 }
       - { series: 'walbroker_log_node_uploads_total', values: 0+100x20 }
-      - { series: 'walbroker_page_server_paused_timelines', values: 0+0x20 }
-      - { series: 'walbroker_page_server_timelines', values: 10+0x20 }
+      - { series: 'walbroker_page_server_unsourced_timelines', values: 0+0x20 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 15m
@@ -29,11 +27,9 @@ tests:
       - { series: 'up{job="walbroker-page-server"}', values: 0+0x20 }
       - { series: 'walbroker_broker_refusals_total', values: 0+1x20 }
       - { series: 'walbroker_log_node_corruptions_total', values: 0+1x20 }
-      - { series: 'walbroker_log_node_streams', values: 8+0x20 }
       - { series: 'walbroker_log_node_upload_failures_total', values: 0+50x20 }
       - { series: 'walbroker_log_node_uploads_total', values: 0+100x20 }
-      - { series: 'walbroker_page_server_paused_timelines', values: 1+0x20 }
-      - { series: 'walbroker_page_server_timelines', values: 10+0x20 }
+      - { series: 'walbroker_page_server_unsourced_timelines', values: 1+0x20 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 15m

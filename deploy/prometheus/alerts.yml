@@ -52,11 +52,11 @@ groups:
   - name: walbroker-streaming
     rules:
       - alert: WalbrokerStreamsMissing
-        expr: sum(walbroker_page_server_timelines - walbroker_page_server_paused_timelines) > (sum(walbroker_log_node_streams) or vector(0))
+        expr: walbroker_page_server_unsourced_timelines > 0
         for: 1m
         labels: { severity: critical, promise: streaming }
         annotations:
-          summary: Page servers have more timelines than the log nodes stream. Run `walbroker timeline top --by delivery-lag`.
+          summary: No log node streams some of this page server's timelines. Run `walbroker timeline top --by delivery-lag`.
       - alert: WalbrokerPageServerDown
         expr: up{job="walbroker-page-server"} == 0
         for: 2m

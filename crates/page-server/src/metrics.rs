@@ -14,6 +14,8 @@ pub(crate) struct Metrics {
     pub(crate) source_outages: Counter,
     pub(crate) timelines: Gauge,
     pub(crate) paused_timelines: Gauge,
+    pub(crate) unsourced_timelines: Gauge,
+    pub(crate) single_source_timelines: Gauge,
     pub(crate) shards: Gauge,
     pub(crate) followed_shards: Gauge,
     pub(crate) followed_timelines: Gauge,
@@ -68,6 +70,16 @@ impl Metrics {
                 "Times that no replica accepted a stream",
             ),
             timelines: add_metric(registry, "timelines", "Timelines of claimed shards"),
+            unsourced_timelines: add_metric(
+                registry,
+                "unsourced_timelines",
+                "Owned timelines that no log node streams",
+            ),
+            single_source_timelines: add_metric(
+                registry,
+                "single_source_timelines",
+                "Other timelines with fewer than two sources",
+            ),
             paused_timelines: add_metric(
                 registry,
                 "paused_timelines",

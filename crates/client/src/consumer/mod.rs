@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::time::Sleep;
 use walbroker_core::catalog::{Catalog, TimelineSpec};
 use walbroker_core::consumer::{
-    Chunk, Consumer, ConsumerEvent, ConsumerSettings, ConsumerSettingsError,
+    Chunk, Consumer, ConsumerEvent, ConsumerSettings, ConsumerSettingsError, MissingSources,
 };
 use walbroker_core::{Lsn, NodeId, Term, TimelineId};
 use walbroker_proto::{Transport, TransportError};
@@ -162,6 +162,11 @@ impl LogConsumer {
     /// Returns the log node that sends all of the timeline's bytes, or else its standby.
     pub fn get_source(&self, timeline: TimelineId) -> Option<NodeId> {
         self.consumer.get_source(timeline)
+    }
+
+    /// Returns how many timelines lack a source: see [`Consumer::get_missing_sources`].
+    pub fn get_missing_sources(&self) -> MissingSources {
+        self.consumer.get_missing_sources()
     }
 
     /// Returns whether the consumer has timelines and hears from no log node.

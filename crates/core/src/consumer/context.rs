@@ -19,7 +19,7 @@ const MAX_REPAIR_DURATION: Duration = Duration::from_secs(8);
 /// Unused subscriptions accumulate for this long.
 const SUBSCRIPTION_BURST_DURATION: Duration = Duration::from_millis(100);
 /// A move for balance counts as this many subscriptions.
-const BALANCE_COST: f64 = 4.0;
+const BALANCE_COST: f64 = 2.0;
 
 /// A token bucket for the subscriptions that can wait.
 #[derive(Clone, Copy, Debug)]

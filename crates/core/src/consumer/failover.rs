@@ -10,7 +10,7 @@ use super::context::{Context, Timer};
 use super::lease::{Lease, Role};
 use super::nodes::LinkStatus;
 use super::stream::{Member, Request, Stream, StreamState};
-use super::{ChangeReason, ConsumerEvent};
+use super::{ChangeReason, ConsumerEvent, MissingSources};
 use crate::protocol::{Refusal, RequestBody};
 use crate::{Instant, NodeId};
 
@@ -84,6 +84,17 @@ impl Stream {
             self.review_sources(context);
         }
         self.start_hedge_timer(context);
+    }
+
+    pub(super) fn count_missing_sources(&self, context: &Context, counts: &mut MissingSources) {
+        let sources = self
+            .iter_leases()
+            .filter(|it| context.is_responsive(it.node));
+        match (self.state, sources.count()) {
+            (StreamState::Active, 0) if !self.is_follower() => counts.unsourced_count += 1,
+            (StreamState::Active, 0 | 1) => counts.single_source_count += 1,
+            _ => {}
+        }
     }
 
     /// Moves the source on the busier node to the third member, if that node has fewer streams.
@@ -280,6 +291,7 @@ impl Stream {
 
     fn continue_round(&mut self, context: &mut Context) {
         let now = context.now;
+        context.needs_sweep = true;
         // The first selection waits for all sessions, or the first one to open would get every stream.
         let is_connecting = self.sources == [None; 2]
             && (self.members.iter())

@@ -22,7 +22,7 @@ use std::time::Duration;
 use self::context::{Context, Timer};
 use self::lease::Role;
 use self::nodes::LinkStatus;
-pub use self::output::{ChangeReason, Chunk, ConsumerEvent};
+pub use self::output::{ChangeReason, Chunk, ConsumerEvent, MissingSources};
 pub use self::settings::{ConsumerSettings, ConsumerSettingsError};
 use self::stream::{Stream, StreamState};
 use self::stream_table::StreamTable;
@@ -59,6 +59,9 @@ pub struct Consumer {
     /// The streams below this index have yet to be visited by the current sweep.
     sweep_index: usize,
     sweep_start_time: Instant,
+    /// The counts of the current sweep so far, and those of the last complete one.
+    partial_missing_sources: MissingSources,
+    missing_sources: MissingSources,
     /// Whether a node's status has changed since all streams were reviewed.
     needs_review: bool,
     checkpoint_requesters: BTreeSet<NodeId>,
@@ -269,6 +272,11 @@ impl Consumer {
         leases.map(|lease| lease.node)
     }
 
+    /// Returns how many timelines lack a source, at most two report intervals ago.
+    pub fn get_missing_sources(&self) -> MissingSources {
+        self.missing_sources
+    }
+
     /// Returns whether the consumer has timelines and hears from no log node.
     pub fn is_isolated(&self) -> bool {
         !self.streams.as_slice().is_empty() && !self.context.nodes.has_responsive_node()
@@ -297,6 +305,7 @@ impl Consumer {
             // Otherwise shard moves would leave each page server connected to every log node.
             (context.links).retain_nodes(|node| context.nodes.get_node(node).timeline_count > 0);
         }
+        let is_sweeping = self.sweep_index > 0 || self.sweep_start_time == context.now;
         // A removal moves the last stream down, so a descending sweep misses none.
         let end_index = self.sweep_index.min(self.streams.as_slice().len());
         let remaining_time = interval.saturating_sub(context.now - self.sweep_start_time);
@@ -305,9 +314,14 @@ impl Consumer {
         for stream in &mut self.streams.as_mut_slice()[self.sweep_index..end_index] {
             stream.review_sources(context);
             stream.balance_sources(context);
+            stream.count_missing_sources(context, &mut self.partial_missing_sources);
             if std::mem::take(&mut stream.has_unpublished_progress) && !stream.is_follower() {
                 self.publishable_timelines.push(stream.timeline);
             }
+        }
+        if self.sweep_index == 0 && is_sweeping {
+            self.missing_sources = std::mem::take(&mut self.partial_missing_sources);
+            context.needs_sweep |= self.missing_sources != MissingSources::default();
         }
     }
 

@@ -19,6 +19,15 @@ pub struct Chunk {
     pub data: Bytes,
 }
 
+/// The timelines that lack a source, as of the last review of all of them. Paused ones do not count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MissingSources {
+    /// No source responds, so nothing is delivered.
+    pub unsourced_count: usize,
+    /// One more failure would delay delivery. It includes followed timelines without a source.
+    pub single_source_count: usize,
+}
+
 /// Why a stream needed a new lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -294,6 +294,7 @@ impl Stream {
             None => {}
         }
         (self.leases[slot], self.outage) = (Some(lease), None);
+        context.needs_sweep = true;
         context.events.push(ConsumerEvent::SourceChanged {
             timeline: self.timeline,
             previous: self.sources[slot].replace(node),

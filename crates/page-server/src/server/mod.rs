@@ -208,6 +208,7 @@ impl Server {
             replay.get_paused_count(false),
         );
         let unclaimed_count = self.shards.count_unclaimed_shards();
+        let missing_sources = self.consumer.get_missing_sources();
         for (gauge, value) in [
             (&metrics.timelines, timeline_count),
             (&metrics.followed_timelines, replay.get_timeline_count(true)),
@@ -224,6 +225,14 @@ impl Server {
                 self.shards.iter_served_shards(false).count(),
             ),
             (&metrics.unclaimed_shards, unclaimed_count),
+            (
+                &metrics.unsourced_timelines,
+                missing_sources.unsourced_count,
+            ),
+            (
+                &metrics.single_source_timelines,
+                missing_sources.single_source_count,
+            ),
             (&metrics.delta_memory_bytes, replay.get_memory_bytes()),
             (
                 &metrics.cache_bytes,

@@ -63,9 +63,12 @@ fn replica_that_is_behind_becomes_a_source_once_it_has_caught_up() {
     fixture.consumers[0].handle_link_event(primary, LinkEvent::Closed);
     fixture.run_millis(20_000);
     assert_eq!(list_sources(&fixture), [standby]);
+    let get_counts = |fixture: &Fixture| fixture.consumers[0].get_missing_sources();
+    assert_eq!(get_counts(&fixture).single_source_count, 1);
     fixture.get_node(third).commit_lsn = Lsn(100);
-    fixture.run_millis(3000);
+    fixture.run_millis(4000);
     assert_eq!(list_sources(&fixture), [third, standby]);
+    assert_eq!(get_counts(&fixture), MissingSources::default());
     assert_eq!(fixture.get_move_reasons(), [ChangeReason::Disconnected]);
 }
 
@@ -138,6 +141,10 @@ fn any_replica_serves_again_after_minutes_of_refusals() {
         fixture.run_millis(300_000);
         assert!(
             matches!(&fixture.events[..], [ConsumerEvent::SourceUnavailable { cause, .. }] if cause.contains("unverified"))
+        );
+        assert_eq!(
+            fixture.consumers[0].get_missing_sources().unsourced_count,
+            1
         );
         fixture.get_node(restored).refusal = None;
         fixture.run_millis(1000);
