@@ -6,6 +6,13 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
+/// The unit of `/proc/stat`.
+const TICKS_PER_SECOND: f64 = 100.0;
+
+/// A process that has a machine to itself takes cores from nobody, so its own use counts only as
+/// it approaches its limit.
+const OWN_USE_WEIGHT: f64 = 0.25;
+
 /// Cumulative times at one instant.
 #[derive(Clone, Copy, Debug)]
 struct Sample {
@@ -30,18 +37,24 @@ impl CpuMeter {
         }
     }
 
-    /// Returns the utilization since the last call, from 0 to 1: that of the machine, or that of
-    /// this process's own cores if it is higher.
+    /// Returns the utilization since the last call, from 0 to 1: the share of the machine that other
+    /// processes use, or the weighted share of its cores that this one uses if that is higher.
     pub(crate) fn measure_utilization(&mut self) -> f64 {
         let sample = take_sample();
         let previous = std::mem::replace(&mut self.previous, sample);
-        let process_cores = (sample.process_time - previous.process_time)
-            .div_duration_f64(sample.time - previous.time);
-        let machine = (sample.machine_ticks.zip(previous.machine_ticks)).map(|(new, old)| {
-            new.0.saturating_sub(old.0) as f64 / new.1.saturating_sub(old.1).max(1) as f64
-        });
-        (process_cores / self.core_count).max(machine.unwrap_or(0.0))
+        compute_utilization(previous, sample, self.core_count)
     }
+}
+
+fn compute_utilization(start: Sample, end: Sample, core_count: f64) -> f64 {
+    let own_time = end.process_time - start.process_time;
+    let own_share = own_time.div_duration_f64(end.time - start.time) / core_count;
+    let other_share = (end.machine_ticks.zip(start.machine_ticks)).map(|(new, old)| {
+        let busy_ticks = new.0.saturating_sub(old.0) as f64;
+        (busy_ticks - own_time.as_secs_f64() * TICKS_PER_SECOND)
+            / new.1.saturating_sub(old.1).max(1) as f64
+    });
+    (own_share * OWN_USE_WEIGHT).max(other_share.unwrap_or(0.0))
 }
 
 fn take_sample() -> Sample {
@@ -65,10 +78,30 @@ fn parse_ticks(text: &[u8]) -> Option<(u64, u64)> {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    #[test]
+    fn own_use_counts_less_than_that_of_other_processes() {
+        let start = Sample {
+            time: Instant::now(),
+            process_time: Duration::ZERO,
+            machine_ticks: Some((0, 0)),
+        };
+        // One second on two cores, of which this process uses half a core.
+        for (busy_ticks, expected) in [(50, 0.0625), (150, 0.5)] {
+            let end = Sample {
+                time: start.time + Duration::from_secs(1),
+                process_time: Duration::from_millis(500),
+                machine_ticks: Some((busy_ticks, 200)),
+            };
+            assert_eq!(compute_utilization(start, end, 2.0), expected);
+        }
+    }
+
     #[test]
     fn waiting_for_the_disk_is_not_busy() {
         let text = b"cpu  40 1 10 400 30 2 7 5 0 0\ncpu0 1 2";
-        assert_eq!(super::parse_ticks(text), Some((60, 490)));
-        assert_eq!(super::parse_ticks(b"cpu  40 1"), None);
+        assert_eq!(parse_ticks(text), Some((60, 490)));
+        assert_eq!(parse_ticks(b"cpu  40 1"), None);
     }
 }

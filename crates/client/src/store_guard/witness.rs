@@ -61,7 +61,10 @@ impl StoreWitness for WitnessService {
             sequence,
             nonce,
         };
-        let has_mark = self.catalog.get_store().has_mark(mark).await;
+        // The caller cancels after another witness's answer, and a cancelled GET closes its connection.
+        let store = self.catalog.get_store().clone();
+        let has_mark = (tokio::spawn(async move { store.has_mark(mark).await }).await)
+            .map_err(|error| Status::unavailable(error.to_string()))?;
         Ok(Response::new(FindMarkResponse {
             has_mark: has_mark.map_err(|error| Status::unavailable(error.to_string()))?,
             is_attached: self.is_attached.load(Relaxed),
