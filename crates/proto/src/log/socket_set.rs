@@ -178,6 +178,10 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
         let read = (session.socket).read_bytes(&mut self.scratch, input, missing_bytes);
         let byte_count = input.len() - initial_bytes;
         match decode_frames(input, &mut items).and(read.map_err(convert_read_error)) {
+            // A write has failed, and the peer has sent no cause.
+            Ok(false) if session.is_closing && byte_count == 0 => {
+                session.failure = Some(Status::unavailable("the connection failed"))
+            }
             Ok(has_more) => session.is_ready = has_more || session.is_closing,
             Err(status) => session.failure = Some(status),
         }
