@@ -151,6 +151,27 @@ fn holder_that_advances_but_falls_behind_loses_its_lease() {
     }
 }
 
+#[test]
+fn stall_of_the_holder_alone_does_not_excuse_its_backlog() {
+    let mut settings = SimulationSettings::default();
+    settings.log_node.transfer_bytes = 4 * SEGMENT_BYTES;
+    let mut simulation = start_scenario_with(settings);
+    let [stall, slowdown] = [12, 3].map(|seconds| {
+        Fault::Store(
+            MEMBERS[0],
+            StoreFault::Latency(Duration::from_secs(seconds)),
+        )
+    });
+    simulation.add_fault(stall);
+    let end_lsn = simulation.commit_bytes(60 * SEGMENT_BYTES);
+    simulation.run_seconds(1);
+    simulation.remove_fault(stall);
+    simulation.add_fault(slowdown);
+    simulation.wait_until(29, |simulation| {
+        simulation.get_stored_lsn(TIMELINE) == end_lsn
+    });
+}
+
 fn finish_move(simulation: &mut Simulation, leaving: NodeId) {
     simulation.begin_move(leaving);
     simulation.wait_until(10, |simulation| {

@@ -34,7 +34,7 @@ struct Backlog {
     /// The replica joined after `progress_time` began on its peers, so the wait may be longer.
     has_unknown_wait: bool,
     /// A time, and the end of the segments that were waiting then. It exposes a holder that advances
-    /// but falls behind. `None` after a stall or a lease move, whose backlog any holder would have.
+    /// but falls behind. `None` after an outage or a lease move, whose backlog any holder would have.
     upload_target: Option<(Instant, Lsn)>,
     retry_time: Instant,
     round: Option<LeaseRound>,
@@ -159,11 +159,13 @@ impl Uploader {
             return;
         };
         let next_segment = replica.spec.segment_size.get_index(lsn);
-        let has_stalled =
-            context.now - backlog.progress_time >= context.settings.upload_stall_timeout;
+        let stall_timeout = context.settings.upload_stall_timeout;
+        // A stall during which this node could write to the store was the holder's own.
+        let was_outage = context.now - backlog.progress_time >= stall_timeout
+            && context.store.get_healthy_duration() < stall_timeout / 3;
         let complete_lsn = replica.spec.segment_size.round_down(replica.witnessed_lsn);
         backlog.upload_target = match backlog.upload_target {
-            _ if has_stalled => None,
+            _ if was_outage => None,
             Some((_, target_lsn)) if lsn >= target_lsn => Some((context.now, complete_lsn)),
             target => target,
         };
