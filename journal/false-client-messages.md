@@ -51,3 +51,9 @@ The faulty client passed 60 seeds, and then failed 30 of 2,400. In 29 it had won
 nobody, and had appended. The open writer reopened, adopted those bytes and acknowledged them as its own. A writer now
 checks that it wrote the last adopted byte, and the test runs 600 seeds. In the remaining seed a rebooted replica raised
 the alarm for a false claim that no election had refuted yet.
+
+That alarm is now raised only if a peer is unverified too, since two verified peers hold every commit. 15,000 further seeds
+found two more failures. In one, a rebooted replica stayed unverified permanently: a claim counted as refuted only by a term
+above all answers, and the other peer had already answered from the new term. Each answer now keeps the term of its claim.
+In the other, the client sent new bytes for a part of the adopted log that a replica lacked. Refusing such appends would also
+stop a reopening writer from resending its own, so that remains a limit.

@@ -37,6 +37,52 @@ These promises were not checked here:
 - The broker's quotas, certificate renewal, and data or nodes of an earlier release.
 - The bounds on checkpoint and tail storage.
 
+## Review of the changes since 0.2.0
+
+A model that wrote none of them read the changes to existing tests, checker rules and scenarios from `d3bd052` to `9d88e0a`,
+and those to the checker and the deployment test up to `db69a20`. A *mutation* undoes a fix, to see whether a test fails.
+
+| Change | Verdict |
+|---|---|
+| Failed reads need two lost replicas or their page server; a fence needs a rival | Stricter. Any fault of one replica, or any earlier fault of the writer, excused them before |
+| Overflows | Stricter, except that a class with `allow_refusal` may overflow until 10 s after a fault that held up its trimming |
+| Commits must resume 5 s after a reboot beside an absent node | It only shortens an excuse. It counts from when the node serves, not from its start as the promise does |
+| Full-size faults begin up to 30 s later | As strict: the same faults and durations, and a slower store |
+| The simulation retries a connection to a host without power after 3 s | Matches the transport's connect timeout |
+| A stream may exceed its source's disk | As strict for P3: two disks must hold each streamed byte |
+| `deployment`: another `advertise`, and labelled metrics | Needed. The examples' own addresses are no longer used |
+| `deployment`: any gauge may lack a series | **Weaker.** Restored for all but `walbroker_problem` |
+| A group shares the store in the PostgreSQL and security tests | As strict. It follows from private files |
+| The PostgreSQL outage test waits for ingest to disconnect | As strict: the commit must still be waiting then |
+| A damaged batch may report a version error anywhere in its body | Looser about the error's kind, and needed, because a damaged length moves the extension |
+| `holder_that_advances_but_falls_behind_loses_its_lease` has less memory | **Weaker** alone. It now also runs the original load. Its mutation fails it |
+| The set-ups of `lost_disk_does_not_readmit_a_fenced_writer` and `fleet_converges_after_each_node_was_sent_a_tail_of_half_its_disk` | As strict. Verification by one answer fails the first, and unlimited uncommitted bytes the second |
+| `allow_overflow` in `slow-store-large-segments` | **Too weak:** the busy timeline could stop. It now needs 10 MiB/s, and had 30 |
+| The simulated store has at least 1/64 of `transfer_bytes` a second | It is the 0.5 MB/s that P2 states. Bandwidth now limits only seeds with small `transfer_bytes` |
+| Checks are skipped on a faulty client's timeline | **Too wide.** A faulty consumer now excuses only stream epochs, and a faulty writer no acknowledgement |
+| New draws shift the regression seeds | **They no longer reach their faults.** Of six mutations, no regression seed failed for any, and four failed no test. Seeds 30407 and 52455 now have directed tests; 5054 and 310563 have none |
+
+### Confirmation of elections
+
+For a correct writer it only delays an announcement and adds promises, so the replication models cover it. A further model
+checks in every state that a confirmed log holds all earlier commits, whatever a writer claims, also across a wipe and a move.
+It does not include exclusions. The cost is that a writer cannot open a timeline whose two live replicas do not reach each
+other, which 0.2.0 could if their logs were equal.
+
+### Findings
+
+| Finding | State |
+|---|---|
+| A staging clone whose witnesses took over 200 ms registered in its copy, and displaced the original node | A node at a new address waits 5 s for a verdict |
+| Placement ignored exclusions, so a dead node whose replicas had been replaced attracted new timelines | Fixed |
+| [Holders that trickle](upload-leases.md#holders-that-trickle) broke P2 | Fixed, except under continual replica moves |
+| A false commit raised an alarm, or kept a rebooted replica unverified | Fixed for one rebooted replica |
+| "A read contradicts the committed byte" with delayed votes | The fault of `b399d0a`. It needs appends in a term that fenced nobody, which no correct client sends |
+
+Three runs on one machine began with nodes and writers of 0.2.0 and upgraded each node that a fault stopped: `rolling-restart`,
+`mixed`, and one with TLS, rival writers, a power loss and a pause in a mixed fleet. They acknowledged 12,059, 28,437 and 23,956
+records without a violation, and the rolling restart failed no append.
+
 ## Third check
 
 It repeats the [second check](#second-check) on `49c760b` (version 0.2.0), with the same machines, tunnels, loads and

@@ -40,3 +40,18 @@ A restarted grantor assumed that its last grant belonged to the holder it had pr
 promise for a higher epoch is recorded even while the previous holder's grant is still running. After
 a wipe, a 16-step trace gave two nodes valid leases at once. A restarted grantor now grants nobody for
 one lease duration, unless the epoch is still 1. Content was never at risk.
+
+## Holders that trickle
+
+On a store with 1 to 2 s of latency, 6 of 20,000 seeds stored a segment late. After one stall or lease move, any progress
+kept a lease. A holder in a crash loop, or with a store that mostly failed, stored one segment every few seconds, and each
+cancelled a takeover that needs 3.3 s.
+
+| Option | Result |
+|---|---|
+| Judge every holder by the age of the oldest segment | Rejected on paper: the backlog of an outage would move the lease every 10 s |
+| Do so only for a holder that has restarted, or sent no upload limit, while the candidate's store worked | Chosen. 2 of the same seeds fail |
+| Excuse a stall only if the peer could not write to the store either | Chosen. It cures seed 113507, whose holder was slow but never failed again |
+
+The two remaining seeds move a replica about once a second. Each move of the holder waits for its grants to expire and
+restarts the upload window. A holder that releases its lease when it leaves would fix that, and is not built.

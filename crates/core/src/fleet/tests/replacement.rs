@@ -177,3 +177,19 @@ fn moves_in_progress_count_against_the_free_space() {
     outage.run_seconds(REPLACEMENT_TIMEOUT.as_secs() + 2);
     assert_eq!(outage.begun_counts[1], 10);
 }
+
+#[test]
+fn no_replica_moves_to_another_excluded_node() {
+    for node in (0..6).map(NodeId).filter(|&node| node != DRAINED) {
+        let mut outage = DegradedFleet::new(5 * RETAINED_BYTES);
+        // It is excluded too briefly to be replaced itself when the first moves begin.
+        outage.run_seconds(REPLACEMENT_TIMEOUT.as_secs() - 1);
+        outage.kill_node(node);
+        for _ in 0..30 {
+            outage.run_seconds(1);
+            let mut moves = (outage.fleet.catalog.iter_timelines())
+                .filter_map(|spec| spec.membership.replacement);
+            assert!(moves.all(|replacement| replacement.joining != node));
+        }
+    }
+}
