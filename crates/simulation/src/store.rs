@@ -9,9 +9,10 @@ use bytes::Bytes;
 use rand::RngExt;
 use walbroker_core::catalog::Change;
 use walbroker_core::log_node::{ReadPart, ReadPlan};
+use walbroker_core::page::{CheckpointView, ReplayPosition, TaskId};
 use walbroker_core::retry_budget::{Admission, BudgetedRequest, RetryBudget, TRIAL_INTERVAL};
 use walbroker_core::storage::{DeletionIntent, TailId, TailListing};
-use walbroker_core::{Instant, Lsn, NodeId, SegmentIndex, Term, TimelineId};
+use walbroker_core::{CatalogVersion, Instant, Lsn, NodeId, SegmentIndex, ShardId, TimelineId};
 
 use crate::process::Input;
 use crate::world::{Event, ProcessId, World};
@@ -33,12 +34,39 @@ pub enum StoreFault {
     Latency(Duration),
 }
 
-/// The checkpoint state of a timeline. Each simulated timeline has its own shard.
-#[derive(Clone, Copy, Debug, Default)]
+/// The latest manifest of a shard. Each simulated timeline has its own shard.
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Manifest {
-    pub(crate) claim: u64,
+    pub(crate) number: u64,
+    /// Like a nonce, it keeps two attempts with otherwise equal content from both winning.
+    pub(crate) writer: Option<(ProcessId, TaskId)>,
+    pub(crate) catalog_version: CatalogVersion,
+    pub(crate) position: Option<ReplayPosition>,
+    /// The LSN of the last position that the chain had, or the timeline's start.
     pub(crate) lsn: Lsn,
-    pub(crate) term: Term,
+}
+
+/// Returns the only timeline of `shard`.
+pub(crate) fn to_timeline(shard: ShardId) -> TimelineId {
+    u128::from(shard.0).into()
+}
+
+impl CheckpointView for Manifest {
+    fn get_manifest_number(&self) -> u64 {
+        self.number
+    }
+
+    fn get_catalog_version(&self) -> CatalogVersion {
+        self.catalog_version
+    }
+
+    fn find_position(&self, _: TimelineId) -> Option<&ReplayPosition> {
+        self.position.as_ref()
+    }
+
+    fn iter_positions(&self) -> impl Iterator<Item = &ReplayPosition> {
+        self.position.iter()
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -57,8 +85,9 @@ pub(crate) enum StoreRequest {
     Probe,
     /// Commits those that are still valid.
     CommitChanges(Vec<Change>),
-    Claim(TimelineId),
-    Checkpoint(TimelineId, Manifest),
+    ReadManifest(TaskId),
+    Claim(TaskId, Manifest),
+    Checkpoint(TaskId, Manifest),
 }
 
 impl StoreRequest {
@@ -79,7 +108,7 @@ pub(crate) enum StoreReply {
     /// A conditional write met other content.
     Conflict,
     Tails(Vec<TailId>),
-    Claimed(Manifest),
+    Manifest(Manifest),
 }
 
 #[derive(Debug, Default)]
@@ -132,18 +161,15 @@ impl ObjectStore {
             }
             StoreRequest::ListTails(node) => return StoreReply::Tails(self.list_tails(node).tails),
             StoreRequest::Probe | StoreRequest::CommitChanges(_) => {}
-            StoreRequest::Claim(timeline) => {
-                let manifest = self.manifests.entry(timeline).or_default();
-                manifest.claim += 1;
-                return StoreReply::Claimed(*manifest);
+            StoreRequest::ReadManifest(task) => {
+                return StoreReply::Manifest(self.manifests[&to_timeline(task.shard)].clone());
             }
-            StoreRequest::Checkpoint(timeline, manifest) => {
-                if self.manifests[&timeline].claim != manifest.claim {
+            StoreRequest::Claim(task, manifest) | StoreRequest::Checkpoint(task, manifest) => {
+                let latest = self.manifests.entry(to_timeline(task.shard)).or_default();
+                if manifest.number == latest.number + 1 {
+                    *latest = manifest;
+                } else if *latest != manifest {
                     return StoreReply::Conflict;
-                }
-                // A late checkpoint loses its conditional create to the one that superseded it.
-                if manifest.lsn > self.manifests[&timeline].lsn {
-                    self.manifests.insert(timeline, manifest);
                 }
             }
         }

@@ -69,14 +69,14 @@ impl Simulation {
         let is_manifest = |request: &_| {
             matches!(
                 request,
-                StoreRequest::Claim(_) | StoreRequest::Checkpoint(..)
+                StoreRequest::Claim(..) | StoreRequest::Checkpoint(..)
             )
         };
         (world.events).retain(
             |_, event| !matches!(&**event, Event::Store(request, _) if is_manifest(request)),
         );
         for manifest in world.store.manifests.values_mut() {
-            manifest.claim = 0;
+            manifest.number = 0;
         }
         let (lost, mut known) = (world.catalog.clone(), cached.to_vec());
         known.insert(world.rng.random_range(0..=known.len()), lost.clone());

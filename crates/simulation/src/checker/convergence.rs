@@ -5,9 +5,9 @@ use std::time::Duration;
 use walbroker_core::NodeId;
 use walbroker_core::catalog::TimelineSpec;
 
-use crate::process::{BrokerProcess, LogNodeProcess};
+use crate::process::{BrokerProcess, LogNodeProcess, PageServerProcess};
 use crate::timeline::round_to_segment;
-use crate::{BROKERS, LOG_NODES, Simulation, WRITERS};
+use crate::{BROKERS, LOG_NODES, PAGE_SERVERS, Simulation, WRITERS};
 
 /// P2's limit, which also covers reconciliation, streaming and trimming here.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -92,6 +92,11 @@ impl Simulation {
             Some("a writer is waiting")
         } else if self.get_applied_lsn(spec.id) != Some(end_lsn) {
             Some("the page server is behind")
+        } else if PAGE_SERVERS
+            .into_iter()
+            .any(|node| self.is_follower_behind(node, spec))
+        {
+            Some("the follower is behind")
         } else if self.get_stored_lsn(spec.id) != round_to_segment(end_lsn) {
             Some("a segment is missing")
         } else if self.get_checkpoint_lsn(spec.id) != end_lsn {
@@ -99,6 +104,14 @@ impl Simulation {
         } else {
             None
         }
+    }
+
+    /// Both page servers own shards, so the one that does not own a shard follows it.
+    fn is_follower_behind(&self, node: NodeId, spec: &TimelineSpec) -> bool {
+        self.world.faults.is_empty()
+            && (self.find_process::<PageServerProcess>(node)).is_some_and(|process| {
+                process.get_applied_lsn(spec.id) != Some(self.get_committed_lsn(spec.id))
+            })
     }
 
     fn find_replica_problem(&self, spec: &TimelineSpec, node: NodeId) -> Option<&'static str> {

@@ -1,6 +1,7 @@
 //! Checks of the promises. Each panics with a message that starts with the broken promise.
 
 mod convergence;
+mod pages;
 mod promises;
 mod reports;
 mod retention;

@@ -6,7 +6,6 @@ use walbroker_core::consumer::Chunk;
 use walbroker_core::protocol::{ReplyBody, Response};
 use walbroker_core::{Lsn, NodeId, StreamEpoch, Term, TimelineId};
 
-use crate::store::Manifest;
 use crate::world::World;
 
 /// What a page server has received of one timeline under one claim.
@@ -20,7 +19,7 @@ pub(crate) struct AppliedLog {
 }
 
 impl AppliedLog {
-    pub(crate) fn new(Manifest { claim, lsn, term }: Manifest) -> Self {
+    pub(crate) fn new(claim: u64, lsn: Lsn, term: Term) -> Self {
         Self {
             lsn,
             term,

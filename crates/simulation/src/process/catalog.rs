@@ -18,6 +18,9 @@ pub(super) struct CatalogFollower {
 }
 
 pub(super) fn read_catalog(environment: &Environment<'_>) -> Rc<Catalog> {
+    if crate::PAGE_SERVERS.contains(&environment.id.node) {
+        return environment.world.catalog.clone();
+    }
     Rc::new(
         environment
             .world

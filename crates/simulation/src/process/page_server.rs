@@ -1,30 +1,36 @@
-//! The driver of [`Consumer`], with a page server's claims and checkpoints but no pages.
+//! The driver of [`ShardTable`] and [`Consumer`]. Simulated logs hold no page records, so reads are
+//! checked for their LSNs alone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use walbroker_core::catalog::TimelineSpec;
 use walbroker_core::consumer::{Consumer, ConsumerEvent};
+use walbroker_core::page::{
+    ReplaySettings, ShardCommand, ShardSettings, ShardTable, StoreTask, TaskEvent, TaskId,
+};
 use walbroker_core::progress::{Incarnation, NodeRole};
-use walbroker_core::{Generation, Instant, Lsn, TimelineId};
+use walbroker_core::{Generation, Instant, Lsn, ShardId, TimelineId};
 
 use super::catalog::{CatalogFollower, read_catalog};
 use super::progress::ProgressClient;
 use super::sessions::SessionPool;
 use super::{Environment, Input, Process};
 use crate::checker::AppliedLog;
-use crate::store::{Manifest, StoreReply, StoreRequest};
+use crate::store::{Manifest, StoreReply, StoreRequest, to_timeline};
 
-struct ClaimedTimeline {
-    applied: AppliedLog,
-    durable_lsn: Lsn,
-}
+const SHARD_TICK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct PageServerProcess {
     pub(crate) consumer: Consumer,
-    timelines: BTreeMap<TimelineId, ClaimedTimeline>,
-    /// The timelines with a claim or a checkpoint in flight.
-    busy_timelines: BTreeSet<TimelineId>,
-    last_checkpoint_time: Instant,
+    shards: ShardTable<Manifest>,
+    streams: BTreeMap<TimelineId, AppliedLog>,
+    /// A task starts once its shard has a timeline, because most simulated shards never get one.
+    queued_tasks: BTreeMap<ShardId, (TaskId, StoreTask<Manifest>)>,
+    /// The task that holds each claim, and the last manifest that it has tried to create.
+    writers: BTreeMap<ShardId, (TaskId, Manifest)>,
+    shard_tick_time: Instant,
     sessions: SessionPool,
     progress: ProgressClient,
     catalog: CatalogFollower,
@@ -32,24 +38,42 @@ pub(crate) struct PageServerProcess {
 
 impl PageServerProcess {
     pub(crate) fn new(environment: &Environment<'_>) -> Self {
-        let settings = environment.world.settings.consumer;
+        let (node, settings) = (environment.id.node, environment.world.settings.consumer);
         let incarnation = Incarnation {
             generation: Generation(environment.id.boot_count),
             boot_count: 0,
         };
-        Self {
+        let catalog = read_catalog(environment);
+        let mut process = Self {
             consumer: Consumer::new(settings).expect("consumer settings"),
-            timelines: BTreeMap::new(),
-            busy_timelines: BTreeSet::new(),
-            last_checkpoint_time: environment.now,
-            sessions: SessionPool::new(settings.to_session_options(environment.id.node)),
+            shards: ShardTable::new(ShardSettings {
+                node,
+                generation: catalog
+                    .get_node(node)
+                    .map(|spec| spec.generation)
+                    .unwrap_or_default(),
+                follows_always: true,
+                replay: ReplaySettings {
+                    checkpoint_interval: environment.world.settings.checkpoint_interval,
+                    checkpoint_bytes: 1 << 20,
+                    memory_limit_bytes: 1 << 30,
+                    jitter_seed: environment.id.boot_count,
+                },
+            }),
+            streams: BTreeMap::new(),
+            queued_tasks: BTreeMap::new(),
+            writers: BTreeMap::new(),
+            shard_tick_time: environment.now,
+            sessions: SessionPool::new(settings.to_session_options(node)),
             progress: ProgressClient::new(environment, NodeRole::PageServer, incarnation),
-            catalog: CatalogFollower::new(read_catalog(environment)),
-        }
+            catalog: CatalogFollower::new(catalog),
+        };
+        process.apply_catalog(environment.now);
+        process
     }
 
     pub(crate) fn get_applied_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
-        Some(self.timelines.get(&timeline)?.applied.lsn)
+        self.shards.get_replay().get_applied_lsn(timeline)
     }
 
     fn handle_tick(&mut self, environment: &mut Environment<'_>) {
@@ -59,37 +83,50 @@ impl PageServerProcess {
         self.progress.handle_tick(environment);
         self.catalog.handle_tick(environment);
         self.consumer.handle_tick(environment.now);
-        let is_requested = !self.consumer.get_checkpoint_requesters().is_empty();
-        let interval =
-            environment.world.settings.checkpoint_interval / if is_requested { 4 } else { 1 };
-        let is_due = environment.now - self.last_checkpoint_time >= interval;
-        if is_due {
-            self.last_checkpoint_time = environment.now;
-        } else if self.timelines.len() == self.catalog.current.get_timeline_count() {
-            return;
+    }
+
+    fn apply_catalog(&mut self, now: Instant) {
+        let catalog = &*self.catalog.current;
+        self.shards.handle_catalog(now, Arc::new(catalog.clone()));
+        for spec in self
+            .streams
+            .keys()
+            .filter_map(|&timeline| catalog.get_timeline(timeline))
+        {
+            self.consumer.update_membership(spec.id, &spec.membership);
+            self.progress.state.replay_reports(spec.id);
         }
-        for spec in self.catalog.current.iter_timelines() {
-            let request = match self.timelines.get(&spec.id) {
-                None => StoreRequest::Claim(spec.id),
-                Some(ClaimedTimeline {
-                    applied,
-                    durable_lsn,
-                }) if is_due && applied.lsn > *durable_lsn => StoreRequest::Checkpoint(
-                    spec.id,
-                    Manifest {
-                        claim: applied.epoch.claim,
-                        lsn: applied.lsn,
-                        term: applied.term,
-                    },
-                ),
-                Some(_) => continue,
-            };
-            if self.busy_timelines.insert(spec.id) {
-                environment
-                    .world
-                    .send_store_request(environment.id, request);
+    }
+
+    fn start_task(
+        &mut self,
+        environment: &mut Environment<'_>,
+        id: TaskId,
+        task: StoreTask<Manifest>,
+    ) {
+        let request = match task {
+            // The page servers have no link, which is like a request that fails at once.
+            StoreTask::RequestCheckpoint(_) => {
+                return self
+                    .shards
+                    .handle_task_event(environment.now, id, TaskEvent::Ended);
             }
-        }
+            StoreTask::Load { .. } => StoreRequest::ReadManifest(id),
+            StoreTask::Claim {
+                view,
+                catalog_version,
+            } => {
+                let manifest = Manifest {
+                    number: view.number + 1,
+                    writer: Some((environment.id, id)),
+                    catalog_version,
+                    ..view
+                };
+                self.writers.insert(id.shard, (id, manifest.clone()));
+                StoreRequest::Claim(id, manifest)
+            }
+        };
+        (environment.world).send_store_request(environment.id, request);
     }
 
     fn handle_store_reply(
@@ -98,100 +135,210 @@ impl PageServerProcess {
         request: StoreRequest,
         reply: StoreReply,
     ) {
-        let (StoreRequest::Claim(timeline) | StoreRequest::Checkpoint(timeline, _)) = request
+        let (StoreRequest::ReadManifest(id)
+        | StoreRequest::Claim(id, _)
+        | StoreRequest::Checkpoint(id, _)) = request
         else {
             unreachable!("a page server sent {request:?}");
         };
-        self.busy_timelines.remove(&timeline);
-        match (request, reply) {
-            (_, StoreReply::Claimed(manifest)) => self.add_timeline(timeline, manifest),
-            (StoreRequest::Checkpoint(_, manifest), StoreReply::Success) => {
-                self.timelines
-                    .entry(timeline)
-                    .and_modify(|claimed| claimed.durable_lsn = manifest.lsn);
-                self.consumer.report_durable(timeline, manifest.lsn);
+        let last_manifest = (self.writers.get(&id.shard))
+            .and_then(|(writer, manifest)| (*writer == id).then_some(manifest));
+        let event = match (request, reply, last_manifest) {
+            (_, StoreReply::Manifest(latest), Some(last)) if latest.writer != last.writer => {
+                TaskEvent::Ended
             }
-            (_, StoreReply::Conflict) => {
+            (StoreRequest::ReadManifest(_), _, Some(_)) => return,
+            (_, StoreReply::Manifest(latest), None) => TaskEvent::Loaded(latest),
+            (StoreRequest::Claim(_, manifest), StoreReply::Success, _) => {
+                TaskEvent::Claimed(manifest)
+            }
+            (StoreRequest::Checkpoint(_, manifest), StoreReply::Success, _) => {
+                TaskEvent::Checkpointed(manifest)
+            }
+            (request @ StoreRequest::Checkpoint(..), StoreReply::Failure, Some(_)) => {
+                return (environment.world).send_store_request(environment.id, request);
+            }
+            (StoreRequest::Checkpoint(..), StoreReply::Conflict, _) => {
+                (environment.world.coverage).count_path("store.fenced_checkpoint");
+                TaskEvent::Ended
+            }
+            _ => TaskEvent::Ended,
+        };
+        self.shards.handle_task_event(environment.now, id, event);
+    }
+
+    fn execute_command(
+        &mut self,
+        environment: &mut Environment<'_>,
+        command: ShardCommand<Manifest>,
+    ) {
+        match command {
+            ShardCommand::StartTask(id, task) => _ = self.queued_tasks.insert(id.shard, (id, task)),
+            ShardCommand::CancelTask(shard) => {
+                self.queued_tasks.remove(&shard);
+                self.writers.remove(&shard);
+            }
+            ShardCommand::WriteCheckpoint {
+                shard,
+                checkpoint,
+                catalog_version,
+            } => {
+                let (id, manifest) = self.writers.get_mut(&shard).expect("the shard is claimed");
+                manifest.position = checkpoint
+                    .timelines
+                    .first()
+                    .map(|entry| entry.position.clone());
+                manifest.lsn = manifest
+                    .position
+                    .as_ref()
+                    .map_or(manifest.lsn, |position| position.lsn);
+                (manifest.number, manifest.catalog_version) =
+                    (manifest.number + 1, catalog_version);
+                let request = StoreRequest::Checkpoint(*id, manifest.clone());
+                (environment.world).send_store_request(environment.id, request);
+            }
+            ShardCommand::CheckFence(shard) => {
+                let request = StoreRequest::ReadManifest(self.writers[&shard].0);
+                (environment.world).send_store_request(environment.id, request);
+            }
+            ShardCommand::StartStream {
+                spec,
+                claim,
+                lsn,
+                term,
+            } => {
+                if self
+                    .streams
+                    .insert(spec.id, AppliedLog::new(claim, lsn, term))
+                    .is_some()
+                {
+                    environment.world.coverage.count_path("follower.restarted");
+                }
+                self.consumer.add_timeline(&spec, claim, lsn, term);
+                self.register_timeline(&spec);
+            }
+            ShardCommand::ChangeClaim(spec, claim) => {
+                let stream = self
+                    .streams
+                    .get_mut(&spec.id)
+                    .expect("the stream is started");
+                *stream = AppliedLog::new(claim, stream.lsn, stream.term);
+                if stream.lsn > environment.world.store.manifests[&spec.id].lsn && claim > 0 {
+                    environment
+                        .world
+                        .coverage
+                        .count_path("follower.promoted_ahead");
+                }
+                self.consumer.change_claim(&spec, claim);
+                self.register_timeline(&spec);
+            }
+            ShardCommand::StopStream(timeline) => {
+                self.streams.remove(&timeline);
+                self.consumer.remove_timeline(timeline);
+                self.progress.unregister_timeline(timeline);
+            }
+            ShardCommand::SetPaused(timeline, is_paused) => {
+                self.consumer.set_paused(timeline, is_paused)
+            }
+            ShardCommand::ReportDurable(timeline, lsn) => {
+                let is_follower = self.consumer.is_follower(timeline);
                 environment
                     .world
-                    .coverage
-                    .count_path("store.fenced_checkpoint");
-                self.remove_timeline(timeline);
+                    .check_durable_lsn(timeline, lsn, is_follower);
+                self.consumer.report_durable(timeline, lsn);
             }
-            _ => {}
+            ShardCommand::RefreshCatalog => self.catalog.needs_refresh = true,
+            ShardCommand::FreeCheckpoint(_) => {}
+            ShardCommand::RecordEvent(event) => {
+                (environment.world)
+                    .trace_line(format_args!("{} records {event:?}", environment.id.node));
+            }
         }
     }
 
-    fn add_timeline(&mut self, timeline: TimelineId, manifest: Manifest) {
-        if let Some(spec) = self.catalog.current.get_timeline(timeline) {
-            self.timelines.insert(
-                timeline,
-                ClaimedTimeline {
-                    applied: AppliedLog::new(manifest),
-                    durable_lsn: manifest.lsn,
-                },
-            );
-            self.progress
+    fn register_timeline(&mut self, spec: &TimelineSpec) {
+        match self.consumer.is_follower(spec.id) {
+            true => self.progress.unregister_timeline(spec.id),
+            false => self
+                .progress
                 .state
-                .register_timeline(timeline, Some(spec.tenant));
-            self.consumer
-                .add_timeline(spec, manifest.claim, manifest.lsn, manifest.term);
-            self.consumer.report_durable(timeline, manifest.lsn);
+                .register_timeline(spec.id, Some(spec.tenant)),
         }
     }
 
-    fn remove_timeline(&mut self, timeline: TimelineId) {
-        self.timelines.remove(&timeline);
-        self.consumer.remove_timeline(timeline);
-        self.progress.unregister_timeline(timeline);
-    }
-
-    fn apply_catalog(&mut self) {
-        for timeline in Vec::from_iter(self.timelines.keys().copied()) {
-            match self.catalog.current.get_timeline(timeline) {
-                Some(spec) => {
-                    self.consumer.update_membership(timeline, &spec.membership);
-                    self.progress.state.replay_reports(timeline);
-                }
-                None => self.remove_timeline(timeline),
+    fn advance_shards(&mut self, environment: &mut Environment<'_>) {
+        if environment.now - self.shard_tick_time >= SHARD_TICK_INTERVAL {
+            self.shard_tick_time = environment.now;
+            (self.shards).handle_tick(environment.now, self.consumer.get_checkpoint_requesters());
+            environment.world.check_reads(&self.shards);
+        }
+        loop {
+            for command in self.shards.take_commands() {
+                self.execute_command(environment, command);
             }
+            let manifests = &environment.world.store.manifests;
+            // Timelines are created in the order of their shards.
+            let Some(entry) = (self.queued_tasks.first_entry())
+                .filter(|entry| manifests.contains_key(&to_timeline(*entry.key())))
+            else {
+                return;
+            };
+            let (id, task) = entry.remove();
+            self.start_task(environment, id, task);
         }
     }
 
     fn flush_outputs(&mut self, environment: &mut Environment<'_>) {
         for chunk in self.consumer.take_chunks() {
-            let claimed = self
-                .timelines
+            let stream = self
+                .streams
                 .get_mut(&chunk.timeline)
                 .expect("P3: a chunk of a removed timeline");
-            claimed.applied.check_chunk(environment.world, &chunk);
+            stream.check_chunk(environment.world, &chunk);
+            self.shards.apply_chunk(&chunk);
         }
         for report in self.progress.take_reports(environment) {
             self.consumer.handle_report(&report);
-            if let Some((claimed, spec)) = self
-                .timelines
+            if let Some((stream, spec)) = self
+                .streams
                 .get_mut(&report.timeline)
                 .zip(self.catalog.current.get_timeline(report.timeline))
                 && spec.membership.members.contains(&report.node)
                 && report.progress.is_verified
             {
-                claimed.applied.term = claimed.applied.term.max(report.progress.term);
+                stream.term = stream.term.max(report.progress.term);
             }
         }
         for event in self.consumer.take_events() {
             environment
                 .world
                 .trace_line(format_args!("{} records {event:?}", environment.id.node));
+            if let ConsumerEvent::SourceChanged { timeline, .. } = event
+                && environment.world.get_owner(timeline) != Some(environment.id.node)
+            {
+                environment
+                    .world
+                    .coverage
+                    .count_path("follower.source_changed");
+                continue;
+            }
             environment.world.coverage.count_variant("consumer", &event);
             match event {
                 ConsumerEvent::SourceChanged { reason, .. } => {
                     environment.world.coverage.count_variant("source", &reason)
                 }
-                ConsumerEvent::Fenced { timeline, .. } => self.remove_timeline(timeline),
+                ConsumerEvent::Fenced { timeline, .. } => {
+                    self.shards.handle_fenced_stream(environment.now, timeline)
+                }
                 ConsumerEvent::SourceUnavailable { .. } => {}
             }
         }
-        for (timeline, progress) in self.consumer.take_progress() {
+        self.advance_shards(environment);
+        for (timeline, progress) in Vec::from_iter(self.consumer.take_progress()) {
+            let is_follower = self.consumer.is_follower(timeline);
+            environment
+                .world
+                .check_durable_lsn(timeline, progress.page_durable_lsn, is_follower);
             self.progress
                 .publish_progress(environment, timeline, progress);
         }
@@ -221,7 +368,7 @@ impl Process for PageServerProcess {
             },
             Input::Catalog(snapshot) => {
                 self.catalog.accept_snapshot(snapshot);
-                self.apply_catalog();
+                self.apply_catalog(environment.now);
             }
             Input::StoreReply(request, reply) => {
                 self.handle_store_reply(environment, request, reply)

@@ -24,11 +24,12 @@ fn superseded_page_server_causes_no_trim() {
         Fault::Store(PAGE_SERVER, StoreFault::Refusal),
         Fault::Pause(PAGE_SERVER),
     ];
+    // The successor is the shard's follower, and would otherwise have the bytes.
+    simulation.add_fault(Fault::Isolation(successor));
     simulation.add_fault(faults[0]);
     simulation.commit_bytes(3 * SEGMENT_BYTES);
     simulation.wait_for_delivery();
     simulation.add_fault(faults[1]);
-    simulation.add_fault(Fault::Isolation(successor));
     simulation.assign_timeline(TIMELINE, successor);
     simulation.run_seconds(2);
     assert_eq!(simulation.get_applied_lsn(TIMELINE), Some(Lsn(0)));
