@@ -102,7 +102,7 @@ impl Fleet {
             manifest: Manifest::default(),
             servers: (0..3).map(create_server).collect(),
         };
-        fleet.run_servers(0..3, 5);
+        fleet.run_servers(0..3, 20);
         fleet
     }
 

@@ -21,6 +21,10 @@ const FAST_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a follower reads the chain while its owner's probe replies name no manifest.
 const SLOW_POLL_INTERVAL: Duration = Duration::from_secs(3);
 
+/// Each role change costs a checkpoint, its transfer and a subscription for each timeline. The loss of
+/// a rack causes about 16 on each neighbour, which would delay live records if they came at once.
+const CHANGE_INTERVAL: Duration = Duration::from_millis(90);
+
 /// What the shard's task does.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Phase {
@@ -117,7 +121,7 @@ impl<V: CheckpointView> ShardTable<V> {
     pub(super) fn advance_shard(&mut self, shard: ShardId) {
         let role = self.get_role(shard);
         if !self.slots.contains_key(&shard) {
-            if role.is_none() || self.is_draining {
+            if role.is_none() || self.is_draining || !self.try_start_change(shard) {
                 return;
             }
             self.create_slot(shard);
@@ -144,6 +148,10 @@ impl<V: CheckpointView> ShardTable<V> {
             }
         }
         if self.needs_load(shard, role) {
+            let is_promotion = role == Role::Owner && self.slots[&shard].view.is_some();
+            if is_promotion && !self.try_start_change(shard) {
+                return;
+            }
             let slot = self.get_slot_mut(shard);
             slot.poll_time = now;
             let task = StoreTask::Load {
@@ -152,6 +160,20 @@ impl<V: CheckpointView> ShardTable<V> {
             };
             self.start_task(shard, Phase::Loading, task);
         }
+    }
+
+    /// Paces the shards that start to be followed or claimed, unless nobody serves them meanwhile.
+    fn try_start_change(&mut self, shard: ShardId) -> bool {
+        let is_served = self.get_view(shard).is_some()
+            || (self.assignments[&shard].predecessor)
+                .is_some_and(|peer| !self.silence_times.contains_key(&peer));
+        if is_served {
+            if self.now < self.next_change_time {
+                return false;
+            }
+            self.next_change_time = self.now + CHANGE_INTERVAL;
+        }
+        true
     }
 
     /// A fresh checkpoint leaves almost no log to replay, which the log nodes would read from disk.

@@ -73,6 +73,8 @@ pub struct ShardTable<V> {
     /// The log nodes that are short of disk space.
     checkpoint_requesters: BTreeSet<NodeId>,
     is_draining: bool,
+    /// When the next shard may start a role change that no read waits for.
+    next_change_time: Instant,
     task_count: u64,
     commands: Vec<ShardCommand<V>>,
 }
@@ -90,6 +92,7 @@ impl<V: CheckpointView> ShardTable<V> {
             silence_times: BTreeMap::new(),
             checkpoint_requesters: BTreeSet::new(),
             is_draining: false,
+            next_change_time: Instant::ZERO,
             task_count: 0,
             commands: Vec::new(),
         }
