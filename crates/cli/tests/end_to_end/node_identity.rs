@@ -120,14 +120,47 @@ async fn replaced_log_node_never_takes_its_id_back() {
     assert_eq!(content, "first second");
 }
 
-#[tokio::test]
-async fn node_with_a_stalled_disk_is_replaced_on_request_and_then_exits() {
+async fn start_with_disk_faults() -> (TestCluster, ProcessFaults) {
     let mut cluster = TestCluster::create(|_| {}).await;
     let control_directory = cluster.get_directory().join("control");
     let node = cluster.get_node_mut(LOG_NODE);
     let faults = ProcessFaults::create(&control_directory, Some(&node.data_directory)).unwrap();
     node.environment.extend(faults.get_environment());
     cluster.start_nodes().await.unwrap();
+    (cluster, faults)
+}
+
+/// The event loop makes small writes itself, so it relies on its watchdog here.
+#[tokio::test]
+async fn event_loop_outlives_a_stalled_write() {
+    let (mut cluster, faults) = start_with_disk_faults().await;
+    let timeline = create_timeline(&cluster).await;
+    append_record(&cluster, &timeline, "first").await;
+    faults.set_sync_stalled(true);
+    append_record(&cluster, &timeline, " second").await;
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    faults.set_sync_stalled(false);
+    // The node is now a member of every quorum.
+    let peer = cluster.get_node_mut(NodeName::LogNode(NodeId(2)));
+    peer.kill_process().unwrap();
+    append_record(&cluster, &timeline, " third").await;
+    let content = cluster.run_command(&["timeline", "read", &timeline]).await;
+    assert_eq!(content, "first second third");
+
+    // The new replica needs a write.
+    faults.set_sync_stalled(true);
+    create_timeline(&cluster).await;
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    let node = cluster.get_node_mut(LOG_NODE);
+    node.terminate_process().unwrap();
+    let exit = tokio::time::timeout(TIMEOUT, node.wait_for_exit()).await;
+    exit.expect("the node exits although its write has not ended")
+        .unwrap();
+}
+
+#[tokio::test]
+async fn node_with_a_stalled_disk_is_replaced_on_request_and_then_exits() {
+    let (mut cluster, faults) = start_with_disk_faults().await;
     let timeline = create_timeline(&cluster).await;
     append_record(&cluster, &timeline, "first").await;
     let old_spec = get_spec(&cluster, LOG_NODE).await;
