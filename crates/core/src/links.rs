@@ -18,6 +18,8 @@ pub struct SessionOptions {
     pub role: SessionRole,
     /// How often an idle log node sends a heartbeat.
     pub heartbeat_interval: Duration,
+    /// See [`crate::protocol::Hello::permits_idling`].
+    pub permits_idling: bool,
     /// A session with no response for this long is closed. At least twice `heartbeat_interval`.
     pub silence_timeout: Duration,
 }
@@ -27,6 +29,7 @@ impl SessionOptions {
     pub fn for_client(role: SessionRole) -> Self {
         Self {
             role,
+            permits_idling: false,
             heartbeat_interval: CLIENT_HEARTBEAT_INTERVAL,
             silence_timeout: CLIENT_SESSION_TIMEOUT,
         }

@@ -29,6 +29,8 @@ pub const DEFAULT_DISK_STALL_TIMEOUT: Duration = millis(1000);
 
 /// Even a busy session gets a heartbeat this often, for the load that it carries.
 pub const MAX_HEARTBEAT_INTERVAL: Duration = millis(1000);
+/// After this long without a reply, a session that permits it gets only those heartbeats.
+pub const IDLE_SESSION_DELAY: Duration = millis(5000);
 /// The heartbeat interval that writers and readers request.
 pub const CLIENT_HEARTBEAT_INTERVAL: Duration = millis(500);
 /// A writer or reader closes a session that is silent for this long.

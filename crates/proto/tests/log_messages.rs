@@ -354,6 +354,7 @@ impl Samples {
                     is_draining: self.get_flag(0),
                     incarnation: self.build_incarnation(),
                     is_recovering: self.get_flag(1),
+                    is_idle: self.get_flag(2),
                     upload_limit: self.get_flag(2).then_some(
                         walbroker_core::protocol::UploadLimit {
                             backlog_bytes: 1 << 40,

@@ -36,6 +36,7 @@ fn build_hello(role: SessionRole) -> Hello {
         target: NodeId(1),
         role,
         heartbeat_interval: Duration::from_secs(1),
+        permits_idling: false,
     }
 }
 

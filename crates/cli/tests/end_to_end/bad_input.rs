@@ -90,6 +90,7 @@ impl Fixture {
             target: NODE,
             role,
             heartbeat_interval: Duration::from_secs(1),
+            permits_idling: false,
         };
         let (sender, mut receiver) = open_session(self.connect_channel().await, hello)
             .await
@@ -129,6 +130,7 @@ impl Fixture {
             ),
             target: NODE.0,
             heartbeat_interval_micros: 1_000_000,
+            permits_idling: false,
             role: Some(v1::log_hello::Role::Client(Default::default())),
         };
         let batches = [

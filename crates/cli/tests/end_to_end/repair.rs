@@ -168,6 +168,7 @@ async fn loss_of_an_announced_commit_stops_the_timeline_until_it_is_repaired() {
         target: NODE,
         role: SessionRole::Client { tenant: None },
         heartbeat_interval: TIMEOUT,
+        permits_idling: false,
     };
     let (requests, mut responses) = open_session(channel.unwrap(), hello).await.unwrap();
     let bodies = [

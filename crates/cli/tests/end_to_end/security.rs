@@ -163,6 +163,7 @@ async fn log_node_refuses_the_requests_of_other_roles() {
             target: NodeId(1),
             role,
             heartbeat_interval: TIMEOUT,
+            permits_idling: false,
         };
         let (requests, mut responses) = open_session(channel.unwrap(), hello).await.unwrap();
         requests

@@ -188,6 +188,7 @@ impl Link<'_> {
             target: self.node,
             role: options.role,
             heartbeat_interval: options.heartbeat_interval,
+            permits_idling: options.permits_idling,
         };
         let server = Identity::LogNode(self.node);
         match open_framed_session(transport, self.address, hello).await {

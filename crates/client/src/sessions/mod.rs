@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, Sleep};
 use walbroker_core::catalog::Catalog;
 use walbroker_core::congestion::BacklogDetector;
+use walbroker_core::failure_detector::FailureDetector;
 pub use walbroker_core::links::SessionOptions;
 use walbroker_core::links::{LinkCommand, LinkEvent, Links};
 use walbroker_core::protocol::{Request, RequestBody, Response, SessionRole};
@@ -32,8 +33,7 @@ const MAX_EVENT_COUNT: usize = 128;
 /// The limit on what one iteration reads of one session.
 const MAX_READ_BYTES: usize = 2 << 20;
 
-/// A session times out after this many checks without input. Checks happen only after the sockets
-/// were read, so a pause of this process, however long, counts as one.
+/// The checks within one silence timeout. Each follows a read of the sockets.
 const SILENCE_CHECK_COUNT: u32 = 8;
 
 enum Connection {
@@ -54,7 +54,6 @@ struct Session {
     grpc_requests: Option<BatchSender<Request>>,
     /// Makes the link task open the next session.
     failure: oneshot::Sender<LinkError>,
-    silent_check_count: u32,
     /// Whether the caller has received the `Opened` event.
     is_announced: bool,
 }
@@ -78,6 +77,7 @@ pub struct SessionPool {
     clock: Clock,
     /// Whether commands were executed since the last iteration.
     has_flushed: bool,
+    detector: FailureDetector,
     silence_check_time: Instant,
     /// Created by the first wait, so that it belongs to the waiting thread's runtime.
     timer: Option<Pin<Box<Sleep>>>,
@@ -93,6 +93,10 @@ impl SessionPool {
         options: SessionOptions,
     ) -> Self {
         let (sender, link_events) = mpsc::channel(MAX_EVENT_COUNT);
+        let (clock, max_gap) = (
+            Clock::start(),
+            options.silence_timeout / SILENCE_CHECK_COUNT * 2,
+        );
         let context = LinkContext {
             transport,
             catalog,
@@ -110,7 +114,8 @@ impl SessionPool {
             events: VecDeque::new(),
             pacer: Pacer::new(Duration::ZERO),
             backlog: matches!(options.role, SessionRole::Consumer { .. }).then(Default::default),
-            clock: Clock::start(),
+            detector: FailureDetector::new(clock.now(), max_gap),
+            clock,
             has_flushed: false,
             silence_check_time: Instant::now(),
             timer: None,
@@ -277,10 +282,10 @@ impl SessionPool {
     fn handle_link_event(&mut self, node: NodeId, event: PoolEvent) {
         match event {
             PoolEvent::Opened(connection, failure, responses) => {
+                self.detector.record_response(self.clock.now(), node);
                 let mut session = Session {
                     grpc_requests: None,
                     failure,
-                    silent_check_count: 0,
                     is_announced: false,
                 };
                 match connection {
@@ -317,10 +322,8 @@ impl SessionPool {
     fn push_responses(&mut self, node: NodeId, responses: Vec<Response>, byte_count: usize) {
         let timelines = responses.iter().filter_map(Response::get_timeline);
         self.pacer.record_messages(timelines, byte_count);
-        if let Some(session) = self.sessions.get_mut(&node)
-            && !responses.is_empty()
-        {
-            session.silent_check_count = 0;
+        if self.sessions.contains_key(&node) && !responses.is_empty() {
+            self.detector.record_response(self.clock.now(), node);
             (self.events).push_back((node, LinkEvent::Responses(responses)));
         }
     }
@@ -331,10 +334,10 @@ impl SessionPool {
             return;
         }
         self.silence_check_time = now + timeout / SILENCE_CHECK_COUNT;
-        let silent_nodes = self.sessions.iter_mut().filter_map(|(&node, session)| {
-            session.silent_check_count += 1;
-            (session.silent_check_count > SILENCE_CHECK_COUNT).then_some(node)
-        });
+        let now = self.clock.now();
+        self.detector.handle_tick(now);
+        let silent_nodes = (self.sessions.keys().copied())
+            .filter(|&node| self.detector.get_silence(now, node) >= timeout);
         for node in Vec::from_iter(silent_nodes) {
             self.fail_session(node, LinkError::Timeout(timeout));
         }

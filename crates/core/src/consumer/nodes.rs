@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use super::ConsumerSettings;
 use super::lease::Arrivals;
 use crate::protocol::Heartbeat;
+use crate::timeouts::MAX_HEARTBEAT_INTERVAL;
 use crate::{Instant, NodeId, TimelineId};
 
 /// A node with 10% more streams than another is chosen 4.6 times less often. A weight that is
@@ -50,6 +51,8 @@ pub(super) struct Node {
     pub(super) is_draining: bool,
     pub(super) is_recovering: bool,
     pub(super) is_slow: bool,
+    /// The node has announced rarer heartbeats, and sent nothing since.
+    pub(super) is_idle: bool,
     /// The stream bytes received in this session and not yet returned as credit.
     pub(super) uncredited_bytes: u64,
     /// The consumer's timelines of which the node is a member.
@@ -92,7 +95,7 @@ impl Node {
 
     /// Records a response, and returns whether the node became responsive.
     pub(super) fn record_response(&mut self, now: Instant) -> bool {
-        self.last_event_time = now;
+        (self.last_event_time, self.is_idle) = (now, false);
         let previous = std::mem::replace(&mut self.status, LinkStatus::Responsive);
         if !matches!(previous, LinkStatus::Responsive | LinkStatus::Suspected) {
             self.return_time = now;
@@ -106,6 +109,7 @@ impl Node {
         self.added_stream_count = 0;
         self.is_draining = heartbeat.is_draining;
         self.is_recovering = heartbeat.is_recovering;
+        self.is_idle = heartbeat.is_idle;
         std::mem::replace(&mut self.reported_stream_count, stream_count) != stream_count
     }
 
@@ -136,7 +140,8 @@ impl Node {
     fn check_timeouts(&mut self, now: Instant, settings: &ConsumerSettings) -> bool {
         (self.late_series).take_if(|series| now - series.last_time >= SLOW_NODE_TIMEOUT);
         self.is_slow &= self.late_series.is_some();
-        let silence = now - self.last_event_time;
+        let expected_silence = MAX_HEARTBEAT_INTERVAL * u32::from(self.is_idle);
+        let silence = now - (self.last_event_time + expected_silence);
         self.status = match self.status {
             LinkStatus::Connecting if silence >= settings.heartbeat_interval => LinkStatus::Closed,
             LinkStatus::Responsive if silence >= settings.suspicion_timeout => {

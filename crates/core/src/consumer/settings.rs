@@ -66,6 +66,7 @@ impl ConsumerSettings {
         SessionOptions {
             role: SessionRole::Consumer { node, tenant: None },
             heartbeat_interval: self.heartbeat_interval,
+            permits_idling: true,
             silence_timeout: SESSION_TIMEOUT.max(self.failure_timeout),
         }
     }

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::SessionId;
 use crate::protocol::{Heartbeat, Hello, Request, Response, STREAM_WINDOW_BYTES, SessionRole};
-use crate::timeouts::MAX_HEARTBEAT_INTERVAL;
+use crate::timeouts::{IDLE_SESSION_DELAY, MAX_HEARTBEAT_INTERVAL};
 use crate::{Instant, TimelineId};
 
 #[derive(Debug)]
@@ -18,7 +18,11 @@ pub(super) struct Session {
     /// Streams that have data and no credit.
     pub(super) waiting_streams: Vec<TimelineId>,
     heartbeat_interval: Duration,
+    permits_idling: bool,
     last_response_time: Instant,
+    last_reply_time: Instant,
+    /// The last heartbeat has announced the longer interval, and no reply has followed.
+    is_idle: bool,
     heartbeat_deadline: Instant,
     responses: Vec<Response>,
     /// The length of the last batch, which predicts that of the next.
@@ -41,7 +45,10 @@ impl Sessions {
             credit_bytes: STREAM_WINDOW_BYTES,
             waiting_streams: Vec::new(),
             heartbeat_interval: hello.heartbeat_interval,
+            permits_idling: hello.permits_idling,
             last_response_time: now,
+            last_reply_time: now,
+            is_idle: false,
             heartbeat_deadline: now,
             responses: Vec::new(),
             last_response_count: 0,
@@ -102,14 +109,18 @@ impl Sessions {
     pub(super) fn send_heartbeats(
         &mut self,
         now: Instant,
-        build_heartbeat: impl Fn(SessionRole) -> Heartbeat,
+        build_heartbeat: impl Fn(SessionRole, bool) -> Heartbeat,
     ) {
         for (&id, session) in &mut self.sessions {
-            let is_idle = session.responses.is_empty()
+            let is_due = !session.is_idle
+                && session.responses.is_empty()
                 && now - session.last_response_time >= session.heartbeat_interval;
-            if is_idle || now >= session.heartbeat_deadline {
+            if is_due || now >= session.heartbeat_deadline {
                 session.heartbeat_deadline = now + MAX_HEARTBEAT_INTERVAL;
-                let heartbeat = Response::Heartbeat(build_heartbeat(session.role));
+                session.is_idle = session.permits_idling
+                    && session.responses.is_empty()
+                    && now - session.last_reply_time >= IDLE_SESSION_DELAY;
+                let heartbeat = Response::Heartbeat(build_heartbeat(session.role, session.is_idle));
                 push_response(&mut self.ready_sessions, id, session, heartbeat);
             }
         }
@@ -119,6 +130,9 @@ impl Sessions {
         while let Some(id) = self.ready_sessions.pop_front() {
             if let Some(session) = self.sessions.get_mut(&id) {
                 session.last_response_time = now;
+                if (session.responses.iter()).any(|response| response.get_timeline().is_some()) {
+                    (session.last_reply_time, session.is_idle) = (now, false);
+                }
                 session.last_response_count = session.responses.len();
                 return Some((id, std::mem::take(&mut session.responses)));
             }
@@ -140,4 +154,49 @@ fn push_response(
             .reserve(session.last_response_count * 3 / 2);
     }
     session.responses.push(response);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::ReplyBody;
+
+    /// Returns the heartbeats in each of 9 s, with one reply after 7 s.
+    fn count_heartbeats(permits_idling: bool) -> [usize; 9] {
+        let (mut sessions, id, mut counts) = (Sessions::default(), SessionId(1), [0; 9]);
+        let hello = Hello {
+            cluster: Default::default(),
+            target: crate::NodeId(1),
+            role: SessionRole::Client { tenant: None },
+            heartbeat_interval: Duration::from_millis(100),
+            permits_idling,
+        };
+        sessions.insert_session(Instant::ZERO, id, &hello);
+        for tick in 0..180 {
+            let now = Instant::ZERO + Duration::from_millis(50) * tick;
+            if tick == 141 {
+                let (timeline, body) = (TimelineId::default(), ReplyBody::State(Box::default()));
+                sessions.send_response(id, Response::Reply { timeline, body });
+            }
+            sessions.send_heartbeats(now, |_, is_idle| Heartbeat {
+                load: Default::default(),
+                is_draining: false,
+                incarnation: None,
+                is_recovering: false,
+                is_idle,
+                upload_limit: None,
+            });
+            counts[tick as usize / 20] += usize::from(sessions.poll_responses(now).is_some());
+        }
+        counts
+    }
+
+    #[test]
+    fn heartbeats_slow_down_only_while_a_permitting_session_is_idle() {
+        assert_eq!(count_heartbeats(true), [10, 10, 10, 10, 10, 1, 1, 11, 10]);
+        assert_eq!(
+            count_heartbeats(false),
+            [10, 10, 10, 10, 10, 10, 10, 11, 10]
+        );
+    }
 }

@@ -59,6 +59,7 @@ impl LogNodeSettings {
         SessionOptions {
             role: SessionRole::Peer { node, generation },
             heartbeat_interval: self.lease_duration / 3,
+            permits_idling: false,
             silence_timeout: self.lease_duration,
         }
     }

@@ -81,8 +81,9 @@ impl LogNode {
         // Peers take a draining node's leases at once, so they are told after its last upload.
         context
             .sessions
-            .send_heartbeats(context.now, |role| Heartbeat {
+            .send_heartbeats(context.now, |role, is_idle| Heartbeat {
                 load,
+                is_idle,
                 incarnation: Some(context.incarnation),
                 upload_limit: (context.uploads.get_limit())
                     .filter(|_| matches!(role, SessionRole::Peer { .. })),

@@ -37,6 +37,8 @@ pub struct Hello {
     pub role: SessionRole,
     /// The log node sends a heartbeat when the session has had no response for this long.
     pub heartbeat_interval: Duration,
+    /// The client understands [`super::Heartbeat::is_idle`].
+    pub permits_idling: bool,
 }
 
 /// A message to one replica.

@@ -47,6 +47,8 @@ pub struct Heartbeat {
     pub incarnation: Option<Incarnation>,
     /// The node has restarted and may lack recent appends, so other sources are preferable.
     pub is_recovering: bool,
+    /// Until the next reply, heartbeats come only every [`crate::timeouts::MAX_HEARTBEAT_INTERVAL`].
+    pub is_idle: bool,
     /// Sent to peers, while the node's uploads succeed but segments wait for their turn.
     pub upload_limit: Option<UploadLimit>,
 }

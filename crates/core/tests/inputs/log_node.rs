@@ -210,6 +210,7 @@ impl Driver<'_> {
             target: NODE,
             role,
             heartbeat_interval: TICK_INTERVAL,
+            permits_idling: false,
         };
         let session = SessionId(self.session_count as u64);
         self.session_count += 1;

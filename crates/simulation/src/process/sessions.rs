@@ -66,6 +66,7 @@ impl SessionPool {
     pub(super) fn for_client() -> Self {
         Self::new(SessionOptions {
             heartbeat_interval: Duration::from_secs(1),
+            permits_idling: false,
             ..SessionOptions::for_client(SessionRole::Client { tenant: None })
         })
     }
@@ -147,6 +148,7 @@ impl SessionPool {
                     target,
                     role: self.options.role,
                     heartbeat_interval: self.options.heartbeat_interval,
+                    permits_idling: self.options.permits_idling,
                 };
                 connection.connect_socket(environment, target, Packet::Hello(hello));
             } else if connection.close_socket(environment) {

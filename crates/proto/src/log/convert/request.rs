@@ -79,6 +79,7 @@ impl Convert<v1::LogHello> for Hello {
             cluster: self.cluster.into_wire(),
             target: self.target.0,
             heartbeat_interval_micros: micros.try_into().unwrap_or(u64::MAX),
+            permits_idling: self.permits_idling,
             role: self.role.into_wire(),
         }
     }
@@ -89,6 +90,7 @@ impl Convert<v1::LogHello> for Hello {
             target: Convert::from_wire(wire.target)?,
             role: Convert::from_wire(wire.role)?,
             heartbeat_interval: Duration::from_micros(wire.heartbeat_interval_micros),
+            permits_idling: wire.permits_idling,
         })
     }
 }

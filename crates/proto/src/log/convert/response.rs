@@ -12,7 +12,7 @@ use crate::v1::log_response::{self, Body};
 use crate::v1::{self, log_replica_state};
 
 convert_structs! {
-    Heartbeat => log_response::Heartbeat { load, is_draining, incarnation, is_recovering, upload_limit }
+    Heartbeat => log_response::Heartbeat { load, is_draining, incarnation, is_recovering, is_idle, upload_limit }
     PeerStatus => log_response::PeerStatus { stored_generation, responsive_nodes, silent_nodes }
     Exclusion => v1::LogExclusion { node, generation, partner }
     UploadLimit => log_response::UploadLimit { backlog_bytes, upload_millis }
