@@ -27,6 +27,7 @@ pub use self::settings::{ConsumerSettings, ConsumerSettingsError};
 use self::stream::{Stream, StreamState};
 use self::stream_table::StreamTable;
 use crate::catalog::TimelineSpec;
+use crate::failure_detector::RunningClock;
 use crate::links::{LinkEvent, Links};
 use crate::prefetch::prefetch_values;
 use crate::progress::{NodeRole, Progress, Report};
@@ -54,7 +55,9 @@ pub struct Consumer {
     context: Context,
     streams: StreamTable,
     /// The caller's time at `context.now`.
-    clock_time: Option<Instant>,
+    clock_time: Instant,
+    /// The source of `context.now`. It starts with the first input, and ticks at each step.
+    clock: Option<RunningClock>,
     last_step_time: Instant,
     /// The streams below this index have yet to be visited by the current sweep.
     sweep_index: usize,
@@ -160,9 +163,9 @@ impl Consumer {
 
     /// Sets the time at which the following inputs arrive.
     pub fn advance_clock(&mut self, now: Instant) {
-        let elapsed = now - self.clock_time.replace(now).unwrap_or(now);
-        let limit = self.last_step_time + TICK_INTERVAL + MAX_WAKE_DELAY;
-        self.context.now = (self.context.now + elapsed).min(limit);
+        let start_clock = || RunningClock::new(now, TICK_INTERVAL + MAX_WAKE_DELAY);
+        self.context.now = self.clock.get_or_insert_with(start_clock).get_time(now);
+        self.clock_time = now;
     }
 
     /// Handles an event of the session with `node`.
@@ -202,7 +205,7 @@ impl Consumer {
         };
         let timer = self.context.timers.peek();
         let deadline = timer.map_or(step_time, |Reverse((time, ..))| step_time.min(*time));
-        self.clock_time.unwrap_or_default() + (deadline - self.context.now)
+        self.clock_time + (deadline - self.context.now)
     }
 
     /// Runs what is due. It visits all timelines at once only when a node changes its status.
@@ -212,6 +215,9 @@ impl Consumer {
         let elapsed = context.now - self.last_step_time;
         if elapsed >= TICK_INTERVAL {
             self.last_step_time = context.now;
+            if let Some(clock) = &mut self.clock {
+                clock.handle_tick(now);
+            }
             self.needs_review |= context.nodes.check_timeouts(context.now, &context.settings);
             (context.subscription_budget).add_time(elapsed, self.streams.as_slice().len());
             self.advance_sweep();

@@ -87,6 +87,21 @@ fn silent_source_stalls_delivery_for_under_100_ms() {
 }
 
 #[test]
+fn idle_session_keeps_its_source_until_that_fails() {
+    let mut simulation = start_scenario(0);
+    let end_lsn = simulation.commit_bytes(100) + 100;
+    simulation.run_seconds(60);
+    assert_eq!(count_source_changes(&simulation), 0);
+    let source = simulation.get_source(TIMELINE).unwrap();
+    simulation.add_fault(Fault::Isolation(source));
+    simulation.append_bytes(WRITER, TIMELINE, 100);
+    simulation.run_for(Duration::from_millis(100));
+    assert_eq!(simulation.get_applied_lsn(TIMELINE), Some(end_lsn));
+    simulation.run_seconds(3);
+    assert_ne!(simulation.get_source(TIMELINE), Some(source));
+}
+
+#[test]
 fn broker_restart_moves_no_stream_and_no_lease() {
     let mut simulation = start_scenario(0);
     for shutdown in [Shutdown::Crash, Shutdown::PowerLoss] {

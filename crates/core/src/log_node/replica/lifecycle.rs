@@ -90,7 +90,6 @@ impl Replica {
             needs_review: true,
             acceptor,
             writer_session: None,
-
             last_writer_time: context.now,
             election: None,
             early_answers: None,
