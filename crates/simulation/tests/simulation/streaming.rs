@@ -140,3 +140,31 @@ fn unfinished_elections_do_not_postpone_an_unannounced_commit() {
     assert_eq!(simulation.get_applied_lsn(TIMELINE), Some(end_lsn));
     simulation.check_recovery();
 }
+
+#[test]
+fn standby_in_an_old_term_delivers_nothing() {
+    let mut stale_count = 0;
+    for delayed in MEMBERS {
+        let mut simulation = start_scenario(0);
+        simulation.commit_bytes(100);
+        simulation.wait_for_delivery();
+        if simulation.get_source(TIMELINE) == Some(delayed) {
+            continue;
+        }
+        for from in MEMBERS.into_iter().filter(|&node| node != delayed) {
+            let to = PAGE_SERVER;
+            simulation.add_fault(Fault::Cut { from, to });
+        }
+        // Its copy of the next record arrives after the reports of the next election.
+        let delay = Fault::Delay(delayed, Duration::from_secs(1));
+        simulation.add_fault(delay);
+        simulation.commit_bytes(100);
+        simulation.run_for(Duration::from_millis(300));
+        simulation.open_timeline(RIVAL_WRITER, TIMELINE);
+        simulation.run_seconds(3);
+        simulation.remove_fault(delay);
+        simulation.wait_for_delivery();
+        stale_count += simulation.get_count("source.StaleTerm");
+    }
+    assert!(stale_count > 0);
+}
