@@ -24,7 +24,7 @@ const MAX_INLINE_BYTES: usize = 256 << 10;
 const OPERATION_BYTES: usize = 128;
 /// On a slower disk, writing on the loop's thread would delay streams and reads. A loop that would
 /// pause anyway tolerates the length of its pause.
-const MAX_INLINE_DURATION: Duration = Duration::from_millis(1);
+const MAX_INLINE_DURATION: Duration = Duration::from_millis(3);
 
 type WriteResult = Result<(), StoreError>;
 

@@ -138,24 +138,25 @@ async fn event_loop_outlives_a_stalled_write() {
     append_record(&cluster, &timeline, "first").await;
     faults.set_sync_stalled(true);
     append_record(&cluster, &timeline, " second").await;
-    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
-    faults.set_sync_stalled(false);
-    // The node is now a member of every quorum.
-    let peer = cluster.get_node_mut(NodeName::LogNode(NodeId(2)));
-    peer.kill_process().unwrap();
-    append_record(&cluster, &timeline, " third").await;
-    let content = cluster.run_command(&["timeline", "read", &timeline]).await;
-    assert_eq!(content, "first second third");
-
-    // The new replica needs a write.
-    faults.set_sync_stalled(true);
-    create_timeline(&cluster).await;
-    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     let node = cluster.get_node_mut(LOG_NODE);
     node.terminate_process().unwrap();
     let exit = tokio::time::timeout(TIMEOUT, node.wait_for_exit()).await;
     exit.expect("the node exits although its write has not ended")
         .unwrap();
+
+    // A process that has seen a slow write would use its disk thread, so this needs a new one.
+    faults.set_sync_stalled(false);
+    cluster.start_node(LOG_NODE).await.unwrap();
+    faults.set_sync_stalled(true);
+    append_record(&cluster, &timeline, " third").await;
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    faults.set_sync_stalled(false);
+    // The node is now a member of every quorum.
+    let peer = cluster.get_node_mut(NodeName::LogNode(NodeId(2)));
+    peer.kill_process().unwrap();
+    append_record(&cluster, &timeline, " fourth").await;
+    let content = cluster.run_command(&["timeline", "read", &timeline]).await;
+    assert_eq!(content, "first second third fourth");
 }
 
 #[tokio::test]
