@@ -12,4 +12,5 @@ pub mod postgres;
 pub mod report;
 pub mod runner;
 pub mod scenario;
+pub mod session_bench;
 pub mod store_service;

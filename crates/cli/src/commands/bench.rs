@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use walbroker_harness::broker_bench::{BrokerBenchSettings, run_broker_bench};
 use walbroker_harness::log_bench::{LogBenchSettings, run_log_bench};
+use walbroker_harness::session_bench::{SessionBenchSettings, run_session_bench};
 
 use crate::output::write_output;
 
@@ -22,16 +23,20 @@ pub(crate) enum Command {
     },
     /// Compare a log node's throughput with its disk's, and verify every byte
     Log(LogBenchSettings),
+    /// Open a burst of sessions with the first log node of a cluster
+    Sessions(Box<SessionBenchSettings>),
 }
 
 pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Broker { settings, report } => measure_broker(&settings, report).await,
-        Command::Log(settings) => {
-            let json = serde_json::to_string_pretty(&run_log_bench(&settings).await?)? + "\n";
-            write_output(json.as_bytes())
-        }
+        Command::Log(settings) => print_report(&run_log_bench(&settings).await?),
+        Command::Sessions(settings) => print_report(&run_session_bench(&settings).await?),
     }
+}
+
+fn print_report(report: &impl serde::Serialize) -> anyhow::Result<()> {
+    write_output((serde_json::to_string_pretty(report)? + "\n").as_bytes())
 }
 
 async fn measure_broker(

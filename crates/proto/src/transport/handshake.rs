@@ -18,6 +18,8 @@ use super::{Identity, Socket, Transport};
 pub(super) const PREFACE_START: u8 = b'W';
 const PLAINTEXT_PREFACE: &[u8; 8] = b"WALBRK1P";
 const TLS_PREFACE: &[u8; 8] = b"WALBRK1T";
+/// The answer of a server whose [`super::handshake_queue`] is too long.
+const BUSY_PREFACE: &[u8; 8] = b"WALBRK1B";
 
 /// A connection during its handshake.
 pub(crate) type Handshake = Either<TcpStream, Box<TlsStream<TcpStream>>>;
@@ -45,8 +47,10 @@ impl Transport {
         let mut stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         stream.write_all(self.get_preface()).await?;
-        if !self.read_preface(&mut stream).await {
-            return Ok(None);
+        match &read_preface(&mut stream).await {
+            BUSY_PREFACE => return Err(io::Error::other("it is busy with other new connections")),
+            preface if preface != self.get_preface() => return Ok(None),
+            _ => {}
         }
         let Some(credentials) = &self.credentials else {
             return Ok(Some(Either::Left(stream)));
@@ -62,7 +66,7 @@ impl Transport {
         &self,
         mut stream: TcpStream,
     ) -> io::Result<(Handshake, Result<Identity, Status>)> {
-        if !self.read_preface(&mut stream).await {
+        if read_preface(&mut stream).await != *self.get_preface() {
             return Err(io::Error::other("unexpected preface"));
         }
         stream.write_all(self.get_preface()).await?;
@@ -81,11 +85,20 @@ impl Transport {
             Some(_) => TLS_PREFACE,
         }
     }
+}
 
-    async fn read_preface(&self, stream: &mut TcpStream) -> bool {
-        let mut preface = [0; 8];
-        stream.read_exact(&mut preface).await.is_ok() && preface == *self.get_preface()
-    }
+/// Returns no valid preface if the connection fails.
+async fn read_preface(stream: &mut TcpStream) -> [u8; 8] {
+    let mut preface = [0; 8];
+    _ = stream.read_exact(&mut preface).await;
+    preface
+}
+
+/// Tells the client to retry. Merely closing the connection would make it fall back to gRPC.
+pub(super) fn refuse_framed(stream: TcpStream) {
+    // Unread input would turn the close into a reset, which can discard the answer.
+    _ = stream.try_read(&mut [0; 8]);
+    _ = stream.try_write(BUSY_PREFACE);
 }
 
 /// Detaches the connection from the runtime.

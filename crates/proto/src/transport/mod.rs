@@ -4,6 +4,7 @@ mod accept;
 mod authority;
 mod credentials;
 mod handshake;
+mod handshake_queue;
 mod identity;
 mod routes;
 mod server;

@@ -14,7 +14,8 @@ use tonic::transport::Server;
 use tonic::transport::server::{Connected, TcpConnectInfo};
 use tonic::{Request, Status};
 
-use super::handshake::PREFACE_START;
+use super::handshake::{PREFACE_START, refuse_framed};
+use super::handshake_queue::HandshakeQueue;
 use super::{
     CONNECTION_WINDOW_BYTES, FramedAcceptor, Identity, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT,
     MAX_FRAME_BYTES, Routes, STREAM_WINDOW_BYTES, Transport, TransportError, accept_connection,
@@ -67,9 +68,9 @@ impl Transport {
         let streams = stream::unfold(listener, |listener| async move {
             Some((accept_connection(&listener).await.0, listener))
         });
-        let framed = routes.framed.clone();
+        let (framed, queue) = (routes.framed.clone(), HandshakeQueue::default());
         let connections = streams
-            .map(|stream| route_connection(stream, framed.clone()))
+            .map(|stream| route_connection(stream, framed.clone(), &queue))
             .buffer_unordered(usize::MAX)
             .filter_map(future::ready)
             .map(|stream| {
@@ -100,18 +101,23 @@ impl Transport {
 }
 
 /// Returns `stream` if it is for the gRPC server.
-async fn route_connection(stream: TcpStream, framed: Option<FramedAcceptor>) -> Option<TcpStream> {
+async fn route_connection(
+    stream: TcpStream,
+    framed: Option<FramedAcceptor>,
+    queue: &HandshakeQueue,
+) -> Option<TcpStream> {
     stream.set_nodelay(true).ok()?;
     let Some(FramedAcceptor(accept_framed)) = framed else {
-        return Some(stream);
+        return queue.wait_for_turn().await.then_some(stream);
     };
     let mut first_byte = [0];
     let peeking = tokio::time::timeout(KEEPALIVE_INTERVAL, stream.peek(&mut first_byte));
     peeking.await.ok()?.ok()?;
-    if first_byte != [PREFACE_START] {
-        return Some(stream);
+    match (queue.wait_for_turn().await, first_byte == [PREFACE_START]) {
+        (is_started, false) => return is_started.then_some(stream),
+        (true, true) => accept_framed(stream).await,
+        (false, true) => refuse_framed(stream),
     }
-    accept_framed(stream).await;
     None
 }
 
