@@ -155,6 +155,22 @@ mod tests {
     }
 
     #[test]
+    fn consumer_signals_only_while_its_sockets_stay_unread() {
+        let mut detector = BacklogDetector::default();
+        let mut count_signals = |steps: std::ops::Range<u32>, has_unread_input| {
+            let times = steps.map(|step| Instant::ZERO + Duration::from_millis(10) * step);
+            let run_batch = |&time: &Instant| {
+                detector.record_read(time, has_unread_input);
+                detector.finish_batch(time + Duration::from_millis(10))
+            };
+            times.filter(run_batch).count()
+        };
+        assert_eq!(count_signals(0..100, false), 0);
+        assert_eq!(count_signals(100..200, true), 19);
+        assert_eq!(count_signals(200..300, false), 0);
+    }
+
+    #[test]
     fn window_follows_the_rate_and_a_rising_latency() {
         let mut window = DelayWindow::new(64 << 10, 64 << 10..=64 << 20);
         for (latency_ms, bytes_per_ms) in [(1, 1 << 20), (1, 100 << 10), (50, 100 << 10)] {

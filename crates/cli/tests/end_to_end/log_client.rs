@@ -274,6 +274,48 @@ async fn invalid_operations_have_typed_errors() {
 }
 
 #[tokio::test]
+async fn tenant_rate_limit_delays_only_its_tenant_and_is_named() {
+    let mut cluster = TestCluster::start(|settings| {
+        let limit = "--tenant-rate-limit=default=1GiB, 0=256KiB";
+        settings.log_node_arguments.push(limit.into())
+    })
+    .await;
+    let client = cluster.connect_client().await;
+    let limited = create_timelines(&client, 1, SEGMENT_BYTES).await[0].id;
+    let request = TimelineRequest {
+        tenant: walbroker_core::TenantId(1),
+        ..TimelineRequest::new(rand::random::<u128>().into())
+    };
+    let catalog = client.get_catalog_client();
+    let other = catalog.create_timelines(&[request]).await.unwrap()[0].id;
+    let mut writer = client.create_batch_writer(WriterOptions::default());
+    writer.open_timeline(limited).unwrap();
+    writer.open_timeline(other).unwrap();
+    let (start_time, mut commit_lsns) = (Instant::now(), [Lsn(0); 2]);
+    let (end_lsns, mut causes) = ([Lsn(1 << 20), Lsn(6 << 20)], String::new());
+    while commit_lsns != end_lsns {
+        let events = tokio::time::timeout(Duration::from_millis(10), writer.next_events()).await;
+        for (timeline, event) in events.unwrap_or_default() {
+            let index = usize::from(timeline == other);
+            match event {
+                WriterEvent::Opened { .. } => (0..end_lsns[index].0 >> 16)
+                    .for_each(|_| _ = writer.append_data(timeline, generate_data(1 << 16))),
+                WriterEvent::Committed { commit_lsn, .. } => commit_lsns[index] = commit_lsn,
+                event => panic!("{event:?}"),
+            }
+        }
+        causes += &writer.get_replica_errors(limited).to_string();
+        let other_causes = writer.get_replica_errors(other).to_string();
+        assert!(!other_causes.contains("limit"), "{other_causes}");
+        assert!(start_time.elapsed() < TIMEOUT, "{commit_lsns:?}");
+    }
+    assert!(causes.contains("tenant 0 exceeds its tenant_rate_limit of 262144 bytes per second"));
+    // One second of the rate is the burst.
+    assert!(start_time.elapsed() > Duration::from_secs(2));
+    cluster.check_processes().unwrap();
+}
+
+#[tokio::test]
 async fn retention_limit_refuses_appends_with_its_cause() {
     let mut cluster = TestCluster::start(|settings| {
         settings

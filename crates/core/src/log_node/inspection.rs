@@ -76,6 +76,6 @@ pub struct RefusalCounts {
 impl RefusalCounts {
     pub(super) fn add_refusal(&mut self, refusal: &Refusal) {
         self.retention_count += u64::from(matches!(refusal, Refusal::RetentionExceeded { .. }));
-        self.backpressure_count += u64::from(matches!(refusal, Refusal::Backpressure));
+        self.backpressure_count += u64::from(refusal.is_backpressure());
     }
 }

@@ -6,6 +6,8 @@
 
 mod fair_queue;
 mod link_window;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
