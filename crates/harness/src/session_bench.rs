@@ -60,6 +60,7 @@ pub async fn run_session_bench(
         target: node.id,
         role: SessionRole::Client { tenant: None },
         heartbeat_interval: HEARTBEAT_INTERVAL,
+        permits_idling: false,
     };
     let transport = Transport::new(&settings.client.transport)?;
     let period = Instant::now()..Instant::now() + settings.client.timeout;

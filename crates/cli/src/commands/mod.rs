@@ -20,7 +20,7 @@ use walbroker_page_server::{PageServerSettings, run_page_server};
 use walbroker_proto::Identity;
 
 pub(crate) use self::postgres::find_restore_exit_code;
-use crate::runtime::{run_client, run_node};
+use crate::runtime::{run_client, run_node, run_parallel};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -77,6 +77,9 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Certs(command) => certs::run_command(command),
         Command::Node(command) => run_client(fleet::run_node_command(command)),
         Command::Rebalance(arguments) => run_client(fleet::run_rebalance(arguments)),
+        Command::Bench(command @ bench::Command::Sessions(_)) => {
+            run_parallel(bench::run_command(command))
+        }
         Command::Bench(command) => run_client(bench::run_command(command)),
         Command::Scenario(command) => scenario::run_command(command),
         Command::Load(arguments) => load::run_command(arguments),

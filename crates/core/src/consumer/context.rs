@@ -8,6 +8,7 @@ use super::hedge::HedgeBudget;
 use super::lease::{Arrivals, Lease, Role};
 use super::nodes::{LinkStatus, NodeTable};
 use super::{Chunk, ConsumerEvent, ConsumerSettings};
+use crate::congestion::LoadMeter;
 use crate::links::Links;
 use crate::protocol::{RequestBody, Subscribe};
 use crate::{Instant, Lsn, NodeId, StreamEpoch, Term, TimelineId};
@@ -81,6 +82,7 @@ pub(super) struct Context {
     pub(super) arrivals: Arrivals,
     pub(super) subscription_budget: SubscriptionBudget,
     pub(super) hedge_budget: HedgeBudget,
+    pub(super) load: LoadMeter,
     /// Shared by all timelines, so that a timeline that is added again never reuses an epoch.
     pub(super) epoch_counter: u64,
     /// A superfluous timer has no effect, so none is cancelled.

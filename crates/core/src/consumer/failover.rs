@@ -389,6 +389,9 @@ fn find_fault(context: &Context, lease: &Lease) -> Option<ChangeReason> {
         Some(ChangeReason::Silent)
     } else if node.is_draining {
         Some(ChangeReason::Draining)
+    } else if context.load.is_heavy(context.now) {
+        // The slowest replica then trails by its writers' windows, and a move only adds load.
+        (lease.is_stalled(context.now, context.settings.lag_timeout)).then_some(ChangeReason::Slow)
     } else if node.is_slow || lease.is_slow(context.now, context.settings.lag_timeout) {
         Some(ChangeReason::Slow)
     } else {

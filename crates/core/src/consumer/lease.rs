@@ -103,6 +103,11 @@ impl Lease {
         self.commit_lsn < self.target_lsn
     }
 
+    /// Returns whether the copy is a whole `lag_timeout` behind the other.
+    pub(super) fn is_stalled(&self, now: Instant, lag_timeout: Duration) -> bool {
+        self.is_behind() && now - self.target_time >= lag_timeout
+    }
+
     /// Returns whether the copy has been late for `lag_timeout` in all, with no timely arrival between.
     /// That covers a replica that is frozen, cut off from its writer or behind a slow link, while busy
     /// CPUs delay either copy in turn.

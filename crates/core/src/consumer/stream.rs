@@ -200,6 +200,7 @@ impl Stream {
             self.leave_node(context, node, ChangeReason::StaleTerm);
             return self.review_sources(context);
         }
+        context.load.record_message(context.now, message.data.len());
         lease.record_message(context.now, &message, &mut context.arrivals);
         if lease.role == Role::Primary && !message.data.is_empty() {
             self.charge_duplicate(context, node, &message);

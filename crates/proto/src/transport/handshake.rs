@@ -95,10 +95,10 @@ async fn read_preface(stream: &mut TcpStream) -> [u8; 8] {
 }
 
 /// Tells the client to retry. Merely closing the connection would make it fall back to gRPC.
-pub(super) fn refuse_framed(stream: TcpStream) {
+pub(super) fn refuse_framed(mut stream: std::net::TcpStream) {
     // Unread input would turn the close into a reset, which can discard the answer.
-    _ = stream.try_read(&mut [0; 8]);
-    _ = stream.try_write(BUSY_PREFACE);
+    _ = io::Read::read(&mut stream, &mut [0; 8]);
+    _ = io::Write::write(&mut stream, BUSY_PREFACE);
 }
 
 /// Detaches the connection from the runtime.

@@ -1,13 +1,21 @@
 //! Starts the handshakes of a burst of connections a few at a time. See `journal/overload.md`.
 
+use std::rc::Rc;
 use std::time::Duration;
 
+use tokio::net::TcpStream;
 use tokio::sync::Mutex;
+use tokio_util::task::LocalPoolHandle;
+
+use super::FramedAcceptor;
+use super::handshake::refuse_framed;
 
 /// A connection that has waited this long is refused, well before its client would time out.
-pub(super) const MAX_QUEUE_DURATION: Duration = Duration::from_secs(1);
+const MAX_QUEUE_DURATION: Duration = Duration::from_secs(1);
 /// The handshakes that start between two polls of the runtime's other tasks.
 const BATCH_SIZE: u64 = 16;
+/// Handshakes may take half of the cores, and at most this many.
+const MAX_THREAD_COUNT: usize = 4;
 
 /// Handshakes that shared the processor would all finish after their clients' timeouts. The queue
 /// instead lets the runtime do all pending work between two batches. It holds nothing while a
@@ -30,6 +38,34 @@ impl HandshakeQueue {
             tokio::task::yield_now().await;
         }
         true
+    }
+}
+
+/// The threads that open framed sessions, each with a queue of its own. One thread completes only
+/// about a thousand TLS handshakes a second, and the server's own has uploads to drive.
+pub(super) struct HandshakePool {
+    threads: LocalPoolHandle,
+    acceptor: FramedAcceptor,
+}
+
+impl HandshakePool {
+    pub(super) fn new(acceptor: FramedAcceptor) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = LocalPoolHandle::new((core_count / 2).clamp(1, MAX_THREAD_COUNT));
+        Self { threads, acceptor }
+    }
+
+    /// `stream` must be non-blocking.
+    pub(super) fn start_handshake(&self, stream: std::net::TcpStream) {
+        thread_local!(static QUEUE: Rc<HandshakeQueue> = Rc::default());
+        let FramedAcceptor(accept_framed) = self.acceptor.clone();
+        self.threads.spawn_pinned(move || async move {
+            if !QUEUE.with(Rc::clone).wait_for_turn().await {
+                refuse_framed(stream);
+            } else if let Ok(stream) = TcpStream::from_std(stream) {
+                accept_framed(stream).await;
+            }
+        });
     }
 }
 

@@ -14,11 +14,11 @@ use tonic::transport::Server;
 use tonic::transport::server::{Connected, TcpConnectInfo};
 use tonic::{Request, Status};
 
-use super::handshake::{PREFACE_START, refuse_framed};
-use super::handshake_queue::HandshakeQueue;
+use super::handshake::PREFACE_START;
+use super::handshake_queue::{HandshakePool, HandshakeQueue};
 use super::{
-    CONNECTION_WINDOW_BYTES, FramedAcceptor, Identity, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT,
-    MAX_FRAME_BYTES, Routes, STREAM_WINDOW_BYTES, Transport, TransportError, accept_connection,
+    CONNECTION_WINDOW_BYTES, Identity, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_FRAME_BYTES,
+    Routes, STREAM_WINDOW_BYTES, Transport, TransportError, accept_connection,
 };
 
 /// The limit on one connection's concurrent requests. A client queues further ones itself.
@@ -68,9 +68,10 @@ impl Transport {
         let streams = stream::unfold(listener, |listener| async move {
             Some((accept_connection(&listener).await.0, listener))
         });
-        let (framed, queue) = (routes.framed.clone(), HandshakeQueue::default());
+        let framed = routes.framed.clone().map(HandshakePool::new);
+        let queue = HandshakeQueue::default();
         let connections = streams
-            .map(|stream| route_connection(stream, framed.clone(), &queue))
+            .map(|stream| route_connection(stream, framed.as_ref(), &queue))
             .buffer_unordered(usize::MAX)
             .filter_map(future::ready)
             .map(|stream| {
@@ -103,22 +104,20 @@ impl Transport {
 /// Returns `stream` if it is for the gRPC server.
 async fn route_connection(
     stream: TcpStream,
-    framed: Option<FramedAcceptor>,
+    framed: Option<&HandshakePool>,
     queue: &HandshakeQueue,
 ) -> Option<TcpStream> {
     stream.set_nodelay(true).ok()?;
-    let Some(FramedAcceptor(accept_framed)) = framed else {
-        return queue.wait_for_turn().await.then_some(stream);
-    };
-    let mut first_byte = [0];
-    let peeking = tokio::time::timeout(KEEPALIVE_INTERVAL, stream.peek(&mut first_byte));
-    peeking.await.ok()?.ok()?;
-    match (queue.wait_for_turn().await, first_byte == [PREFACE_START]) {
-        (is_started, false) => return is_started.then_some(stream),
-        (true, true) => accept_framed(stream).await,
-        (false, true) => refuse_framed(stream),
+    if let Some(pool) = framed {
+        let mut first_byte = [0];
+        let peeking = tokio::time::timeout(KEEPALIVE_INTERVAL, stream.peek(&mut first_byte));
+        peeking.await.ok()?.ok()?;
+        if first_byte == [PREFACE_START] {
+            pool.start_handshake(stream.into_std().ok()?);
+            return None;
+        }
     }
-    None
+    queue.wait_for_turn().await.then_some(stream)
 }
 
 fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {
