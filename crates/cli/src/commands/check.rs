@@ -58,6 +58,7 @@ impl ReportArguments {
         write_file(&self.plot, &verdict.series.format_svg()?)?;
         // A closed standard output counts as success, so it must not hide a violation.
         let output_result = write_output(report.as_bytes());
+        eprint!("{}", verdict.report.saturation.format_warnings());
         let (count, violations) = (
             verdict.report.violation_count,
             verdict.violations.to_string(),

@@ -21,6 +21,7 @@ pub(super) struct Evidence {
     pub(super) clock_error: Micros,
     pub(super) run_events: Vec<(Micros, RunEvent)>,
     pub(super) offered_count: u64,
+    pub(super) offer_lags: Vec<Lag>,
     /// In the order of the plan.
     pub(super) timelines: Vec<TimelineEvidence>,
     pub(super) manifest_commits: Vec<ManifestCommit>,
@@ -47,11 +48,20 @@ impl Evidence {
     }
 }
 
+/// How late a process of the harness did `sample_count` units of work.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Lag {
+    pub(super) time: Micros,
+    pub(super) duration: Micros,
+    pub(super) sample_count: u64,
+}
+
 /// What the recording S3 service saw, apart from segments.
 #[derive(Clone, Debug, Default)]
 pub(super) struct StoreEvidence {
     pub(super) manifest_creation_times: BTreeMap<(ShardId, u64), Micros>,
     pub(super) offloaded_tail_bytes: u64,
+    pub(super) lags: Vec<Lag>,
 }
 
 /// A page server's statement that it created a manifest. A claim has `manifest == claim`.

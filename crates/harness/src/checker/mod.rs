@@ -8,6 +8,7 @@ mod fleet;
 mod loader;
 mod model;
 mod resources;
+mod saturation;
 mod summary;
 mod tally;
 #[cfg(test)]

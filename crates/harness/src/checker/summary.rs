@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::evidence::Evidence;
 use super::resources::{build_resource_report, compute_ratio};
+use super::saturation::build_saturation_report;
 use super::tally::{ClassTally, Count, Delay, Tally};
 use super::windows::Windows;
 use crate::history::{Micros, RunEvent, StoreUsage};
@@ -31,6 +32,7 @@ pub(super) fn build_report(
         segments: build_segment_report(evidence, tally, store_usage),
         recovery: build_recovery_report(evidence, windows),
         resources: build_resource_report(evidence, windows, tally),
+        saturation: build_saturation_report(evidence, windows),
         classes: build_class_values(&evidence.plan.scenario, |class_index, phase_index| {
             let class = tally.classes.get(&(class_index, phase_index));
             build_class_report(

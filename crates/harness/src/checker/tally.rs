@@ -66,8 +66,12 @@ impl Default for Distribution {
 
 impl Distribution {
     pub(super) fn add_sample(&mut self, delay: Micros) {
+        self.add_samples(delay, 1);
+    }
+
+    pub(super) fn add_samples(&mut self, delay: Micros, sample_count: u64) {
         self.0
-            .record(delay.min(1 << 60))
+            .record_n(delay.min(1 << 60), sample_count)
             .expect("the histogram resizes itself");
     }
 

@@ -15,6 +15,12 @@ pub enum Entry {
     /// This many records became due.
     Offered(u64),
     Timeline(TimelineIndex, Observation),
+    /// At `time`, the writer got `record_count` records, of which the oldest was due `lag` earlier.
+    OfferLag {
+        time: Micros,
+        lag: Micros,
+        record_count: u64,
+    },
 }
 
 /// What a client observed on one timeline.

@@ -147,8 +147,15 @@ impl<'a> Appender<'a> {
         std::hint::black_box(timelines.map(sample_state).fold(0, u64::wrapping_add));
     }
 
-    /// Offers each record of `records`, given by its due time and its timeline.
+    /// Offers each record of `records`, given by its due time and its timeline, oldest first.
     pub(super) fn offer_records(&mut self, now: Micros, records: &[(Micros, TimelineIndex)]) {
+        if let Some(&(due_time, _)) = records.first() {
+            self.history.record_entry(&Entry::OfferLag {
+                time: now,
+                lag: now - due_time,
+                record_count: records.len() as u64,
+            });
+        }
         for records in records.chunks(PREFETCH_COUNT) {
             let timelines = records.iter().map(|record| record.1);
             self.prefetch_timelines(timelines.clone());

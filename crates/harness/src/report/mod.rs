@@ -1,6 +1,7 @@
 //! The measurements of a run.
 
 mod classes;
+mod saturation;
 mod series;
 
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use serde::Serialize;
 
 pub use classes::ClassReport;
 pub(crate) use classes::{build_class_values, list_phases};
+pub use saturation::SaturationReport;
 pub use series::{DeliverySeries, SeriesPoint};
 
 /// A flat JSON object. A metric that the run did not measure is `null`.
@@ -34,6 +36,8 @@ pub struct Report {
     pub recovery: RecoveryReport,
     #[serde(flatten)]
     pub resources: ResourceReport,
+    #[serde(flatten)]
+    pub saturation: SaturationReport,
     /// The fields of a [`ClassReport`] for each class and phase of the load.
     #[serde(flatten)]
     pub classes: BTreeMap<String, serde_json::Value>,

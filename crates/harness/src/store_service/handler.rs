@@ -94,7 +94,9 @@ impl Exchange {
             .latency
             .draw_sample(&mut *self.state.latency_random.lock());
         if let Some(latency) = latency {
-            tokio::time::sleep(latency).await;
+            let deadline = Instant::now() + latency;
+            tokio::time::sleep_until(deadline).await;
+            self.record.lag_micros = Some(deadline.elapsed().as_micros() as u64);
         }
         let mut deciding_fault = None;
         for (fault, removal) in faults {
@@ -312,6 +314,7 @@ impl Handler {
             key: key.to_owned(),
             received_nanos: get_monotonic_nanos(),
             completed_nanos: 0,
+            lag_micros: None,
             byte_count: 0,
             content_hash: None,
             outcome: RequestOutcome::Failed,

@@ -47,6 +47,8 @@ pub struct RequestRecord {
     /// `CLOCK_MONOTONIC` when the request was decided. For a PUT that stored an object, it precedes
     /// every request that saw the object.
     pub completed_nanos: u64,
+    /// How late the wait for the store's latency ended, if it has one.
+    pub lag_micros: Option<u64>,
     /// The received body of a PUT, or the selected range of a GET.
     pub byte_count: u64,
     /// The XXH3-64 of the body of a PUT that arrived whole.

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use walbroker_core::NodeId;
 
 use super::{Loader, Source};
-use crate::checker::evidence::{Acknowledgement, Opening, TimelinePlacement};
+use crate::checker::evidence::{Acknowledgement, Lag, Opening, TimelinePlacement};
 use crate::history::{Entry, Observation, RunEvent, read_history};
 
 impl Loader<'_> {
@@ -51,6 +51,15 @@ impl Loader<'_> {
             match entry {
                 Entry::Time(source_time) => time = source.clock.convert_time(source_time),
                 Entry::Offered(count) => *self.offered_count.lock() += count,
+                Entry::OfferLag {
+                    time,
+                    lag,
+                    record_count,
+                } => self.offer_lags.lock().push(Lag {
+                    time: source.clock.convert_time(time),
+                    duration: lag,
+                    sample_count: record_count,
+                }),
                 Entry::Timeline(index, observation) => {
                     let mut timeline = self.lock_timeline(index)?;
                     match observation {

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use walbroker_core::{Lsn, TimelineId};
 use walbroker_service::EventRecord;
 
-use super::evidence::{Evidence, ManifestCommit, StoreEvidence, TimelineEvidence};
+use super::evidence::{Evidence, Lag, ManifestCommit, StoreEvidence, TimelineEvidence};
 use crate::faults::disk::list_files;
 use crate::history::{CLOCK_FILE, ClockMap, Manifest, Micros, RUN_EVENT_FILE, RunEvent};
 use crate::load::{Plan, TimelineIndex};
@@ -27,6 +27,7 @@ struct Loader<'a> {
     timelines: Vec<Mutex<TimelineEvidence>>,
     run_events: Mutex<Vec<(Micros, RunEvent)>>,
     offered_count: Mutex<u64>,
+    offer_lags: Mutex<Vec<Lag>>,
     manifest_commits: Mutex<Vec<ManifestCommit>>,
     store: Mutex<Option<StoreEvidence>>,
 }
@@ -97,6 +98,7 @@ pub(super) fn load_evidence(directory: &Path, overrides: &[String]) -> Result<Ev
         timelines: timelines.collect(),
         run_events: Mutex::default(),
         offered_count: Mutex::default(),
+        offer_lags: Mutex::default(),
         manifest_commits: Mutex::default(),
         store: Mutex::default(),
     };
@@ -121,6 +123,7 @@ pub(super) fn load_evidence(directory: &Path, overrides: &[String]) -> Result<Ev
         clock_error: 2 * clock_error,
         run_events: loader.run_events.into_inner(),
         offered_count: loader.offered_count.into_inner(),
+        offer_lags: loader.offer_lags.into_inner(),
         timelines,
         manifest_commits: loader.manifest_commits.into_inner(),
         store: loader.store.into_inner(),

@@ -12,8 +12,8 @@ use walbroker_remote_store::keys::{CHECKPOINTS_PREFIX, TAILS_PREFIX, parse_segme
 
 use super::{Loader, Source, read_json_lines};
 use crate::checker::evidence::{
-    Checkpoint, Chunk, LeaseUse, ManifestCommit, SegmentPut, SourceChange, StoreEvidence, Stream,
-    TimelineEvidence, Trim,
+    Checkpoint, Chunk, Lag, LeaseUse, ManifestCommit, SegmentPut, SourceChange, StoreEvidence,
+    Stream, TimelineEvidence, Trim,
 };
 use crate::history::Micros;
 use crate::store_service::{RequestMethod, RequestOutcome, RequestRecord};
@@ -155,6 +155,11 @@ impl Loader<'_> {
     pub(super) fn load_store_requests(&self, source: &Source) -> Result<()> {
         let mut store = StoreEvidence::default();
         read_json_lines(&source.path, |record: RequestRecord| {
+            store.lags.extend(record.lag_micros.map(|duration| Lag {
+                time: source.convert_nanos(record.received_nanos),
+                duration,
+                sample_count: 1,
+            }));
             if record.method != RequestMethod::Put {
                 return;
             }

@@ -337,6 +337,7 @@ impl ShardFiles<'_> {
             key,
             received_nanos: time * 1000,
             completed_nanos: time * 1000,
+            lag_micros: None,
             byte_count: data.len() as u64,
             content_hash: Some(compute_checksum(data).into()),
             outcome: RequestOutcome::Created,

@@ -7,7 +7,7 @@ use walbroker_core::{Lsn, NodeId};
 
 use super::fixture::{SECOND, write_evidence};
 use super::{add_fault, create_cut, create_evidence, get_time_at, stall_delivery};
-use crate::checker::evidence::{SegmentPut, SourceChange};
+use crate::checker::evidence::{Lag, SegmentPut, SourceChange};
 use crate::checker::{check_evidence, check_run};
 use crate::history::{Read, ReadResult, RunEvent, compute_checksum};
 use crate::scenario::{FaultKind, Surge};
@@ -251,4 +251,25 @@ fn checker_handles_100_million_records() {
         (report.clients.records_acked, report.violation_count),
         (100_000_000, 0)
     );
+}
+
+#[test]
+fn late_generator_or_store_is_named() {
+    let mut evidence = create_evidence();
+    let build_lags = |late_count| {
+        [(1000, 1000), (400_000, late_count)].map(|(duration, sample_count)| Lag {
+            time: get_time_at(10),
+            duration,
+            sample_count,
+        })
+    };
+    let mut format_warnings = |generator_count, store_count| {
+        evidence.offer_lags = build_lags(generator_count).into();
+        evidence.store.as_mut().unwrap().lags = build_lags(store_count).into();
+        let report = check_evidence(evidence.clone()).unwrap().report;
+        report.saturation.format_warnings()
+    };
+    assert_eq!(format_warnings(5, 5), "");
+    assert!(format_warnings(50, 5).starts_with("the load generator was saturated"));
+    assert!(format_warnings(5, 50).starts_with("the store service was saturated"));
 }
