@@ -131,7 +131,8 @@ impl Replica {
         self.update_acceptor(context, |acceptor| {
             acceptor.grant_vote(&pending.build_vote()).ok()
         });
-        self.election = Some(pending);
+        // A resumed rival vote may have started to collect answers, which now go to `pending`.
+        (self.election, self.early_answers) = (Some(pending), None);
         let Some(early) = early else {
             return self.request_peer_states(context);
         };
@@ -210,7 +211,7 @@ impl Replica {
             self.learn_peer_progress(context, &state.progress);
             self.learn_proven_commit(context, peer, state);
         }
-        if let (Some(early), None) = (&mut self.early_answers, &self.election) {
+        if let Some(early) = &mut self.early_answers {
             early.answers.retain(|(node, _)| *node != peer);
             early.answers.push((peer, state));
         } else {

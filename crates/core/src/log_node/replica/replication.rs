@@ -236,7 +236,10 @@ impl Replica {
             // A chunk that the disk budget refuses is fetched later.
             self.extend_log(context, lsn, data).ok();
         }
-        self.learn_claimed_commit(gap.term, gap.commit_lsn);
+        // After a vote, the election could no longer see a false claim and object to it.
+        if self.acceptor.check_append(gap.term).is_ok() {
+            self.learn_claimed_commit(gap.term, gap.commit_lsn);
+        }
         self.gap = Some(gap).filter(|gap| gap.end_lsn > self.acceptor.end_lsn);
     }
 
