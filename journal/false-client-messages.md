@@ -55,5 +55,5 @@ the alarm for a false claim that no election had refuted yet.
 That alarm is now raised only if a peer is unverified too, since two verified peers hold every commit. 15,000 further seeds
 found two more failures. In one, a rebooted replica stayed unverified permanently: a claim counted as refuted only by a term
 above all answers, and the other peer had already answered from the new term. Each answer now keeps the term of its claim.
-In the other, the client sent new bytes for a part of the adopted log that a replica lacked. Refusing such appends would also
-stop a reopening writer from resending its own, so that remains a limit.
+In the other, the client sent new bytes for a part of the adopted log that a replica lacked. That first looked like a harmless
+limit, but a later seed replaced acknowledged bytes that way. A replica now takes the adopted log only from its peers.

@@ -76,6 +76,7 @@ other, which 0.2.0 could if their logs were equal.
 | A staging clone whose witnesses took over 200 ms registered in its copy, and displaced the original node | A node at a new address waits 5 s for a verdict |
 | Placement ignored exclusions, so a dead node whose replicas had been replaced attracted new timelines | Fixed |
 | [Holders that trickle](upload-leases.md#holders-that-trickle) broke P2 | Fixed, except under continual replica moves |
+| An elected client could replace acknowledged bytes on a lagging replica | Fixed: the adopted log comes only from peers |
 | A false commit raised an alarm, or kept a rebooted replica unverified | Fixed for one rebooted replica |
 | "A read contradicts the committed byte" with delayed votes | The fault of `b399d0a`. It needs appends in a term that fenced nobody, which no correct client sends |
 

@@ -128,3 +128,29 @@ fn false_commit_raises_no_alarm_on_a_replica_that_reboots_beside_verified_peers(
     simulation.check_convergence();
     check_timeline_is_usable(&mut simulation);
 }
+
+#[test]
+fn elected_client_cannot_replace_acknowledged_bytes_on_a_lagging_replica() {
+    let (mut simulation, lagging) = (start_scenario(0), MEMBERS[0]);
+    simulation.add_fault(Fault::Isolation(lagging));
+    let end_lsn = simulation.commit_bytes(100);
+    // The restart discards the append in flight.
+    simulation.stop_node(WRITER, Shutdown::Crash);
+    simulation.restart_node(lagging, Shutdown::Crash);
+    simulation.stop_node(BROKER, Shutdown::Crash);
+    simulation.remove_fault(Fault::Isolation(lagging));
+    let elected = Elected {
+        membership_version: MembershipVersion(1),
+        writer: WriterId(0),
+        candidacy: Candidacy::Open,
+        history: (TermHistory::default().start_term(Term(1), Lsn(0)))
+            .start_term(FAULTY_TERM, end_lsn),
+    };
+    // The append waits behind the announcement, and so precedes the replica's fetch.
+    simulation.send_faulty_request(TIMELINE, RequestBody::Elected(Box::new(elected)));
+    send_faulty_append(&mut simulation, 0, 100, &[7; 100]);
+    simulation.wait_until(5, |simulation| {
+        (simulation.get_progress(lagging, TIMELINE)).is_some_and(|it| it.term == FAULTY_TERM)
+    });
+    simulation.check_recovery();
+}

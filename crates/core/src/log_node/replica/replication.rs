@@ -145,6 +145,12 @@ impl Replica {
             )));
         }
         let end_lsn = self.acceptor.end_lsn;
+        // The adopted log comes only from peers. A faulty client could send other bytes for it.
+        let adopted_lsn = history.get_adopted_lsn().min(data_end_lsn);
+        let (lsn, data) = match lsn.max(end_lsn) < adopted_lsn {
+            true => (adopted_lsn, data.slice((adopted_lsn - lsn) as usize..)),
+            false => (lsn, data),
+        };
         // Peers can supply only what is committed, adopted, or was sent to this replica before.
         if lsn > end_lsn && lsn > commit_lsn.max(self.get_announced_lsn()) {
             return Err(Refusal::LsnGap { lsn, end_lsn });
