@@ -92,3 +92,4 @@ The source load ratio was 1.36 and 1.40, but over the recorded sixth of the time
 `Pacer` defers a writer's sends with a timer and keeps receiving, because it shares its runtime with the program that
 embeds it. `TurnPacer` blocks a node's thread, because a task that only defers its work is still woken by every packet.
 One counts batches and the other active timelines. They share no logic, so they were not merged.
+[Framed sessions](framed-sessions.md) later replaced both.
