@@ -38,6 +38,10 @@ const MAX_INPUT_COUNT: usize = 1024;
 /// How long reports wait while the loop is batching. Each publication wakes the broker's task.
 const PUBLICATION_INTERVAL: Duration = Duration::from_millis(100);
 
+/// This long after its last request to a peer, a node reads its peers only at its ticks. Their
+/// heartbeats would otherwise wake an idle node once a second each.
+const PEER_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// [`crate::loop_thread`] alternates [`Self::flush_outputs`] and [`Self::run_iteration`].
 pub(crate) struct EventLoop {
     node: LogNode,
@@ -61,6 +65,8 @@ pub(crate) struct EventLoop {
     pacer: Pacer,
     /// Whether the last iteration left a session at [`MAX_SESSION_BYTES`].
     has_full_session: bool,
+    /// Until then, a peer may be answering a request.
+    peer_reply_deadline: tokio::time::Instant,
     drain_start_time: Option<Instant>,
 }
 
@@ -121,6 +127,7 @@ impl EventLoop {
             timer: None,
             pacer: Pacer::new(settings.fleet.batch_interval),
             has_full_session: false,
+            peer_reply_deadline: tokio::time::Instant::now() + PEER_REPLY_TIMEOUT,
             drain_start_time: None,
         })
     }
@@ -188,9 +195,13 @@ impl EventLoop {
         deadline: Option<tokio::time::Instant>,
     ) -> anyhow::Result<()> {
         let (is_idle, deadline) = (deadline.is_some(), deadline.unwrap_or(self.tick_time));
+        let awaits_peers = is_idle && deadline < self.peer_reply_deadline;
+        if is_idle && !awaits_peers {
+            self.peers.suspend_wakeups();
+        }
         tokio::select! {
             () = self.sessions.wait_for_input(), if is_idle => {}
-            () = self.peers.wait_for_events(), if is_idle => {}
+            () = self.peers.wait_for_events(), if awaits_peers => {}
             () = async { reset_timer(&mut self.timer, deadline).await }, if is_idle => {}
             result = self.disk.wait_for_sync() => self.handle_sync(result)?,
             Some(completions) = self.tasks.join_next() => {
@@ -269,7 +280,9 @@ impl EventLoop {
                 self.node.close_session(session);
             }
         }
-        self.peers.execute_commands(self.node.links_mut());
+        if self.peers.execute_commands(self.node.links_mut()) > 0 {
+            self.peer_reply_deadline = tokio::time::Instant::now() + PEER_REPLY_TIMEOUT;
+        }
         let now = self.clock.now();
         if self.pacer.get_deadline().is_none() || now >= self.publication_time {
             self.publication_time = now + PUBLICATION_INTERVAL;
