@@ -302,7 +302,10 @@ impl<V: CheckpointView> ShardTable<V> {
         ]);
     }
 
-    fn release_shard(&mut self, shard: ShardId) {
+    pub(super) fn release_shard(&mut self, shard: ShardId) {
+        if self.slots[&shard].get_claim().is_some() {
+            self.lose_claim(shard);
+        }
         self.commands.push(ShardCommand::CancelTask(shard));
         if self
             .slots

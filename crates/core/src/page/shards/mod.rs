@@ -11,6 +11,7 @@ mod fixture;
 mod lifecycle;
 mod messages;
 mod streams;
+mod suspension;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use std::time::Duration;
 pub use self::checkpoints::{CheckpointRequest, CheckpointStatus};
 use self::lifecycle::{Phase, Slot};
 pub use self::messages::{CheckpointView, PageLookup, ShardCommand, StoreTask, TaskEvent, TaskId};
+use self::suspension::Suspension;
 use super::{ApplyOutcome, Replay, ReplaySettings};
 use crate::catalog::{Catalog, ConsumerSpec, TimelineSpec};
 use crate::consumer::Chunk;
@@ -73,6 +75,7 @@ pub struct ShardTable<V> {
     /// The log nodes that are short of disk space.
     checkpoint_requesters: BTreeSet<NodeId>,
     is_draining: bool,
+    suspension: Suspension,
     /// When the next shard may start a role change that no read waits for.
     next_change_time: Instant,
     task_count: u64,
@@ -92,6 +95,7 @@ impl<V: CheckpointView> ShardTable<V> {
             silence_times: BTreeMap::new(),
             checkpoint_requesters: BTreeSet::new(),
             is_draining: false,
+            suspension: Suspension::default(),
             next_change_time: Instant::ZERO,
             task_count: 0,
             commands: Vec::new(),
@@ -125,6 +129,7 @@ impl<V: CheckpointView> ShardTable<V> {
         self.now = now;
         self.checkpoint_requesters.clone_from(checkpoint_requesters);
         (self.silence_times).retain(|_, time| now - *time < STANDBY_DURATION);
+        self.advance_suspension();
         self.advance_shards();
         self.resume_streams();
     }

@@ -88,6 +88,20 @@ fn follower_of_a_stalled_owner_pauses_within_its_limit_and_resumes_at_the_next_c
 }
 
 #[test]
+fn server_that_was_paused_streams_the_gap_only_for_shards_that_it_still_serves() {
+    let mut fleet = Fleet::new(true);
+    fleet.assign_shard(2);
+    fleet.append_update(0, 0, b"data");
+    fleet.run_servers(2..3, 60);
+    for index in 0..2 {
+        fleet.handle_tick(index);
+        assert!(fleet.servers[index].is_paused);
+    }
+    fleet.run_servers(0..3, 6);
+    assert!(is_current(&fleet, 0) && fleet.servers[1].claim.is_none());
+}
+
+#[test]
 fn standby_follows_only_while_the_owner_is_silent_and_claims_nothing() {
     let mut fleet = Fleet::new(false);
     fleet.append_update(0, 0, b"data");
