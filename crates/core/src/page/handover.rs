@@ -6,10 +6,10 @@ use crate::catalog::Catalog;
 use crate::timeouts::{HANDOVER_TIMEOUT, PAGE_SERVER_DRAIN_TIMEOUT};
 use crate::{CatalogVersion, Generation, NodeId, ShardId};
 
-/// How long a server serves a shard that it neither owns nor follows any more, and how long readers
-/// ask a previous owner. The successor waits up to a second for a log node that is down, and the others
+/// How long a server serves a shard that it neither owns nor follows any more. The
+/// successor waits up to a second for a log node that is down, and the others
 /// must read the new assignment.
-pub const HANDOVER_OVERLAP_DURATION: Duration = Duration::from_secs(2);
+pub(super) const HANDOVER_OVERLAP_DURATION: Duration = Duration::from_secs(2);
 
 // A draining server outlasts the slowest handover.
 const _: () = assert!(

@@ -6,10 +6,13 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::handover::HANDOVER_OVERLAP_DURATION;
 use crate::catalog::Catalog;
 use crate::links::Hedging;
 use crate::{Instant, NodeId, ShardId};
+
+/// How long readers ask a previous owner. It serves until a successor has claimed the shard, which takes
+/// longest if the shard moves on meanwhile, as in a fast rolling restart.
+pub const PREVIOUS_OWNER_DURATION: Duration = Duration::from_secs(6);
 
 /// The page servers of each shard, and one reader's experience with them.
 #[derive(Clone, Debug, Default)]
@@ -18,7 +21,7 @@ pub struct ReadHedging {
     fleet: Catalog,
     followers: BTreeMap<ShardId, NodeId>,
     /// Each serves until its successor streams, so it is asked until the given time.
-    previous_owners: FxHashMap<ShardId, (NodeId, Instant)>,
+    previous_owners: FxHashMap<ShardId, Vec<(NodeId, Instant)>>,
     hedging: Hedging,
 }
 
@@ -34,17 +37,16 @@ impl ReadHedging {
         if catalog.get_version() > self.fleet.get_version() {
             self.update_fleet(now, catalog);
         }
-        let previous_owner = self
-            .previous_owners
-            .get(&shard)
-            .filter(|(_, end_time)| now < *end_time);
+        let owner = catalog.get_shard(shard).map(|spec| spec.owner);
+        let previous_owners = (self.previous_owners.get(&shard).into_iter().flatten())
+            .filter_map(|&(node, end_time)| (now < end_time).then_some(node));
         let mut servers = SmallVec::<[NodeId; 3]>::new();
-        for node in [
-            catalog.get_shard(shard).map(|spec| spec.owner),
-            self.followers.get(&shard).copied(),
-            previous_owner.map(|(node, _)| *node),
-        ] {
-            servers.extend(node.filter(|node| !servers.contains(node)));
+        for node in
+            (owner.into_iter().chain(self.followers.get(&shard).copied())).chain(previous_owners)
+        {
+            if !servers.contains(&node) {
+                servers.push(node);
+            }
         }
         servers.sort_by_key(|&node| self.hedging.is_silent(now, node));
         servers
@@ -71,8 +73,9 @@ impl ReadHedging {
             self.followers = catalog.compute_followers();
             for previous in self.fleet.iter_shards() {
                 if catalog.get_shard(previous.id) != Some(previous) {
-                    let end_time = now + HANDOVER_OVERLAP_DURATION;
-                    (self.previous_owners).insert(previous.id, (previous.owner, end_time));
+                    let owners = self.previous_owners.entry(previous.id).or_default();
+                    owners.retain(|&(node, end_time)| now < end_time && node != previous.owner);
+                    owners.push((previous.owner, now + PREVIOUS_OWNER_DURATION));
                 }
             }
         }
@@ -136,6 +139,6 @@ mod tests {
                 .list_servers(get_time(millis), &catalog, SHARD)
                 .contains(&PAGE_SERVER)
         };
-        assert!(is_asked(100) && is_asked(2000) && !is_asked(2100));
+        assert!(is_asked(100) && is_asked(6000) && !is_asked(6100));
     }
 }

@@ -14,7 +14,7 @@ pub struct CheckpointRequest(Option<(u64, CheckpointTicket)>);
 pub enum CheckpointStatus {
     Pending,
     Committed,
-    /// This server neither holds the claim nor is about to.
+    /// This server neither holds the claim, nor has replayed the shard and is about to claim it.
     NotOwner,
 }
 
@@ -27,7 +27,7 @@ impl<V: CheckpointView> ShardTable<V> {
     ) -> CheckpointStatus {
         let Some(claim) = self.slots.get(&shard).and_then(Slot::get_claim) else {
             return match self.get_role(shard) {
-                Some(Role::Owner) => CheckpointStatus::Pending,
+                Some(Role::Owner) if self.get_view(shard).is_some() => CheckpointStatus::Pending,
                 _ => CheckpointStatus::NotOwner,
             };
         };

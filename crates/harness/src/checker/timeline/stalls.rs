@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use walbroker_core::page::HANDOVER_OVERLAP_DURATION;
+use walbroker_core::page::PREVIOUS_OWNER_DURATION;
 use walbroker_core::{Lsn, NodeId};
 
 use super::TimelineCheck;
@@ -63,11 +63,19 @@ impl TimelineCheck<'_> {
         times
     }
 
-    /// Readers ask the owner, the follower, and for a short time the previous owner.
+    /// Readers ask the owner, the follower, and for a short time the previous owners.
     fn is_asked(&self, page_server: NodeId, time: Micros) -> bool {
-        let overlap_start = time.saturating_sub(HANDOVER_OVERLAP_DURATION.as_micros() as Micros);
+        let start_time = time.saturating_sub(PREVIOUS_OWNER_DURATION.as_micros() as Micros);
+        let changes = (self
+            .evidence
+            .placements
+            .iter()
+            .map(|placement| placement.time))
+        .filter(|change_time| (start_time..time).contains(change_time));
         self.get_page_servers(time).contains(&page_server)
-            || self.get_owner(overlap_start) == [page_server]
+            || changes
+                .chain([start_time])
+                .any(|time| self.get_owner(time) == [page_server])
     }
 
     fn get_owner(&self, time: Micros) -> &[NodeId] {

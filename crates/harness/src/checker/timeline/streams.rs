@@ -24,7 +24,9 @@ impl TimelineCheck<'_> {
             for [previous, stream] in claim_streams.array_windows() {
                 // A follower begins anew after a restart, a lost claim, or when it falls behind.
                 match stream.epoch.claim == 0
-                    && (stream.lsn != previous.end_lsn || self.is_at_checkpoint(stream))
+                    && (stream.lsn != previous.end_lsn
+                        || self.is_at_checkpoint(stream)
+                        || self.has_claim_between(previous, stream))
                 {
                     true => {
                         leases.clear();
@@ -40,6 +42,15 @@ impl TimelineCheck<'_> {
         }
         applied.sort();
         self.check_delivery(&applied);
+    }
+
+    /// Returns whether a follower streamed as the owner between two of its streams.
+    fn has_claim_between(&self, previous: &Stream, stream: &Stream) -> bool {
+        self.evidence.streams.iter().any(|other| {
+            other.epoch.claim > 0
+                && other.page_server == stream.page_server
+                && (previous.time..=stream.time).contains(&other.time)
+        })
     }
 
     fn is_at_checkpoint(&self, stream: &Stream) -> bool {
