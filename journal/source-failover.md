@@ -1,5 +1,7 @@
 # Source failover
 
+[Two paths](two-paths.md) has since replaced this design.
+
 ## Problem
 
 A rack goes silent without resetting its connections. Delivery must resume within 500 ms, with or
