@@ -12,10 +12,13 @@ async fn log_bench_reads_back_from_disk_and_segments_and_leaves_no_file() {
         "--size=40MiB",
         "--timelines=2",
         "--writers=2",
+        "--aged-duration=1s",
+        "--aged-rate=10",
     ];
     let output = expect_success(build_command(directory.path(), &arguments), b"").await;
     let report: serde_json::Value = serde_json::from_slice(&output).unwrap();
     assert_eq!(report["append_count"], 160);
+    assert_eq!(report["aged"]["append_count"], 10);
     for key in ["disk_read_mib_per_second", "segment_read_mib_per_second"] {
         assert!(report[key].as_f64().unwrap() > 0.0, "{key} is zero");
     }

@@ -1,5 +1,6 @@
 //! Measures one of three log node processes against its disk, through the client library.
 
+mod aging;
 mod content;
 mod read_back;
 mod settings;
@@ -19,8 +20,9 @@ use walbroker_client::Client;
 use walbroker_core::catalog::{ConsumerSpec, TimelineRequest};
 use walbroker_core::{Lsn, NodeId, TimelineId};
 
+use self::aging::{AgedReport, measure_aged_node};
 use self::content::Content;
-use self::read_back::{trim_timelines, verify_timelines, wait_for_lsns};
+use self::read_back::{EndLsns, trim_timelines, verify_timelines, wait_for_lsns};
 pub use self::settings::LogBenchSettings;
 use self::writer::BenchWriter;
 use crate::cluster::{ClusterSettings, LocalCluster, LocalNode, NodeName};
@@ -43,6 +45,8 @@ pub struct LogBenchReport {
     disk_read_mib_per_second: Option<f64>,
     /// `None` if no segment is complete.
     segment_read_mib_per_second: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    aged: Option<AgedReport>,
 }
 
 #[derive(Debug, Serialize)]
@@ -57,7 +61,10 @@ struct AppendReport {
     latency_max_micros: u64,
     sync_count: f64,
     node_cpu_percent: f64,
+    node_rss_mib: u64,
     node_peak_rss_mib: u64,
+    /// The bytes written to the disk, including compaction, per appended byte.
+    write_amplification: f64,
 }
 
 /// Appends records, reads them back from the disk and then from uploaded segments, and removes its
@@ -88,8 +95,23 @@ pub async fn run_log_bench(settings: &LogBenchSettings) -> anyhow::Result<LogBen
     cluster.get_node_mut(name).data_directory = directory.path().join("data");
     cluster.start_nodes().await?;
     let client = cluster.connect_administrator(PROGRESS_TIMEOUT).await?;
-    let (appends, end_lsns) =
-        measure_appends(settings, &client, &content, cluster.get_node(name)).await?;
+    let mut end_lsns = create_timelines(&client, settings.timelines).await?;
+    let node = cluster.get_node(name);
+    let appends = measure_appends(settings, &client, &content, node, &mut end_lsns, None).await?;
+    let aged = match settings.aged_duration {
+        Some(duration) => Some(
+            measure_aged_node(
+                settings,
+                &client,
+                &content,
+                &mut cluster,
+                &mut end_lsns,
+                duration,
+            )
+            .await?,
+        ),
+        None => None,
+    };
     wait_for_lsns(&client, &end_lsns, |state| state.progress.commit_lsn).await?;
     let disk_read_rate = verify_timelines(&client, &content, &end_lsns).await?;
     let trim_lsns = trim_timelines(&client, &cluster.get_broker_addresses(), &end_lsns).await?;
@@ -105,31 +127,51 @@ pub async fn run_log_bench(settings: &LogBenchSettings) -> anyhow::Result<LogBen
         appends,
         disk_read_mib_per_second: disk_read_rate.map(convert_to_mib),
         segment_read_mib_per_second: segment_read_rate.map(convert_to_mib),
+        aged,
     })
 }
 
-/// Measures from the first append until `node` has synced the last one.
+async fn create_timelines(client: &Client, count: usize) -> anyhow::Result<Vec<(TimelineId, Lsn)>> {
+    let create_request = |_| TimelineRequest {
+        consumer: Some(ConsumerSpec::External(CONSUMER)),
+        ..TimelineRequest::new(rand::random::<u128>().into())
+    };
+    let requests: Vec<_> = (0..count).map(create_request).collect();
+    let catalog = client.get_catalog_client();
+    catalog.create_timelines(&requests).await?;
+    Ok(requests
+        .iter()
+        .map(|request| (request.id, Lsn(0)))
+        .collect())
+}
+
+/// Measures from the first append until `node` has synced the last one, and advances `end_lsns`.
+/// With a `rate`, the load is open-loop.
 async fn measure_appends(
     settings: &LogBenchSettings,
     client: &Client,
     content: &Content,
     node: &LocalNode,
-) -> anyhow::Result<(AppendReport, Vec<(TimelineId, Lsn)>)> {
-    let create_request = |_| TimelineRequest {
-        consumer: Some(ConsumerSpec::External(CONSUMER)),
-        ..TimelineRequest::new(rand::random::<u128>().into())
+    end_lsns: &mut EndLsns,
+    rate: Option<u64>,
+) -> anyhow::Result<AppendReport> {
+    let fetch_counts = || {
+        let names = [
+            "walbroker_log_node_syncs_total",
+            "walbroker_log_node_written_bytes_total",
+        ];
+        try_join_all(names.map(|name| node.fetch_metric(name)))
     };
-    let requests: Vec<_> = (0..settings.timelines).map(create_request).collect();
-    let catalog = client.get_catalog_client();
-    catalog.create_timelines(&requests).await?;
+    let start_counts = fetch_counts().await?;
     let start_barrier = Arc::new(Barrier::new(settings.writers + 1));
     let threads = (0..settings.writers).map(|index| {
-        let requests = requests.iter().skip(index).step_by(settings.writers);
+        let timelines = end_lsns.iter().skip(index).step_by(settings.writers);
         let writer = BenchWriter {
             settings: settings.clone(),
             client: client.clone(),
             content: content.clone(),
-            timelines: requests.map(|request| request.id).collect(),
+            timelines: timelines.copied().collect(),
+            rate,
             start_barrier: start_barrier.clone(),
         };
         async { tokio::task::spawn_blocking(|| writer.run_thread()).await? }
@@ -140,17 +182,23 @@ async fn measure_appends(
         Ok((Instant::now(), read_usage()?))
     };
     let (results, (start_time, start_usage)) = tokio::try_join!(try_join_all(threads), start)?;
-    let (mut end_lsns, mut latency_micros) = (Vec::new(), Histogram::<u64>::new(3)?);
-    for result in results {
-        end_lsns.extend(result.end_lsns);
-        latency_micros += result.latency_micros;
+    let latency_micros: Histogram<u64> = results
+        .iter()
+        .map(|result| result.latency_micros.clone())
+        .sum();
+    for (entry, result) in end_lsns
+        .iter_mut()
+        .zip(results.iter().flat_map(|result| &result.end_lsns))
+    {
+        *entry = *result;
     }
-    wait_for_lsns(client, &end_lsns, |state| state.progress.flush_lsn).await?;
+    wait_for_lsns(client, end_lsns, |state| state.progress.flush_lsn).await?;
     let (seconds, usage) = (start_time.elapsed().as_secs_f64(), read_usage()?);
     let cpu_seconds = (usage.cpu_time - start_usage.cpu_time).as_secs_f64();
     let append_count = latency_micros.len();
     let byte_count = append_count * settings.record_size.0;
-    let report = AppendReport {
+    let counts = fetch_counts().await?;
+    Ok(AppendReport {
         append_count,
         append_mib_per_second: convert_to_mib(byte_count as f64 / seconds),
         appends_per_second: (append_count as f64 / seconds).round(),
@@ -158,11 +206,13 @@ async fn measure_appends(
         latency_p50_micros: latency_micros.value_at_quantile(0.5),
         latency_p99_micros: latency_micros.value_at_quantile(0.99),
         latency_max_micros: latency_micros.max(),
-        sync_count: node.fetch_metric("walbroker_log_node_syncs_total").await?,
+        sync_count: counts[0] - start_counts[0],
         node_cpu_percent: (100.0 * cpu_seconds / seconds).round(),
+        node_rss_mib: usage.rss_bytes >> 20,
         node_peak_rss_mib: usage.peak_rss_bytes >> 20,
-    };
-    Ok((report, end_lsns))
+        write_amplification: (100.0 * (counts[1] - start_counts[1]) / byte_count as f64).round()
+            / 100.0,
+    })
 }
 
 fn convert_to_mib(byte_count: f64) -> f64 {

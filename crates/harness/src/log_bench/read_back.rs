@@ -27,7 +27,10 @@ pub(super) async fn wait_for_lsns(
 ) -> anyhow::Result<()> {
     let reader = client.get_reader();
     let wait_for_timeline = |&(timeline, end_lsn)| async move {
-        while get_lsn(&reader.get_replica_state(MEASURED_NODE, timeline).await?) < end_lsn {
+        // A restarted node refuses until it has verified the replica.
+        while !(reader.get_replica_state(MEASURED_NODE, timeline).await)
+            .is_ok_and(|state| get_lsn(&state) >= end_lsn)
+        {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         Ok(())

@@ -34,6 +34,12 @@ pub struct LogBenchSettings {
     /// Limit on the time of the appends
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
     pub duration: Duration,
+    /// Afterwards, append open-loop for this long, and time a restart, a reboot and a rebuild
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub aged_duration: Option<Duration>,
+    /// Appends per second during --aged-duration
+    #[arg(long, value_name = "COUNT", default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(1..))]
+    pub aged_rate: u64,
     /// Use mutual TLS
     #[arg(long)]
     pub tls: bool,
