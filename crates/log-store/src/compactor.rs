@@ -13,7 +13,7 @@ use rustc_hash::FxHashSet;
 use crate::block::{BLOCK_SIZE, FileId, PAYLOAD_SIZE};
 use crate::index::{Relocation, Selection, Selector};
 use crate::manifest::{Boot, MANIFEST_NAME, append_manifest, encode_envelope};
-use crate::policy::{Activity, MergePlan, plan_merge, plan_reclamation};
+use crate::policy::{Activity, MergePlan, is_fragmented, plan_merge, plan_reclamation};
 use crate::run_writer::{RunTarget, write_replacements, write_run};
 use crate::scrubber::Scrubber;
 use crate::shared::Shared;
@@ -30,7 +30,7 @@ const MAX_SPARE_FILE_COUNT: usize = 2;
 /// A checkpoint adds up to two files, and each byte is merged about three times. With this many
 /// steps between checkpoints, a writer that outruns merging is slowed and the index stays bounded.
 const MERGE_STEP_COUNT_UNDER_OVERLOAD: usize = 16;
-/// The extent count, about 16 MiB of memory, from which merging has fallen behind.
+/// The count of short extents, about 16 MiB of memory, from which merging has fallen behind.
 const OVERLOAD_EXTENT_COUNT: u64 = 500_000;
 
 pub(crate) struct Compactor {
@@ -94,7 +94,8 @@ impl Compactor {
         drop(state);
         let reclamation = plan_reclamation(&index, &limits, activity);
         let is_due = reclamation.is_due || backlog_percent >= 100;
-        let extent_count: u64 = index.files.values().map(|file| file.extent_count).sum();
+        let fragmented_files = index.files.values().filter(|file| is_fragmented(file));
+        let extent_count: u64 = fragmented_files.map(|file| file.extent_count).sum();
         if is_due {
             match self.write_checkpoint(&reclamation.inputs) {
                 // Without the copies, a checkpoint still frees the files that have no live byte.

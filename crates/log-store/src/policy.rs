@@ -134,6 +134,11 @@ pub(crate) fn plan_reclamation(index: &Index, limits: &Limits, activity: Activit
     Reclamation { is_due, inputs }
 }
 
+/// Returns whether a merge would shorten the index by copying the file.
+pub(crate) fn is_fragmented(file: &FileState) -> bool {
+    file.live_bytes < file.extent_count * LARGE_EXTENT_LENGTH
+}
+
 pub(crate) struct MergePlan {
     pub(crate) inputs: FxHashSet<FileId>,
     pub(crate) output_tier: u8,
@@ -143,8 +148,7 @@ pub(crate) struct MergePlan {
 pub(crate) fn plan_merge(index: &Index, limits: &Limits, tier_limit: u8) -> Option<MergePlan> {
     let mut tiers: BTreeMap<u8, BTreeMap<FileId, Vec<FileId>>> = BTreeMap::new();
     for (id, file) in &index.files {
-        let is_fragmented = file.live_bytes < file.extent_count * LARGE_EXTENT_LENGTH;
-        if is_fragmented && file.tier < tier_limit && index.cursor.is_sealed(*id) {
+        if is_fragmented(file) && file.tier < tier_limit && index.cursor.is_sealed(*id) {
             let run = file.run.map_or(*id, FileId::Run);
             tiers
                 .entry(file.tier)

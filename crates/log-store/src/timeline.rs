@@ -193,6 +193,12 @@ impl Timeline {
     }
 
     fn find_overlap(&self, range: &Range<Lsn>) -> Range<usize> {
+        // A checkpoint replaces the last extent, and a search would load several more cache lines.
+        if let Some(last) = self.extents.last()
+            && (last.lsn..last.get_end_lsn()).contains(&range.start)
+        {
+            return self.extents.len() - 1..self.extents.len();
+        }
         let start = self
             .extents
             .partition_point(|extent| extent.get_end_lsn() <= range.start);

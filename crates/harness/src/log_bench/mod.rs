@@ -31,6 +31,8 @@ const MEASURED_NODE: NodeId = NodeId(1);
 const CONSUMER: NodeId = NodeId(2001);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
+/// An aged node may leave no space for a second copy of its data.
+const MAX_DISK_PASS_BYTES: u64 = 2 << 30;
 const MIB: f64 = (1 << 20) as f64;
 
 /// The result of [`run_log_bench`]. All figures but the latencies describe the measured node.
@@ -80,7 +82,7 @@ pub async fn run_log_bench(settings: &LogBenchSettings) -> anyhow::Result<LogBen
     let peer_directory = create_directory(peer_directory.unwrap_or(&settings.directory))?;
     let content = Content::new();
     let measure_disk = || {
-        let rate = content.measure_disk(directory.path(), settings.size.0);
+        let rate = content.measure_disk(directory.path(), settings.size.0.min(MAX_DISK_PASS_BYTES));
         rate.context("cannot measure the disk").map(convert_to_mib)
     };
     let first_disk_rate = measure_disk()?;
