@@ -156,8 +156,6 @@ pub(crate) struct OutputFile {
     file: Box<dyn File>,
     pub(crate) key: FileKey,
     pub(crate) written_size: usize,
-    /// The prefix that has been written at some time, so that the file system has mapped it.
-    pub(crate) initialized_size: usize,
     capacity: usize,
 }
 
@@ -179,7 +177,6 @@ impl OutputFile {
             file,
             key,
             written_size: 0,
-            initialized_size: 0,
             capacity: capacity as usize,
         })
     }
@@ -210,25 +207,8 @@ impl OutputFile {
         blocks: &mut [u8],
         offset: usize,
     ) -> Result<(), StoreError> {
-        self.key.set_checksums(offset / BLOCK_SIZE, blocks);
-        self.write_bytes(blocks, offset)
-    }
-
-    /// Writes up to `size` bytes of zeros after `written_size`. They are not valid blocks.
-    pub(crate) fn initialize_space(
-        &mut self,
-        size: usize,
-        buffer: &mut BlockBuffer,
-    ) -> Result<(), StoreError> {
-        buffer.set_block_count(size.min(self.get_free_size()) / BLOCK_SIZE);
-        buffer.fill(0);
-        self.write_bytes(buffer, self.written_size)?;
-        self.initialized_size = self.written_size + buffer.len();
-        Ok(())
-    }
-
-    fn write_bytes(&self, blocks: &[u8], offset: usize) -> Result<(), StoreError> {
         let size = blocks.len() as u64;
+        self.key.set_checksums(offset / BLOCK_SIZE, blocks);
         self.directory
             .record_growth(self.key.id, offset as u64 + size);
         self.directory.written_bytes.fetch_add(size, Relaxed);

@@ -20,12 +20,6 @@ const MAX_WRITE_SIZE: usize = 2 << 20;
 const MAX_THREAD_COUNT: usize = 4;
 /// The files that are created for later frames while such a frame is written.
 const PREPARED_FILE_COUNT: usize = 2;
-/// The first write to allocated space also syncs the file system's extent map. While frames are
-/// small, one write of this many zeros does that for the next frames together.
-const INITIALIZED_SIZE: usize = 512 << 10;
-const MAX_SMALL_FRAME_SIZE: usize = INITIALIZED_SIZE / 16;
-/// Small frames between large ones would initialize space that a large frame then takes.
-const MIN_SMALL_FRAME_COUNT: u32 = 8;
 
 /// The part of a frame that no thread has taken yet.
 struct FrameCursor<'a, Parts> {
@@ -66,8 +60,6 @@ pub(crate) struct LogWriter {
     buffers: [BlockBuffer; MAX_THREAD_COUNT],
     salt: u64,
     next_file_number: u64,
-    /// The number of small frames since the last large one.
-    small_frame_count: u32,
 }
 
 impl LogWriter {
@@ -79,7 +71,6 @@ impl LogWriter {
             buffers: Default::default(),
             salt: cursor.salt,
             next_file_number: cursor.get_file_number(),
-            small_frame_count: 0,
         }
     }
 
@@ -94,7 +85,6 @@ impl LogWriter {
     ) -> Result<(), StoreError> {
         let size = (length as usize).div_ceil(PAYLOAD_SIZE) * BLOCK_SIZE;
         self.reserve_space(size)?;
-        self.initialize_space(size).map_err(make_fatal)?;
         let thread_count = size.div_ceil(MAX_WRITE_SIZE).min(MAX_THREAD_COUNT);
         let cursor = Mutex::new(FrameCursor {
             part: prefix,
@@ -122,21 +112,16 @@ impl LogWriter {
                 .map(|handle| handle.join().expect("a write does not panic"))
                 .fold(own_result, Result::and)
         });
-        self.files.retain(|file| file.get_free_size() > 0);
-        result.map_err(make_fatal)
-    }
-
-    fn initialize_space(&mut self, frame_size: usize) -> Result<(), StoreError> {
-        self.small_frame_count = match frame_size {
-            0..=MAX_SMALL_FRAME_SIZE => self.small_frame_count.saturating_add(1),
-            _ => 0,
-        };
-        let file = &mut self.files[0];
-        let end = file.written_size + frame_size.min(file.get_free_size());
-        if self.small_frame_count > MIN_SMALL_FRAME_COUNT && end > file.initialized_size {
-            file.initialize_space(INITIALIZED_SIZE, &mut self.buffers[0])?;
+        if let Err(StoreError::DiskFull { path }) = result {
+            // A retry would write some blocks twice, and a crash could then mix the two frames.
+            return Err(StoreError::from_fatal(
+                "write",
+                &path,
+                io::ErrorKind::StorageFull.into(),
+            ));
         }
-        Ok(())
+        self.files.retain(|file| file.get_free_size() > 0);
+        result
     }
 
     fn reserve_space(&mut self, size: usize) -> Result<(), StoreError> {
@@ -155,17 +140,6 @@ impl LogWriter {
             self.next_file_number += 1;
         }
         Ok(())
-    }
-}
-
-/// A synchronous write cannot be retried. Its sync may have failed, and a crash could mix the blocks
-/// of two attempts.
-fn make_fatal(error: StoreError) -> StoreError {
-    match error {
-        StoreError::DiskFull { path } => {
-            StoreError::from_fatal("write", &path, io::ErrorKind::StorageFull.into())
-        }
-        error => error,
     }
 }
 
@@ -188,9 +162,8 @@ fn create_file(shared: &Shared, salt: u64, number: u64) -> Result<OutputFile, St
         directory.rename_file(spare_file, id)?;
     }
     let (key, size) = (FileKey { id, salt }, shared.limits.file_size);
-    let mut file = OutputFile::open(directory, key, OpenMode::WriteSynchronous, size)?;
+    let file = OutputFile::open(directory, key, OpenMode::WriteSynchronous, size)?;
     file.allocate_capacity()?;
-    file.initialized_size = spare_file.map_or(0, |_| size as usize);
     directory.sync_entries()?;
     Ok(file)
 }
