@@ -181,6 +181,14 @@ impl OutputFile {
         })
     }
 
+    /// Returns another handle at the same position.
+    pub(crate) fn reopen_file(&self, mode: OpenMode) -> Result<Self, StoreError> {
+        Ok(Self {
+            written_size: self.written_size,
+            ..Self::open(&self.directory, self.key, mode, self.capacity as u64)?
+        })
+    }
+
     pub(crate) fn allocate_capacity(&self) -> Result<(), StoreError> {
         self.directory
             .record_growth(self.key.id, self.capacity as u64);

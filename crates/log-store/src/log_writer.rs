@@ -16,7 +16,8 @@ use crate::shared::Shared;
 use crate::{OpenMode, StoreError};
 
 /// A larger frame is split among threads, so that copies and checksums overlap with writes.
-const MAX_WRITE_SIZE: usize = 2 << 20;
+/// It is synced once, after all its writes.
+const MAX_WRITE_SIZE: usize = 1 << 20;
 const MAX_THREAD_COUNT: usize = 4;
 /// The files that are created for later frames while such a frame is written.
 const PREPARED_FILE_COUNT: usize = 2;
@@ -86,10 +87,19 @@ impl LogWriter {
         let size = (length as usize).div_ceil(PAYLOAD_SIZE) * BLOCK_SIZE;
         self.reserve_space(size)?;
         let thread_count = size.div_ceil(MAX_WRITE_SIZE).min(MAX_THREAD_COUNT);
+        let unsynced_files: Vec<_> = (self.files.iter())
+            .filter(|_| thread_count > 1)
+            .map(|file| file.reopen_file(OpenMode::WriteDirect))
+            .collect::<Result<_, _>>()?;
+        let files = if thread_count > 1 {
+            &unsynced_files
+        } else {
+            &self.files
+        };
         let cursor = Mutex::new(FrameCursor {
             part: prefix,
             later_parts: operations.iter().copied().map(get_appended_data),
-            writes: plan_writes(&mut self.files, size).into_iter(),
+            writes: plan_writes(files, size).into_iter(),
         });
         let write_blocks = |buffer: &mut BlockBuffer| loop {
             let Some((file, offset)) = cursor.lock().fill_buffer(buffer) else {
@@ -100,7 +110,7 @@ impl LogWriter {
         let (own_buffers, other_buffers) = self.buffers[..thread_count].split_at_mut(1);
         // A thread that cannot be created only costs time, because this one then does its work.
         let result = thread::scope(|scope| {
-            if size > MAX_WRITE_SIZE {
+            if thread_count > 1 {
                 let prepare = || prepare_files(&self.shared, self.salt, self.next_file_number);
                 Builder::new().spawn_scoped(scope, prepare).ok();
             }
@@ -112,6 +122,8 @@ impl LogWriter {
                 .map(|handle| handle.join().expect("a write does not panic"))
                 .fold(own_result, Result::and)
         });
+        let result =
+            result.and_then(|()| unsynced_files.iter().try_for_each(OutputFile::sync_data));
         if let Err(StoreError::DiskFull { path }) = result {
             // A retry would write some blocks twice, and a crash could then mix the two frames.
             return Err(StoreError::from_fatal(
@@ -119,6 +131,12 @@ impl LogWriter {
                 &path,
                 io::ErrorKind::StorageFull.into(),
             ));
+        }
+        let mut remaining_size = size;
+        for file in &mut self.files {
+            let file_part_size = remaining_size.min(file.get_free_size());
+            file.written_size += file_part_size;
+            remaining_size -= file_part_size;
         }
         self.files.retain(|file| file.get_free_size() > 0);
         result
@@ -168,16 +186,15 @@ fn create_file(shared: &Shared, salt: u64, number: u64) -> Result<OutputFile, St
     Ok(file)
 }
 
-/// Claims `size` bytes of `files`, and splits them into writes.
-fn plan_writes(files: &mut [OutputFile], mut size: usize) -> Vec<(&OutputFile, Range<usize>)> {
+/// Splits the next `size` bytes of `files` into writes.
+fn plan_writes(files: &[OutputFile], mut size: usize) -> Vec<(&OutputFile, Range<usize>)> {
     let mut writes = Vec::new();
     for file in files {
         let start = file.written_size;
         let end = start + size.min(file.get_free_size());
-        file.written_size = end;
         size -= end - start;
         for offset in (start..end).step_by(MAX_WRITE_SIZE) {
-            writes.push((&*file, offset..end.min(offset + MAX_WRITE_SIZE)));
+            writes.push((file, offset..end.min(offset + MAX_WRITE_SIZE)));
         }
     }
     writes

@@ -198,7 +198,8 @@ fn full_disk_refuses_work_and_recovers_without_a_restart() {
 
 #[test]
 fn batch_that_several_threads_write_is_atomic() {
-    for seed in 0..12 {
+    // Crashes at each call of the batch in turn.
+    for seed in 0.. {
         let mut fixture = Fixture::new(seed);
         fixture.limits.file_size = 3 << 20;
         fixture.restart_store().unwrap();
@@ -216,7 +217,11 @@ fn batch_that_several_threads_write_is_atomic() {
         fixture.attempted_model.apply_operation(&append);
         let call_count = fixture.file_system.lock_disk().call_count;
         fixture.file_system.lock_disk().fault = Fault::Crash(call_count + seed / 2);
-        assert!(fixture.get_store().write_batch(vec![append]).is_err());
+        if fixture.get_store().write_batch(vec![append]).is_ok() {
+            assert!(seed >= 12, "the batch made only {} calls", seed / 2);
+            fixture.model = fixture.attempted_model.clone();
+            return fixture.assert_power_loss_recovery();
+        }
         if seed % 2 == 0 {
             fixture.assert_verified_restart();
         } else {
