@@ -14,8 +14,6 @@ use walbroker_core::Lsn;
 const CHUNK_SIZE: usize = 64 << 10;
 /// The LSN, the length, and the distance back to the previous record.
 const HEADER_SIZE: usize = 16;
-const MAX_PREFETCH_DEPTH: usize = 32;
-const CACHE_LINE_SIZE: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct AppendBuffer {
@@ -67,30 +65,6 @@ impl AppendBuffer {
         self.start_position += (snapshot.sealed_chunks.len() * CHUNK_SIZE) as u64;
     }
 
-    /// Returns the LSN, the data, and the previous position, which is `position` for a first record.
-    fn get_record(&self, position: u64) -> (Lsn, &[u8], u64) {
-        let offset = (position - self.start_position) as usize;
-        let chunk = (self.sealed_chunks.get(offset / CHUNK_SIZE))
-            .map_or(&self.open_chunk[..], |chunk| chunk);
-        let mut record = &chunk[offset % CHUNK_SIZE..];
-        let (lsn, length) = (Lsn(record.get_u64_le()), record.get_u32_le() as usize);
-        let distance = u64::from(record.get_u32_le());
-        (lsn, &record[..length], position - distance)
-    }
-
-    /// Loads the records that lead to `positions` into the processor's cache. The misses of one
-    /// timeline depend on each other, while those of several timelines overlap.
-    pub(crate) fn prefetch_records(&self, mut positions: Vec<u64>) {
-        for _ in 0..MAX_PREFETCH_DEPTH {
-            positions.retain_mut(|position| {
-                let (_, data, previous_position) = self.get_record(*position);
-                let lines = data.iter().step_by(CACHE_LINE_SIZE).chain(data.last());
-                std::hint::black_box(lines.fold(0, |sum, byte| sum ^ byte));
-                std::mem::replace(position, previous_position) != previous_position
-            });
-        }
-    }
-
     /// Appends `range` to `output`, following the records back from `position`. Where records
     /// overlap after a truncation, the later one applies.
     pub(crate) fn read_range(
@@ -102,11 +76,18 @@ impl AppendBuffer {
         let output_start = output.len();
         output.resize(output_start + (range.end - range.start) as usize, 0);
         while !range.is_empty() {
-            let (lsn, record, previous_position) = self.get_record(position);
-            position = previous_position;
+            let offset = (position - self.start_position) as usize;
+            let chunk = self
+                .sealed_chunks
+                .get(offset / CHUNK_SIZE)
+                .map_or(&self.open_chunk[..], |chunk| chunk);
+            let mut record = &chunk[offset % CHUNK_SIZE..];
+            let (lsn, length) = (Lsn(record.get_u64_le()), record.get_u32_le() as usize);
+            position -= u64::from(record.get_u32_le());
             let start_lsn = lsn.max(range.start);
             if start_lsn < range.end {
-                let data = &record[(start_lsn - lsn) as usize..(range.end - lsn) as usize];
+                let data =
+                    &record[..length][(start_lsn - lsn) as usize..(range.end - lsn) as usize];
                 output[output_start + (start_lsn - range.start) as usize..][..data.len()]
                     .copy_from_slice(data);
                 range.end = start_lsn;

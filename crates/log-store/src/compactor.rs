@@ -25,9 +25,6 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time without a checkpoint after which the activity is [`Activity::Low`].
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
-/// If small appends fill half of the buffer within this time, paced compaction cannot keep up, and
-/// the writer would stall at each checkpoint.
-const MIN_PACED_FILL_TIME: Duration = Duration::from_millis(500);
 /// Covers the log files that fill between two checkpoints of small appends.
 const MAX_SPARE_FILE_COUNT: usize = 2;
 /// A checkpoint adds up to two files, and each byte is merged about three times. With this many
@@ -46,8 +43,6 @@ pub(crate) struct Compactor {
     /// The merges in progress and their output runs. A lower tier preempts a higher one.
     merges: Vec<(MergePlan, u64)>,
     checkpoint_time: Instant,
-    /// When compaction is paced again.
-    pacing_time: Instant,
 }
 
 impl Compactor {
@@ -65,7 +60,6 @@ impl Compactor {
             next_number: Cell::new(next_number),
             merges: Vec::new(),
             checkpoint_time: Instant::now(),
-            pacing_time: Instant::now(),
         }
     }
 
@@ -137,11 +131,6 @@ impl Compactor {
         inputs: &FxHashSet<FileId>,
     ) -> Result<(), StoreError> {
         let mut snapshot = self.shared.take_snapshot();
-        if snapshot.buffer.get_size() >= self.shared.limits.buffer_bytes / 2
-            && self.checkpoint_time.elapsed() < MIN_PACED_FILL_TIME
-        {
-            self.pacing_time = Instant::now() + 2 * MIN_PACED_FILL_TIME;
-        }
         let is_selected = |location| match location {
             Location::File(id) => inputs.contains(&id),
             _ => true,
@@ -261,7 +250,7 @@ impl Compactor {
         let target = RunTarget {
             run,
             tier,
-            is_paced: self.is_paced && Instant::now() >= self.pacing_time,
+            is_paced: self.is_paced,
         };
         let result = write_run(&self.shared, selections, target, &self.next_number);
         if let Err(StoreError::DiskFull { .. } | StoreError::Corrupt(_)) = result {

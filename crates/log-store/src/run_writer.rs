@@ -22,7 +22,6 @@ const WRITE_BLOCK_COUNT: usize = 64;
 const READAHEAD_BLOCK_COUNT: usize = 32;
 /// The input windows are dropped at this count, which bounds their memory to 8 MiB.
 const MAX_WINDOW_COUNT: usize = 64;
-const PREFETCH_TIMELINE_COUNT: usize = 16;
 /// Compaction that is not urgent sleeps this many times as long as it works.
 const SLEEP_FACTOR: u32 = 3;
 const MAX_SLEEP_DURATION: Duration = Duration::from_millis(20);
@@ -235,16 +234,7 @@ pub(crate) fn write_run(
     };
     let work_start = &Cell::new(Instant::now());
     let mut outputs = [(); 2].map(|()| Output::new(shared, target, next_file_number, work_start));
-    for (index, selection) in selections.iter().enumerate() {
-        if index % PREFETCH_TIMELINE_COUNT == 0 {
-            let extents = (selections[index..].iter().take(PREFETCH_TIMELINE_COUNT))
-                .flat_map(|selection| &selection.extents);
-            let positions = extents.filter_map(|extent| match extent.location {
-                Location::Buffer(position) => Some(position),
-                Location::File(_) => None,
-            });
-            input.buffer.prefetch_records(positions.collect());
-        }
+    for selection in selections {
         for extents in selection
             .extents
             .chunk_by(|left, right| left.get_end_lsn() == right.lsn)
