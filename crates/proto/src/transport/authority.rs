@@ -147,10 +147,9 @@ impl KeyDirectory {
 
     fn load_or_create_key(&self) -> Result<KeyPair, AuthorityError> {
         if !self.contains(KEY_FILE) {
-            self.write_file(
-                KEY_FILE,
-                &self.check_result(KeyPair::generate())?.serialize_pem(),
-            )?;
+            // As strong as the key exchange. With the default of P-384, signatures dominate a handshake.
+            let key = self.check_result(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256))?;
+            self.write_file(KEY_FILE, &key.serialize_pem())?;
         }
         self.load_key()
     }
