@@ -18,7 +18,10 @@ append path landed between the rows. The rule of three alternating runs was not 
 | Fair reads and batches sized by delay, with framed sessions and pacing | 22 / 37 | 282 | 261 |
 | Writer windows; pacing off in the nodes only | 22 / 38 | 244 | 234 |
 | No pacing beside bulk data, and at most 0.5 ms per session in a client | 11 / 18 | 293 | 207 |
-BULK_ROWS
+| The same, twice more; the first with `strace` attached for 0.5 s | 11 / 22; 11 / 18 | 298; 281 | 223; 230 |
+| The same, with the store down | 10 / 18 | 377 | 211 |
+| The same, bulk alone | | 373 | 259 |
+
 A commit waits for the write in progress and then for its own, so the batch size sets the latency. Three processes that
 sync 256 KiB, 1 MiB and 4 MiB at a time get 250, 340 and 400 MiB/s each from this disk, at 1, 3 and 10 ms. That is the
 whole trade-off, and the reason for two margins: a node without small appends keeps large batches.
@@ -39,7 +42,7 @@ The factor multiplies 30,000 appends a second. Two cores run three log nodes, th
 | | 100 | 459,000; 378,000; 411,000 | 24 to 27 | 129 to 163 | 12 to 14 | 957; 913; 0 | 0 |
 | Late sources are kept under heavy load | 40 | 331,000 | 30 | 171 | 13 | 0 | 0 |
 | | 100 | 368,000 | 25 | 133 | 19 | 0 | 0 |
-OVERLOAD_ROWS
+
 The 591,000 was never repeated and is unexplained. The writer's three changes were not measured apart.
 
 Scheduling in the node alone fails: the queue only moves to the writer's session, and announcements wait in it. The queue
@@ -62,6 +65,8 @@ has to be where it can be reordered. There it also merges, so goodput rises with
 - One replica always trails by about a window. The consumer took that for a slow source and moved a third of its streams.
   It now keeps late sources above 64 MiB/s of cost. A large fleet whose log nodes saturate below that rate per page server
   can still move standbys.
+- In 2 of 10 runs of the small bulk scenario, the bulk writer stopped for 1.4 to 1.7 s after the holder of its upload lease
+  was killed, and in none of 7 before these changes. The dead holder's backlog limit is the suspect, but that is not shown.
 
 ## A burst of 20,000 clients
 
@@ -73,6 +78,7 @@ the machine with it. The node's limit is 16,384 sessions.
 | All handshakes at once, on one thread | 4,137 | 10 s | 14,895 |
 | In order, refused after 1 s | 7,854 | 11 s | 0 |
 | Four handshake threads; the clients now use all cores too | 16,384 | 6 s | 7,315 |
-BURST_ROWS
+| P-256 keys instead of the library's default of P-384 | 16,384 | 3.7 s | 0 |
+
 The first attempts measured only the clients: `connect` slows down once half of the ephemeral ports are in use, so the runs
 widen `ip_local_port_range`. Bursts of gRPC clients use the same queue on one thread, and were not measured.
