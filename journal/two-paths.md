@@ -29,8 +29,8 @@ stall at 2.2 times the calm one. The rate is checked per stream and not per mess
 appends. The replica checks it, so that a burst needs no new subscription.
 
 The second source costs 20% of log node CPU in this table, which misses the target. A slightly earlier build used 2.12 to 2.32
-cores in four runs with two sources, which would be 8 to 18%. With followers, each record has two more messages, not one.
-The consumer's own functions are about 7% of a profile of the page servers, and replay and allocation are far more.
+cores in four runs with two sources, which would be 8 to 18%, and 2.99 while disks hung. With followers, each record has two
+more messages, not one.
 
 ## Other faults
 
@@ -40,10 +40,16 @@ No run changed a source outside its fault, and the survivors' load ratio was at 
 | One rack's log nodes | Stall p99 / maximum, ms | Calm stall, ms | Repair, s |
 |---|---|---|---|
 | Frozen | 12.5 / 19.3 | 11.1 | 5.1 |
+| Frozen while the broker is down | 12.4 / 25.3 | 12.4 | 4.1 |
 | Killed | 11.1 / 14.7 | 10.2 | 3.1 |
 | Disks hang | 12.4 / 18.7 | 11.7 | 4.8 |
 | Cut off from the writers | 11.7 / 14.7 | 10.6 | 6.0, the end of the fault |
+| Cut off one way from the page servers | 13.3 / 23.8 | 12.4 | 4.9 |
 | Links gain 80 ms | 11.4 / 14.0 | 11.2 | 4.3 |
+
+A rolling restart of every node misses the target, at 207 / 260 ms. The peaks that were inspected follow restarts of page servers,
+and that run also had delays of 60 ms before its first restart. It changed 459 sources outside its fault windows, which was not
+analysed. Its load ratio was at most 1.08, and 1.02 at the end.
 
 ## Decisions
 
