@@ -301,7 +301,14 @@ impl Replication {
         }
         let flush_lsn = find_acknowledged_lsn(&answer, term)?;
         if let Phase::Leading { flushes, .. } = &mut writer.phase {
-            flushes[node] = Some((flush_lsn.0 as usize, replica.generations));
+            // The replica that counts this state adds its own from a disk that exists now.
+            let mut generations = replica.generations;
+            for (known, current) in generations.iter_mut().zip(state.generations) {
+                if known.get_disk_generation() < current.get_disk_generation() {
+                    *known = current;
+                }
+            }
+            flushes[node] = Some((flush_lsn.0 as usize, generations));
         }
         Some(())
     }

@@ -12,8 +12,9 @@ use super::transfers::TransferQueue;
 use crate::{NodeId, TimelineId};
 
 const MAX_URGENT_COUNT: usize = 1024;
-/// With a round trip of 30 ms between busy nodes, 6,667 replicas catch up in about 3 s.
-const MAX_DEFERRED_COUNT: usize = 64;
+/// With a round trip of 20 ms between busy nodes, 6,667 replicas catch up in about 6 s. A larger
+/// window takes the processors from commits, and a smaller one leaves a second failure unprotected.
+const MAX_DEFERRED_COUNT: usize = 24;
 
 /// Urgent fetches start in order of arrival. Deferred ones are small, and nothing waits for them.
 ///
