@@ -42,6 +42,8 @@ pub(super) struct LinkWindow {
     sent_cost: u64,
     marked_cost: u64,
     answered_cost: u64,
+    /// When the node last flushed a marker.
+    progress_time: Instant,
     markers: VecDeque<Marker>,
 }
 
@@ -52,6 +54,7 @@ impl Default for LinkWindow {
             sent_cost: 0,
             marked_cost: 0,
             answered_cost: 0,
+            progress_time: Instant::ZERO,
             markers: VecDeque::new(),
         }
     }
@@ -66,6 +69,11 @@ impl LinkWindow {
     /// Returns for how long the oldest marker has waited.
     pub(super) fn get_lag(&self, now: Instant) -> Duration {
         (self.markers.front()).map_or(Duration::ZERO, |marker| now - marker.send_time)
+    }
+
+    /// Returns for how long the node has flushed no marker.
+    pub(super) fn get_silence(&self, now: Instant) -> Duration {
+        now - self.progress_time
     }
 
     pub(super) fn has_markers(&self) -> bool {
@@ -118,6 +126,7 @@ impl LinkWindow {
                     delay: now - marker.send_time,
                 };
                 self.window.record_sample(sample, margin);
+                self.progress_time = now;
             }
             self.answered_cost = marker.sent_cost;
             self.markers.drain(..=index);

@@ -26,6 +26,8 @@ use crate::{Instant, Lsn, Membership, NodeId, TenantId, TimelineId};
 /// window and a lag in this range, but only for one part in `PAUSE_DIVISOR` of the time.
 const MIN_TRAILING_LAG: Duration = Duration::from_millis(50);
 const MAX_TRAILING_LAG: Duration = Duration::from_secs(1);
+/// A replica without progress for this long has failed, and no commit waits for it.
+const MAX_TRAILING_SILENCE: Duration = Duration::from_millis(150);
 const PAUSE_DIVISOR: u32 = 3;
 const MAX_PAUSE: Duration = Duration::from_millis(50);
 
@@ -181,5 +183,7 @@ impl FlowControl {
 }
 
 fn is_trailing(window: &LinkWindow, now: Instant) -> bool {
-    !window.has_room(1) && (MIN_TRAILING_LAG..MAX_TRAILING_LAG).contains(&window.get_lag(now))
+    !window.has_room(1)
+        && (MIN_TRAILING_LAG..MAX_TRAILING_LAG).contains(&window.get_lag(now))
+        && window.get_silence(now) < MAX_TRAILING_SILENCE
 }

@@ -65,6 +65,10 @@ impl TimelineWriter {
         let replica = (self.membership.find_index(node)).map(|index| &self.replicas[index]);
         match replica.filter(|_| matches!(self.phase, Phase::Leading { .. })) {
             Some(replica) if replica.flush_lsn >= Some(end_lsn) => AppendStatus::Flushed,
+            // A returning replica answers after its catch-up, which says nothing about the session.
+            Some(replica) if replica.flush_lsn.unwrap_or_default() < replica.resend_lsn => {
+                AppendStatus::Dropped
+            }
             Some(replica) if !replica.is_suspended && end_lsn <= self.end_lsn => {
                 AppendStatus::Pending
             }

@@ -52,6 +52,8 @@ struct Replica {
     /// A request was refused, so nothing more is sent until the replica is synchronized again.
     is_suspended: bool,
     flush_lsn: Option<Lsn>,
+    /// The replica must fetch what it lacks below this LSN from its peers.
+    resend_lsn: Lsn,
     refusal: Option<Box<Refusal>>,
     window: Option<Box<SendWindow>>,
 }
@@ -172,6 +174,7 @@ impl TimelineWriter {
             return;
         };
         self.replicas[index].is_suspended = false;
+        self.replicas[index].resend_lsn = self.commit_lsn;
         let (membership_version, writer, candidacy) =
             (self.membership.version, self.writer, self.candidacy);
         let mut send = |body| context.links.send_request(node, self.id, body);
