@@ -22,6 +22,8 @@ const MAX_ENTRY_BYTES: usize = 128;
 pub struct AppliedRange {
     /// The page server.
     pub node: NodeId,
+    /// Counts the processes that have written to the file. Each numbers its epochs anew.
+    pub process_number: u32,
     pub timeline: TimelineId,
     pub start_lsn: Lsn,
     pub byte_count: u32,
@@ -223,6 +225,7 @@ impl AppliedLogDecoder {
 
 #[derive(Debug, Default)]
 struct ProcessState {
+    number: u32,
     node: NodeId,
     monotonic_nanos: u64,
     streams: FxHashMap<u64, StreamState>,
@@ -243,6 +246,7 @@ impl ProcessState {
                     node,
                 } => {
                     *self = Self {
+                        number: self.number + 1,
                         node,
                         ..Self::default()
                     }
@@ -269,6 +273,7 @@ impl ProcessState {
                         .ok_or(AppliedLogError::UnknownHandle(handle))?;
                     handle_range(AppliedRange {
                         node: self.node,
+                        process_number: self.number,
                         timeline: stream.timeline,
                         start_lsn: stream.lsn,
                         byte_count,

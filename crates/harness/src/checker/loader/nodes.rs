@@ -141,10 +141,18 @@ impl Loader<'_> {
     pub(super) fn load_applied_log(&self, source: &Source) -> Result<()> {
         let mut input = BufReader::with_capacity(1 << 20, File::open(&source.path)?);
         let mut decoder = AppliedLogDecoder::default();
+        let mut process_numbers = rustc_hash::FxHashMap::default();
         while let chunk @ [_, ..] = input.fill_buf()? {
             decoder.decode_chunk(chunk, |range| {
+                let is_same_process = process_numbers.insert(range.timeline, range.process_number)
+                    == Some(range.process_number);
                 self.update_timeline(range.timeline, |timeline| {
-                    add_range(timeline, source.convert_nanos(range.monotonic_nanos), range)
+                    add_range(
+                        timeline,
+                        source.convert_nanos(range.monotonic_nanos),
+                        range,
+                        is_same_process,
+                    )
                 });
             })?;
             input.consume(input.buffer().len());
@@ -200,8 +208,13 @@ fn parse_manifest_key(key: &str) -> Option<(ShardId, u64)> {
 }
 
 /// Extends the latest stream of the range's claim, or starts a new stream after a gap, a new
-/// term or a third lease.
-fn add_range(timeline: &mut TimelineEvidence, time: Micros, range: AppliedRange) {
+/// term, a third lease or a restart.
+fn add_range(
+    timeline: &mut TimelineEvidence,
+    time: Micros,
+    range: AppliedRange,
+    is_same_process: bool,
+) {
     let AppliedRange {
         node,
         source,
@@ -224,7 +237,8 @@ fn add_range(timeline: &mut TimelineEvidence, time: Micros, range: AppliedRange)
         .rfind(|stream| (stream.page_server, stream.epoch.claim) == (node, epoch.claim))
     {
         Some(stream)
-            if (stream.term, stream.end_lsn) == (term, start_lsn)
+            if is_same_process
+                && (stream.term, stream.end_lsn) == (term, start_lsn)
                 && (stream.iter_leases().any(|lease| lease == (source, epoch))
                     || (stream.other_lease.is_none() && stream.source != source)) =>
         {
