@@ -48,6 +48,22 @@ The 591,000 was never repeated and is unexplained. The writer's three changes we
 Scheduling in the node alone fails: the queue only moves to the writer's session, and announcements wait in it. The queue
 has to be where it can be reordered. There it also merges, so goodput rises with the load instead of collapsing.
 
+## Full length
+
+One run each, after all changes. Both miss their bounds, and neither miss has been diagnosed.
+
+| Run | During the surge | Afterwards |
+|---|---|---|
+| Bulk, 10 s surge | Quiet commit p50 / p99 11 / 60 ms, bulk 318 MiB/s, 261 MiB | Quiet commit p99 219 ms |
+| Overload, factor 70, 15 s surge | Goodput 340,000/s, fair commit p99 47 ms, delivery p99 165 ms, heavy commit p99 10.2 s | Commit p99 1.4 s. In the whole run, 370 sources were replaced as silent and 879 as slow |
+
+Both classes stall alike afterwards, which suggests the shared disk: it is mounted with `discard`, and holds the store's
+buffered writes. The overload run had 30 violations besides its three bounds. Their kind was not kept. Late commits are
+likely: a hot timeline buffers up to 8 MiB before the backlog limit starts, and then drains at an equal share.
+
+Shortened runs of the same build: factor 27 gave 340,000/s with no violation. With both tenants on the same sessions, factor
+40 gave 348,000/s, and the fair tenant's commit p50 / p99 was 39 / 252 ms.
+
 ## Choices
 
 | Question | Chosen | Rejected, on paper |
