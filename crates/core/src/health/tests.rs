@@ -201,6 +201,8 @@ fn other_files_are_blamed_only_for_space_that_they_take() {
     for (used_mib, budget_mib, expected) in [
         (100, 1000, &[][..]),
         (100, 500, &[]),
+        (550, 1000, &[]),
+        (650, 1000, &["disk_pressure"]),
         (650, 950, &["disk_pressure"]),
         (400, 500, &["disk_filled"]),
         (1, 10, &["disk_filled"]),
@@ -232,7 +234,14 @@ fn durations_become_findings_above_their_limits() {
         "streams_paused",
         "upload_late",
     ];
-    for (seconds, expected) in [(5, &[][..]), (61, &late_causes)] {
+    for (seconds, pending_causes) in [
+        (5, &late_causes[..]),
+        (15, &["checkpoint_stalled", "upload_late"]),
+        (31, &["checkpoint_stalled"]),
+        (61, &[]),
+    ] {
+        let mut expected = late_causes.to_vec();
+        expected.retain(|cause| !pending_causes.contains(cause));
         let duration = Duration::from_secs(seconds);
         let (findings, _) = diagnose_process(&ProcessFacts {
             unconfirmed_duration: duration,

@@ -1,6 +1,7 @@
 //! P3: streams are ordered, committed and fenced at both ends.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use walbroker_core::consumer::Chunk;
 use walbroker_core::protocol::{ReplyBody, Response};
@@ -14,8 +15,8 @@ pub(crate) struct AppliedLog {
     /// The highest term of any chunk or member's report.
     pub(crate) term: Term,
     pub(crate) epoch: StreamEpoch,
-    /// The epoch of each source's last chunk.
-    source_epochs: BTreeMap<NodeId, StreamEpoch>,
+    /// The epoch of each source's last chunk, and the LSNs from its first chunk to its last.
+    leases: BTreeMap<NodeId, (StreamEpoch, Range<Lsn>)>,
 }
 
 impl AppliedLog {
@@ -24,7 +25,7 @@ impl AppliedLog {
             lsn,
             term,
             epoch: StreamEpoch { claim, counter: 0 },
-            source_epochs: BTreeMap::new(),
+            leases: BTreeMap::new(),
         }
     }
 
@@ -42,18 +43,35 @@ impl AppliedLog {
             "P3: a chunk of {timeline} has term {term} after term {}",
             self.term
         );
-        let previous = self.source_epochs.insert(chunk.source, epoch);
+        let end_lsn = lsn + chunk.data.len() as u64;
+        let previous = self.leases.remove(&chunk.source);
+        let start_lsn = match &previous {
+            Some((previous_epoch, range)) if *previous_epoch == epoch => range.start,
+            _ => lsn,
+        };
+        let previous = previous.map(|(epoch, _)| epoch);
         assert!(
             previous <= Some(epoch) && epoch.claim == self.epoch.claim,
             "P3: a chunk of {timeline} has {epoch:?} after {previous:?}, under claim {}",
             self.epoch.claim
         );
         assert!(
-            (self.source_epochs.iter()).all(|(&node, &it)| node == chunk.source || it != epoch),
+            self.leases.values().all(|(other, _)| *other != epoch),
             "lease: {epoch:?} of {timeline} has two sources"
         );
+        self.leases
+            .insert(chunk.source, (epoch, start_lsn..end_lsn));
+        // A consumer holds two leases, so one of three that overlap was revoked.
+        for (_, range) in self.leases.values() {
+            let overlapping = (self.leases.values()).filter(|(_, it)| it.contains(&range.start));
+            assert!(
+                overlapping.count() <= 2,
+                "P3: a revoked lease of {timeline} delivers, among {:?}",
+                self.leases
+            );
+        }
         world.check_committed("a delivery", timeline, lsn, &chunk.data);
-        (self.lsn, self.term) = (lsn + chunk.data.len() as u64, term);
+        (self.lsn, self.term) = (end_lsn, term);
     }
 }
 

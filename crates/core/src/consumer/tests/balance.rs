@@ -47,7 +47,10 @@ fn set_rack_silent(fixture: &mut Fixture, is_silent: bool) {
 fn streams_spread_evenly_after_a_rack_fails_and_after_it_returns() {
     let mut fixture = create_fleet();
     set_rack_silent(&mut fixture, true);
-    fixture.run_millis(3000);
+    fixture.commit_bytes(1);
+    fixture.run_millis(300);
+    assert!(fixture.applied_lsns.values().all(|&lsn| lsn == Lsn(1)));
+    fixture.run_millis(2700);
     let load_ratio = compute_load_ratio(&fixture);
     assert!(load_ratio <= 1.25, "load_ratio {load_ratio:.3}");
     set_rack_silent(&mut fixture, false);

@@ -122,7 +122,7 @@ fn throttled_catch_up_is_not_lag_but_a_stalled_one_is() {
 fn reports_ahead_of_the_stream_cause_no_request() {
     let (mut fixture, [.., third]) = start_stream();
     for _ in 0..500 {
-        fixture.commit_bytes(1000);
+        fixture.commit_bytes(10_000);
         let report = fixture.build_report(TIMELINE, third);
         fixture.consumers[0].handle_report(&report);
         fixture.run_millis(20);

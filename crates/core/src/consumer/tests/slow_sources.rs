@@ -35,13 +35,21 @@ fn repeated_pauses_move_no_stream() {
 #[test]
 fn quiet_streams_leave_a_slow_rack_and_spread_evenly() {
     let mut fixture = create_fleet();
+    fixture.run_millis(15_000);
+    fixture.events.clear();
+    let mut stream_count = 0;
     for node in 0..RACK_SIZE {
-        fixture.get_node(NodeId(node)).delay_millis = 80;
+        let node = fixture.get_node(NodeId(node));
+        node.delay_millis = 80;
+        stream_count += node.streams.len();
     }
     for _ in 0..5 {
         fixture.commit_bytes(1);
         fixture.run_millis(1000);
     }
+    let mut reasons = fixture.get_move_reasons();
+    reasons.retain(|&reason| reason != ChangeReason::Balance);
+    assert_eq!(reasons.len(), stream_count);
     fixture.nodes.retain(|node, _| node.0 >= RACK_SIZE);
     assert!(compute_load_ratio(&fixture) <= 1.25);
 }
@@ -53,5 +61,32 @@ fn delays_on_every_node_move_no_stream() {
         node.delay_millis = 200;
     }
     fixture.measure_stall_millis(10, 20_000);
+    assert_eq!(fixture.get_move_reasons(), []);
+}
+
+#[test]
+fn data_that_every_node_withholds_for_700_ms_moves_no_stream() {
+    let mut fixture = create_fleet();
+    fixture.run_millis(15_000);
+    fixture.events.clear();
+    let nodes = Vec::from_iter(fixture.nodes.keys().copied());
+    for _ in 0..12 {
+        fixture.commit_bytes(1);
+        for index in 0..fixture.consumers.len() {
+            for timeline in Vec::from_iter(fixture.consumers[index].iter_timelines()) {
+                // The consumer ignores the reports of nodes that are not members.
+                for &node in &nodes {
+                    let report = fixture.build_report(timeline, node);
+                    fixture.consumers[index].handle_report(&report);
+                }
+            }
+        }
+        for (max_step_bytes, millis) in [(Some(0), 700), (None, 100)] {
+            for node in fixture.nodes.values_mut() {
+                node.max_step_bytes = max_step_bytes;
+            }
+            fixture.run_millis(millis);
+        }
+    }
     assert_eq!(fixture.get_move_reasons(), []);
 }
