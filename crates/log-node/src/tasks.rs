@@ -186,16 +186,8 @@ impl Storage {
         let ids: Vec<_> = nodes.iter().map(|(node, _)| node.0).collect();
         tracing::warn!(nodes = ?ids, "excluding silent log nodes");
         let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let changes = nodes
-            .into_iter()
-            .map(|(node, generation)| Change::ChangeAdmission {
-                node,
-                change: AdmissionChange::Exclude {
-                    generation,
-                    unix_seconds,
-                },
-            });
-        self.commit_admissions(changes.collect()).await
+        let changes = Change::build_exclusions(nodes, unix_seconds);
+        self.commit_admissions(changes).await
     }
 
     pub(crate) async fn admit_node(self, generation: Generation) -> Completion {

@@ -70,6 +70,20 @@ pub enum Change {
     },
 }
 
+impl Change {
+    /// Builds the changes that exclude each of `nodes`, if it still has the given generation.
+    pub fn build_exclusions(nodes: Vec<(NodeId, Generation)>, unix_seconds: u64) -> Vec<Self> {
+        let build_exclusion = |(node, generation)| Self::ChangeAdmission {
+            node,
+            change: AdmissionChange::Exclude {
+                generation,
+                unix_seconds,
+            },
+        };
+        nodes.into_iter().map(build_exclusion).collect()
+    }
+}
+
 impl Catalog {
     /// Validates `changes` in order, and returns their effect as the batch of the next version.
     pub fn plan_batch(

@@ -326,13 +326,6 @@ impl Writer {
         self.context.buffered_bytes
     }
 
-    /// Returns the uncommitted bytes of `timeline`.
-    pub fn get_timeline_buffered_bytes(&self, timeline: TimelineId) -> u64 {
-        self.timelines
-            .get_timeline(timeline)
-            .map_or(0, |timeline| timeline.get_buffered_bytes())
-    }
-
     /// Returns each replica of `timeline` with its unresolved refusal, to explain a timeout.
     pub fn get_refusals(&self, timeline: TimelineId) -> Vec<(NodeId, Option<Refusal>)> {
         self.timelines

@@ -63,16 +63,8 @@ fn build_request(
         }
         Action::ExcludeNodes(nodes) => {
             let unix_seconds = world.now.as_secs();
-            let changes = nodes
-                .into_iter()
-                .map(|(node, generation)| Change::ChangeAdmission {
-                    node,
-                    change: AdmissionChange::Exclude {
-                        generation,
-                        unix_seconds,
-                    },
-                });
-            Ok(StoreRequest::CommitChanges(changes.collect()))
+            let changes = Change::build_exclusions(nodes, unix_seconds);
+            Ok(StoreRequest::CommitChanges(changes))
         }
         Action::AdmitNode(generation) => {
             let change = AdmissionChange::Admit { generation };
