@@ -42,6 +42,9 @@ Wrong guesses:
   a node whose settings changed needs every witness if none is attached.
 - *A check beside the upload is free.* It takes three store latencies while the upload holds its memory. At 1 s of latency,
   16 MiB segments fell from 32 to 12.6 MiB/s. A confirmation now also covers the writes that begin during the next check.
+- *Checks are cheap.* At the reference load each log node ran about five a second, of five requests each, for 4.4 uploads.
+  Segments now share one check a second until they total 256 KiB. On a fifth of the fleet, in alternating runs, log nodes fell
+  from 3.00 and 3.06 cores to 2.73 and 2.83. Letting a confirmation cover a whole second was rejected: it widens the loss below.
 
 What remains: a running node whose store changes under one name is trusted for up to two checks, and for as long as no attached
 witness answers. Two such nodes confirm each other. Their objects are then in the copy, and not lost.

@@ -3,8 +3,7 @@
 //!
 //! Each mark has a key of its own, so that a PUT which lands late cannot look like a lost write.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,6 +21,12 @@ const RETAINED_MARK_COUNT: usize = 4;
 
 /// Covers the three requests of a check on the slowest store that meets the upload promise.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Smaller segments wait for the next periodic check, until together they reach this size. It is
+/// the smallest upload window, so the wait never limits the upload rate.
+const MAX_DEFERRED_BYTES: u64 = 256 << 10;
+/// What one segment counts at least toward [`MAX_DEFERRED_BYTES`], which bounds their number.
+const MIN_COUNTED_BYTES: u64 = 16 << 10;
 
 /// Names one mark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +56,9 @@ fn parse_sequence(key: &str) -> Option<u64> {
 pub struct Confirmations {
     is_required: AtomicBool,
     request: Notify,
+    urgent_request: Notify,
+    /// The size of the writes that have asked since the last check began.
+    deferred_bytes: AtomicU64,
     /// Until when the last confirmation also covers the writes that begin after it.
     confirmation: watch::Sender<Option<Instant>>,
     wait_start_time: parking_lot::Mutex<Option<Instant>>,
@@ -65,6 +73,12 @@ impl Confirmations {
     /// Returns when a write has asked for a confirmation.
     pub async fn wait_for_request(&self) {
         self.request.notified().await;
+    }
+
+    /// Waits until `deadline`, or until the writes that have asked are too large to wait for it.
+    pub async fn collect_requests(&self, deadline: Instant) {
+        _ = tokio::time::timeout_at(deadline, self.urgent_request.notified()).await;
+        self.deferred_bytes.store(0, Relaxed);
     }
 
     /// Releases the writes that have begun, and those that begin within `check_duration`, by when
@@ -82,6 +96,14 @@ impl Confirmations {
 
     /// Requests a confirmation at once. The future completes with it, or with a recent one.
     pub(crate) fn request_confirmation(&self) -> impl Future<Output = ()> + use<> {
+        self.request_for_write(MAX_DEFERRED_BYTES)
+    }
+
+    fn request_for_write(&self, byte_count: u64) -> impl Future<Output = ()> + use<> {
+        let byte_count = byte_count.max(MIN_COUNTED_BYTES);
+        if self.deferred_bytes.fetch_add(byte_count, Relaxed) + byte_count >= MAX_DEFERRED_BYTES {
+            self.urgent_request.notify_one();
+        }
         let mut receiver = self.confirmation.subscribe();
         let is_required =
             self.is_required.load(Relaxed) && *receiver.borrow() < Some(Instant::now());
@@ -142,12 +164,15 @@ impl RemoteStore {
         }
     }
 
-    /// Runs `write` while the store is being confirmed, and succeeds only after both.
+    /// Runs `write` while the store is being confirmed, and succeeds only after both. A write with a
+    /// small `byte_count` shares a later check, and one with `None` never does.
     pub(crate) async fn confirm_write<T>(
         &self,
+        byte_count: Option<u64>,
         write: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, StoreError> {
-        let confirmation = self.get_confirmations().request_confirmation();
+        let confirmation =
+            (self.get_confirmations()).request_for_write(byte_count.unwrap_or(MAX_DEFERRED_BYTES));
         let value = write.await?;
         match tokio::time::timeout(CONFIRMATION_TIMEOUT, confirmation).await {
             Ok(()) => Ok(value),
@@ -156,5 +181,47 @@ impl RemoteStore {
                 timeout: CONFIRMATION_TIMEOUT,
             }),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn small_writes_share_a_check_until_they_fill_the_smallest_window() {
+        let confirmations = Confirmations::default();
+        confirmations.require_confirmation();
+        let deadline = Instant::now() + Duration::from_secs(3600);
+        let is_due = || {
+            confirmations
+                .collect_requests(deadline)
+                .now_or_never()
+                .is_some()
+        };
+        let mut writes = Vec::new();
+        for _ in 0..8 {
+            assert!(!is_due());
+            writes.push(Box::pin(confirmations.request_for_write(32 << 10)));
+        }
+        assert!(is_due());
+        assert!(
+            writes
+                .iter_mut()
+                .all(|write| write.now_or_never().is_none())
+        );
+        confirmations.confirm_store(Duration::ZERO);
+        assert!(
+            writes
+                .iter_mut()
+                .all(|write| write.now_or_never().is_some())
+        );
+
+        drop(confirmations.request_for_write(1));
+        assert!(!is_due());
+        drop(confirmations.request_confirmation());
+        assert!(is_due());
     }
 }

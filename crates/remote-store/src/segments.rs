@@ -45,7 +45,10 @@ impl RemoteStore {
         let pending_uploads = self.get_pending_uploads();
         pending_uploads.extend_deadline(timeline, self.get_max_write_duration(data.len() as u64));
         (self
-            .confirm_write(self.create_segment(timeline, index, data))
+            .confirm_write(
+                Some(data.len() as u64),
+                self.create_segment(timeline, index, data),
+            )
             .await)
             .inspect_err(|_| pending_uploads.extend_deadline(timeline, MAX_PUT_DELAY))
     }

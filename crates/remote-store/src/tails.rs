@@ -72,9 +72,12 @@ impl RemoteStore {
     /// Stores a tail object. After an error, the call may be repeated with the same `data`.
     pub async fn put_tail(&self, node: NodeId, id: TailId, data: Bytes) -> Result<(), StoreError> {
         let encoded = run_blocking(move || encode_blocks(&format_tail_key(node, id), &data)).await;
-        self.confirm_write(self.create_object(&format_tail_key(node, id), encoded))
-            .await
-            .map(drop)
+        self.confirm_write(
+            None,
+            self.create_object(&format_tail_key(node, id), encoded),
+        )
+        .await
+        .map(drop)
     }
 
     /// Returns exactly `range` of the `data` that was passed to [`Self::put_tail`], verified.

@@ -22,6 +22,8 @@ use self::witness::Witnesses;
 const IDLE_INTERVAL: Duration = Duration::from_secs(10);
 /// A mark follows the last write, so that a backup which lacks the write also lacks a mark.
 const TRAILING_DELAY: Duration = Duration::from_secs(1);
+/// A check costs five store requests, so small segments share one in this interval.
+const SHARING_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// What a witness may take beyond the duration of the mark's own two store requests.
@@ -119,6 +121,7 @@ impl StoreGuard {
                     is_requested = timeout(interval, confirmations.wait_for_request())
                         .await
                         .is_ok();
+                    (confirmations.collect_requests(start_time + SHARING_INTERVAL)).await;
                 }
                 Err(error) if error.is_wrong_store() => return Err(error),
                 result => {
