@@ -12,6 +12,9 @@ use crate::timeline::FileState;
 const MIB: u64 = 1 << 20;
 /// Extents of this length cost too little memory and read time to be worth merging.
 pub(crate) const LARGE_EXTENT_LENGTH: u64 = 256 << 10;
+/// A merge reads its runs in turn, each through a window. With more runs than windows, every short
+/// extent would load a whole window.
+pub(crate) const MAX_MERGE_RUN_COUNT: usize = 48;
 
 /// Sizes that follow from the disk budget.
 ///
@@ -173,7 +176,7 @@ pub(crate) fn plan_merge(index: &Index, limits: &Limits, tier_limit: u8) -> Opti
     let mut partial_bytes = 0;
     let selected_runs = runs.into_iter().enumerate().take_while(|(run_index, run)| {
         partial_bytes += run.iter().map(|id| index.files[id].size).max().unwrap_or(0);
-        *run_index < 2 || partial_bytes <= limits.merge_bytes
+        *run_index < 2 || (partial_bytes <= limits.merge_bytes && *run_index < MAX_MERGE_RUN_COUNT)
     });
     Some(MergePlan {
         inputs: selected_runs.flat_map(|(_, run)| run).collect(),

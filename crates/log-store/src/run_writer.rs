@@ -12,7 +12,7 @@ use crate::append_buffer::AppendBuffer;
 use crate::block::{BLOCK_SIZE, BlockSink, BlockWriter, FileId, FileKey, PAYLOAD_SIZE};
 use crate::directory::{OutputFile, ReadRequest, ReadWindow};
 use crate::index::{Relocation, Selection};
-use crate::policy::LARGE_EXTENT_LENGTH;
+use crate::policy::{LARGE_EXTENT_LENGTH, MAX_MERGE_RUN_COUNT};
 use crate::shared::Shared;
 use crate::timeline::{Extent, FileState, FileTable, Location};
 use crate::{DamagedRange, OpenMode, StoreError};
@@ -21,7 +21,7 @@ use crate::{DamagedRange, OpenMode, StoreError};
 const WRITE_BLOCK_COUNT: usize = 64;
 const READAHEAD_BLOCK_COUNT: usize = 32;
 /// The input windows are dropped at this count, which bounds their memory to 8 MiB.
-const MAX_WINDOW_COUNT: usize = 64;
+const MAX_WINDOW_COUNT: usize = MAX_MERGE_RUN_COUNT + 16;
 /// Compaction that is not urgent sleeps this many times as long as it works.
 const SLEEP_FACTOR: u32 = 3;
 const MAX_SLEEP_DURATION: Duration = Duration::from_millis(20);
