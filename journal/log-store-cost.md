@@ -53,7 +53,7 @@ one frame in flight; two frames were not tried.
 
 With 6 GiB, the commit p99 was 17.2 ms against 9.1 ms. A merge could take more runs than it had read windows (64), and then
 dropped all windows for each timeline, so that a 2 KiB extent cost a read of 128 KiB. With at most 48 runs, the p99 was
-9.5 ms, and the fill rose from 333,000 to 371,000 appends/s. These are single runs, the builds also differ by unrelated
+9.5 ms against 6.9 ms, and the fill rose from 333,000 to 371,000 appends/s. These are single runs, the builds also differ by unrelated
 commits, and an earlier run with 5 GiB had 11.5 ms without the limit. The evictions were found by reading, not counted.
 
 During the closed-loop fill, the p99 is about 280 ms: a writer that outruns merging waits for whole checkpoints.
