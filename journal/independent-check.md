@@ -62,6 +62,36 @@ and those to the checker and the deployment test up to `db69a20`. A *mutation* u
 | Checks are skipped on a faulty client's timeline | **Too wide.** A faulty consumer now excuses only stream epochs, and a faulty writer no acknowledgement |
 | New draws shift the regression seeds | **They no longer reach their faults.** Of six mutations, no regression seed failed for any, and four failed no test. Seeds 30407 and 52455 now have directed tests; 5054 and 310563 have none |
 
+Another model, which also wrote none of them, read the later changes, and the tests that were replaced or deleted since `9d88e0a`.
+Only the first row was tried with a mutation.
+
+| Change | Verdict |
+|---|---|
+| Stream epochs must rise for each source, not for each timeline | **Weaker** than two copies need: a revoked lease could deliver beside two others. The simulation now forbids three overlapping leases. A consumer that accepts revoked data fails one fixed seed, and only by this rule. `walbroker check` still lacks it |
+| The rack-loss test of the consumer lost its delivery assertion | **Weaker.** Restored |
+| Its skew is 1.5 over six racks, not 2 over four | Weaker, and accepted. After a rack's loss, most timelines had only two replicas left, so their sources were forced |
+| The slow-rack test lost its exact move count | **Weaker.** Restored, apart from moves for balance |
+| Delays on every node: one stream and 200 ms, not 2,400 streams and 700 ms | **Weaker.** The first form is back as a second test |
+| Reports ahead of a stream: a tenth of the bytes | **Weaker.** Restored |
+| `slow-source` expects 60 source changes, although the streams have doubled | **Weaker.** It now expects 120, and had 388 |
+| Balance after a bulk creation has 5 s, not 1 s. An idle stream may keep a silent source for 2.2 s, not 1 s. Two silent sources may stall for 360 ms, where one had 300 ms | Weaker, and they follow the design: repair and balance are lazy and rate-limited. One silent source must now delay nothing |
+| Tests of adaptive detection and polls are deleted | Their code is gone. `source_that_misses_one_commit_is_replaced` covers a lagging source without a broker |
+| The seeds need not reach `source.Lagging` | **Weaker.** It now takes two lagging sources, and only a unit test covers it. Three new paths are required instead |
+| `source_changes` comes from the page servers' events, and omits moves for balance | Weaker: no scenario bounds `source_rebalances`. A unit test requires that those moves end |
+| A delivery on a previous owner counts for 6 s, not 2 s, and a follower may restart after it was the owner | They match what `PageReader` asks, and a restart must still begin at a valid position |
+| The terminated owner's test waits for the source change before it appends | As strict: the reads must now succeed after that change |
+| `superseded_page_server_causes_no_trim` isolates the successor earlier | As strict, and needed, because the successor now follows the shard |
+| An isolated server's shards go to its followers first | **Weaker** in its move count, which is exact again: 42, where 32 sufficed before |
+| Two tests of unannounced commits have other set-ups | As strict. The old set-ups no longer reach an election or an unannounced commit, and a new test bounds one of them at 250 ms |
+| The model's `ReportState` step knows every lost disk | Narrower than a replica's knowledge, and accepted. A peer's state followed by a loss and an acknowledgement from an unaware replica is still explored |
+| `event_loop_outlives_a_stalled_write` restarts the node between its two cases | Stricter: both stalls now hit an inline write |
+| A batch crashes at each of its calls, not at six | Stricter |
+| The small `bulk-neighbour` has a steady class | It adds load, and keeps the bounds. The check for ineffective faults no longer depends on the bulk class |
+| PostgreSQL tests read the trim point, not `page_durable_lsn` | As strict, and they now exceed `timeline_retention` |
+| Alert tests feed findings, not gauges | **Weaker:** nothing pinned the thresholds of 30 s, 60 s and 60%. Unit tests now use the old values on both sides. Disk pressure is a warning, and was critical |
+| Browser checks of `stale` and `incomplete` | As strict for a silent node, and compared with `status`. An absent external consumer is no longer marked, as the manual says |
+| The tests of both pacers, `SilenceTimer` and `ChunkQueue::read_prefix` are deleted | Their code is gone, and the new pacer, `FailureDetector` and the record cache have tests. None checks that a session pool survives its own pause, or that a deferred flush wakes its caller |
+
 ### Confirmation of elections
 
 For a correct writer it only delays an announcement and adds promises, so the replication models cover it. A further model

@@ -140,10 +140,10 @@ fn isolated_server_loses_its_shards_to_their_followers_and_gets_the_same_ones_ba
     assert_eq!(fleet.move_count, 16);
     fleet.run_rounds(5, |node, _| node != 0);
     assert_eq!(fleet.get_shard_counts(), [0, 20, 20, 20, 20]);
-    let move_count = fleet.move_count;
+    assert_eq!(fleet.move_count, 26);
     fleet.run_rounds(3 * CONTESTED_ROUND_COUNT, |node, _| node != 0);
     fleet.run_rounds(5, |_, _| true);
-    assert_eq!(fleet.move_count, move_count + 16);
+    assert_eq!(fleet.move_count, 42);
     assert!(
         fleet
             .catalog
