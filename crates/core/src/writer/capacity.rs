@@ -13,7 +13,7 @@ pub const MAX_BUFFER_BYTES: u64 = 96 << 20;
 
 /// Above this, only timelines below [`QUIET_TIMELINE_BYTES`] accept appends, so that busy timelines
 /// that cannot commit do not stop the quiet ones.
-const SHARED_BUFFER_BYTES: u64 = MAX_BUFFER_BYTES * 2 / 3;
+pub(super) const SHARED_BUFFER_BYTES: u64 = MAX_BUFFER_BYTES * 2 / 3;
 const QUIET_TIMELINE_BYTES: u64 = 16 << 10;
 
 /// Under overload, the buffer holds what commits in this time, so it is empty soon afterwards.

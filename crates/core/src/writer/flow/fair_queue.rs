@@ -5,6 +5,7 @@ use std::ops::Bound;
 
 use rustc_hash::FxHashMap;
 
+use crate::writer::capacity::SHARED_BUFFER_BYTES;
 use crate::{Membership, TenantId, TimelineId};
 
 /// A position in the queue. `tag` is the virtual time at which the timeline's next message starts.
@@ -68,14 +69,19 @@ impl FairQueue {
     }
 
     /// Removes the timeline, which sends a message of `cost`, and returns the key of its next one.
+    ///
+    /// An equal share among hundreds of timelines would take minutes for a large backlog. So the
+    /// timeline gets at least the share of the buffer that `backlog_bytes` occupies.
     pub(super) fn serve_timeline(
         &mut self,
         key: QueueKey,
         tenant: TenantId,
         cost: u64,
+        backlog_bytes: u64,
     ) -> QueueKey {
         self.virtual_time = self.virtual_time.max(key.tag);
-        let tag = key.tag.saturating_add(cost * self.get_weight(tenant));
+        let max_weight = SHARED_BUFFER_BYTES.div_ceil(backlog_bytes.max(1));
+        let tag = (key.tag).saturating_add(cost * self.get_weight(tenant).min(max_weight));
         self.remove_timeline(key, tenant);
         QueueKey { tag, ..key }
     }

@@ -158,14 +158,15 @@ impl FlowControl {
         self.queue.remove_timeline(key, tenant);
     }
 
-    /// Removes the timeline, which sends `byte_count` bytes, and returns its next key.
+    /// Removes the timeline, which sends `byte_count` of `backlog_bytes`, and returns its next key.
     pub(super) fn serve_timeline(
         &mut self,
         key: QueueKey,
         tenant: TenantId,
         byte_count: usize,
+        backlog_bytes: u64,
     ) -> QueueKey {
-        (self.queue).serve_timeline(key, tenant, compute_cost(1, byte_count))
+        (self.queue).serve_timeline(key, tenant, compute_cost(1, byte_count), backlog_bytes)
     }
 
     /// A timeline that is within its share may use a second window, so that it need not wait.

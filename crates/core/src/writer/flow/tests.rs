@@ -176,6 +176,37 @@ fn slightly_slower_replica_keeps_up_and_a_much_slower_one_is_left_behind() {
 }
 
 #[test]
+fn large_backlog_commits_within_two_seconds_beside_many_heavy_timelines() {
+    let mut fixture = Fixture::new(&[1; 256]);
+    while fixture.append_record(0) {}
+    fixture.run_steps(1, 0..0);
+    while fixture.append_record(1) {}
+    for _ in 0..2000 {
+        for index in 2..256 {
+            fixture.append_record(index);
+        }
+        fixture.run_steps(1, 0..0);
+    }
+    assert!(fixture.end_lsns[1] >= Lsn(8 << 20));
+    assert_eq!(fixture.commit_lsns[..2], fixture.end_lsns[..2]);
+}
+
+#[test]
+fn silent_replica_pauses_no_timeline() {
+    let mut fixture = Fixture::new(&[1]);
+    fixture.run_steps(500, 0..1);
+    fixture.nodes[2].1 = 0;
+    fixture.run_steps(200, 0..1);
+    let start_lsn = fixture.commit_lsns[0];
+    fixture.run_steps(700, 0..1);
+    let committed_bytes = fixture.commit_lsns[0] - start_lsn;
+    assert!(
+        committed_bytes > 690 * NODE_BYTES as u64,
+        "{committed_bytes}"
+    );
+}
+
+#[test]
 fn closing_a_timeline_discards_its_held_appends() {
     let mut fixture = Fixture::new(&[1, 1]);
     fixture.run_steps(200, 0..2);

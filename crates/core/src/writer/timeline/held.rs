@@ -16,6 +16,20 @@ pub(super) struct HeldChunks {
     /// They start at the timeline's `end_lsn`.
     chunks: VecDeque<(Lsn, Bytes)>,
     byte_count: u64,
+    /// The largest `byte_count`, which applies until the chunks below `peak_end_lsn` are sent.
+    peak_bytes: u64,
+    peak_end_lsn: Lsn,
+}
+
+impl HeldChunks {
+    /// Returns the size of the backlog that the chunk at `lsn` belongs to. It does not shrink while
+    /// that backlog drains, or the last chunks would wait the longest.
+    fn update_peak(&mut self, lsn: Lsn) -> u64 {
+        if self.byte_count >= self.peak_bytes || lsn >= self.peak_end_lsn {
+            (self.peak_bytes, self.peak_end_lsn) = (self.byte_count, lsn + self.byte_count);
+        }
+        self.peak_bytes
+    }
 }
 
 impl TimelineWriter {
@@ -40,11 +54,17 @@ impl TimelineWriter {
     /// Sends one message of the held chunks. The timeline must be in the queue.
     pub(in crate::writer) fn release_chunk(&mut self, context: &mut Context) {
         let mut held = self.held.take().expect("a queued timeline holds chunks");
+        let backlog_bytes = held.update_peak(self.end_lsn);
         let (_, chunk) = (merge_chunks(held.chunks.iter()).next()).expect("`held` is not empty");
         let end_lsn = self.end_lsn + chunk.len() as u64;
         while held.chunks.pop_front_if(|next| next.0 < end_lsn).is_some() {}
         held.byte_count -= chunk.len() as u64;
-        let key = (context.flow).serve_timeline(self.get_queue_key(), self.tenant, chunk.len());
+        let key = (context.flow).serve_timeline(
+            self.get_queue_key(),
+            self.tenant,
+            chunk.len(),
+            backlog_bytes,
+        );
         self.queue_tag = key.tag;
         self.send_chunk(context, chunk);
         if held.byte_count > 0 {
