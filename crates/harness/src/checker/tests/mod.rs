@@ -3,6 +3,7 @@
 mod fixture;
 mod metrics;
 mod outages;
+mod restarts;
 mod violations;
 
 use std::ops::Range;
