@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep_until};
 use self::fleet::{Fleet, get_freeze_interval};
 use self::node::{Phase, RunContext};
 pub use self::report::BrokerBenchReport;
-pub use self::settings::{BenchCase, BrokerBenchSettings};
+pub use self::settings::{BenchCase, BrokerBenchSettings, ValkeyChannels};
 use self::target::{Brokers, Sample, Target, Valkey};
 use self::workload::Workload;
 
@@ -35,7 +35,8 @@ pub async fn run_broker_bench(settings: &BrokerBenchSettings) -> anyhow::Result<
     settings.validate_settings()?;
     let mut report = measure_target::<Brokers>(settings).await?;
     if settings.valkey_server.is_some() {
-        report.add_valkey_report(&measure_target::<Valkey>(settings).await?);
+        let valkey_report = measure_target::<Valkey>(settings).await?;
+        report.add_valkey_report(&valkey_report, settings.valkey_channels);
     }
     Ok(report)
 }

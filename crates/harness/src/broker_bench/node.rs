@@ -75,10 +75,10 @@ impl Connection for ProgressClient {
         timelines: &[u32],
     ) -> anyhow::Result<Self> {
         let (workload, id) = (&context.workload, NodeId(node + 1));
-        let (role, identity) = if node < workload.log_node_count {
-            (NodeRole::LogNode, Identity::LogNode(id))
-        } else {
-            (NodeRole::PageServer, Identity::PageServer(id))
+        let role = workload.get_role(node);
+        let identity = match role {
+            NodeRole::LogNode => Identity::LogNode(id),
+            NodeRole::PageServer => Identity::PageServer(id),
         };
         let participant = Participant {
             cluster: workload.cluster,
@@ -215,13 +215,12 @@ impl<C: Connection> Node<C> {
 
     fn publish_initial_values(&mut self, timelines: &[u32]) {
         let workload = &self.context.workload;
-        for &timeline in timelines {
-            if let Some(replica) = workload.find_replica(timeline, self.index) {
-                let id = workload.get_timeline_id(timeline);
-                self.connection
-                    .publish_updates(&[(id, replica.get_progress(0))]);
-            }
-        }
+        let create_update = |&timeline: &u32| {
+            let replica = workload.find_replica(timeline, self.index)?;
+            Some((workload.get_timeline_id(timeline), replica.get_progress(0)))
+        };
+        let updates: Vec<_> = timelines.iter().filter_map(create_update).collect();
+        self.connection.publish_updates(&updates);
     }
 
     fn publish_tick(&mut self, due_micros: u64) {
@@ -238,6 +237,9 @@ impl<C: Connection> Node<C> {
             observations.published_count += updates.len() as u64;
         }
         observations.last_publish_micros = now_micros;
+        if self.context.workload.get_role(self.index) != NodeRole::LogNode {
+            return;
+        }
         // The load changes once a second, as that of a real log node does.
         self.connection.report_load(NodeLoad {
             disk_used_bytes: due_micros / 1_000_000,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use super::ValkeyChannels;
 use super::verifier::Observations;
 
 const MAX_SUSTAINED_P99_MS: f64 = 100.0;
@@ -44,7 +45,7 @@ pub struct BrokerBenchReport {
     pub wake_recovery_ms: Option<f64>,
     pub query_max_ms: Option<f64>,
     pub valkey_updates_per_s: Option<f64>,
-    /// Includes the copy of each update that Valkey sends to its publisher.
+    /// With a channel per timeline, includes the copy of each update that Valkey sends to its publisher.
     pub valkey_deliveries_per_s: Option<f64>,
     pub valkey_is_sustained: Option<bool>,
     pub valkey_delay_p99_ms: Option<f64>,
@@ -86,8 +87,11 @@ impl BrokerBenchReport {
         self.missing_final_values + self.wrong_values + self.order_violations == 0
     }
 
-    pub(super) fn add_valkey_report(&mut self, valkey: &Self) {
-        let deliveries_per_s = valkey.deliveries_per_s + valkey.updates_per_s;
+    pub(super) fn add_valkey_report(&mut self, valkey: &Self, channels: ValkeyChannels) {
+        let deliveries_per_s = match channels {
+            ValkeyChannels::PerDestination => valkey.deliveries_per_s,
+            ValkeyChannels::PerTimeline => valkey.deliveries_per_s + valkey.updates_per_s,
+        };
         self.valkey_updates_per_s = Some(valkey.updates_per_s);
         self.valkey_deliveries_per_s = Some(deliveries_per_s);
         self.valkey_is_sustained = Some(valkey.is_sustained);

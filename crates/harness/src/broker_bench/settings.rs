@@ -24,6 +24,16 @@ pub enum BenchCase {
     FrozenBroker,
 }
 
+/// How the Valkey baseline addresses updates.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum ValkeyChannels {
+    /// Publishers know each timeline's subscribers, and send each of them one batch per interval
+    #[default]
+    PerDestination,
+    /// Valkey finds the subscribers, and each update is one message
+    PerTimeline,
+}
+
 /// The fleet, the load and the fault of a broker benchmark. The defaults are the reference fleet.
 #[derive(Clone, Debug, clap::Args)]
 pub struct BrokerBenchSettings {
@@ -36,13 +46,14 @@ pub struct BrokerBenchSettings {
     /// Number of simulated page servers, each with its own connection
     #[arg(long, default_value_t = 50, value_parser = value_parser!(u32).range(1..=30_000))]
     pub page_servers: u32,
-    /// Updates per second of all log nodes together, without those of hot timelines
+    /// Updates per second of all log nodes together, without those of hot timelines. Page servers
+    /// publish each timeline as often as one replica does, which adds a third
     #[arg(long, default_value_t = 600_000, value_parser = value_parser!(u64).range(1..))]
     pub rate: u64,
     /// Length of the load
     #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
     pub duration: Duration,
-    /// Time between two batches of one log node. The default is that of a real one; 1s gives one burst a second
+    /// Time between two batches of one node. The default is that of a real one; 1s gives one burst a second
     #[arg(long, default_value = "50ms", value_parser = humantime::parse_duration)]
     pub publish_interval: Duration,
     /// Number of additional timelines that change 20 times a second and that every node subscribes to
@@ -67,6 +78,9 @@ pub struct BrokerBenchSettings {
     /// Also run the load against Valkey pub/sub, started from this valkey-server executable
     #[arg(long, value_name = "FILE", conflicts_with_all = ["case", "broker_cpu_percent"])]
     pub valkey_server: Option<PathBuf>,
+    /// The channels of the Valkey baseline
+    #[arg(long, value_enum, default_value_t, requires = "valkey_server")]
+    pub valkey_channels: ValkeyChannels,
     /// Enables mutual TLS with the certificates that `certs create` wrote to this directory. The log
     /// nodes' ids start at 1, and the page servers' ids follow
     #[arg(long, value_name = "DIRECTORY")]

@@ -4,7 +4,7 @@ use hdrhistogram::Histogram;
 use rustc_hash::FxHashMap;
 use walbroker_core::progress::Report;
 
-use super::workload::{REPLICA_COUNT, Replica, Workload};
+use super::workload::{PUBLISHER_COUNT, Replica, Workload};
 
 /// The resolution of [`Observations::get_recovery_micros`]. Rounding overstates the result.
 const BUCKET_MICROS: u64 = 10_000;
@@ -82,9 +82,9 @@ pub(super) struct Verifier {
     node: u32,
     /// Whether the nodes whose number is a multiple of 3 are frozen during the run.
     has_frozen_nodes: bool,
-    /// For each subscribed timeline and replica, the lowest round that has not arrived.
-    next_rounds: FxHashMap<u32, [u32; REPLICA_COUNT as usize]>,
-    /// The number of replicas from which no report has arrived.
+    /// For each subscribed timeline and publisher, the lowest round that has not arrived.
+    next_rounds: FxHashMap<u32, [u32; PUBLISHER_COUNT as usize]>,
+    /// The number of publishers from which no report has arrived.
     pub(super) missing_initial_count: u64,
     pub(super) observations: Observations,
 }
@@ -97,8 +97,8 @@ impl Verifier {
         has_frozen_nodes: bool,
     ) -> Self {
         let count_peers = |timeline: &u32| {
-            let is_replica = workload.find_replica(*timeline, node).is_some();
-            u64::from(REPLICA_COUNT) - u64::from(is_replica)
+            let is_publisher = workload.find_replica(*timeline, node).is_some();
+            u64::from(PUBLISHER_COUNT) - u64::from(is_publisher)
         };
         let peer_count = timelines.iter().map(count_peers).sum();
         Self {
@@ -135,8 +135,11 @@ impl Verifier {
         if report.timeline != self.workload.get_timeline_id(timeline) || publisher == self.node {
             return None;
         }
+        if report.role != self.workload.get_role(publisher) {
+            return None;
+        }
         let next_rounds = self.next_rounds.get_mut(&timeline)?;
-        let next_round = &mut next_rounds[(publisher % REPLICA_COUNT) as usize];
+        let next_round = &mut next_rounds[self.workload.get_publisher_index(publisher) as usize];
         let replica = self.workload.find_replica(timeline, publisher)?;
         let (first_round, round) = (
             u64::from(*next_round),

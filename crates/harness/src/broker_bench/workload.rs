@@ -1,17 +1,19 @@
 //! The placement, values and schedule of the load, as pure functions.
 //!
-//! Each replica publishes round 0 before the run, and then one round per period. A subscriber can
+//! Each publisher publishes round 0 before the run, and then one round per period. A subscriber can
 //! therefore recompute the value and the scheduled time of any report.
 
 use std::ops::Range;
 
-use walbroker_core::progress::{LeasePromise, Progress};
+use walbroker_core::progress::{LeasePromise, NodeRole, Progress};
 use walbroker_core::{ClusterId, LeaseEpoch, Lsn, NodeId, Term, TimelineId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::BrokerBenchSettings;
 
-pub(super) const REPLICA_COUNT: u32 = 3;
+const REPLICA_COUNT: u32 = 3;
+/// A timeline's publishers are its replicas, followed by its page server.
+pub(super) const PUBLISHER_COUNT: u32 = REPLICA_COUNT + 1;
 /// As in the catalog, a log node shares timelines only with a bounded group of peers.
 const GROUP_SIZE: u32 = 90;
 const HOT_PERIOD_MICROS: u64 = 50_000;
@@ -60,13 +62,32 @@ impl Workload {
         let hot_timelines = Vec::from_iter(self.get_hot_timelines());
         let mut subscriptions = vec![hot_timelines; self.get_node_count() as usize];
         for timeline in 0..self.timeline_count {
-            let page_server = self.log_node_count + timeline % self.page_server_count;
-            let replicas = (0..REPLICA_COUNT).map(|index| self.get_replica_node(timeline, index));
-            for node in replicas.chain([page_server]) {
+            for node in self.list_publishers(timeline) {
                 subscriptions[node as usize].push(timeline);
             }
         }
         subscriptions
+    }
+
+    /// Returns the nodes that publish `timeline`. Only a hot timeline has further subscribers.
+    pub(super) fn list_publishers(&self, timeline: u32) -> [u32; PUBLISHER_COUNT as usize] {
+        std::array::from_fn(|index| self.get_publisher_node(timeline, index as u32))
+    }
+
+    pub(super) fn get_role(&self, node: u32) -> NodeRole {
+        if node < self.log_node_count {
+            NodeRole::LogNode
+        } else {
+            NodeRole::PageServer
+        }
+    }
+
+    /// Returns the index that `node` has among the publishers of each of its timelines.
+    pub(super) fn get_publisher_index(&self, node: u32) -> u32 {
+        match self.get_role(node) {
+            NodeRole::LogNode => node % REPLICA_COUNT,
+            NodeRole::PageServer => REPLICA_COUNT,
+        }
     }
 
     /// The low word is `timeline`, so that a subscriber needs no table of ids.
@@ -77,9 +98,9 @@ impl Workload {
         }
     }
 
-    /// Returns the replica of `timeline` on `node`, if there is one.
+    /// Returns the reports of `timeline` on `node`, if that node publishes any.
     pub(super) fn find_replica(&self, timeline: u32, node: u32) -> Option<Replica> {
-        if self.get_replica_node(timeline, node % REPLICA_COUNT) != node {
+        if self.get_publisher_node(timeline, self.get_publisher_index(node)) != node {
             return None;
         }
         let is_hot = timeline >= self.timeline_count;
@@ -97,7 +118,10 @@ impl Workload {
     }
 
     /// Replica `index` is on a random node of the timeline's group whose number is `index` modulo 3.
-    fn get_replica_node(&self, timeline: u32, index: u32) -> u32 {
+    fn get_publisher_node(&self, timeline: u32, index: u32) -> u32 {
+        if index == REPLICA_COUNT {
+            return self.log_node_count + timeline % self.page_server_count;
+        }
         let group_count = (self.log_node_count / GROUP_SIZE).max(1);
         let group = self.compute_hash(4, timeline.into()) as u32 % group_count;
         let (first_node, stride) = (group * REPLICA_COUNT + index, group_count * REPLICA_COUNT);
@@ -111,7 +135,7 @@ impl Workload {
     }
 }
 
-/// The reports of one timeline on one log node.
+/// The reports of one timeline on one log node or page server.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Replica {
     seed: u64,
@@ -186,7 +210,7 @@ pub(super) const CONSTANT_FIELDS: Progress = Progress {
     is_verified: true,
 };
 
-/// One log node's updates of timelines with equal periods, in the order of their due times.
+/// One node's updates of timelines with equal periods, in the order of their due times.
 pub(super) struct Schedule {
     workload: Workload,
     node: u32,
