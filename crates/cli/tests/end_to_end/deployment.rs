@@ -57,7 +57,14 @@ async fn example_configs_start_nodes_that_export_every_monitored_metric() {
         let names: Vec<_> = words
             .filter(|word| word.starts_with("walbroker_"))
             .collect();
-        assert!(names.len() > 10);
+        // Every query names a metric of the nodes, or Prometheus' own `up`.
+        let is_query = |line: &&str| line.contains("expr: ") || line.contains("\"expr\": ");
+        let queries: Vec<_> = text.lines().filter(is_query).collect();
+        assert!(queries.len() > 10, "{file}");
+        for query in queries {
+            let has_name = names.iter().any(|name| query.contains(name));
+            assert!(has_name || query.contains("up{job="), "{query}");
+        }
         for name in names {
             // A healthy fleet has no series of `walbroker_problem`.
             let forms = match name {
