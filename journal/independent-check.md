@@ -62,7 +62,7 @@ and those to the checker and the deployment test up to `db69a20`. A *mutation* u
 | Checks are skipped on a faulty client's timeline | **Too wide.** A faulty consumer now excuses only stream epochs, and a faulty writer no acknowledgement |
 | New draws shift the regression seeds | **They no longer reach their faults.** Of six mutations, no regression seed failed for any, and four failed no test. Seeds 30407 and 52455 now have directed tests; 5054 and 310563 have none |
 
-Another model, which also wrote none of them, read the later changes, and the tests that were replaced or deleted since `9d88e0a`.
+Another model, which also wrote none of them, read the later changes up to `30b4afd`, and the tests that were replaced or deleted since `9d88e0a`.
 Only the first row was tried with a mutation.
 
 | Change | Verdict |
@@ -85,6 +85,8 @@ Only the first row was tried with a mutation.
 | Two tests of unannounced commits have other set-ups | As strict. The old set-ups no longer reach an election or an unannounced commit, and a new test bounds one of them at 250 ms |
 | The model's `ReportState` step knows every lost disk | Narrower than a replica's knowledge, and accepted. A peer's state followed by a loss and an acknowledgement from an unaware replica is still explored |
 | `event_loop_outlives_a_stalled_write` restarts the node between its two cases | Stricter: both stalls now hit an inline write |
+| The checker starts a new stream at a page server's restart | Needed: a new process reuses epochs. Its first range is still checked against a checkpoint or the previous range |
+| The broker benchmark's verifier has a fourth publisher, and checks each report's role | Stricter |
 | A batch crashes at each of its calls, not at six | Stricter |
 | The small `bulk-neighbour` has a steady class | It adds load, and keeps the bounds. The check for ineffective faults no longer depends on the bulk class |
 | PostgreSQL tests read the trim point, not `page_durable_lsn` | As strict, and they now exceed `timeline_retention` |
