@@ -62,7 +62,7 @@ and those to the checker and the deployment test up to `db69a20`. A *mutation* u
 | Checks are skipped on a faulty client's timeline | **Too wide.** A faulty consumer now excuses only stream epochs, and a faulty writer no acknowledgement |
 | New draws shift the regression seeds | **They no longer reach their faults.** Of six mutations, no regression seed failed for any, and four failed no test. Seeds 30407 and 52455 now have directed tests; 5054 and 310563 have none |
 
-Another model, which also wrote none of them, read the later changes up to `30b4afd`, and the tests that were replaced or deleted since `9d88e0a`.
+Another model, which also wrote none of them, read the later changes up to `4e52aef`, and the tests that were replaced or deleted since `9d88e0a`.
 Only the first row was tried with a mutation.
 
 | Change | Verdict |
@@ -87,6 +87,7 @@ Only the first row was tried with a mutation.
 | `event_loop_outlives_a_stalled_write` restarts the node between its two cases | Stricter: both stalls now hit an inline write |
 | The checker starts a new stream at a page server's restart | Needed: a new process reuses epochs. Its first range is still checked against a checkpoint or the previous range |
 | The broker benchmark's verifier has a fourth publisher, and checks each report's role | Stricter |
+| `deployment` requires over 10 queries that each name a metric, not over 10 names | As strict: an empty match still fails, and so does one query without a name |
 | A batch crashes at each of its calls, not at six | Stricter |
 | The small `bulk-neighbour` has a steady class | It adds load, and keeps the bounds. The check for ineffective faults no longer depends on the bulk class |
 | PostgreSQL tests read the trim point, not `page_durable_lsn` | As strict, and they now exceed `timeline_retention` |
