@@ -50,18 +50,37 @@ has to be where it can be reordered. There it also merges, so goodput rises with
 
 ## Full length
 
-One run each, after all changes. Both miss their bounds, and neither miss has been diagnosed.
+The bulk scenario ran once and missed its bounds, which is not diagnosed: quiet commit p50 / p99 was 11 / 60 ms during the
+surge and p99 219 ms after it, with bulk at 318 MiB/s and log nodes at 261 MiB.
 
-| Run | During the surge | Afterwards |
-|---|---|---|
-| Bulk, 10 s surge | Quiet commit p50 / p99 11 / 60 ms, bulk 318 MiB/s, 261 MiB | Quiet commit p99 219 ms |
-| Overload, factor 70, 15 s surge | Goodput 340,000/s, fair commit p99 47 ms, delivery p99 165 ms, heavy commit p99 10.2 s | Commit p99 1.4 s. In the whole run, 370 sources were replaced as silent and 879 as slow |
+The overload scenario, with factor 70 for 15 s:
 
-Both classes stall alike afterwards, which suggests the shared disk: it is mounted with `discard`, and holds the store's
-buffered writes. The overload run had 30 violations besides its three bounds. Their kind was not kept. Late commits are
-likely: a hot timeline buffers up to 8 MiB before the backlog limit starts, and then drains at an equal share.
+| Build | Runs that pass | Late commits | Heavy commit p99 in the surge, s | Heavy commit p99 after it, ms | Source changes |
+|---|---|---|---|---|---|
+| Equal shares | 0 of 2 | 27; 31 | 9.0 in the first | 1,753; 3,080 | 1,415; 324 |
+| **A large backlog gets a larger share** | 3 of 4 | 0 | 2.1 to 2.9 | 21; 537; 29; 19 | 0 |
+| The same, logging the compactor's times | 1 of 2 | 0 | 2.3; 1.8 | 154; 14 | 0 |
+| Rejected: no prefetch in the log store's reads | 0 of 3 | 0 | 2.0 in the first two | 1,688; 881; 1,384 | 134; 1; 839 |
+| Rejected: one concurrent disk read instead of four | 0 of 3 | 0 | 2.1 in the first | 453; 324; 231 | 0 |
 
-Shortened runs of the same build: factor 27 gave 340,000/s with no violation. With both tenants on the same sessions, factor
+**Late commits.** A hot timeline buffers up to 8 MiB before the backlog limit starts, and then drained at an equal share
+among 500 timelines. Its weight in the queue is now at most 64 MiB divided by its backlog's peak. The current size would
+not do, because the backlog would then decay exponentially. The cost is that its tenant gets up to about twice its share
+until the backlog is gone.
+
+**The pause after the surge is not fixed.** Uploads that fall behind read from the disk, at about 500 MiB/s, and both cores
+stay busy for several seconds. A merge step then takes 1 to 3 s and a checkpoint up to 1.5 s, on the same thread. The log
+store blocks writes at twice the backlog that triggers a checkpoint: the logged waits were up to 0.9 s, 2 to 4 s after
+the surge. Probably the append buffer fills because appends no longer merge. In the runs whose events were read, all source
+changes came 4 to 9 s after the surge, when nodes reported `disk_stalled`. The next thing to try is a merge step that
+yields to a due checkpoint.
+
+Wrong guess: that `discard` stalled the disk. The device discarded almost nothing during the pauses. On tmpfs, one run had
+no pause, but missed the bounds on goodput (220,000/s) and the fair tenant's commit p99 (221 ms).
+
+A fifth of `triple-load.toml` had no violation and no source change, once before and once after the change.
+
+Shortened runs with equal shares: factor 27 gave 340,000/s with no violation. With both tenants on the same sessions, factor
 40 gave 348,000/s, and the fair tenant's commit p50 / p99 was 39 / 252 ms.
 
 ## Choices
