@@ -6,8 +6,8 @@ use tokio::task::JoinSet;
 use walbroker_core::{Lsn, TimelineId};
 
 use super::plan::get_timeline_index;
-use super::reads::measure_read;
-use super::{Plan, Readers, TimelineIndex, mix_seed};
+use super::reads::{ReadThread, measure_read};
+use super::{Plan, TimelineIndex, mix_seed};
 use crate::history::{HistoryWriter, Micros, Observation, Read};
 
 /// The shortest time between two probes of a timeline, which bounds the load of a busy one.
@@ -42,7 +42,7 @@ impl Probes {
     pub(super) fn handle_commit(
         &mut self,
         now: Micros,
-        readers: &Readers,
+        thread: &ReadThread,
         id: TimelineId,
         commit_lsn: Lsn,
     ) {
@@ -51,9 +51,10 @@ impl Probes {
             return;
         };
         *next_time = Micros::MAX;
-        let readers = readers.clone();
+        let readers = thread.readers.clone();
         let read = async move { readers.read_page(id, 0, commit_lsn).await };
-        self.reads.spawn(measure_read(now, index, read));
+        self.reads
+            .spawn_on(measure_read(now, index, read), &thread.runtime);
     }
 
     pub(super) fn record_results(&mut self, history: &mut HistoryWriter) -> Result<()> {

@@ -19,8 +19,8 @@ use super::appender::Appender;
 use super::arrivals::Arrivals;
 use super::plan::get_timeline_index;
 use super::probes::Probes;
-use super::reads::measure_read;
-use super::{Plan, Readers, TimelineIndex, mix_seed};
+use super::reads::{ReadThread, measure_read};
+use super::{Plan, TimelineIndex, mix_seed};
 use crate::history::{HistoryWriter, Manifest, Micros, Observation, Read, get_time, to_micros};
 
 /// The limit on a process's reads in progress. Further reads are not started.
@@ -78,7 +78,7 @@ pub(crate) async fn sleep_until(time: Micros) {
 struct WriterProcess<'a> {
     plan: &'a Plan,
     client: &'a Client,
-    readers: Readers,
+    read_thread: ReadThread,
     timelines: Vec<TimelineIndex>,
     appender: Appender<'a>,
     random: Xoshiro256PlusPlus,
@@ -113,7 +113,7 @@ pub async fn run_writer(settings: WriterProcessSettings) -> Result<()> {
     let mut process = WriterProcess {
         plan: &plan,
         client: &client,
-        readers: Readers::new(&client),
+        read_thread: ReadThread::start(&client)?,
         appender: Appender::new(&plan, &timelines, seed, writer, history),
         timelines,
         random: Xoshiro256PlusPlus::seed_from_u64(seed),
@@ -189,7 +189,7 @@ impl WriterProcess<'_> {
         for (id, event) in events {
             if let WriterEvent::Committed { commit_lsn, .. } = event {
                 self.probes
-                    .handle_commit(now, &self.readers, id, commit_lsn);
+                    .handle_commit(now, &self.read_thread, id, commit_lsn);
             }
             self.appender.handle_event(now, id, event);
         }
@@ -284,7 +284,7 @@ impl WriterProcess<'_> {
                 &self.plan.timelines[index as usize],
                 self.appender.get_commit_lsn(index),
             );
-            let (readers, id) = (self.readers.clone(), timeline.id);
+            let (readers, id) = (self.read_thread.readers.clone(), timeline.id);
             let read = if self
                 .random
                 .random_bool(load.page_read_rate / (load.page_read_rate + load.log_read_rate))
@@ -304,7 +304,8 @@ impl WriterProcess<'_> {
                     .random_range(end.saturating_sub(MAX_READ_BYTES)..end);
                 async move { readers.read_range(id, Lsn(start)..Lsn(end)).await }.right_future()
             };
-            self.reads.spawn(measure_read(now, index, read));
+            self.reads
+                .spawn_on(measure_read(now, index, read), &self.read_thread.runtime);
         }
     }
 }

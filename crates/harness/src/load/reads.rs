@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
 use walbroker_client::{Client, LogReader, PageReader};
 use walbroker_core::{Lsn, TimelineId};
 
@@ -55,6 +57,32 @@ impl Readers {
             },
             Err(error) => ReadResult::PageFailed(error.to_string()),
         }
+    }
+}
+
+/// A writer process's readers, on a thread that ends when this is dropped.
+///
+/// On the appender's thread, the runtime would poll only 61 tasks between two of its iterations.
+/// A read takes several polls, so its latency would measure that queue instead of the fleet.
+pub(super) struct ReadThread {
+    pub(super) readers: Readers,
+    pub(super) runtime: Handle,
+    _stop_sender: oneshot::Sender<()>,
+}
+
+impl ReadThread {
+    pub(super) fn start(client: &Client) -> std::io::Result<Self> {
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let handle = runtime.handle().clone();
+        let thread = std::thread::Builder::new().name("reads".into());
+        thread.spawn(move || runtime.block_on(stop_receiver))?;
+        let _context = handle.enter();
+        Ok(Self {
+            readers: Readers::new(client),
+            runtime: handle.clone(),
+            _stop_sender: stop_sender,
+        })
     }
 }
 
