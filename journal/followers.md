@@ -51,13 +51,41 @@ that keeps a follower's source out of that rack was not built. It would not cove
 - Restarting ten adjacent page servers one second apart stalled delivery for 222 ms and reads for 1.9 s at p99. A shard then
   moves on before it is claimed. Readers asked only the last previous owner, and a new server waited 2 s for a checkpoint
   from a peer without the shard. Both are fixed. That run then had 496 and 791 ms, so it remains far above the 30 ms target.
-  Up to half of these ten servers are away at once, the others carry several times their load, and the cause was not isolated.
+  Up to half of these ten servers are away at once, the others carry several times their load. See "Rolling restart" below.
 - Those runs also had one and three `stale_epoch` findings, all on follower streams whose counter had dropped. The checker
   joined the streams of two processes of one page server if the second began where the first ended. It now separates them.
+  One history confirms it: 0 findings with the separation and 10 without. Each of the 10 was on a timeline whose stream had
+  been joined across two processes, with counters such as 20,079 and then 6,100.
 - The read stall misses its 50 ms. Its p99 nearly equals its maximum and follows the worst commit latency, which suggests one
   pause of the reading process or the machine. Cache misses were the first guess, and a larger cache refuted it.
 - CPU misses its targets: five times these figures is 5.1 cores with followers, 4.5 without and 1.2 with no appends.
   Applying is about 5% of the profile. The kernel is 38%, allocation over 10%, and the harness's applied log 4%.
+
+## Rolling restart
+
+It misses its target, and two attempted fixes were reverted. What the runs showed:
+
+- **Shards accumulate.** A drain takes 4 to 9 s, so about six of the ten servers are away at once, and each passes its shards
+  to the next one to stop. Successive handovers moved 16, 24, 32, 40, 56, 56, 64, 72, 80 and 104 of the 160 shards.
+- **A later fleet change erases the predecessor** of an assigned shard that is not loaded yet, and a restarted peer counts as
+  silent for 10 s. Both skip the pacing and the checkpoint request. One server claimed 40 shards in 0.4 s. The sampled stalls
+  of that run were mostly on that server, after the previous one had left. The machine was at most 85% busy.
+- **That defect also bounds the wait.** With pacing, 100 shards take 10 s, and a shard can move on before any server loads
+  it. One first owner streamed until its 15 s handover timeout, and left 1.5 s before a successor applied anything.
+  `PageReader` asks previous owners for only 6 s, which probably explains the read stall.
+
+| Stall p99 / maximum ms | Only page servers restart, 1 s apart | `rolling-restart` | Its read stall p99 ms |
+|---|---|---|---|
+| Current code | 651 / 872, 171 / 553 | 207 / 260, with an earlier build | 557 |
+| Keep the predecessor, and clear a restarted peer's silence | 17 / 36, 20 / 46 | 860 / 1,778 | 11,993 |
+| The same, with a 6 s overlap instead of 2 s | 23 / 77 | | |
+| The same, with a 2 s overlap, and no pacing after a second fleet change | | 668 / 1,016 | 7,143 |
+
+The page-server-only runs measured no read stall, and their faults began at 8 s instead of 45 s. They made the first fix look
+complete. With that fix and each restart waiting for the previous one, the stall was 16 / 52 ms.
+
+Not tried: load owned shards before followed ones, request the checkpoint from the server that holds the claim, let readers ask
+that server until a successor claims, and let a draining server avoid successors that have a backlog of unloaded shards.
 
 ## Planted faults
 

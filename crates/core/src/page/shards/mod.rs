@@ -118,7 +118,6 @@ impl<V: CheckpointView> ShardTable<V> {
             }
         }
         if !catalog.has_same_fleet(&previous) {
-            self.clear_restarted_peers(&previous);
             self.update_assignments(&previous);
             self.advance_shards();
         }
@@ -264,32 +263,18 @@ impl<V: CheckpointView> ShardTable<V> {
         })
     }
 
-    /// A restarted peer can checkpoint again, so its shards are paced like those of any live peer. A
-    /// standby keeps the record, because it serves the shards while the new process loads them.
-    fn clear_restarted_peers(&mut self, previous: &Catalog) {
-        let get_generation = |catalog: &Catalog, peer| Some(catalog.get_node(peer)?.generation);
-        if self.settings.follows_always {
-            self.silence_times.retain(|&peer, _| {
-                get_generation(&self.catalog, peer) == get_generation(previous, peer)
-            });
-        }
-    }
-
     fn update_assignments(&mut self, previous: &Catalog) {
         let (node, followers) = (self.settings.node, self.catalog.compute_followers());
         let assignments = self.catalog.iter_shards().filter_map(|spec| {
-            let current = self.assignments.get(&spec.id);
             let (role, predecessor) = if spec.owner == node {
-                // A paced shard may wait through several catalog versions before it is loaded.
-                let predecessor = (previous.get_shard(spec.id).map(|spec| spec.owner))
-                    .filter(|owner| *owner != node)
-                    .or_else(|| current?.predecessor);
-                (Role::Owner, predecessor)
+                let previous_owner = previous.get_shard(spec.id).map(|spec| spec.owner);
+                (Role::Owner, previous_owner.filter(|owner| *owner != node))
             } else if followers.get(&spec.id) == Some(&node) {
                 (Role::Follower { owner: spec.owner }, Some(spec.owner))
             } else {
                 return None;
             };
+            let current = self.assignments.get(&spec.id);
             let assignment = Assignment {
                 role,
                 predecessor,

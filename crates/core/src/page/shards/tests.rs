@@ -1,9 +1,7 @@
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::fixture::{Fleet, MEMORY_LIMIT_BYTES, Manifest, PAGE_COUNT};
+use super::fixture::{Fleet, MEMORY_LIMIT_BYTES, PAGE_COUNT};
 use super::*;
-use crate::catalog::Change;
-use crate::catalog::tests::PAGE_SERVER;
 
 fn is_current(fleet: &Fleet, index: usize) -> bool {
     fleet.verify_page(index, 0, fleet.log.len()).is_some()
@@ -114,66 +112,4 @@ fn standby_follows_only_while_the_owner_is_silent_and_claims_nothing() {
     assert!(is_current(&fleet, 1) && fleet.servers[1].claim == Some(0));
     fleet.run_servers(0..3, 130);
     assert_eq!(fleet.servers[1].claim, None);
-}
-
-/// Applies `changes` to the catalog of `table`, and returns the store tasks that start.
-fn change_catalog(
-    table: &mut ShardTable<Manifest>,
-    changes: impl IntoIterator<Item = Change>,
-) -> Vec<StoreTask<Manifest>> {
-    let mut catalog = Catalog::clone(table.get_catalog());
-    catalog.apply_changes(changes).unwrap();
-    table.handle_catalog(table.now + Duration::from_millis(100), Arc::new(catalog));
-    let get_task = |command| match command {
-        ShardCommand::StartTask(_, task) => Some(task),
-        _ => None,
-    };
-    (table.take_commands().into_iter().filter_map(get_task)).collect()
-}
-
-/// Assigns the shards of [`PAGE_SERVER`] that `table` has not loaded to the server of `table`.
-fn plan_unloaded_moves(table: &ShardTable<Manifest>) -> Vec<Change> {
-    let owner = table.settings.node;
-    let changes: Vec<_> = (table.get_catalog().iter_owned_shards(PAGE_SERVER))
-        .filter(|shard| !table.slots.contains_key(shard))
-        .map(|shard| Change::AssignShard { shard, owner })
-        .collect();
-    assert!(changes.len() > 2);
-    changes
-}
-
-#[track_caller]
-fn assert_single_checkpoint_request(tasks: &[StoreTask<Manifest>]) {
-    assert!(
-        matches!(tasks, [StoreTask::RequestCheckpoint(PAGE_SERVER)]),
-        "{tasks:?}"
-    );
-}
-
-#[test]
-fn unloaded_shards_stay_paced_and_request_a_checkpoint_after_another_catalog_change() {
-    let table = &mut Fleet::new(true).servers[2].table;
-    assert_single_checkpoint_request(&change_catalog(table, plan_unloaded_moves(table)));
-    let unrelated_change = Change::AdvanceGeneration(NodeId(0));
-    assert_single_checkpoint_request(&change_catalog(table, [unrelated_change]));
-}
-
-#[test]
-fn shards_of_a_silent_peer_load_at_once_unless_it_has_restarted() {
-    for has_restarted in [false, true] {
-        let table = &mut Fleet::new(true).servers[2].table;
-        table.handle_silent_peer(table.now, PAGE_SERVER);
-        if has_restarted {
-            change_catalog(table, [Change::AdvanceGeneration(PAGE_SERVER)]);
-        }
-        let changes = plan_unloaded_moves(table);
-        let shard_count = changes.len();
-        let tasks = change_catalog(table, changes);
-        if has_restarted {
-            assert_single_checkpoint_request(&tasks);
-        } else {
-            let is_load = |task: &&StoreTask<_>| matches!(task, StoreTask::Load { .. });
-            assert_eq!(tasks.iter().filter(is_load).count(), shard_count);
-        }
-    }
 }
