@@ -352,6 +352,30 @@ async fn retention_limit_refuses_appends_with_its_cause() {
 }
 
 #[tokio::test]
+async fn batch_writer_returns_no_event_of_an_earlier_opening() {
+    let (_cluster, client, timeline) = start_cluster().await;
+    let mut writer = client.create_batch_writer(WriterOptions::default());
+    for (index, expected_lsn) in [0, 6, 12].map(Lsn).into_iter().enumerate() {
+        if index == 1 {
+            writer.close_timeline(timeline);
+            assert_eq!(writer.take_events(), []);
+        }
+        writer.open_timeline(timeline).unwrap();
+        let events = tokio::time::timeout(TIMEOUT, writer.next_events());
+        let events = events.await.unwrap();
+        assert!(
+            matches!(events[..], [(_, WriterEvent::Opened { end_lsn, .. })] if end_lsn == expected_lsn),
+            "{events:?}"
+        );
+        // This leaves the record's `Committed` event in the writer.
+        writer.append_data(timeline, "record".into()).unwrap();
+        while writer.get_buffered_bytes() > 0 {
+            (tokio::time::timeout(TIMEOUT, writer.wait_for_input()).await).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
 async fn batch_writer_keeps_buffer_space_for_quiet_timelines() {
     let (_cluster, client, _) = start_cluster().await;
     let specs = create_timelines(&client, 3000, 16 * SEGMENT_BYTES).await;

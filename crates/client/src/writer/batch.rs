@@ -138,6 +138,7 @@ impl BatchWriter {
 
     fn start_election(&mut self, spec: &TimelineSpec) {
         let id = WriterId(rand::random());
+        self.discard_events(spec.id);
         self.writer
             .open_timeline(self.clock.now(), spec, id, Candidacy::Open);
     }
@@ -148,6 +149,7 @@ impl BatchWriter {
             self.find_writable_timeline(timeline)?,
             WriterId(rand::random()),
         );
+        self.discard_events(timeline);
         self.writer.seal_timeline(self.clock.now(), &spec, id);
         Ok(())
     }
@@ -164,9 +166,11 @@ impl BatchWriter {
         Ok(*self.catalog.require_timeline(timeline)?)
     }
 
-    /// Forgets `timeline`. Its uncommitted appends may or may not end up in the log.
+    /// Forgets `timeline`, and its events that were not yet returned. Its uncommitted appends may or
+    /// may not end up in the log.
     pub fn close_timeline(&mut self, timeline: TimelineId) {
         self.writer.close_timeline(timeline);
+        self.discard_events(timeline);
         if let Some(lookups) = &mut self.lookups {
             lookups.remove_timeline(timeline);
         }
@@ -321,6 +325,12 @@ impl BatchWriter {
                 }
             }
         }
+    }
+
+    /// The caller would attribute the events of an ended opening to the timeline's next one.
+    fn discard_events(&mut self, timeline: TimelineId) {
+        self.collect_events();
+        self.events.retain(|event| event.0 != timeline);
     }
 
     fn collect_events(&mut self) {
