@@ -1,9 +1,11 @@
 # Independent checks on separate machines
 
-Three times, a model that wrote none of the system listed its promises, recorded client traffic during faults on virtual
+Four times, a model that wrote none of the system listed its promises, recorded client traffic during faults on virtual
 machines, and checked the records. No check found a lost or wrong byte, an early trim or a second lease holder.
 
 ## Promises
+
+This section describes the second and third checks. The [fourth](#fourth-check) has its own probe and plans.
 
 `walbroker check` is one judge. The other is a *probe*: a Python script outside the repository that shares no code with
 it. The probe runs the command line with a writer's certificate on 16 timelines, four of them with three competing
@@ -116,6 +118,75 @@ other, which 0.2.0 could if their logs were equal.
 Three runs on one machine began with nodes and writers of 0.2.0 and upgraded each node that a fault stopped: `rolling-restart`,
 `mixed`, and one with TLS, rival writers, a power loss and a pause in a mixed fleet. They acknowledged 12,059, 28,437 and 23,956
 records without a violation, and the rolling restart failed no append.
+
+## Fourth check
+
+A model that wrote none of the system checked the changes since 0.2.0 on 15 virtual machines: three racks of three log nodes
+and a page server (2 cores each), a broker (2), the recording store (4), and the load generator with the probe (8). Nodes had
+mutual TLS, `checkpoint_interval` 5s and default timeouts, and the store took 25 ms at the median and 200 ms at p99.
+**Traffic went through user-space tunnels**, and processor speeds may differ by a factor of two. A *reboot* is a power loss
+and a start with an empty runtime directory.
+
+The probe was written anew, and uses only `--nodes`. It appends to ten timelines, two of them with three competing writers,
+writes pages on four, and creates more than one timeline a second, of which it deletes a fifth. It detected each of five
+mutations of its record: a truncated log, foreign bytes, a stale read, a missing segment and a stale page.
+
+### Promises and plans
+
+| Promise | Judge | Plans |
+|---|---|---|
+| P1 to P4, one writer per term, and commits within 10 s | Both, as in [the table above](#promises); the probe checks no trim time or upload lag | X, Y |
+| Beside a node that has been down for 10 s, commits resume within 5 s of a peer's start, also on an empty or old disk | Checker for reboots; the probe's gaps | X |
+| An excluded node's return loses nothing, also as another dies or without the store | Both | X, Y |
+| A created timeline exists and a deleted one is unreadable, whatever fails meanwhile | Probe | X, Y |
+| The loss of one source or one page server does not delay delivery | Checker's report | S |
+| A node on a copy of the store exits; of two processes with one id, one serves | Exit codes, and both | X, Y |
+
+- **X, 305 s, 4,600 appends/s on 2,754 skewed timelines.** A rack dies silently. Its peers reboot alone, together, on empty
+  disks and on 22 s old ones. It boots 1 s before another loses power. A cut rack returns as another is cut, and the third
+  reboots. A 14 s store outage with a verified restart. One-way cuts of whole racks in both directions. Duplicate ids, and nodes on a copy
+  of the store. A whole rack loses power while the broker is down. All log nodes lose power twice at 150 disk operations/s.
+- **Y, 195 s, the same load.** A rack is cut from its peers and the store, but not from the writers, while a second has 30 disk
+  operations/s. The third loses its disks 12 s into that, and in a repeat returns on old disks 5 s into it. Two racks are cut
+  alternately every 5 s, while the third has packet loss and then old disks. An excluded rack returns in a store outage as another is
+  killed and a page server loses power. A whole rack pauses for 11 s. An empty clone takes the id of a node that writers still reach.
+- **S, 38 s, 9,500 appends/s on 5,404 timelines.** A rack's log nodes and page server are cut off for 10 s.
+
+### Runs
+
+No run was discarded, and each record was checked once, with faults that were declared before the check.
+
+| Plan | Commit | Acknowledged records | Segments | `walbroker check` | Probe: writes, reads, pages, segments | Probe's result | Worst upload lag |
+|---|---|---|---|---|---|---|---|
+| X | `6df3686` | 1,405,283 | 8,168 | No violation | 8,006, 889, 1,543, 1,538 | No violation | 14.9 s |
+| Y | `6df3686` | 899,458 | 5,212 | No violation | 4,958, 571, 979, 955 | No violation | 13.4 s |
+| X | `f67e4d2` | 1,405,643 | 8,162 | No violation | 8,149, 915, 1,548, 1,613 | No violation | 15.7 s |
+| Y | `2de4c93` | 899,136 | 5,249 | No violation | 4,861, 554, 957, 972 | No violation | 15.1 s |
+
+Plan S ran twice on `c903cee`, without a violation. Times are in ms, and the clocks' error bound was 4.6.
+
+| Failover stall p99, maximum | Calm stall p99 | Delivery p99, calm and in the fault | Read stall p99, calm and in the fault | Commit p99, calm and in the fault |
+|---|---|---|---|---|
+| 16.1, 46.1 | 13.6 | 11.4, 12.4 | 23.3, 23.8 | 18.0, 20.4 |
+| 20.0, 39.2 | 14.1 | 11.8, 13.8 | 16.8, 21.0 | 18.4, 24.6 |
+
+In the first run of X, the probe's commits resumed within 2 s of each start beside the absent rack. In both, duplicate ids exited
+with code 3 and nodes on the copy with code 1, within 2 s. The log node that Y's clone displaced exited with code 3.
+
+### Waits and limits
+
+1. Two timelines that were created while both peers of the dead rack rebooted accepted no append after those peers were back.
+   The guarantees state that such a timeline waits for the absent node.
+2. When a rack booted 1 s before another lost power, commits stopped for the 12 s until that one returned. In Y, old disks 5 s
+   after a cut stopped some timelines until the cut ended. The guarantees state both, so these periods were declared as faults.
+3. In Y, with 30 disk operations/s in the only other rack that counted, commits resumed up to 8 s after the start on empty disks.
+   While that cap lasted, some of the probe's commands also exceeded their 4 s timeout. The slow disk is the likely cause.
+4. Delivery took up to 5.2 s when two or three racks lost power together, including the outage.
+5. The log is written with `O_DIRECT`, and these machines' power loss keeps such writes. The capped disks can therefore expose an
+   acknowledgement that precedes the submission of its write, but not one that only precedes its completion. No faulty binary was
+   run to confirm the former.
+6. Not checked here: replica moves, automatic replacement, rolling restarts, disk budgets, clock steps, access control, PostgreSQL
+   and nodes of 0.2.0. With three racks, every timeline has a replica in each.
 
 ## Third check
 
