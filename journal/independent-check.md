@@ -448,3 +448,8 @@ writes 1,100 to 1,500 MiB/s (`dd oflag=direct`). Its idle link receives 470 MiB/
 Commit p99 rises by at most 8%, unlike [on one shared disk](placement.md). The rate misses half of either bandwidth;
 its limit was not profiled. This run's check reported 29 `wrong_bytes`. They match the 29 segment reads that exceeded
 their timeout in the read-back, which did not retry then, so those objects were not compared directly.
+
+## The read probes' thread
+
+A model that did not write `2e470f7` read it. A probe's latency still starts at the acknowledgement, so it includes the hop to the
+new thread, and the number of probes and the bounds are unchanged. The instrument is as strict as before.

@@ -49,3 +49,18 @@ Single runs of development builds on a busy machine.
 
 Rows 1 and 2 were measured before uploads waited for a witnessed mark, and had 0.6 s with it. While every upload waited for
 a new mark, which takes three requests, row 4 carried only 12.6 MiB/s: an upload keeps its share of the window until it counts.
+
+## Seeds that still miss 30 s
+
+At `612824e`, 10 of the 102,000 random seeds from 100,000 fail, and none loses or alters a byte. All ten draw a slow store.
+
+| Seeds | Store | Failure |
+|---|---|---|
+| 124327, 142967 | 200 ms, two segments a second | The backlog is still draining at that rate 30 s after the last fault. |
+| 150343, 153135 | The same | P2, beside 5 and 33 replica moves |
+| 132671, 155031, 170935, 179023 | 2 s, two segments a second | P2, beside 9 to 30 moves |
+| 119335, 192639 | 2 s, 2,000 segments a second | P2, beside no move and 8 moves |
+
+Only the first two were traced. In an earlier seed of the last kind, a holder in a crash loop kept its lease for 16 s while
+moves replaced the candidates, and each new holder then began with one upload. Untried: ranking a leaving member last among the
+candidates, and a shorter timeout for a holder that has restarted.
