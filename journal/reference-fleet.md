@@ -114,3 +114,52 @@ marked. The host withheld 43, 11, 20 and 2 s of vCPU time from the four groups o
 | `node-replacement` | 47/61; 41/71; 207/276 | 72; 92; 328 | 23; 29; 142 | 42/43; 60/48; 338/389 | 125; 200; 909 | 1.06; 1.05; 1.06 | 0; 2; 0 | 1.4; 1.4; 4.9 |
 | `node-removal` | 40/60; 60/127; 799/1212 | 73; 127; 1278 | 21; 24; 59 | 33/37; 42/70; 135/844 | 99; 106; 401 | 1.06; 1.08; 1.06 | 0; 0; 0 |  |
 | `fleet-growth` | 41/41; 31/31; 187/187 | 191; 272; 1188 | 25; 26; 249 | 48/51; 52/58; 668/311 | 139; 159; 1860 | 1.08; 1.06; 1.06 | 54; 61; 50 | 0.8; 0.9; 0.9 |
+
+## Two paths and followers, against 0.2.0
+
+Three passes on one 32-vCPU machine, at `2de4c93` with default settings and 25 ms store latency. Each pass ran `rack-loss` with
+the nodes and writers of `d3bd052` under the new harness, then the new `rack-loss`, the roofline and 20 s of `reference-fleet`.
+Fault runs lasted 35 s, with the fault from 19 to 29 s. There was time for `source-loss` only at the end of the first pass. The host
+withheld 13, 106 and 52 s of vCPU time from the runs of 0.2.0, and 224, 82 and 18 s from the rest of each pass.
+
+Every record was acknowledged and no read failed. The only violations were unmet `expect` bounds. Times are in ms, and
+cores and memory are those of log nodes / page servers / writers / the broker.
+
+| Run | Stall p99 / max | Read stall p99 / max | Commit p50 / p99 / p99 in the fault | Delivery p99 outside / in the fault | First record p99 | `get_page` p99 |
+|---|---|---|---|---|---|---|
+| 0.2.0 `rack-loss` 1 | 6,849 / 7,340 | | 48 / 156 / 897 | 60 / 5,636 | 475 | 293 |
+| 2 | 6,586 / 6,881 | | 98 / 455 / 1,769 | 194 / 5,177 | 1,753 | 889 |
+| 3 | 6,554 / 7,012 | | 79 / 236 / 635 | 97 / 5,145 | 733 | 459 |
+| `rack-loss` 1 | 65.3 / 166 | 105 / 173 | 17 / 29.8 / 116 | 10.0 / 16.3 | 70 | 9.3 |
+| 2 | 58.4 / 136 | 159 / 283 | 20 / 43.0 / 186 | 10.9 / 18.9 | 100 | 13.6 |
+| 3 | 48.9 / 209 | 123 / 266 | 16 / 25.5 / 130 | 9.4 / 17.2 | 65 | 9.0 |
+| `source-loss` | 236 / 453 | 438 / 487 | 34 / 1,073 / 1,581 | 58 / 80 | 1,524 | 219 |
+| `reference-fleet` 1 | | | 15 / 25.2 | 9.5 | 65 | 8.3 |
+| 2 | | | 17 / 31.5 | 10.1 | 77 | 9.1 |
+| 3 | | | 17 / 26.9 | 9.7 | 68 | 8.8 |
+| Roofline 1 | 16.4 / 18.2 | | 13 / 23.5 / 24.0 | 14.3 / 15.0 | | |
+| 2 | 16.9 / 18.6 | | 13 / 23.9 / 24.3 | 14.4 / 15.3 | | |
+| 3 | 16.7 / 18.8 | | 13 / 23.9 / 24.2 | 14.4 / 15.2 | | |
+
+| Run | Cores | Peak MiB | Load ratio | Source repair | Catch-up | Generator lag p99 | Saturated |
+|---|---|---|---|---|---|---|---|
+| 0.2.0 `rack-loss` 1 | 16.3 / 5.80 / 4.04 / 0.43 | 130 / 139 / 125 / 176 | 1.17 | 1,012 | 3,637 | | Store |
+| 2 | 14.7 / 5.53 / 3.57 / 0.46 | 123 / 142 / 148 / 178 | 1.09 | 1,020 | 3,247 | | Store |
+| 3 | 15.5 / 5.53 / 3.74 / 0.41 | 129 / 144 / 121 / 176 | 1.08 | 1,020 | 2,298 | | Store |
+| `rack-loss` 1 | 12.3 / 6.84 / 2.86 / 0.43 | 332 / 312 / 114 / 191 | 1.03 | 5,079 | 6,555 | 23 | Store |
+| 2 | 12.3 / 6.59 / 2.86 / 0.45 | 285 / 310 / 119 / 192 | 1.03 | 5,046 | 6,478 | 38 | Both |
+| 3 | 11.9 / 6.43 / 2.74 / 0.44 | 328 / 323 / 117 / 192 | 1.03 | 4,751 | 6,833 | 32 | Both |
+| `source-loss` | 13.3 / 6.21 / 2.99 / 0.45 | 319 / 284 / 138 / 186 | 1.03 | 5,341 | 6,951 | 463 | Both |
+| `reference-fleet` 1 | 11.1 / 5.03 / 1.83 / 0.41 | 258 / 248 / 114 / 185 | | | | 6 | |
+| 2 | 11.8 / 5.45 / 1.99 / 0.45 | 349 / 207 / 115 / 183 | | | | 8 | Store |
+| 3 | 11.2 / 5.05 / 1.86 / 0.40 | 321 / 245 / 116 / 184 | | | | 6 | |
+| Roofline 1 | 4.60 / 0.97 / 1.31 | | | | | | |
+| 2 | 4.98 / 1.06 / 1.43 | | | | | | |
+| 3 | 4.89 / 1.03 / 1.38 | | | | | | |
+
+- Without the broker, the fleet used 2.61, 2.58 and 2.48 times the roofline's CPU.
+- The calm stall was `null` in every run. The lead-in was sized for the fault and `recovery_time`, 13 s, but the period also
+  covers catch-up. That fitted on a tiny fleet, which catches up in 0.6 s. A full-size run needs the fault at 25 s or later.
+- `source-loss` had delays of up to 262 ms before its fault, and five source changes outside it, where no other run had any. Host
+  contention is the suspect, but the withheld time is known only for the whole pass.
+- The writers of 0.2.0 do not report their lag, so their saturation is unknown.
