@@ -13,7 +13,7 @@ use crate::{PostgresError, PrimarySettings};
 pub struct TimelineSettings {
     /// Node id under which a standby reports its restart point, up to which log nodes then trim; no
     /// log node or page server may have it [default: none, and WAL is trimmed once it is stored]
-    #[arg(long, value_name = "ID")]
+    #[arg(long, value_name = "ID", value_parser = ConsumerSpec::parse_external_id)]
     pub consumer: Option<NodeId>,
     /// Owner of the timeline
     #[arg(long, value_name = "ID", default_value = "0")]

@@ -24,6 +24,8 @@ pub struct Batch {
     pub id: Option<BatchId>,
     #[serde(skip)]
     pub extension: BatchExtension,
+    #[serde(skip)]
+    pub trailer: BatchTrailer,
 }
 
 /// What is stored after the body of a [`Batch`], where version 0.2.0 ignores it. A batch of that
@@ -42,7 +44,20 @@ pub struct BatchExtension {
     pub changes: ExtensionChanges,
 }
 
+/// What is stored after the [`BatchExtension`], where version 0.3.0 ignores it. A batch of that
+/// version has the default value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchTrailer {
+    /// The commit requests that were answered without an effect, so that no late copy has one.
+    pub rejected_request_ids: Vec<u128>,
+}
+
 impl Batch {
+    /// Returns whether the batch records the outcome of a commit request. It may still be empty.
+    pub fn has_outcomes(&self) -> bool {
+        !(self.extension.request_ids.is_empty() && self.trailer.rejected_request_ids.is_empty())
+    }
+
     /// Returns whether the batch changes no entry.
     pub fn is_empty(&self) -> bool {
         self.nodes.is_empty()

@@ -10,11 +10,12 @@ pub const MAX_CHANGES_PER_COMMIT: usize = 1_000_000;
 
 /// An atomic request to change the catalog. Any process may commit it, and several may try.
 ///
-/// It conflicts if a node or timeline that it changes has changed after `base_version`. So a late
-/// copy, as from a node that was frozen, cannot undo what its author did after getting an answer.
+/// The chain records its outcome before its author gets an answer, so a late copy, as from a node
+/// that was frozen, has no effect. It conflicts if a node, timeline or PostgreSQL lineage that it
+/// changes has changed after `base_version`.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Proposal {
-    /// The batch that applies the proposal lists it.
+    /// The batch that applies or rejects the proposal lists it.
     pub id: u128,
     /// A version from before the first attempt, so that only later batches can list `id`.
     pub base_version: CatalogVersion,
@@ -42,8 +43,8 @@ impl Proposal {
     }
 }
 
-/// The fate of a proposal. It holds once the planned batch is stored or, if that batch is empty,
-/// once the store has confirmed that the catalog is the latest.
+/// The outcome of a proposal. If the planned batch [has outcomes](Batch::has_outcomes), it holds
+/// only once that batch is stored.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Decision {
     /// The batch of this version applies it: the planned batch or an earlier one. No other proposal
@@ -80,9 +81,14 @@ impl Footprint {
     }
 }
 
+/// The timelines of a lineage constrain each other, so one id represents all of them.
 fn iter_timelines(batch: &Batch) -> impl Iterator<Item = TimelineId> {
     let changed = batch.timelines.iter().map(|spec| spec.id);
-    changed.chain(batch.removed_timelines.iter().copied())
+    let timelines = changed.chain(batch.removed_timelines.iter().copied());
+    timelines.map(|timeline| match timeline.has_postgres_format() {
+        true => timeline.with_postgres_timeline(0),
+        false => timeline,
+    })
 }
 
 /// The next batch, while proposals are added to it.
@@ -91,7 +97,8 @@ struct Group<'a> {
     /// Has the version of the base until the group is complete.
     catalog: Catalog,
     footprint: Footprint,
-    proposals: Vec<u128>,
+    applied_ids: Vec<u128>,
+    rejected_ids: Vec<u128>,
     change_count: usize,
 }
 
@@ -103,7 +110,8 @@ impl Catalog {
             history,
             catalog: self.clone(),
             footprint: Footprint::default(),
-            proposals: Vec::new(),
+            applied_ids: Vec::new(),
+            rejected_ids: Vec::new(),
             change_count: 0,
         };
         // Preparing a placement costs far more than placing one timeline.
@@ -119,7 +127,8 @@ impl Catalog {
         let decisions = proposals.iter().map(decide).collect();
         group.catalog.version = self.version.next();
         let mut batch = group.catalog.compute_batch(self);
-        batch.extension.request_ids = group.proposals;
+        batch.extension.request_ids = group.applied_ids;
+        batch.trailer.rejected_request_ids = group.rejected_ids;
         (batch, decisions)
     }
 
@@ -143,35 +152,49 @@ impl Group<'_> {
         if let Some(batch) = later_batches.clone().find(lists_proposal) {
             return Decision::Applied(batch.version);
         }
-        if self.proposals.contains(&proposal.id) {
+        if self.applied_ids.contains(&proposal.id) {
             return Decision::Applied(version.next());
         }
         let change_count = self.change_count + proposal.get_change_count();
         if self.change_count > 0 && change_count > MAX_CHANGES_PER_COMMIT {
             return Decision::Deferred;
         }
+        let is_rejected = later_batches
+            .clone()
+            .flat_map(|batch| &batch.trailer.rejected_request_ids)
+            .chain(&self.rejected_ids)
+            .any(|&id| id == proposal.id);
         let mut earlier = Footprint::default();
         later_batches.for_each(|batch| earlier.add_batch(batch));
+        // Every later copy has the same conflict, so it needs no record.
         if proposal.is_conditional && (earlier.has_fleet_change || self.footprint.has_fleet_change)
         {
             return Decision::Conflict;
         }
-        let mut next = match self.apply_proposal(proposal, specs) {
-            Ok(next) => next,
-            Err(error) => return Decision::Refused(error),
+        let rejection = match self.apply_proposal(proposal, specs) {
+            Err(error) => Decision::Refused(error),
+            Ok(mut next) => {
+                let effect = next.compute_batch(&self.catalog);
+                if effect.is_empty() {
+                    Decision::Unchanged
+                } else if is_rejected
+                    || earlier.overlaps_batch(&effect)
+                    || self.footprint.overlaps_batch(&effect)
+                {
+                    Decision::Conflict
+                } else {
+                    self.footprint.add_batch(&effect);
+                    self.applied_ids.push(proposal.id);
+                    next.version = version;
+                    (self.catalog, self.change_count) = (next, change_count);
+                    return Decision::Applied(version.next());
+                }
+            }
         };
-        let effect = next.compute_batch(&self.catalog);
-        if earlier.overlaps_batch(&effect) || self.footprint.overlaps_batch(&effect) {
-            return Decision::Conflict;
+        if !is_rejected {
+            self.rejected_ids.push(proposal.id);
         }
-        if effect.is_empty() {
-            return Decision::Unchanged;
-        }
-        self.footprint.add_batch(&effect);
-        self.proposals.push(proposal.id);
-        next.version = version;
-        (self.catalog, self.change_count) = (next, change_count);
-        Decision::Applied(version.next())
+        rejection
     }
 
     fn apply_proposal(

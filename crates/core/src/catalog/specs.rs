@@ -76,6 +76,13 @@ impl ConsumerSpec {
     /// No consumer: the replicas trim each segment once it is stored. It is a reserved external id,
     /// so that version 0.2.0 can read such a timeline.
     pub const NONE: Self = Self::External(NodeId(u32::MAX));
+
+    /// Parses the id of an external consumer, and refuses the one that [`Self::NONE`] reserves.
+    pub fn parse_external_id(text: &str) -> Result<NodeId, String> {
+        let id = text.parse().ok();
+        id.filter(|&id| Self::External(id) != Self::NONE)
+            .ok_or_else(|| format!("expected a consumer id from 0 to {}", u32::MAX - 1))
+    }
 }
 
 /// A timeline. Only `membership` changes after creation.

@@ -7,6 +7,7 @@ use walbroker_core::{NodeId, SegmentIndex, TimelineId};
 use walbroker_harness::faults::disk::snapshot_directory;
 use walbroker_remote_store::{
     CatalogClient, CatalogScope, RemoteStore, StoreError, StoreSettings, encode_batch,
+    read_cached_catalog,
 };
 
 use crate::fixture::{Fixture, build_requests, create_cluster, open_client};
@@ -109,6 +110,33 @@ async fn recovery_joins_a_batch_that_was_committed_beyond_the_restored_end() {
     let recovered = open_client(&store, CatalogScope::All).await.get_catalog();
     assert!(recovered.get_version() > known.get_version());
     assert!(recovered.compute_batch(&known).is_empty());
+}
+
+#[tokio::test]
+async fn recovery_does_not_revive_a_timeline_whose_tombstone_was_archived_after_the_backup() {
+    let fixture = Fixture::new();
+    let [lost, backup, cache] =
+        ["lost", "backup", "cache"].map(|name| fixture.directory.path().join(name));
+    let open_store = |path| RemoteStore::open(&StoreSettings::from_directory(path)).unwrap();
+    let administrator = create_cluster(&open_store(&lost)).await;
+    let specs = administrator
+        .create_timelines(&build_requests(0..2))
+        .await
+        .unwrap();
+    let member = specs[0].first_uploader;
+    let node = CatalogClient::open_for_log_node(open_store(&lost), member, cache.clone());
+    let node = node.await.unwrap();
+    snapshot_directory(&lost, &backup).unwrap();
+    let outdated = node.get_catalog();
+    administrator.delete_timelines(&[0.into()]).await.unwrap();
+    churn_timelines(&administrator, 2..2 + MAX_TOMBSTONE_COUNT as u128).await;
+    assert!(!node.refresh_catalog().await.unwrap().is_deleted(0.into()));
+
+    let known = read_cached_catalog(cache, CatalogScope::All).await.unwrap();
+    for catalog in [&known, &outdated] {
+        let recovered = open_store(&backup).recover_catalog(catalog).await.unwrap();
+        assert!(recovered.iter_timelines().eq(&specs[1..]));
+    }
 }
 
 /// The method of the figures in `docs/performance.md`.

@@ -9,9 +9,11 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use walbroker_core::TimelineId;
 use walbroker_core::catalog::{Batch, Catalog, CatalogScope};
 
-use super::chain::{decode_batch, encode_batch};
+use super::deletion_log::append_deletions;
+use super::format::{decode_batch, encode_batch};
 use crate::StoreError;
 use crate::directory::sync_ancestors;
 
@@ -66,6 +68,14 @@ impl CatalogCache {
     /// Deletes the file of `scope`, which this cache supersedes.
     pub(super) fn remove_other_scope(&self, scope: CatalogScope) {
         _ = fs::remove_file(Self::new(self.directory.clone(), scope).path);
+    }
+
+    /// Records the deletion of the node's `timelines`. A full disk must not keep it from freeing
+    /// them, and their other replicas have the same record.
+    pub(super) fn record_deletions(&self, timelines: &[TimelineId]) {
+        if let Err(error) = append_deletions(&self.directory, timelines) {
+            tracing::warn!(%error, "cannot record deleted timelines");
+        }
     }
 
     fn decode_records(&self, mut content: &[u8]) -> Result<Catalog, StoreError> {

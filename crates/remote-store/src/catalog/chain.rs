@@ -8,15 +8,10 @@ use futures::future::try_join_all;
 use walbroker_core::catalog::{Batch, BatchError, Catalog, CatalogPosition, CatalogScope};
 use walbroker_core::{CatalogVersion, ClusterId};
 
+use super::format::{HEADER_BYTES, decode_batch, decode_position, encode_batch};
 use crate::blocking::run_blocking;
-use crate::envelope::Envelope;
 use crate::keys::{SNAPSHOTS_PREFIX, format_batch_key, format_snapshot_key};
 use crate::{RemoteStore, StoreError};
-
-const BATCH_ENVELOPE: Envelope = Envelope {
-    magic: *b"WBCB",
-    version: 1,
-};
 
 /// A reader that starts from a snapshot reads at most about this many batches.
 pub(super) const SNAPSHOT_INTERVAL: u64 = 256;
@@ -25,38 +20,10 @@ const RETAINED_SNAPSHOT_COUNT: usize = 2;
 const MAX_PARALLEL_READS: u64 = 64;
 /// The pauses between attempts to learn the outcome of a create whose request failed.
 const CREATE_RETRY_DELAYS_MS: [u64; 4] = [50, 200, 800, 2000];
-
-/// The format version of the section after a batch's body.
-const EXTENSION_VERSION: u8 = 1;
-
-/// Returns the stored form of a batch or a snapshot. The random id keeps two processes that commit
-/// equal changes from both winning.
-pub fn encode_batch(batch: &Batch) -> Bytes {
-    let id = batch.id.map_or(0, u128::from).to_be_bytes();
-    BATCH_ENVELOPE.encode_value(&(id, batch, EXTENSION_VERSION, &batch.extension))
-}
-
-/// Inverts [`encode_batch`]. Errors name `key`.
-pub fn decode_batch(key: &str, encoded: &[u8]) -> Result<Batch, StoreError> {
-    let ((id, mut batch), rest): (([u8; 16], Batch), _) =
-        BATCH_ENVELOPE.decode_prefix(key, encoded)?;
-    batch.id = (id != [0; 16]).then(|| u128::from_be_bytes(id).into());
-    match rest {
-        [] => {}
-        [EXTENSION_VERSION, extension @ ..] => {
-            batch.extension = postcard::from_bytes(extension)
-                .map_err(|error| StoreError::from_corruption(key, error))?;
-        }
-        [version, ..] => {
-            return Err(StoreError::UnsupportedVersion {
-                key: key.to_owned(),
-                version: (*version).into(),
-                supported: EXTENSION_VERSION.into(),
-            });
-        }
-    }
-    Ok(batch)
-}
+/// The pauses between the reads of a batch that should exist.
+const ABSENCE_RETRY_DELAYS_MS: [u64; 3] = [50, 200, 750];
+/// The pause between the two reads that establish the end of the chain.
+const END_CONFIRMATION_DELAY: Duration = Duration::from_millis(5);
 
 /// Creates an empty catalog unless the store has one, and returns the id of its cluster.
 pub async fn initialize_cluster(store: &RemoteStore) -> Result<ClusterId, StoreError> {
@@ -91,22 +58,42 @@ impl RemoteStore {
         .await
     }
 
-    /// Fails with [`StoreError::WrongStore`] unless the chain has `position`.
+    /// Fails with [`StoreError::WrongStore`] if the chain has another batch at `position`, or if
+    /// repeated reads find none.
     pub async fn check_catalog_position(
         &self,
         position: CatalogPosition,
     ) -> Result<(), StoreError> {
-        let CatalogPosition {
-            cluster, version, ..
-        } = position;
-        match self.read_batch(format_batch_key(version)).await? {
-            Some(batch) if position.matches_batch(&batch) => Ok(()),
-            _ => Err(StoreError::WrongStore {
+        match repeat_while_absent(|| self.find_catalog_position(position)).await? {
+            Some(true) => Ok(()),
+            Some(false) | None => Err(StoreError::WrongStore {
                 store: self.get_location().to_owned(),
-                cluster,
-                version,
+                cluster: position.cluster,
+                version: position.version,
             }),
         }
+    }
+
+    /// Returns whether the stored batch matches `position`. `None` rests on one 404.
+    pub async fn find_catalog_position(
+        &self,
+        position: CatalogPosition,
+    ) -> Result<Option<bool>, StoreError> {
+        let key = format_batch_key(position.version);
+        let stored = match self.read_part(&key, Some(0..HEADER_BYTES)).await {
+            Err(StoreError::NotFound { .. }) => return Ok(None),
+            result => decode_position(&result?.data),
+        };
+        let comparable = stored.map(|stored| CatalogPosition {
+            batch_id: position.batch_id.and(stored.batch_id),
+            ..stored
+        });
+        if comparable == Some(position) {
+            return Ok(Some(true));
+        }
+        // Only the checksum tells another batch from a damaged reply.
+        let batch = self.read_batch(key).await?;
+        Ok(batch.map(|batch| position.matches_batch(&batch)))
     }
 
     /// Returns whether `encoded` became batch `version`. False means that another batch did.
@@ -165,17 +152,27 @@ impl RemoteStore {
         version: CatalogVersion,
     ) -> Result<Vec<Batch>, StoreError> {
         self.confirm_cluster().await?;
-        let mut batches = Vec::new();
+        let (mut batches, mut absent_version) = (Vec::new(), None);
         loop {
             let first = version.0 + 1 + batches.len() as u64;
-            let window = (batches.len() as u64).pow(2).clamp(1, MAX_PARALLEL_READS);
+            let window = match absent_version == Some(first) {
+                true => 1,
+                false => (batches.len() as u64).pow(2).clamp(1, MAX_PARALLEL_READS),
+            };
             let reads = (first..first + window)
                 .map(|version| self.read_batch(format_batch_key(CatalogVersion(version))));
-            for batch in try_join_all(reads).await? {
-                match batch {
-                    Some(batch) => batches.push(batch),
-                    None => return Ok(batches),
+            batches.extend(
+                try_join_all(reads)
+                    .await?
+                    .into_iter()
+                    .map_while(|batch| batch),
+            );
+            let next = version.0 + 1 + batches.len() as u64;
+            if next < first + window {
+                if absent_version.replace(next) == Some(next) {
+                    return Ok(batches);
                 }
+                tokio::time::sleep(END_CONFIRMATION_DELAY).await;
             }
         }
     }
@@ -222,88 +219,19 @@ impl RemoteStore {
     }
 }
 
-async fn apply_batches(mut catalog: Catalog, batches: Vec<Batch>) -> Result<Catalog, BatchError> {
-    run_blocking(move || catalog.apply_batches(&batches).map(|()| catalog)).await
+/// Returns `None` only if every read does, because one 404 may be a transient fault.
+async fn repeat_while_absent<T, F: Future<Output = Result<Option<T>, StoreError>>>(
+    start_read: impl Fn() -> F,
+) -> Result<Option<T>, StoreError> {
+    for delay in ABSENCE_RETRY_DELAYS_MS {
+        if let Some(value) = start_read().await? {
+            return Ok(Some(value));
+        }
+        tokio::time::sleep(Duration::from_millis(delay)).await;
+    }
+    start_read().await
 }
 
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-    use proptest::sample::Index;
-    use proptest::test_runner::RngSeed;
-    use walbroker_core::NodeId;
-    use walbroker_core::catalog::{Change, NodeRegistration, TimelineRequest};
-    use walbroker_core::progress::NodeRole;
-    use xxhash_rust::xxh3::xxh3_64;
-
-    use super::*;
-
-    fn build_snapshot(ids: &[u128]) -> Batch {
-        let mut catalog = Catalog::new(1.into());
-        let registrations = (0..4).map(|id| NodeRegistration {
-            id: NodeId(id),
-            role: if id < 3 {
-                NodeRole::LogNode
-            } else {
-                NodeRole::PageServer
-            },
-            rack: id.to_string(),
-            address: format!("node-{id}:1"),
-        });
-        catalog
-            .apply_changes(registrations.map(Change::RegisterNode))
-            .unwrap();
-        let requests: Vec<_> = ids
-            .iter()
-            .map(|&id| TimelineRequest::new(id.into()))
-            .collect();
-        let creations = catalog
-            .place_timelines(&requests)
-            .unwrap()
-            .into_iter()
-            .map(Change::CreateTimeline);
-        catalog
-            .apply_changes(creations.chain([Change::DeleteTimeline(ids[0].into())]))
-            .unwrap();
-        catalog.to_snapshot()
-    }
-
-    proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
-
-        #[test]
-        fn batch_decodes_and_damage_is_detected_without_a_panic(
-            ids in prop::collection::btree_set(any::<u128>(), 1..6),
-            index in any::<Index>(),
-            mask in 1..=u8::MAX,
-        ) {
-            let mut batch = build_snapshot(&Vec::from_iter(ids));
-            batch.id = Some(7.into());
-            batch.extension.predecessor = Some(6.into());
-            let mut encoded = encode_batch(&batch).to_vec();
-            prop_assert_eq!(&decode_batch("key", &encoded)?, &batch);
-            let extension_offset = BATCH_ENVELOPE.encode_value(&([0u8; 16], &batch)).len() - 8;
-            let offset = index.index(encoded.len());
-            prop_assert!(decode_batch("key", &encoded[..offset]).is_err());
-            encoded[offset] ^= mask;
-            prop_assert!(decode_batch("key", &encoded).is_err());
-
-            // With a matching checksum, the damage reaches the header checks and the body decoder.
-            let (content, checksum) = encoded.split_last_chunk_mut().unwrap();
-            *checksum = xxh3_64(content).to_le_bytes();
-            match decode_batch("key", &encoded) {
-                Ok(damaged) => {
-                    prop_assert!(offset >= 8);
-                    Catalog::new(batch.cluster).apply_batches(&[damaged]).ok();
-                }
-                Err(error) => {
-                    let is_version_error = matches!(error, StoreError::UnsupportedVersion { .. });
-                    let is_version_field = (4..8).contains(&offset) || offset == extension_offset;
-                    prop_assert!(is_version_error || !is_version_field);
-                    // A damaged length in the body moves the start of the extension.
-                    prop_assert!(!is_version_error || (4..=extension_offset).contains(&offset));
-                }
-            }
-        }
-    }
+async fn apply_batches(mut catalog: Catalog, batches: Vec<Batch>) -> Result<Catalog, BatchError> {
+    run_blocking(move || catalog.apply_batches(&batches).map(|()| catalog)).await
 }

@@ -212,7 +212,7 @@ impl CatalogClient {
                 id: rand::random(),
                 base_version: version,
                 is_conditional: true,
-                changes,
+                changes: changes.clone(),
                 creations: Vec::new(),
             };
             catalog = match self.submit_proposal(proposal).await {
@@ -220,9 +220,9 @@ impl CatalogClient {
                 Ok(_) => return Ok(self.get_catalog()),
                 Err(error @ (StoreError::Catalog(_) | StoreError::CatalogRefusal(_))) => {
                     let latest = self.refresh_catalog().await?;
-                    (latest.get_version() > version)
-                        .then_some(latest)
-                        .ok_or(error)?
+                    // Another plan helps only if this process can see the cause.
+                    let is_outdated = latest.plan_batch(changes).is_err();
+                    is_outdated.then_some(latest).ok_or(error)?
                 }
                 Err(error) => return Err(error),
             };

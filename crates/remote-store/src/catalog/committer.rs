@@ -10,8 +10,9 @@ use walbroker_core::catalog::{Batch, Catalog, Change, Decision, MAX_CHANGES_PER_
 use walbroker_core::{CatalogVersion, TimelineId};
 
 use super::archiver::Archiver;
-use super::chain::{SNAPSHOT_INTERVAL, decode_batch, encode_batch};
+use super::chain::SNAPSHOT_INTERVAL;
 use super::follower::CatalogFollower;
+use super::format::{decode_batch, encode_batch};
 use super::remote::CommitOutcome;
 use crate::StoreError;
 use crate::blocking::run_blocking;
@@ -214,11 +215,8 @@ impl CatalogFollower {
         })
         .await;
         // The create itself shows that the head was the latest version, so no read precedes it.
-        let is_current = if batch.is_empty() {
-            self.refresh_head().await?.get_version() == version
-        } else {
-            self.create_batch(&batch, encoded).await?
-        };
+        let is_current = (batch.is_empty() && !batch.has_outcomes())
+            || self.create_batch(&batch, encoded).await?;
         let mut batches: Vec<_> = history.into_iter().map(Arc::new).collect();
         batches.push(Arc::new(batch));
         let current_version = self.get_head().get_version();

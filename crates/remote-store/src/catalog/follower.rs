@@ -13,8 +13,8 @@ use walbroker_core::catalog::{Batch, Catalog, CatalogScope};
 use walbroker_core::{CatalogVersion, NodeId, TimelineId};
 
 use super::cache::CatalogCache;
-use super::chain::{decode_batch, encode_batch};
 use super::committer::CommitQueue;
+use super::format::{decode_batch, encode_batch};
 use super::recent::RecentBatches;
 use super::remote::CatalogCommitters;
 use super::sweep_queue::SweepQueue;
@@ -102,7 +102,17 @@ impl CatalogFollower {
         match cached {
             Some(catalog) => {
                 store.expect_catalog(catalog.get_cluster_id(), catalog.get_version());
-                if let Ok(Err(error)) = timeout(STARTUP_CHECK_TIMEOUT, store.validate_store()).await
+                let position = catalog.get_position();
+                let (presence, validation) = tokio::join!(
+                    timeout(STARTUP_CHECK_TIMEOUT, store.find_catalog_position(position)),
+                    timeout(STARTUP_CHECK_TIMEOUT, store.validate_store()),
+                );
+                // The store answers, and confirming the batch's absence takes longer.
+                let validation = match presence {
+                    Ok(Ok(None)) => Ok(store.validate_store().await),
+                    _ => validation,
+                };
+                if let Ok(Err(error)) = validation
                     && matches!(
                         error,
                         StoreError::WrongStore { .. } | StoreError::NoConditionalWrites { .. }
@@ -291,6 +301,9 @@ impl CatalogFollower {
             }
             let deletions = std::mem::take(&mut *follower.new_deletions.lock());
             if let Some(sweeps) = follower.sweeps.as_ref().filter(|_| !deletions.is_empty()) {
+                if let Some(cache) = cache.as_ref() {
+                    cache.record_deletions(&deletions);
+                }
                 sweeps.lock().add_timelines(deletions);
             }
             if let Some(cache) = cache.as_mut() {

@@ -66,8 +66,6 @@ impl CatalogClient {
         requests: &[TimelineRequest],
     ) -> Result<Vec<TimelineSpec>, StoreError> {
         let proposal = Proposal {
-            // A late copy of a refused proposal must not succeed once the fleet has changed.
-            is_conditional: true,
             creations: requests.to_vec(),
             ..Proposal::default()
         };

@@ -6,19 +6,24 @@ use walbroker_core::CatalogVersion;
 use walbroker_core::catalog::{Catalog, CatalogPosition, CatalogScope};
 
 use super::cache::CatalogCache;
-use super::chain::encode_batch;
+use super::deletion_log::read_deletions;
+use super::format::encode_batch;
 use crate::blocking::run_blocking;
 use crate::keys::format_batch_key;
 use crate::{RemoteStore, StoreError};
 
-/// Reads a node's catalog cache without a store. Returns `None` if it is absent or damaged. A log
-/// node of version 0.2.0 caches only `scope`.
+/// Reads a node's catalog cache without a store, with a tombstone for each of its deleted
+/// timelines. Returns `None` if it is absent or damaged. A log node of version 0.2.0 caches only
+/// `scope`.
 pub async fn read_cached_catalog(directory: PathBuf, scope: CatalogScope) -> Option<Catalog> {
-    let load_catalog = move |scope| CatalogCache::new(directory.clone(), scope).load_catalog();
     run_blocking(move || {
-        [CatalogScope::All, scope]
+        let catalog = [CatalogScope::All, scope]
             .into_iter()
-            .find_map(load_catalog)
+            .find_map(|scope| CatalogCache::new(directory.clone(), scope).load_catalog())?;
+        let deletions = read_deletions(&directory)
+            .inspect_err(|error| tracing::warn!(%error, "ignoring the catalog cache"))
+            .ok()?;
+        Some(catalog.with_archived_tombstones(deletions))
     })
     .await
 }
@@ -58,8 +63,11 @@ impl RemoteStore {
                 padding.extension.content_version = Some(catalog.get_content_version());
                 padding
             } else {
-                let timelines = known.iter_timelines().map(|spec| spec.id).collect();
-                (self.load_tombstones(&catalog, timelines).await?).plan_recovery(known)
+                let timelines = known.iter_timelines().map(|spec| spec.id);
+                let timelines = timelines.chain(known.iter_tombstones()).collect();
+                self.load_tombstones(&catalog, timelines)
+                    .await?
+                    .plan_recovery(known)
             };
             if batch.is_empty()
                 && catalog.get_version() > known.get_version()

@@ -32,7 +32,7 @@ pub(crate) struct CreateArguments {
     #[arg(long, value_name = "LSN", default_value_t)]
     start_lsn: Lsn,
     /// Node id of a program that consumes the log instead of a page server
-    #[arg(long, value_name = "ID")]
+    #[arg(long, value_name = "ID", value_parser = ConsumerSpec::parse_external_id)]
     external_consumer: Option<NodeId>,
     /// Stream to nobody, and trim each segment once it is in the object store
     #[arg(long, conflicts_with = "external_consumer")]

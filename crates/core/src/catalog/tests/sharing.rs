@@ -3,7 +3,7 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::*;
-use crate::{CatalogVersion, TenantId, TimelineId};
+use crate::{CatalogVersion, Lsn, ShardId, TenantId, TimelineId};
 
 fn create_proposal(id: u128, catalog: &Catalog, changes: Vec<Change>) -> Proposal {
     Proposal {
@@ -20,7 +20,7 @@ fn commit_group(
     proposals: &[&Proposal],
 ) -> Vec<Decision> {
     let (batch, decisions) = catalog.plan_group(proposals, history);
-    if !batch.is_empty() {
+    if batch.has_outcomes() {
         catalog.apply_batches(std::slice::from_ref(&batch)).unwrap();
         history.push(batch);
     }
@@ -86,6 +86,68 @@ fn late_copy_of_an_answered_proposal_undoes_nothing() {
         commit_group(&mut catalog, &mut history, &[&activation, &deletion]),
         [Decision::Conflict, Decision::Conflict]
     );
+}
+
+#[test]
+fn proposals_that_cancel_each_other_still_need_their_batch() {
+    let (mut catalog, mut history) = (build_catalog(3, 3, 2, 0), Vec::new());
+    let [away, back] = [1, 0].map(|offset| {
+        let (shard, owner) = (ShardId(0), NodeId(PAGE_SERVER.0 + offset));
+        let changes = vec![Change::AssignShard { shard, owner }];
+        create_proposal(offset.into(), &catalog, changes)
+    });
+    let decisions = commit_group(&mut catalog, &mut history, &[&away, &back]);
+    let applied = Decision::Applied(catalog.get_version());
+    assert_eq!(decisions, [applied.clone(), applied.clone()]);
+    assert_eq!(
+        commit_group(&mut catalog, &mut history, &[&away]),
+        [applied]
+    );
+    assert_eq!(catalog.get_shard(ShardId(0)).unwrap().owner, PAGE_SERVER);
+}
+
+#[test]
+fn refused_proposal_has_no_effect_after_its_obstacle_is_gone() {
+    let (mut catalog, mut history) = (build_catalog(3, 3, 1, 1), Vec::new());
+    let (node, state) = (NodeId(0), NodeState::Removed);
+    let removal = create_proposal(1, &catalog, vec![Change::SetNodeState { node, state }]);
+    let deletion = create_proposal(2, &catalog, vec![Change::DeleteTimeline(1.into())]);
+    for _ in 0..2 {
+        let decisions = commit_group(&mut catalog, &mut history, &[&removal]);
+        assert!(matches!(decisions[..], [Decision::Refused(_)]));
+    }
+    assert_eq!(history.len(), 1);
+    commit_group(&mut catalog, &mut history, &[&deletion]);
+    let decisions = commit_group(&mut catalog, &mut history, &[&removal]);
+    assert_eq!(decisions, [Decision::Conflict]);
+}
+
+/// A committer of version 0.3.0 does not record a refusal.
+#[test]
+fn deletion_of_a_predecessor_conflicts_with_that_of_its_successor() {
+    let (mut catalog, mut history) = (build_catalog(3, 3, 1, 0), Vec::new());
+    let timelines = [1, 2].map(|number| TimelineId::from(1 << 127).with_postgres_timeline(number));
+    create_timelines(&mut catalog, &timelines.map(TimelineRequest::new)).unwrap();
+    let ([predecessor, timeline], switch_lsn) = (timelines, Lsn(1));
+    let link = TimelineLink {
+        predecessor,
+        switch_lsn,
+    };
+    catalog
+        .apply_changes([Change::LinkTimeline { timeline, link }])
+        .unwrap();
+    let [late, other] =
+        timelines.map(|id| create_proposal(id.into(), &catalog, vec![Change::DeleteTimeline(id)]));
+    commit_group(&mut catalog, &mut history, &[&other]);
+    let decisions = commit_group(&mut catalog, &mut history, &[&late]);
+    assert_eq!(decisions, [Decision::Conflict]);
+}
+
+#[test]
+fn reserved_consumer_id_is_refused() {
+    let parse_id = ConsumerSpec::parse_external_id;
+    assert_eq!(parse_id("4294967294"), Ok(NodeId(u32::MAX - 1)));
+    assert!(parse_id("4294967295").is_err());
 }
 
 #[test]
