@@ -42,51 +42,20 @@ impl RemoteStore {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-    use tokio::net::TcpListener;
-    use tokio::sync::mpsc;
-
     use super::*;
-    use crate::{StoreCredentials, StoreSettings};
+    use crate::mock_store::start_mock_store;
 
     const UNKNOWN_KEY_REPLY: &str = "<DeleteResult><Error><Key>unknown</Key>\
         <Code>InternalError</Code><Message>error</Message></Error></DeleteResult>";
 
-    /// Starts a server that denies the key `locked`, and returns the request lines that it gets.
-    async fn start_mock_store() -> (RemoteStore, mpsc::UnboundedReceiver<String>) {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let settings = StoreSettings {
-            store: Some("s3://bucket".to_owned()),
-            store_endpoint: Some(format!("http://{}", listener.local_addr().unwrap())),
-            store_timeout: None,
-            credentials: Some(StoreCredentials {
-                access_key_id: "test".to_owned(),
-                secret_access_key: "test".to_owned(),
-            }),
-        };
-        let (sender, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(async move {
-            while let Ok((socket, _)) = listener.accept().await {
-                let (mut socket, mut line) = (BufReader::new(socket), String::new());
-                socket.read_line(&mut line).await.unwrap();
-                let status = if line.contains("locked") { 403 } else { 200 };
-                sender.send(line).unwrap();
-                let reply = format!(
-                    "HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {}\r\n\r\n{UNKNOWN_KEY_REPLY}",
-                    UNKNOWN_KEY_REPLY.len()
-                );
-                socket.write_all(reply.as_bytes()).await.unwrap();
-                tokio::io::copy(&mut socket, &mut tokio::io::sink())
-                    .await
-                    .ok();
-            }
-        });
-        (RemoteStore::open(&settings).unwrap(), receiver)
+    fn deny_locked_key(request: &str) -> (u16, &'static str) {
+        let status = if request.contains("locked") { 403 } else { 200 };
+        (status, UNKNOWN_KEY_REPLY)
     }
 
     #[tokio::test]
     async fn reply_that_names_an_unknown_key_causes_no_panic() {
-        let (store, mut requests) = start_mock_store().await;
+        let (store, mut requests) = start_mock_store(deny_locked_key).await;
         store.delete_objects(vec!["key".to_owned()]).await.unwrap();
         let request = requests.recv().await.unwrap();
         assert!(request.starts_with("DELETE /bucket/key "), "{request}");
@@ -94,7 +63,7 @@ mod tests {
 
     #[tokio::test]
     async fn denied_key_blocks_no_later_key() {
-        let (store, requests) = start_mock_store().await;
+        let (store, requests) = start_mock_store(deny_locked_key).await;
         let mut keys: Vec<_> = (0..100).map(|index| index.to_string()).collect();
         keys[0] = "locked".to_owned();
         let result = store.delete_objects(keys).await;

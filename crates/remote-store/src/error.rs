@@ -1,5 +1,6 @@
 //! The errors of the object store and the catalog chain.
 
+use std::error::Error as _;
 use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -33,14 +34,25 @@ pub enum StoreError {
         key: String,
         cause: Box<object_store::Error>,
     },
+    /// One answer, which may be wrong. See [`crate::RemoteStore::confirm_absence`].
     #[error("object {key} does not exist")]
     NotFound { key: String },
+    #[error(
+        "the object store reports neither {key} nor the catalog, so its answers are not reliable"
+    )]
+    UnconfirmedAbsence { key: String },
+    #[error("the bucket of the object store does not exist, so check --store: {cause}")]
+    MissingBucket { cause: Box<object_store::Error> },
     #[error("the object store reported a conflict for {key} and stored nothing")]
     Conflict { key: String },
     #[error("object {key} already exists with different content")]
     Mismatch { key: String },
     #[error("object {key} is corrupt: {reason}")]
     Corrupt { key: String, reason: String },
+    #[error(
+        "segment {key} has no checksums, as after a copy without object metadata. See \"Move to another bucket\" in docs/operations.md"
+    )]
+    MissingChecksums { key: String },
     #[error(
         "object {key} has format version {version}, but this release reads version {supported}"
     )]
@@ -99,6 +111,7 @@ impl StoreError {
                 | Self::Timeout { .. }
                 | Self::Suspended { .. }
                 | Self::Conflict { .. }
+                | Self::UnconfirmedAbsence { .. }
                 | Self::Contention { .. }
                 | Self::CatalogUnavailable(_)
         )
@@ -114,8 +127,15 @@ impl StoreError {
 
     pub(crate) fn from_request(key: &str, cause: object_store::Error) -> Self {
         let key = key.to_owned();
+        let body = find_response_body(&cause).trim();
+        // A directory, and some S3 implementations, give no error code.
+        let is_key_missing = body.is_empty() || body.contains("<Code>NoSuchKey</Code>");
+        let is_bucket_missing = body.contains("<Code>NoSuchBucket</Code>");
         match cause {
-            object_store::Error::NotFound { .. } => Self::NotFound { key },
+            cause if is_bucket_missing => Self::MissingBucket {
+                cause: Box::new(cause),
+            },
+            object_store::Error::NotFound { .. } if is_key_missing => Self::NotFound { key },
             object_store::Error::AlreadyExists { .. } => Self::Conflict { key },
             object_store::Error::PermissionDenied { .. }
             | object_store::Error::Unauthenticated { .. } => Self::PermissionDenied {
@@ -135,4 +155,10 @@ impl StoreError {
             reason: reason.to_string(),
         }
     }
+}
+
+fn find_response_body(error: &object_store::Error) -> &str {
+    std::iter::successors(error.source(), |&error| error.source())
+        .find_map(|error| error.downcast_ref::<object_store::RetryError>()?.body())
+        .unwrap_or_default()
 }

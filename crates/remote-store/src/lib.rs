@@ -18,6 +18,7 @@
 //! # }
 //! ```
 
+mod absence;
 mod blocking;
 mod catalog;
 pub mod checkpoints;
@@ -29,6 +30,8 @@ mod garbage;
 mod history_file;
 pub mod keys;
 mod marks;
+#[cfg(test)]
+mod mock_store;
 mod pending_uploads;
 mod permissions;
 mod probes;

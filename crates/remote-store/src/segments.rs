@@ -1,7 +1,8 @@
 //! Complete segments. An object is exactly the log's bytes, so that other tools can read it.
 //!
 //! On S3, a metadata header holds one checksum per block, so that ranged reads are verified too.
-//! A directory store has no metadata, and keeps the same text in a file beside the segment.
+//! A segment without that header, as in a directory store, has the same text in an object beside it.
+//! A segment with neither cannot be read.
 
 use std::ops::Range;
 
@@ -12,6 +13,7 @@ use walbroker_core::{Lsn, SegmentIndex, SegmentSize, TimelineId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::keys::{format_checksums_key, format_segment_key};
+use crate::store::ObjectPart;
 use crate::{CreateOutcome, RemoteStore, StoreError};
 
 const CHECKSUMS_ATTRIBUTE: Attribute =
@@ -29,6 +31,11 @@ fn format_checksums(data: &[u8], block_bytes: u64) -> String {
     data.chunks(block_bytes as usize)
         .map(|block| format!("{:0CHECKSUM_DIGITS$x}", xxh3_64(block) as u32))
         .collect()
+}
+
+fn find_header(part: &ObjectPart) -> Option<Bytes> {
+    let header = part.attributes.get(&CHECKSUMS_ATTRIBUTE)?;
+    Some(Bytes::copy_from_slice(header.as_bytes()))
 }
 
 impl RemoteStore {
@@ -67,9 +74,12 @@ impl RemoteStore {
         let outcome = self
             .create_object_with_attributes(&key, data, attributes)
             .await?;
-        // The file comes second, so that it describes the content that won. After a crash in
-        // between, the segment does not count as uploaded, and the next upload adds the file.
-        if self.get_directory().is_some() {
+        // The object comes second, so that it describes the content that won. After a crash in
+        // between, the segment does not count as uploaded, and the next upload adds the object.
+        let has_header = self.get_directory().is_none()
+            && (outcome == CreateOutcome::Created
+                || find_header(&self.read_part(&key, Some(0..1)).await?).is_some());
+        if !has_header {
             self.create_object(&format_checksums_key(&key), checksums.into())
                 .await?;
         }
@@ -101,6 +111,19 @@ impl RemoteStore {
         })
     }
 
+    /// Returns the checksums of segment `key`, of which `part` has been read.
+    async fn read_checksums(&self, key: &str, part: &ObjectPart) -> Result<Bytes, StoreError> {
+        if let Some(checksums) = find_header(part) {
+            return Ok(checksums);
+        }
+        match self.read_part(&format_checksums_key(key), None).await {
+            Err(StoreError::NotFound { .. }) => Err(StoreError::MissingChecksums {
+                key: key.to_owned(),
+            }),
+            result => Ok(result?.data),
+        }
+    }
+
     async fn read_segment_part(
         &self,
         key: &str,
@@ -121,25 +144,15 @@ impl RemoteStore {
             );
             return Err(StoreError::from_corruption(key, reason));
         }
-        let checksums = if self.get_directory().is_some() {
-            match self.read_part(&format_checksums_key(key), None).await {
-                Err(StoreError::NotFound { .. }) => None,
-                result => Some(result?.data),
-            }
-        } else {
-            let header = part.attributes.get(&CHECKSUMS_ATTRIBUTE);
-            header.map(|text| Bytes::copy_from_slice(text.as_bytes()))
-        };
-        if let Some(checksums) = checksums {
-            let expected = checksums
-                .get(first_block as usize * CHECKSUM_DIGITS..)
-                .unwrap_or_default();
-            if !expected.starts_with(format_checksums(&part.data, block_bytes).as_bytes()) {
-                return Err(StoreError::from_corruption(
-                    key,
-                    format!("checksum mismatch in bytes {aligned:?}"),
-                ));
-            }
+        let checksums = self.read_checksums(key, &part).await?;
+        let expected = checksums
+            .get(first_block as usize * CHECKSUM_DIGITS..)
+            .unwrap_or_default();
+        if !expected.starts_with(format_checksums(&part.data, block_bytes).as_bytes()) {
+            return Err(StoreError::from_corruption(
+                key,
+                format!("checksum mismatch in bytes {aligned:?}"),
+            ));
         }
         Ok(part.data.slice(
             (offsets.start - aligned.start) as usize..(offsets.end - aligned.start) as usize,

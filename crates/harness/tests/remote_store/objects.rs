@@ -186,3 +186,25 @@ async fn corrupt_segment_in_a_directory_store_is_detected() {
         );
     }
 }
+
+#[tokio::test]
+async fn segment_without_checksums_is_not_read_until_an_upload_adds_them() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = RemoteStore::open(&StoreSettings::from_directory(&directory)).unwrap();
+    let (index, data) = (SegmentIndex(0), generate_bytes(1, 4096));
+    let size = SegmentSize::try_from(4096).unwrap();
+    let upload_segment = || store.upload_segment(TIMELINE, index, data.clone());
+    let read_segment = || store.read_segment_range(TIMELINE, size, size.get_range(index));
+    upload_segment().await.unwrap();
+    let path = directory.path().join(format_segment_key(TIMELINE, index));
+    std::fs::remove_file(path.with_extension("checksums-v1")).unwrap();
+    std::fs::write(&path, generate_bytes(2, 4096)).unwrap();
+    let result = read_segment().await.map(|data| data.len());
+    assert!(
+        matches!(result, Err(StoreError::MissingChecksums { .. })),
+        "{result:?}"
+    );
+    std::fs::write(&path, &data).unwrap();
+    upload_segment().await.unwrap();
+    assert_eq!(read_segment().await.unwrap(), data);
+}
