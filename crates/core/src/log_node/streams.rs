@@ -18,8 +18,8 @@ use crate::{Instant, Lsn, StreamEpoch, Term, TimelineId};
 /// catching up cannot delay the live ones on the same session.
 const MAX_LIVE_MESSAGE_BYTES: u64 = 64 << 10;
 
-/// An epoch excludes lower ones for this long after its session has ended. Without a limit, one
-/// subscription with a false claim would exclude the timeline's consumer permanently.
+/// How long after the end of its session an epoch excludes every lower one. See
+/// [`Streams::check_epoch`] for what it excludes afterwards.
 const EPOCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A shard move needs three. Beyond the limit the oldest follower stream ends, because its session
@@ -110,12 +110,27 @@ impl Streams {
     }
 
     /// Refuses an `epoch` that a higher lease has fenced.
-    pub(super) fn check_epoch(&self, now: Instant, epoch: StreamEpoch) -> Result<(), Refusal> {
-        let is_expired = matches!(self.epoch_holder, EpochHolder::Absent { since } if now - since >= EPOCH_TIMEOUT);
+    ///
+    /// A counter only orders the subscriptions of one claim, and expires so that a false one cannot
+    /// exclude that claim. A claim never expires, unless `is_shard_owner`: the manifests fence page
+    /// servers, and their numbers decrease when a store is restored.
+    pub(super) fn check_epoch(
+        &self,
+        now: Instant,
+        epoch: StreamEpoch,
+        is_shard_owner: bool,
+    ) -> Result<(), Refusal> {
+        let is_expired = matches!(self.epoch_holder, EpochHolder::Absent { since } if now - since >= EPOCH_TIMEOUT)
+            && (is_shard_owner || epoch.claim == self.epoch.claim);
         if epoch < self.epoch && !is_expired {
             return Err(Refusal::StaleEpoch(self.epoch));
         }
         Ok(())
+    }
+
+    /// Adopts a peer's higher `claim`, which a lost disk may have stored. There is no stream yet.
+    pub(super) fn inherit_claim(&mut self, claim: u64) {
+        self.epoch = self.epoch.max(StreamEpoch { claim, counter: 0 });
     }
 
     /// Replaces the stream of `session`, and confirms the subscription.

@@ -111,6 +111,7 @@ impl Replica {
         context.needs_catalog |= state.membership_version > self.spec.membership.version;
         self.peer_promised_term = self.peer_promised_term.max(state.promise.term);
         self.learn_peer_progress(context, &state.progress);
+        self.inherit_stream_claim(&state);
         self.discard_refuted_answers(context, &state);
         if self.accept_donor(context, donor, &state) {
             self.adopt_donor_log(context, &state);

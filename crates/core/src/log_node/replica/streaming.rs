@@ -8,7 +8,7 @@ use crate::log_node::SessionId;
 use crate::log_node::context::Context;
 use crate::log_node::streams::{StreamHeader, StreamRange};
 use crate::log_node::transfers::ReadPurpose;
-use crate::protocol::{Refusal, Subscribe};
+use crate::protocol::{Refusal, ReplicaState, SessionRole, Subscribe};
 use crate::{Lsn, StreamEpoch};
 
 impl Replica {
@@ -27,7 +27,14 @@ impl Replica {
         self.check_readable(subscribe.lsn)?;
         let is_follower = self.is_follower_epoch(subscribe.epoch);
         if !is_follower {
-            self.streams.check_epoch(context.now, subscribe.epoch)?;
+            let role = context
+                .sessions
+                .get_session(session)
+                .map(|state| state.role);
+            let is_shard_owner = matches!(self.spec.consumer, ConsumerSpec::Shard(_))
+                && matches!(role, Some(SessionRole::Consumer { node, .. }) if self.consumer_node == Some(node));
+            self.streams
+                .check_epoch(context.now, subscribe.epoch, is_shard_owner)?;
         }
         if context.is_draining {
             return Err(Refusal::Unavailable("it is shutting down".to_owned()));
@@ -47,6 +54,13 @@ impl Replica {
         }
         self.advance_streams(context);
         Ok(())
+    }
+
+    /// Keeps an external consumer fenced across a lost disk or a replica move.
+    pub(super) fn inherit_stream_claim(&mut self, peer_state: &ReplicaState) {
+        if !self.is_verified() && matches!(self.spec.consumer, ConsumerSpec::External(_)) {
+            self.streams.inherit_claim(peer_state.stream_epoch.claim);
+        }
     }
 
     pub(in crate::log_node) fn handle_unsubscribe(

@@ -1,0 +1,4 @@
+//! Log nodes and writers that a test drives step by step, with disks of a chosen speed.
+
+mod fencing;
+mod fixture;
