@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use walbroker_client::{
-    BatchWriter, Client, ClientError, MAX_APPEND_BYTES, ReplicaError, WriterOptions,
+    BatchWriter, Client, ClientError, ClientSettings, MAX_APPEND_BYTES, ReplicaError, WriterOptions,
 };
 use walbroker_core::catalog::{CatalogError, ConsumerSpec, TimelineRequest};
 use walbroker_core::protocol::Refusal;
 use walbroker_core::writer::WriterEvent;
-use walbroker_core::{Lsn, NodeId, TimelineId};
+use walbroker_core::{Lsn, NodeId, Term, TimelineId};
 use walbroker_harness::cluster::{LocalNode, NodeName};
 
 use crate::support::{TIMEOUT, TestCluster, create_timelines, wait_until};
@@ -423,5 +423,30 @@ async fn batch_writer_keeps_buffer_space_for_quiet_timelines() {
             .filter_map(|(_, state)| state.ok())
             .filter(|state| state.progress.flush_lsn == Lsn(6));
         assert!(flushed.count() >= 2);
+    }
+}
+
+#[tokio::test]
+async fn later_opening_replaces_a_pending_lookup() {
+    let (cluster, administrator, timeline) = start_cluster().await;
+    let sealed = create_timelines(&administrator, 1, SEGMENT_BYTES).await[0].id;
+    let settings = ClientSettings::from_nodes(&cluster.get_log_node_addresses());
+    let client = Client::connect(&settings).await.unwrap();
+    let mut writer = client.create_batch_writer(WriterOptions::default());
+    writer.seal_timeline(timeline).unwrap();
+    writer.seal_timeline(sealed).unwrap();
+    client.find_timeline(timeline).await.unwrap();
+    writer.open_timeline(timeline).unwrap();
+
+    // Both lookups share a request, so it has ended once the second timeline is sealed.
+    let mut events = Vec::new();
+    while events.len() < 2 {
+        events.extend(writer.next_events().await);
+    }
+    for (id, event) in events {
+        let WriterEvent::Opened { term, .. } = event else {
+            panic!("unexpected event {event:?}")
+        };
+        assert_eq!(term >= Term::FIRST_SEALED, id == sealed);
     }
 }

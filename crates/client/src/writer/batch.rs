@@ -35,6 +35,12 @@ const LAST_CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(20);
 
 const ROLE: SessionRole = SessionRole::Client { tenant: None };
 
+#[derive(Clone, Copy)]
+enum ElectionKind {
+    Open,
+    Seal,
+}
+
 /// The tuning of a [`BatchWriter`].
 #[derive(Clone, Copy, Debug)]
 pub struct WriterOptions {
@@ -87,7 +93,7 @@ pub struct BatchWriter {
     /// The version whose memberships and deletions `writer` has received.
     catalog: Arc<Catalog>,
     /// Set if the catalog holds only the timelines that were looked up.
-    lookups: Option<TimelineLookups>,
+    lookups: Option<TimelineLookups<ElectionKind>>,
     events: Vec<(TimelineId, WriterEvent)>,
     timer: Option<Pin<Box<Sleep>>>,
 }
@@ -127,31 +133,43 @@ impl BatchWriter {
     /// Starts an election that fences every earlier writer, and ends in `Opened` or `Failed`. It
     /// has no timeout: see [`Self::get_replica_errors`].
     pub fn open_timeline(&mut self, timeline: TimelineId) -> Result<(), ClientError> {
-        match (self.find_writable_timeline(timeline), &mut self.lookups) {
-            (Err(ClientError::Catalog(CatalogError::UnknownTimeline(_))), Some(lookups)) => {
-                lookups.add_timeline(timeline)
-            }
-            (result, _) => self.start_election(&result?),
-        }
-        Ok(())
-    }
-
-    fn start_election(&mut self, spec: &TimelineSpec) {
-        let id = WriterId(rand::random());
-        self.discard_events(spec.id);
-        self.writer
-            .open_timeline(self.clock.now(), spec, id, Candidacy::Open);
+        self.request_election(timeline, ElectionKind::Open)
     }
 
     /// Like [`Self::open_timeline`], but ends the timeline permanently at the LSN of `Opened`.
     pub fn seal_timeline(&mut self, timeline: TimelineId) -> Result<(), ClientError> {
-        let (spec, id) = (
-            self.find_writable_timeline(timeline)?,
-            WriterId(rand::random()),
-        );
-        self.discard_events(timeline);
-        self.writer.seal_timeline(self.clock.now(), &spec, id);
+        self.request_election(timeline, ElectionKind::Seal)
+    }
+
+    fn request_election(
+        &mut self,
+        timeline: TimelineId,
+        kind: ElectionKind,
+    ) -> Result<(), ClientError> {
+        let spec = match self.find_writable_timeline(timeline) {
+            Err(ClientError::Catalog(CatalogError::UnknownTimeline(_)))
+                if self.lookups.is_some() =>
+            {
+                None
+            }
+            result => Some(result?),
+        };
+        // A pending lookup would start a second election, which discards this opening's appends.
+        self.close_timeline(timeline);
+        if let Some(spec) = spec {
+            self.start_election(&spec, kind);
+        } else if let Some(lookups) = &mut self.lookups {
+            lookups.add_timeline(timeline, kind);
+        }
         Ok(())
+    }
+
+    fn start_election(&mut self, spec: &TimelineSpec, kind: ElectionKind) {
+        let (now, id) = (self.clock.now(), WriterId(rand::random()));
+        match kind {
+            ElectionKind::Open => self.writer.open_timeline(now, spec, id, Candidacy::Open),
+            ElectionKind::Seal => self.writer.seal_timeline(now, spec, id),
+        }
     }
 
     fn find_writable_timeline(
@@ -170,7 +188,9 @@ impl BatchWriter {
     /// may not end up in the log.
     pub fn close_timeline(&mut self, timeline: TimelineId) {
         self.writer.close_timeline(timeline);
-        self.discard_events(timeline);
+        // The caller would attribute the events of this opening to the timeline's next one.
+        self.collect_events();
+        self.events.retain(|event| event.0 != timeline);
         if let Some(lookups) = &mut self.lookups {
             lookups.remove_timeline(timeline);
         }
@@ -315,22 +335,16 @@ impl BatchWriter {
         ClientError::from_writer_error(timeline, self.identity, error)
     }
 
-    fn open_looked_up_timelines(&mut self, timelines: Vec<TimelineId>) {
-        for timeline in timelines {
+    fn open_looked_up_timelines(&mut self, timelines: Vec<(TimelineId, ElectionKind)>) {
+        for (timeline, kind) in timelines {
             match self.find_writable_timeline(timeline) {
-                Ok(spec) => self.start_election(&spec),
+                Ok(spec) => self.start_election(&spec, kind),
                 Err(_) => {
                     let error = WriterError::Refused(Refusal::UnknownTimeline);
                     self.events.push((timeline, WriterEvent::Failed(error)));
                 }
             }
         }
-    }
-
-    /// The caller would attribute the events of an ended opening to the timeline's next one.
-    fn discard_events(&mut self, timeline: TimelineId) {
-        self.collect_events();
-        self.events.retain(|event| event.0 != timeline);
     }
 
     fn collect_events(&mut self) {
