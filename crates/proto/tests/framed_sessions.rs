@@ -301,3 +301,31 @@ async fn malformed_frame_ends_only_its_session_with_the_cause() {
         assert_eq!(status.unwrap_err().code(), expected);
     }
 }
+
+/// Returns the address of a proxy that forwards only connections that start like HTTP/2.
+async fn start_http2_proxy(target: String) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let target = target.clone();
+            tokio::spawn(async move {
+                let mut preface = [0; 24];
+                client.read_exact(&mut preface).await?;
+                let mut server = TcpStream::connect(target).await?;
+                server.write_all(&preface).await?;
+                tokio::io::copy_bidirectional(&mut client, &mut server).await
+            });
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn silent_proxy_is_recognized() {
+    let transport = Transport::default();
+    let server = TestServer::start(transport.clone(), true).await;
+    let address = start_http2_proxy(server.address.clone()).await;
+    let result = open_framed_session(&transport, &address, build_hello(CLIENT_ROLE));
+    assert!(matches!(result.await, Err(OpenError::Unsupported)));
+}

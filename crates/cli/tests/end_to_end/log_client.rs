@@ -430,7 +430,7 @@ async fn batch_writer_keeps_buffer_space_for_quiet_timelines() {
 async fn later_opening_replaces_a_pending_lookup() {
     let (cluster, administrator, timeline) = start_cluster().await;
     let sealed = create_timelines(&administrator, 1, SEGMENT_BYTES).await[0].id;
-    let settings = ClientSettings::from_nodes(&cluster.get_log_node_addresses());
+    let settings = ClientSettings::from_nodes(cluster.get_log_node_addresses());
     let client = Client::connect(&settings).await.unwrap();
     let mut writer = client.create_batch_writer(WriterOptions::default());
     writer.seal_timeline(timeline).unwrap();

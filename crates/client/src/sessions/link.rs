@@ -18,8 +18,10 @@ use walbroker_proto::{Identity, Transport, format_error_chain};
 use super::{Connection, PoolEvent, SessionOptions};
 use crate::catalog::wait_for_catalog;
 
-/// The limit on connecting, the hello and the first response together.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
+/// The limit on name resolution, connecting, the hello and the first response together. It doubles
+/// each time that it expires, so that a slow resolver or link still yields a session.
+const MIN_OPEN_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_OPEN_TIMEOUT: Duration = Duration::from_secs(16);
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
@@ -100,6 +102,7 @@ impl LinkContext {
                 node,
                 address,
                 is_open: false,
+                open_timeout: MIN_OPEN_TIMEOUT,
             };
             tokio::select! {
                 () = changed => link.close_session(LinkError::AddressChanged).await,
@@ -125,6 +128,7 @@ struct Link<'a> {
     address: &'a str,
     /// Whether an `Opened` event still needs its `Closed` event.
     is_open: bool,
+    open_timeout: Duration,
 }
 
 impl Link<'_> {
@@ -144,10 +148,13 @@ impl Link<'_> {
     }
 
     async fn run_session(&mut self) -> Result<Infallible, LinkError> {
-        let (connection, receiver, responses) =
-            tokio::time::timeout(OPEN_TIMEOUT, self.connect_session())
-                .await
-                .map_err(|_| LinkError::Timeout(OPEN_TIMEOUT))??;
+        let timeout = self.open_timeout;
+        let Ok(result) = tokio::time::timeout(timeout, self.connect_session()).await else {
+            self.open_timeout = MAX_OPEN_TIMEOUT.min(timeout * 2);
+            return Err(LinkError::Timeout(timeout));
+        };
+        let (connection, receiver, responses) = result?;
+        self.open_timeout = MIN_OPEN_TIMEOUT;
         self.context.errors.lock().insert(self.node, None);
         let (failure_sender, failure) = oneshot::channel();
         self.send_event(PoolEvent::Opened(connection, failure_sender, responses))

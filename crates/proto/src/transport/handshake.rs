@@ -3,16 +3,23 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
+use hyper_util::client::legacy::connect::HttpConnector;
 use rustls_pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 use tonic::Status;
+use tonic::codegen::Service;
+use walbroker_core::NodeId;
 
-use super::{Identity, Socket, Transport};
+use super::handshake_queue::MAX_QUEUE_DURATION;
+use super::{CONNECT_TIMEOUT, Identity, Socket, Transport, format_error_chain};
+use crate::v1::IdentifyProcessRequest;
+use crate::v1::node_client::NodeClient;
 
 /// The first byte of both prefaces. Neither HTTP/2 nor TLS starts with it.
 pub(super) const PREFACE_START: u8 = b'W';
@@ -20,6 +27,9 @@ const PLAINTEXT_PREFACE: &[u8; 8] = b"WALBRK1P";
 const TLS_PREFACE: &[u8; 8] = b"WALBRK1T";
 /// The answer of a server whose [`super::handshake_queue`] is too long.
 const BUSY_PREFACE: &[u8; 8] = b"WALBRK1B";
+
+/// How much later than expected a log node may answer the preface.
+const PREFACE_MARGIN: Duration = Duration::from_millis(250);
 
 /// A connection during its handshake.
 pub(crate) type Handshake = Either<TcpStream, Box<TlsStream<TcpStream>>>;
@@ -37,17 +47,21 @@ impl std::fmt::Debug for FramedAcceptor {
 }
 
 impl Transport {
-    /// Returns `None` if the process at `address` does not repeat the preface: it speaks only gRPC,
-    /// or disagrees about TLS.
+    /// Returns `None` if the process at `address` does not repeat the preface: it forwards only
+    /// gRPC, or disagrees about TLS.
     pub(crate) async fn connect_framed(
         &self,
         address: &str,
         server: Identity,
     ) -> io::Result<Option<Handshake>> {
-        let mut stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
+        let mut stream = connect_stream(address).await?;
         stream.write_all(self.get_preface()).await?;
-        match &read_preface(&mut stream).await {
+        let preface = tokio::select! {
+            biased;
+            preface = read_preface(&mut stream) => preface,
+            Some(()) = self.detect_proxy(address, server) => return Ok(None),
+        };
+        match &preface {
             BUSY_PREFACE => return Err(io::Error::other("it is busy with other new connections")),
             preface if preface != self.get_preface() => return Ok(None),
             _ => {}
@@ -59,6 +73,24 @@ impl Transport {
         let connector = TlsConnector::from(credentials.socket_configs.client.clone());
         let stream = connector.connect(name, stream).await?;
         Ok(Some(Either::Right(Box::new(stream.into()))))
+    }
+
+    /// Takes the steps that precede the hello of a session with the log node `node`.
+    pub async fn probe_session_port(&self, address: &str, node: NodeId) -> io::Result<()> {
+        let connecting = self.connect_framed(address, Identity::LogNode(node));
+        connecting.await.map(drop)
+    }
+
+    /// A proxy that awaits the rest of an HTTP request is as silent as a paused node. It differs
+    /// only in that a call on a later connection is answered well before the preface.
+    async fn detect_proxy(&self, address: &str, server: Identity) -> Option<()> {
+        tokio::time::sleep(MAX_QUEUE_DURATION + PREFACE_MARGIN).await;
+        let mut client = NodeClient::new(self.connect_channel(address, server).await.ok()?);
+        let answer = client.identify_process(IdentifyProcessRequest {}).await;
+        tokio::time::sleep(PREFACE_MARGIN).await;
+        // A status with a source is a failure of the connection, and any other is an answer.
+        let has_failed = answer.is_err_and(|status| std::error::Error::source(&status).is_some());
+        (!has_failed).then_some(())
     }
 
     /// Completes [`Self::connect_framed`], and returns the connection with its authenticated peer.
@@ -84,6 +116,18 @@ impl Transport {
             None => PLAINTEXT_PREFACE,
             Some(_) => TLS_PREFACE,
         }
+    }
+}
+
+/// Uses the connector of gRPC channels, so both reach the same addresses of a host name.
+async fn connect_stream(address: &str) -> io::Result<TcpStream> {
+    let mut connector = HttpConnector::new();
+    connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    connector.set_nodelay(true);
+    let uri = format!("http://{address}").parse();
+    match connector.call(uri.map_err(io::Error::other)?).await {
+        Ok(stream) => Ok(stream.into_inner()),
+        Err(error) => Err(io::Error::other(format_error_chain(&error))),
     }
 }
 

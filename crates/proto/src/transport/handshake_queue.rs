@@ -11,7 +11,7 @@ use super::FramedAcceptor;
 use super::handshake::refuse_framed;
 
 /// A connection that has waited this long is refused, well before its client would time out.
-const MAX_QUEUE_DURATION: Duration = Duration::from_secs(1);
+pub(super) const MAX_QUEUE_DURATION: Duration = Duration::from_secs(1);
 /// The handshakes that start between two polls of the runtime's other tasks.
 const BATCH_SIZE: u64 = 16;
 /// Handshakes may take half of the cores, and at most this many.

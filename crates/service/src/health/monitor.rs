@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tonic::{Code, Request, Response, Status};
+use tonic::{Request, Response, Status};
 use walbroker_core::catalog::NodeSpec;
 use walbroker_core::health::{
     NodeReport, Probe, REPORT_INTERVAL, ReportReceipt, Roster, diagnose_process,
@@ -172,6 +172,11 @@ impl HealthMonitor {
     /// Uses a new connection, because old ones survive a firewall rule or an expired certificate.
     async fn probe_node(&self, spec: &NodeSpec) -> anyhow::Result<()> {
         let identity = Identity::from_node(spec.role, spec.id);
+        if let Identity::LogNode(node) = identity {
+            self.transport
+                .probe_session_port(&spec.address, node)
+                .await?;
+        }
         let channel = self
             .transport
             .connect_channel(&spec.address, identity)
@@ -180,8 +185,6 @@ impl HealthMonitor {
         match client.identify_process(IdentifyProcessRequest {}).await {
             Ok(answer) if answer.get_ref().node == spec.id.0 => Ok(()),
             Ok(answer) => anyhow::bail!("node {} answers there", answer.get_ref().node),
-            // Version 0.2.0 lacks the service.
-            Err(status) if status.code() == Code::Unimplemented => Ok(()),
             Err(status) => anyhow::bail!("{}", status.message()),
         }
     }
