@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Instant;
 
@@ -105,6 +105,50 @@ impl RetryBudget {
     }
 }
 
+/// Limits the reads of each failing object by itself, so that its failures never delay or refuse a
+/// read of another object. A read resends no data, so an outage needs no limit on their sum.
+#[derive(Debug, Default)]
+pub struct ReadBudget {
+    /// The objects whose last read failed.
+    failed_objects: FxHashMap<u64, FailedObject>,
+}
+
+#[derive(Debug, Default)]
+struct FailedObject {
+    failure_count: u32,
+    next_trial_time: Instant,
+}
+
+impl ReadBudget {
+    /// Decides whether `object` is read. The caller passes the outcome to [`Self::record_result`].
+    pub fn admit_read(&mut self, now: Instant, object: u64) -> Admission {
+        let Some(failed) = self.failed_objects.get_mut(&object) else {
+            return Admission::Send { is_retry: false };
+        };
+        if failed.failure_count < OPENING_TOKEN_COUNT {
+            Admission::Send { is_retry: true }
+        } else if now >= failed.next_trial_time {
+            failed.next_trial_time = now + TRIAL_INTERVAL;
+            Admission::Trial
+        } else {
+            Admission::Refused
+        }
+    }
+
+    /// Records the outcome of a read that was sent.
+    pub fn record_result(&mut self, object: u64, is_success: bool) {
+        if is_success {
+            self.failed_objects.remove(&object);
+            return;
+        }
+        if self.failed_objects.len() >= MAX_FAILED_GROUP_COUNT {
+            self.failed_objects.clear();
+        }
+        let failed = self.failed_objects.entry(object).or_default();
+        failed.failure_count = failed.failure_count.saturating_add(1);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -146,6 +190,21 @@ mod tests {
         count_sends(&mut budget, 0..10, [(0, 16 << 20, false)]);
         let counts = count_sends(&mut budget, 10..50, [(0, 16 << 20, false)]);
         assert_eq!(counts, [10]);
+    }
+
+    #[test]
+    fn failing_object_is_read_four_times_a_second_until_it_succeeds() {
+        let (mut budget, mut read_count) = (ReadBudget::default(), 0);
+        for step in 0..1000 {
+            if budget.admit_read(Instant::ZERO + STEP * step, 0) != Admission::Refused {
+                read_count += 1;
+                budget.record_result(0, false);
+            }
+        }
+        assert_eq!(read_count, 8 + 10 * 4);
+        budget.record_result(0, true);
+        let admission = budget.admit_read(Instant::ZERO, 0);
+        assert_eq!(admission, Admission::Send { is_retry: false });
     }
 
     #[test]

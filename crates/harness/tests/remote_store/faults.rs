@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use walbroker_core::{Lsn, SegmentIndex};
 use walbroker_harness::store_service::{FaultRule, RequestMethod, RequestOutcome, StoreFault};
-use walbroker_remote_store::keys::{CHECKPOINTS_PREFIX, SEGMENTS_PREFIX};
+use walbroker_remote_store::keys::{
+    CHECKPOINTS_PREFIX, SEGMENTS_PREFIX, format_segment_key, format_segment_prefix,
+};
 use walbroker_remote_store::{CreateOutcome, RemoteStore, StoreError, StoreSettings};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -243,4 +245,28 @@ async fn wrong_secret_is_refused_and_stays_out_of_messages() {
     let error = upload_segment(&store).await.unwrap_err();
     assert!(matches!(error, StoreError::PermissionDenied { .. }));
     assert!(!format!("{settings:?} {store:?} {error:?} {error}").contains("wrong-secret"));
+}
+
+#[tokio::test]
+async fn permanent_errors_on_one_timeline_fail_no_read_of_another() {
+    let fixture = Fixture::new();
+    let store = fixture.open_store("test");
+    upload_segment(&store).await.unwrap();
+    let broken_timeline = 7.into();
+    fixture.service.add_fault(FaultRule {
+        key_prefix: format_segment_prefix(broken_timeline),
+        ..FaultRule::new(StoreFault::Refusal)
+    });
+    let keys = (0..200).map(|index| format_segment_key(broken_timeline, SegmentIndex(index)));
+    let keys = Vec::from_iter(keys);
+    // After this transient failure, the next read of the intact segment is a retry too.
+    let outage = fixture
+        .service
+        .add_fault(FaultRule::new(StoreFault::Refusal));
+    read_segment_end(&store).await.unwrap_err();
+    fixture.service.remove_fault(outage);
+
+    let results = futures::future::join_all(keys.iter().map(|key| store.read_object(key)));
+    assert!(results.await.iter().all(Result::is_err));
+    read_segment_end(&store).await.unwrap();
 }

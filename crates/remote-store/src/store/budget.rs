@@ -1,4 +1,4 @@
-//! Applies a [`RetryBudget`] to every request of a process.
+//! Applies a [`ReadBudget`] or a [`RetryBudget`] to every request of a process.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,7 +8,9 @@ use object_store::PutOptions;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use walbroker_core::health::StoreFailure;
-use walbroker_core::retry_budget::{Admission, BudgetedRequest, RetryBudget, TRIAL_INTERVAL};
+use walbroker_core::retry_budget::{
+    Admission, BudgetedRequest, ReadBudget, RetryBudget, TRIAL_INTERVAL,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::keys::PROBES_PREFIX;
@@ -37,6 +39,8 @@ pub(super) enum RequestKind {
 #[derive(Default)]
 struct ClassState {
     budget: RetryBudget,
+    /// Replaces `budget` in a class of [`RequestKind::Read`].
+    read_budget: ReadBudget,
     last_error: String,
     /// The first and last time of an unbroken series of failures.
     failure_times: Option<(Instant, Instant)>,
@@ -129,7 +133,13 @@ impl RemoteStore {
             error.is_transient() || matches!(error, StoreError::PermissionDenied { .. })
         });
         self.shared.budgets.update_class(kind, key, |class, now| {
-            class.budget.record_result(now, request, failure.is_none());
+            let is_success = failure.is_none();
+            match kind {
+                RequestKind::Read => class
+                    .read_budget
+                    .record_result(xxh3_64(key.as_bytes()), is_success),
+                _ => class.budget.record_result(now, request, is_success),
+            }
             match failure {
                 Some(error) => class.record_failure(error),
                 None => class.failure_times = None,
@@ -149,8 +159,9 @@ impl RemoteStore {
             if wait_count > 0 {
                 sleep(TRIAL_INTERVAL).await;
             }
-            let admission = budgets.update_class(kind, key, |class, now| {
-                class.budget.admit_request(now, request)
+            let admission = budgets.update_class(kind, key, |class, now| match kind {
+                RequestKind::Read => class.read_budget.admit_read(now, xxh3_64(key.as_bytes())),
+                _ => class.budget.admit_request(now, request),
             });
             if admission != Admission::Refused {
                 return Ok(admission);
