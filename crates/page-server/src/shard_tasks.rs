@@ -138,12 +138,18 @@ impl Worker {
     ) -> Result<ShardView, StoreError> {
         let is_served = known.is_some();
         let known = known.unwrap_or(ShardView::new(self.id.shard));
-        let view = (self
+        let store = self.shared.catalog.get_store();
+        let consumer = ConsumerSpec::Shard(self.id.shard);
+        let owner = self
             .shared
             .catalog
-            .get_store()
-            .load_view(&known, manifest_hint))
-        .await?;
+            .get_catalog()
+            .get_consumer_node(consumer);
+        let view = if is_served && owner != Some(self.shared.node) {
+            store.poll_view(&known, manifest_hint).await?
+        } else {
+            store.load_view(&known, manifest_hint).await?
+        };
         let prefetch = prefetch_blocks(self.shared.clone(), view.clone(), known);
         if is_served {
             let _ = timeout(PREFETCH_TIMEOUT, prefetch).await;

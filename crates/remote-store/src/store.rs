@@ -391,6 +391,22 @@ impl RemoteStore {
         Ok(objects)
     }
 
+    /// Returns any key below `prefix` that sorts after `start_key`.
+    pub(crate) async fn find_key_after(
+        &self,
+        prefix: &str,
+        start_key: &str,
+    ) -> Result<Option<String>, StoreError> {
+        let (path, start) = (Path::from(prefix), Path::from(start_key));
+        let listing = self.shared.backend.list_with_offset(Some(&path), &start);
+        // Some stores ignore `start-after`.
+        let mut listing = listing.try_filter(|entry| std::future::ready(entry.location > start));
+        let request = listing.try_next();
+        let list = |_| self.await_request(prefix, 0, request);
+        let entry = self.send_within_budget(RequestKind::List, prefix, 0, list);
+        Ok(entry.await?.map(|entry| entry.location.into()))
+    }
+
     /// Returns the distinct path components that follow `prefix` and precede another component.
     pub(crate) async fn list_directories(&self, prefix: &str) -> Result<Vec<String>, StoreError> {
         let path = Path::from(prefix);

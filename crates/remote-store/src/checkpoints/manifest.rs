@@ -38,10 +38,51 @@ pub(super) struct Manifest {
 }
 
 pub(super) fn format_manifest_key(shard: ShardId, number: u64) -> String {
-    format!("{CHECKPOINTS_PREFIX}{shard}/manifests/{number:020}")
+    format!("{}{number:020}", format_manifest_prefix(shard))
+}
+
+fn format_manifest_prefix(shard: ShardId) -> String {
+    format!("{CHECKPOINTS_PREFIX}{shard}/manifests/")
 }
 
 impl RemoteStore {
+    /// Like [`Self::find_latest_manifest`], but a listing must confirm the end of the chain. A 404
+    /// alone may be transient, or come from a gap that a lifecycle rule has made.
+    pub(super) async fn find_confirmed_manifest(
+        &self,
+        shard: ShardId,
+        known: u64,
+        hint: u64,
+    ) -> Result<Option<(u64, Manifest)>, StoreError> {
+        let mut latest = self.find_latest_manifest(shard, known, hint).await?;
+        loop {
+            let number = latest.as_ref().map_or(known, |(number, _)| *number);
+            let Some(listed) = self.find_listed_manifest(shard, number).await? else {
+                return Ok(latest);
+            };
+            latest = self.find_latest_manifest(shard, listed - 1, 0).await?;
+            if latest.is_none() {
+                let key = format_manifest_key(shard, listed);
+                return Err(StoreError::NotFound { key });
+            }
+        }
+    }
+
+    /// Returns the number of any manifest that a listing shows beyond manifest `known`.
+    pub(super) async fn find_listed_manifest(
+        &self,
+        shard: ShardId,
+        known: u64,
+    ) -> Result<Option<u64>, StoreError> {
+        let (prefix, start_key) = (
+            format_manifest_prefix(shard),
+            format_manifest_key(shard, known),
+        );
+        let key = self.find_key_after(&prefix, &start_key).await?;
+        let number = key.and_then(|key| key.strip_prefix(&prefix)?.parse().ok());
+        Ok(number.filter(|&number| number > known))
+    }
+
     /// Returns the end of the chain if it lies beyond manifest `known`. A right `hint` needs one round
     /// trip. The search uses no listing, whose cost would grow with the chain.
     pub(super) async fn find_latest_manifest(
@@ -61,12 +102,13 @@ impl RemoteStore {
                 .map(|&number| format_manifest_key(shard, number))
                 .collect();
             let results = try_join_all(keys.iter().map(|key| self.read_object(key))).await?;
-            for (number, result) in numbers.into_iter().zip(results) {
-                if result.is_none() {
-                    absent = Some(number);
+            // A manifest that exists overrules every 404 below it.
+            for (number, result) in numbers.into_iter().zip(results).rev() {
+                if result.is_some() {
+                    (present, content) = (number, result);
                     break;
                 }
-                (present, content) = (number, result);
+                absent = Some(number);
             }
             numbers = plan_search_round(present, absent);
         }

@@ -273,6 +273,26 @@ async fn finds_the_end_of_a_chain_of_any_length() {
     }
 }
 
+#[tokio::test]
+async fn missing_manifests_neither_shorten_the_chain_nor_admit_a_claim() {
+    for gap in [1..2, 2..3, 3..12, 1..12] {
+        let fixture = Fixture::new();
+        let (writer, view) = fixture.claim_shard().await;
+        let mut views = vec![ShardView::new(SHARD), view];
+        for value in 2..=12 {
+            let checkpoint = create_checkpoint(0..1, 0..1, value);
+            views.push(writer.write_checkpoint(&checkpoint, VERSION).await.unwrap());
+        }
+        for number in gap.clone() {
+            let key = format_manifest_key(SHARD, number);
+            std::fs::remove_file(fixture.directory.path().join(key)).unwrap();
+        }
+        assert_eq!(fixture.find_latest().await.manifest_number, 12, "{gap:?}");
+        let result = fixture.claim_after(views[gap.start as usize - 1].clone());
+        assert!(matches!(result.await, Err(CheckpointError::Fenced)));
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 

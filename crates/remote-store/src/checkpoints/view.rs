@@ -7,6 +7,7 @@ use walbroker_core::page::{CheckpointView, ReplayPosition, RunSize};
 use walbroker_core::{CatalogVersion, ShardId, TimelineId};
 
 use super::block::{Block, BlockAddress, PageKey};
+use super::manifest::Manifest;
 use super::run::Run;
 use crate::{RemoteStore, StoreError};
 
@@ -51,9 +52,29 @@ impl RemoteStore {
         known: &ShardView,
         manifest_hint: u64,
     ) -> Result<ShardView, StoreError> {
+        let latest =
+            self.find_confirmed_manifest(known.shard, known.manifest_number, manifest_hint);
+        self.load_indexes(known, latest.await?).await
+    }
+
+    /// Like [`Self::load_view`] without its listing, so after a wrong 404 the view may not be the
+    /// latest. That suits a follower, which has replayed the log beyond `known`.
+    pub async fn poll_view(
+        &self,
+        known: &ShardView,
+        manifest_hint: u64,
+    ) -> Result<ShardView, StoreError> {
+        let latest = self.find_latest_manifest(known.shard, known.manifest_number, manifest_hint);
+        self.load_indexes(known, latest.await?).await
+    }
+
+    async fn load_indexes(
+        &self,
+        known: &ShardView,
+        latest: Option<(u64, Manifest)>,
+    ) -> Result<ShardView, StoreError> {
         let shard = known.shard;
-        let latest = self.find_latest_manifest(shard, known.manifest_number, manifest_hint);
-        let Some((manifest_number, manifest)) = latest.await? else {
+        let Some((manifest_number, manifest)) = latest else {
             return Ok(known.clone());
         };
         let runs = manifest.runs.into_iter().map(async |reference| {

@@ -81,6 +81,14 @@ impl ShardWriter {
         observer: Box<dyn WriteObserver>,
     ) -> Result<(Self, ShardView), CheckpointError> {
         let (shard, claim) = (latest.shard, latest.manifest_number + 1);
+        // A claim in a gap of the chain would succeed, and then delete the runs of later manifests.
+        if store
+            .find_listed_manifest(shard, latest.manifest_number)
+            .await?
+            .is_some()
+        {
+            return Err(CheckpointError::Fenced);
+        }
         let manifest = Manifest {
             nonce: rand::random(),
             claimant,
