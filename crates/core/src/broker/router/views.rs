@@ -220,6 +220,7 @@ impl Router {
         let topics = indexes.filter_map(|index| self.table.get_topic(scan.cluster, index));
         self.table.prefetch_reports(topics.clone());
         for topic in topics {
+            view.timeline = topic.timeline;
             view.reports.clear();
             view.reports
                 .extend(self.iter_report_views(now, topic, None));

@@ -1,5 +1,6 @@
 use super::fixture::*;
 use crate::broker::*;
+use crate::health::FleetHealth;
 use crate::progress::Progress;
 use crate::{Lsn, TimelineId};
 
@@ -79,4 +80,27 @@ fn report_is_stale_only_if_its_node_is_silent() {
     assert!(nodes.iter().map(|node| node.is_stale).eq(expected));
     assert!(nodes.iter().map(|node| node.report_count).eq([3, 3, 3, 2]));
     assert_eq!(scan_fleet(&network).stale_count, 3);
+}
+
+#[test]
+fn scan_names_the_timelines_that_lack_a_quorum() {
+    let mut network = Network::with_nodes(1, &[1, 2, 3]);
+    for (timeline, is_verified) in [(5, false), (6, true), (7, false)] {
+        for client in &mut network.clients {
+            let progress = Progress {
+                is_verified,
+                ..create_progress(1000)
+            };
+            client.state.register_timeline(timeline.into(), None);
+            client.state.publish_batch(&[(timeline.into(), progress)]);
+        }
+    }
+    network.run_millis(100);
+    let mut scan = LagScan::new(CLUSTER, 0);
+    scan.census = Some(Default::default());
+    while !network.routers[0].advance_scan(network.now, &mut scan, 2) {}
+    let mut health = FleetHealth::from_broker_error("");
+    health.finish_census(scan.census.unwrap());
+    health.problem_timelines.sort();
+    assert_eq!(health.problem_timelines, [5, 7].map(TimelineId::from));
 }
