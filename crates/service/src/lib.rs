@@ -3,6 +3,7 @@
 //! A node declares each setting once, as a field of a [`clap::Args`] struct that flattens
 //! [`NodeSettings`]. [`load_settings`] derives the environment variable and the TOML key from it.
 
+pub mod ambiguity;
 mod context;
 mod endpoints;
 mod event_log;

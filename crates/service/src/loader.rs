@@ -11,6 +11,7 @@ use clap::{Arg, ArgAction, ArgMatches, Command, Parser};
 use serde::de::DeserializeOwned;
 use toml::{Table, Value};
 
+use crate::ambiguity::{Ambiguity, check_argument};
 use crate::{DEFAULT_CLUSTER_DIRECTORY, PROFILE_FILE_NAME, Profile};
 
 /// The id of the argument that names the file. It marks a command as a node.
@@ -52,6 +53,12 @@ pub enum SettingsError {
         key: String,
         expected: &'static str,
     },
+    #[error("{key} is {value:?}, but {cause}")]
+    Ambiguous {
+        key: String,
+        value: String,
+        cause: Ambiguity,
+    },
 }
 
 /// Parses `arguments`, of which the first is the program's name.
@@ -82,9 +89,39 @@ pub fn load_settings<P: Parser>(
         flags_end..flags_end,
         file_flags.into_iter().map(OsString::from),
     );
-    Ok(P::from_arg_matches(
-        &command.try_get_matches_from(arguments)?,
-    )?)
+    let matches = command.clone().try_get_matches_from(arguments)?;
+    check_values(&command, &matches)?;
+    Ok(P::from_arg_matches(&matches)?)
+}
+
+/// Refuses an ambiguous value from any source.
+fn check_values(root: &Command, root_matches: &ArgMatches) -> Result<(), SettingsError> {
+    let (command, matches) = find_selected_command(root, root_matches);
+    for argument in command.get_arguments() {
+        let id = argument.get_id().as_str();
+        for value in matches.get_raw(id).into_iter().flatten() {
+            let value = value.to_string_lossy();
+            check_argument(argument, &value).map_err(|cause| SettingsError::Ambiguous {
+                key: get_key(argument).unwrap_or_else(|| id.to_owned()),
+                value: value.into_owned(),
+                cause,
+            })?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the innermost subcommand that `matches` names, and its values.
+fn find_selected_command<'a>(
+    mut command: &'a Command,
+    mut matches: &'a ArgMatches,
+) -> (&'a Command, &'a ArgMatches) {
+    while let Some((name, inner_matches)) = matches.subcommand()
+        && let Some(inner_command) = command.find_subcommand(name)
+    {
+        (command, matches) = (inner_command, inner_matches);
+    }
+    (command, matches)
 }
 
 fn add_setting_sources(command: Command) -> Command {
@@ -147,12 +184,7 @@ fn read_file_flags(root: &Command, arguments: &[OsString]) -> Result<Vec<String>
         .clone()
         .ignore_errors(true)
         .try_get_matches_from(arguments)?;
-    let (mut command, mut matches) = (root, &root_matches);
-    while let Some((name, inner_matches)) = matches.subcommand()
-        && let Some(inner_command) = command.find_subcommand(name)
-    {
-        (command, matches) = (inner_command, inner_matches);
-    }
+    let (command, matches) = find_selected_command(root, &root_matches);
     let Some((path, table)) = read_entries(command, matches)? else {
         return Ok(Vec::new());
     };
@@ -303,6 +335,8 @@ mod tests {
             ("config = 'other.toml'", "unknown key \"config\""),
             ("allow_insecure = 'no'", "key \"allow_insecure\""),
             ("advertise = ['a:1']", "key \"advertise\""),
+            ("batch_interval = '0M'", "batch_interval is \"0M\""),
+            ("event_log = '~/events'", "event_log is \"~/events\""),
             ("log_level = 'inf'", "'inf' for '--log-level"),
         ] {
             let error = load_file(&format!("{FILE}{line}"), &[]).unwrap_err();

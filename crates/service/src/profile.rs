@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// The default directory of a local cluster, relative to the working directory.
 pub const DEFAULT_CLUSTER_DIRECTORY: &str = "walbroker-data";
@@ -14,10 +14,34 @@ pub const PROFILE_FILE_NAME: &str = "client.toml";
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Profile {
-    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[serde(
+        skip_serializing_if = "Vec::is_empty",
+        deserialize_with = "read_addresses"
+    )]
     pub nodes: Vec<String>,
     pub store: Option<String>,
     pub store_endpoint: Option<String>,
+    #[serde(deserialize_with = "read_addresses")]
     pub broker: Vec<String>,
     pub tls_directory: Option<PathBuf>,
+}
+
+/// Accepts one address without brackets, as a node's file does.
+fn read_addresses<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+    match toml::Value::deserialize(deserializer)? {
+        toml::Value::String(address) => Ok(vec![address]),
+        value => value.try_into().map_err(serde::de::Error::custom),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn single_address_needs_no_brackets() {
+        let profile: Profile = toml::from_str("broker = 'a:1'\nnodes = ['b:2', 'c:3']").unwrap();
+        assert_eq!(profile.broker, ["a:1"]);
+        assert_eq!(profile.nodes, ["b:2", "c:3"]);
+    }
 }

@@ -338,3 +338,29 @@ async fn store_without_conditional_writes_is_refused() {
     expect_failure(command, "ignores conditional writes").await;
     assert!(service.list_objects("catalog/").is_empty());
 }
+
+#[tokio::test]
+async fn ambiguous_setting_is_refused_from_every_source() {
+    let directory = tempfile::tempdir().unwrap();
+    for (key, value) in [
+        ("replacement_timeout", "15M"),
+        ("store_timeout", "1M"),
+        ("timeline_retention", "64"),
+        ("replacement_rate", "100Mb"),
+        ("tenant_rate_limit", "7=1MiB,default=50"),
+        ("store", "~/store"),
+        ("tls_directory", "$HOME/tls"),
+    ] {
+        let content = format!("{key} = {value:?}");
+        std::fs::write(directory.path().join("node.toml"), content).unwrap();
+        let arguments = "log-node --id=1 --rack=a --listen=127.0.0.1:0 --broker=127.0.0.1:1 --data-directory=data --runtime-directory=run";
+        let arguments = Vec::from_iter(arguments.split(' '));
+        let mut commands = [(); 3].map(|()| build_command(directory.path(), &arguments));
+        commands[0].arg(format!("--{}={value}", key.replace('_', "-")));
+        commands[1].env(format!("WALBROKER_{}", key.to_uppercase()), value);
+        commands[2].arg("--config=node.toml");
+        for command in commands {
+            expect_failure(command, &format!("{key} is {value:?}, but")).await;
+        }
+    }
+}

@@ -17,7 +17,7 @@ pub struct LogBenchSettings {
     #[arg(long, value_name = "DIRECTORY")]
     pub peer_directory: Option<PathBuf>,
     /// Size of one append, up to 1MiB
-    #[arg(long, value_name = "SIZE", default_value = "256KiB")]
+    #[arg(long, value_name = "BYTES", default_value = "256KiB")]
     pub record_size: ByteSize,
     /// Timelines, which receive appends in turn
     #[arg(long, value_name = "COUNT", default_value_t = 16)]

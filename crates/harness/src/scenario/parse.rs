@@ -7,6 +7,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rand::SeedableRng;
 use toml::Value;
 use walbroker_core::SegmentSize;
+use walbroker_service::ambiguity::{check_duration, check_path, check_size};
 
 use super::schedule::draw_every_kind;
 use super::{Fault, FaultKind, RandomFaults, Scenario, TimelineClass};
@@ -73,10 +74,35 @@ pub fn apply_overrides(text: &str, overrides: &[String]) -> Result<String> {
     Ok(toml::to_string(&root)?)
 }
 
+/// Refuses an ambiguous duration, size or path anywhere in `value`, which belongs to `key`.
+fn check_values(key: &str, value: &Value) -> Result<()> {
+    let result = match value {
+        Value::Table(table) => {
+            return table
+                .iter()
+                .try_for_each(|(key, value)| check_values(key, value));
+        }
+        Value::Array(values) => {
+            return values.iter().try_for_each(|value| check_values(key, value));
+        }
+        Value::String(text) if is_capacity(key) || key.ends_with("size") => check_size(text),
+        Value::String(text) => check_duration(text).and(check_path(text)),
+        // The size of a record, a log or a segment is commonly a plain number of bytes.
+        Value::Integer(number) if is_capacity(key) => check_size(&number.to_string()),
+        _ => Ok(()),
+    };
+    result.map_err(|cause| anyhow!("{key} is {value}, but {cause}"))
+}
+
+fn is_capacity(key: &str) -> bool {
+    matches!(key, "bandwidth" | "disk_budget")
+}
+
 impl Scenario {
     /// Parses and validates the TOML `text`.
     pub fn parse_text(text: &str) -> Result<Self> {
         let scenario: Self = toml::from_str(text)?;
+        check_values("", &Value::Table(text.parse()?))?;
         scenario.validate_sizes()?;
         scenario.validate_fleet()?;
         for (name, class) in &scenario.classes {

@@ -26,6 +26,11 @@ fn every_committed_scenario_is_valid() {
 fn invalid_input_is_refused_by_name() {
     for (assignment, expected) in [
         ("duraton=5s", "duraton"),
+        ("faults.0.duration=2M", "duration is \"2M\""),
+        ("fleet.checkpoint_interval=1M", "m for minutes"),
+        ("fleet.disk_budget=500", "needs a unit"),
+        ("fleet.disk_budget=500Mb", "bits"),
+        ("fleet.node_binary=~/walbroker", "not expanded"),
         ("seed", "KEY=VALUE"),
         ("fleet.racks=2", "fleet.racks is 2"),
         ("fleet.segment_size=5000", "segment_size 5000"),
