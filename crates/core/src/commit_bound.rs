@@ -19,6 +19,20 @@ pub struct StateSample {
     pub generations: Arc<BTreeMap<NodeId, Generation>>,
 }
 
+impl StateSample {
+    /// Returns whether the sample speaks for a member: it has the version of `membership`, and none
+    /// of `samples` knows its disk to be replaced or its node to be excluded.
+    pub fn is_current(&self, membership: &Membership, samples: &[Self]) -> bool {
+        let get_generation = |sample: &Self| sample.generations.get(&self.node).copied();
+        let generation = get_generation(self);
+        self.state.membership_version == membership.version
+            && !generation.is_some_and(Generation::is_excluded)
+            && samples
+                .iter()
+                .all(|other| get_generation(other) <= generation)
+    }
+}
+
 /// An upper bound on what was committed before its samples were requested.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CommitBound {
@@ -27,20 +41,16 @@ pub struct CommitBound {
 }
 
 impl CommitBound {
-    /// Returns `None` unless a quorum of `samples` is verified, at the version of `membership`, and
-    /// on a disk that no other sample knows to be replaced.
+    /// Returns `None` unless a quorum of `samples` is verified and current. A replica that is not
+    /// admitted gives no sample: it may not know that a peer's disk was replaced in its absence.
     ///
     /// Such a quorum intersects every commit's quorum, so its best log contains every commit, by
     /// the same argument as in an election.
     pub fn from_samples(membership: &Membership, samples: &[StateSample]) -> Option<Self> {
         let counted = samples.iter().filter(|sample| {
-            let get_generation = |other: &StateSample| other.generations.get(&sample.node).copied();
             sample.state.progress.is_verified
                 && sample.state.alarm != Some(Alarm::LogLost)
-                && sample.state.membership_version == membership.version
-                && samples
-                    .iter()
-                    .all(|other| get_generation(other) <= get_generation(sample))
+                && sample.is_current(membership, samples)
         });
         if !membership.has_quorum(|node| counted.clone().any(|sample| sample.node == node)) {
             return None;
@@ -143,7 +153,11 @@ mod tests {
 
     #[test]
     fn untrusted_replica_does_not_complete_a_quorum() {
-        let defects: [fn(&mut StateSample); 5] = [
+        let defects: [fn(&mut StateSample); 6] = [
+            |sample| {
+                _ = Arc::make_mut(&mut sample.generations)
+                    .insert(NodeId(2), Generation(1).to_excluded())
+            },
             |sample| sample.node = NodeId(1),
             |sample| sample.state.progress.is_verified = false,
             |sample| sample.state.alarm = Some(Alarm::LogLost),

@@ -198,7 +198,8 @@ impl LogReader {
         Ok(*catalog.require_timeline(timeline)?)
     }
 
-    async fn sample_state(
+    /// Like [`Self::get_replica_state`], with the generations that the replica's node knows.
+    pub async fn sample_state(
         &self,
         node: NodeId,
         timeline: TimelineId,

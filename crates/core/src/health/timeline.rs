@@ -29,6 +29,8 @@ pub struct ReplicaObservation {
     pub progress: Option<Progress>,
     /// The highest streaming lease, and whether the replica streams under it.
     pub stream: Option<(StreamEpoch, bool)>,
+    /// Whether the replica has refused to answer, because it is not admitted to quorums.
+    pub is_excluded: bool,
     pub node_findings: Vec<Finding>,
     /// The node's findings on this timeline.
     pub own_findings: Vec<Finding>,
@@ -130,8 +132,8 @@ fn diagnose_quorum(observation: &TimelineObservation) -> Option<Finding> {
             count_replicas(is_included) + unknown_count > REPLICA_COUNT / 2
         }
     };
-    let is_available = |it: &ReplicaObservation| !it.is_unavailable();
-    let may_vote = |it: &ReplicaObservation| !it.is_unavailable() && !it.is_unverified();
+    let is_available = |replica: &ReplicaObservation| !replica.is_unavailable();
+    let may_vote = ReplicaObservation::may_vote;
     let cause = find_quorum_cause(has_quorum(is_available), has_quorum(may_vote))?;
     let (count, total) = (count_replicas(may_vote), replicas.len().max(REPLICA_COUNT));
     let detail = format!("{count} of {total} replicas can vote");
@@ -140,7 +142,11 @@ fn diagnose_quorum(observation: &TimelineObservation) -> Option<Finding> {
 
 impl ReplicaObservation {
     pub(super) fn is_unavailable(&self) -> bool {
-        self.node_findings.iter().any(stops_node)
+        self.is_excluded || self.node_findings.iter().any(stops_node)
+    }
+
+    fn may_vote(&self) -> bool {
+        !self.is_unavailable() && !self.is_unverified()
     }
 
     fn is_unverified(&self) -> bool {
@@ -155,6 +161,13 @@ impl ReplicaObservation {
             .collect();
         if self.is_unverified() {
             findings.push(Finding::new(Cause::Unverified, ""));
+        }
+        if self.is_excluded
+            && !findings
+                .iter()
+                .any(|finding| finding.has_cause(Cause::Excluded))
+        {
+            findings.push(Finding::new(Cause::Excluded, ""));
         }
         if self.progress.is_none() && findings.is_empty() {
             let detail = "a replica has not reported its positions";

@@ -393,7 +393,14 @@ fn dispatch_request(
         {
             replica.handle_elected(context, session, &elected)?
         }
-        (RequestBody::GetState, _) => replica.send_state(context, session, ReplyBody::State),
+        (RequestBody::GetState, SessionRole::Peer { .. }) => {
+            replica.send_state(context, session, ReplyBody::State)
+        }
+        // A reader counts a state toward a quorum, as a writer counts a vote.
+        (RequestBody::GetState, _) => {
+            context.require_admission(&replica.spec.membership)?;
+            replica.send_state(context, session, ReplyBody::State)
+        }
         (RequestBody::Read(read), _) => replica.handle_read(context, session, read)?,
         (RequestBody::Subscribe(subscribe), SessionRole::Consumer { .. }) => {
             replica.handle_subscribe(context, session, subscribe)?
