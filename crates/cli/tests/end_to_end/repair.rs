@@ -212,11 +212,16 @@ async fn loss_of_an_announced_commit_stops_the_timeline_until_it_is_repaired() {
     .await;
 
     let id = TIMELINE.to_string();
-    let command = cluster.build_command(&["timeline", "repair", &id, "--end-lsn=5"]);
-    expect_failure(command, "add --end-lsn 6").await;
-    cluster
-        .run_command(&["timeline", "repair", &id, "--end-lsn=6"])
-        .await;
+    let repair = ["timeline", "repair", &id];
+    for (flags, expected) in [
+        (&["--end-lsn=6"][..], "external consumer 5000"),
+        (&["--end-lsn=6", "--consumer-lsn=7"], "up to LSN 7"),
+        (&["--end-lsn=5", "--consumer-lsn=6"], "add --end-lsn 6"),
+    ] {
+        expect_failure(cluster.build_command(&[&repair, flags].concat()), expected).await;
+    }
+    let flags = ["--end-lsn=6", "--consumer-lsn=6"];
+    cluster.run_command(&[&repair[..], &flags].concat()).await;
     let writer = client.open_writer(TIMELINE).await.unwrap();
     let end_lsn = writer.append("s").await.unwrap();
     let data = reader.read_range(TIMELINE, Lsn(0)..end_lsn).await.unwrap();

@@ -11,7 +11,7 @@ use walbroker_core::health::{
     Cause, Finding, FleetHealth, NodeContact, NodeReport, ReplicaObservation, TimelineHealth,
     TimelineObservation, diagnose_contact, diagnose_timeline,
 };
-use walbroker_core::protocol::ReplicaState;
+use walbroker_core::protocol::{Refusal, ReplicaState};
 use walbroker_core::{Lsn, NodeId};
 use walbroker_proto::v1::GetNodeHealthRequest;
 use walbroker_proto::v1::node_health_client::NodeHealthClient;
@@ -54,7 +54,7 @@ pub(super) async fn inspect_timeline(
     let (states, contacts, applied_lsn, fleet) = tokio::join!(
         join_all(nodes.clone().map(query_state)),
         join_all(nodes.clone().chain(page_server).map(query_contact)),
-        query_applied_lsn(client, spec, node_timeout),
+        query_applied_lsn(client, spec, spec.start_lsn, node_timeout),
         timeout(node_timeout, query_fleet_health(client, brokers)),
     );
     let fleet: Option<FleetHealth> = fleet.ok().and_then(Result::ok);
@@ -72,6 +72,10 @@ pub(super) async fn inspect_timeline(
         {
             contact = NodeContact::Answered;
         }
+        let is_excluded = matches!(
+            result,
+            Ok(Err(ReplicaError::Refused(Refusal::Unavailable(_))))
+        );
         let (state, error) = match result {
             Ok(Ok(state)) => (Some(state), None),
             Ok(Err(error)) => (None, Some(error.to_string())),
@@ -88,6 +92,7 @@ pub(super) async fn inspect_timeline(
         let replica = ReplicaObservation {
             progress: state.as_ref().map(|state| state.progress),
             stream: state.as_ref().map(|it| (it.stream_epoch, it.is_streaming)),
+            is_excluded,
             node_findings: diagnose_node(node, &contact),
             own_findings,
         };
@@ -143,13 +148,15 @@ async fn contact_node(
         .unwrap_or_else(|_| NodeContact::Silent(format!("no answer within {node_timeout:?}")))
 }
 
-/// Reads the last page for its LSN. That page is almost never written, so the read does no I/O.
+/// Returns the position of a page server that has reached `min_lsn`. It reads the last page, which is
+/// almost never written, so the read does no I/O.
 pub(super) async fn query_applied_lsn(
     client: &Client,
     spec: &TimelineSpec,
+    min_lsn: Lsn,
     timeout: Duration,
 ) -> Option<Lsn> {
     let reader = client.create_page_reader();
-    let page = reader.get_page(spec.id, u32::MAX, spec.start_lsn, timeout);
+    let page = reader.get_page(spec.id, u32::MAX, min_lsn, timeout);
     Some(page.await.ok()?.lsn)
 }

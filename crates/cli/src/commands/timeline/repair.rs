@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use walbroker_client::Client;
-use walbroker_core::Lsn;
-use walbroker_core::catalog::ConsumerSpec;
-use walbroker_core::protocol::Alarm;
+use walbroker_core::catalog::{ConsumerSpec, TimelineSpec};
+use walbroker_core::protocol::{Alarm, ReplicaState};
+use walbroker_core::{Lsn, Membership};
 
 use super::TimelineArguments;
 use super::diagnosis::query_applied_lsn;
@@ -21,6 +21,9 @@ pub(crate) struct Arguments {
     /// Confirms the LSN at which the log resumes. Anything committed above it is given up
     #[arg(long, value_name = "LSN")]
     end_lsn: Option<Lsn>,
+    /// The highest LSN that the timeline's external consumer has received. Stop that consumer first
+    #[arg(long, value_name = "LSN")]
+    consumer_lsn: Option<Lsn>,
 }
 
 pub(super) async fn repair_timeline(arguments: Arguments) -> anyhow::Result<()> {
@@ -30,11 +33,7 @@ pub(super) async fn repair_timeline(arguments: Arguments) -> anyhow::Result<()> 
         client.find_timeline(target.timeline).await?,
         client.get_reader(),
     );
-    let mut states = Vec::new();
-    for node in spec.membership.iter_nodes() {
-        let state = reader.get_replica_state(node, spec.id).await;
-        states.push(state.with_context(|| format!("log node {node} may hold a longer log"))?);
-    }
+    let states = query_all_members(&client, &spec).await?;
     let positions = states.iter().map(|state| state.get_position());
     let end_lsn = positions.max().unwrap_or_default().end_lsn;
     let witnessed_lsns = states.iter().map(|state| state.witnessed_lsn);
@@ -49,13 +48,12 @@ pub(super) async fn repair_timeline(arguments: Arguments) -> anyhow::Result<()> 
     );
 
     // New appends would contradict bytes that already have a copy outside the log nodes.
-    let mut copied_lsns: Vec<_> =
-        (states.iter().map(|state| state.progress.uploaded_lsn)).collect();
-    if matches!(spec.consumer, ConsumerSpec::Shard(_)) {
-        let applied_lsn = query_applied_lsn(&client, &spec, PAGE_SERVER_TIMEOUT).await;
-        copied_lsns.push(applied_lsn.context("the page server does not report its position")?);
-    }
-    if let Some(copied_lsn) = copied_lsns.into_iter().max().filter(|&lsn| lsn > end_lsn) {
+    let consumer_lsn = find_consumer_lsn(&client, &spec, end_lsn, arguments.consumer_lsn).await?;
+    let copied_lsn = states
+        .iter()
+        .flat_map(|state| [state.progress.uploaded_lsn, state.progress.page_durable_lsn])
+        .fold(consumer_lsn, Lsn::max);
+    if copied_lsn > end_lsn {
         bail!(
             "the best log ends at LSN {end_lsn}, but bytes up to LSN {copied_lsn} were uploaded or applied: copy what you need to a new timeline"
         );
@@ -66,12 +64,12 @@ pub(super) async fn repair_timeline(arguments: Arguments) -> anyhow::Result<()> 
     );
 
     // During the first pass, an unverified replica can learn the LSN again from a later one.
-    for node in [spec.membership; 2].iter().flat_map(|it| it.iter_nodes()) {
+    for node in [spec.membership; 2].iter().flat_map(Membership::iter_nodes) {
         let state = (reader.reset_witness(node, spec.id, end_lsn).await)
             .with_context(|| format!("cannot repair the replica on log node {node}"))?;
         ensure!(
             state.witnessed_lsn <= end_lsn.max(state.progress.commit_lsn),
-            "log node {node} keeps witnessed_lsn {}: upgrade it from version 0.2.0 first",
+            "log node {node} keeps witnessed_lsn {}: stop the timeline's writers, and repeat the repair",
             state.witnessed_lsn
         );
     }
@@ -80,4 +78,53 @@ pub(super) async fn repair_timeline(arguments: Arguments) -> anyhow::Result<()> 
         .print_value(&json!({"timeline": spec.id, "end_lsn": end_lsn}), |_| {
             format!("timeline {} resumes at LSN {end_lsn}", spec.id)
         })
+}
+
+/// Fails unless every current member answers, because any other could hold the missing bytes.
+async fn query_all_members(
+    client: &Client,
+    spec: &TimelineSpec,
+) -> anyhow::Result<Vec<ReplicaState>> {
+    let mut samples = Vec::new();
+    for node in spec.membership.iter_nodes() {
+        let sample = client.get_reader().sample_state(node, spec.id).await;
+        samples.push(sample.with_context(|| format!("log node {node} may hold a longer log"))?);
+    }
+    for sample in &samples {
+        ensure!(
+            sample.is_current(&spec.membership, &samples),
+            "log node {} answered with a superseded generation or another membership version, so a longer log may exist: repeat the repair",
+            sample.node
+        );
+    }
+    Ok(samples.into_iter().map(|sample| sample.state).collect())
+}
+
+/// Returns the consumer's position, or at least one above `end_lsn` if it is beyond that. The
+/// replicas know only what an external consumer has checkpointed, so the operator states the rest.
+async fn find_consumer_lsn(
+    client: &Client,
+    spec: &TimelineSpec,
+    end_lsn: Lsn,
+    stated_lsn: Option<Lsn>,
+) -> anyhow::Result<Lsn> {
+    match spec.consumer {
+        ConsumerSpec::NONE | ConsumerSpec::Shard(_) if stated_lsn.is_some() => {
+            bail!("timeline {} has no external consumer: omit --consumer-lsn", spec.id)
+        }
+        ConsumerSpec::NONE => Ok(spec.start_lsn),
+        ConsumerSpec::External(node) => stated_lsn.with_context(|| {
+            format!(
+                "the best log ends at LSN {end_lsn}, and external consumer {node} may have received more: stop it, and state its position with --consumer-lsn"
+            )
+        }),
+        ConsumerSpec::Shard(_) => {
+            // The first read takes either server's answer. Only one beyond `end_lsn` answers the second.
+            let (applied_lsn, excess_lsn) = tokio::join!(
+                query_applied_lsn(client, spec, spec.start_lsn, PAGE_SERVER_TIMEOUT),
+                query_applied_lsn(client, spec, end_lsn + 1, PAGE_SERVER_TIMEOUT),
+            );
+            applied_lsn.max(excess_lsn).context("the page server does not report its position")
+        }
+    }
 }
