@@ -21,6 +21,7 @@ use std::{fmt, io, iter};
 
 use serde::{Deserialize, Serialize};
 use tonic::transport::{Channel, Endpoint};
+use walbroker_core::flow::{MemoryBudget, MemoryOwner};
 
 pub use accept::accept_connection;
 pub use authority::{AuthorityError, CertificateAuthority};
@@ -107,6 +108,18 @@ pub enum TransportError {
 pub struct Transport {
     credentials: Option<Arc<Credentials>>,
     allow_insecure: bool,
+    memory: MemoryBudget,
+}
+
+impl From<Identity> for MemoryOwner {
+    fn from(identity: Identity) -> Self {
+        match identity {
+            Identity::Unrestricted | Identity::Admin | Identity::Broker => Self::Operator,
+            Identity::LogNode(_) => Self::LogNodes,
+            Identity::PageServer(_) => Self::PageServers,
+            Identity::Writer(tenant) | Identity::Consumer(_, tenant) => Self::Tenant(tenant),
+        }
+    }
 }
 
 impl Transport {
@@ -120,7 +133,13 @@ impl Transport {
         Ok(Self {
             credentials: credentials.map(Arc::new),
             allow_insecure: settings.allow_insecure,
+            memory: MemoryBudget::default(),
         })
+    }
+
+    /// Returns the budget on which all services of this process draw for their clients.
+    pub fn get_memory_budget(&self) -> &MemoryBudget {
+        &self.memory
     }
 
     /// Returns the identity that this process presents.

@@ -1,0 +1,195 @@
+//! The memory that a process spends on the requests and responses of others.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use rustc_hash::FxHashMap;
+
+use crate::TenantId;
+use crate::protocol::SessionRole;
+
+/// The default size of the part that all accounts share.
+const SHARED_BYTES: u64 = 64 << 20;
+/// Each account of the fleet's own nodes has this fraction of the shared size to itself.
+const RESERVED_DIVISOR: u64 = 8;
+
+/// On whose behalf memory is held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum MemoryOwner {
+    LogNodes,
+    PageServers,
+    /// An administrator, or any client of a fleet without TLS.
+    Operator,
+    Tenant(TenantId),
+}
+
+impl From<SessionRole> for MemoryOwner {
+    fn from(role: SessionRole) -> Self {
+        match role {
+            SessionRole::Client { tenant } => tenant.map_or(Self::Operator, Self::Tenant),
+            SessionRole::Consumer { tenant, .. } => tenant.map_or(Self::PageServers, Self::Tenant),
+            SessionRole::Peer { .. } => Self::LogNodes,
+        }
+    }
+}
+
+/// An owner has two accounts, so that its unread responses do not stop its appends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Account {
+    Requests(MemoryOwner),
+    Responses(MemoryOwner),
+}
+
+#[derive(Debug)]
+struct Ledger {
+    shared_bytes: u64,
+    /// The sum of what the accounts use beyond their reserved parts.
+    used_shared_bytes: u64,
+    used_bytes: FxHashMap<Account, u64>,
+}
+
+impl Ledger {
+    fn get_reserved_bytes(&self, account: Account) -> u64 {
+        let (Account::Requests(owner) | Account::Responses(owner)) = account;
+        match owner {
+            MemoryOwner::LogNodes | MemoryOwner::PageServers => {
+                self.shared_bytes / RESERVED_DIVISOR
+            }
+            MemoryOwner::Operator | MemoryOwner::Tenant(_) => 0,
+        }
+    }
+
+    fn has_capacity(&self, account: Account) -> bool {
+        let free_bytes = self.shared_bytes.saturating_sub(self.used_shared_bytes);
+        let used_bytes = self.used_bytes.get(&account).copied().unwrap_or(0);
+        used_bytes < self.get_reserved_bytes(account) + free_bytes
+    }
+
+    fn replace_bytes(&mut self, account: Account, old_bytes: u64, new_bytes: u64) {
+        let reserved_bytes = self.get_reserved_bytes(account);
+        let old_total = self.used_bytes.remove(&account).unwrap_or(0);
+        let new_total = old_total - old_bytes + new_bytes;
+        self.used_shared_bytes -= old_total.saturating_sub(reserved_bytes);
+        self.used_shared_bytes += new_total.saturating_sub(reserved_bytes);
+        if new_total > 0 {
+            self.used_bytes.insert(account, new_total);
+        }
+    }
+}
+
+/// One budget for all threads of a process. Clones share it.
+///
+/// An account may start more work while it uses less than is free. So one account gets half of the
+/// budget, `n` busy ones get `1 / (n + 1)` each, and the rest remains for a new one.
+#[derive(Clone, Debug)]
+pub struct MemoryBudget(Arc<Mutex<Ledger>>);
+
+impl Default for MemoryBudget {
+    fn default() -> Self {
+        Self::new(SHARED_BYTES)
+    }
+}
+
+impl MemoryBudget {
+    /// Creates a budget of which all accounts share `shared_bytes`.
+    pub fn new(shared_bytes: u64) -> Self {
+        Self(Arc::new(Mutex::new(Ledger {
+            shared_bytes,
+            used_shared_bytes: 0,
+            used_bytes: FxHashMap::default(),
+        })))
+    }
+
+    /// Returns whether `account` may start more work.
+    pub fn has_capacity(&self, account: Account) -> bool {
+        self.lock_ledger().has_capacity(account)
+    }
+
+    /// Returns an empty reservation.
+    pub fn create_reservation(&self, account: Account) -> Reservation {
+        Reservation {
+            budget: self.clone(),
+            account,
+            byte_count: 0,
+        }
+    }
+
+    /// Reserves `byte_count` if `account` has any capacity. The caller limits `byte_count` to a small
+    /// part of the budget, because the account can exceed its share by that much.
+    pub fn try_reserve(&self, account: Account, byte_count: u64) -> Option<Reservation> {
+        let mut ledger = self.lock_ledger();
+        ledger.has_capacity(account).then(|| {
+            ledger.replace_bytes(account, 0, byte_count);
+            Reservation {
+                budget: self.clone(),
+                account,
+                byte_count,
+            }
+        })
+    }
+
+    fn lock_ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.0.lock().expect("no holder of the ledger panics")
+    }
+}
+
+/// Bytes that count toward an account until this value is dropped.
+#[derive(Debug)]
+pub struct Reservation {
+    budget: MemoryBudget,
+    account: Account,
+    byte_count: u64,
+}
+
+impl Reservation {
+    /// Returns the reserved bytes.
+    pub fn get_size(&self) -> u64 {
+        self.byte_count
+    }
+
+    /// Never fails: it records memory that is already in use, or that the caller has admitted.
+    pub fn set_size(&mut self, byte_count: u64) {
+        let old_bytes = std::mem::replace(&mut self.byte_count, byte_count);
+        if old_bytes != byte_count {
+            let mut ledger = self.budget.lock_ledger();
+            ledger.replace_bytes(self.account, old_bytes, byte_count);
+        }
+    }
+
+    /// Returns whether the reservation's account may start more work.
+    pub fn has_capacity(&self) -> bool {
+        self.budget.has_capacity(self.account)
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.set_size(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fill_account(budget: &MemoryBudget, owner: MemoryOwner) -> Vec<Reservation> {
+        std::iter::from_fn(|| budget.try_reserve(Account::Responses(owner), 1)).collect()
+    }
+
+    #[test]
+    fn each_tenant_leaves_memory_for_the_next_and_returns_its_own() {
+        let budget = MemoryBudget::new(800);
+        let fill_tenant = |id| fill_account(&budget, MemoryOwner::Tenant(TenantId(id)));
+        let reservations = [1, 2, 3].map(fill_tenant);
+        assert_eq!(reservations.each_ref().map(Vec::len), [400, 200, 100]);
+        drop(reservations);
+        assert_eq!(fill_tenant(3).len(), 400);
+    }
+
+    #[test]
+    fn peers_keep_their_part_of_an_exhausted_budget() {
+        let budget = MemoryBudget::new(800);
+        let _reservation = budget.try_reserve(Account::Requests(MemoryOwner::Operator), 5000);
+        assert!(fill_account(&budget, MemoryOwner::Operator).is_empty());
+        assert_eq!(fill_account(&budget, MemoryOwner::LogNodes).len(), 100);
+    }
+}

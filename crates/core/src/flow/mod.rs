@@ -1,0 +1,9 @@
+//! The types with which every component limits and shares a resource. See `docs/overload.md`.
+
+mod fair_queue;
+mod memory;
+mod token_bucket;
+
+pub use self::fair_queue::{FairQueue, QueuePosition};
+pub use self::memory::{Account, MemoryBudget, MemoryOwner, Reservation};
+pub use self::token_bucket::TokenBucket;
