@@ -5,6 +5,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use rustix::fs::{AtFlags, CWD, StatxFlags};
 use walbroker_log_store::{FileSystem, OsFileSystem, is_memory_file_system};
 use walbroker_remote_store::make_directory_private;
 
@@ -15,6 +16,7 @@ fn is_own_name(name: &str) -> bool {
     let (stem, extension) = name.split_once('.').unwrap_or((name, ""));
     [
         "catalog",
+        "damaged",
         "identity",
         "manifest",
         "registration",
@@ -52,5 +54,47 @@ pub(crate) fn prepare_directories(settings: &LogNodeSettings) -> anyhow::Result<
         "data_directory {} is on a memory file system, which cannot sync: use a disk, or set allow_volatile_data for a benchmark",
         data.display()
     );
+    ensure!(
+        settings.allow_volatile_data
+            || !is_on_volatile_overlay(data)
+                .with_context(|| format!("cannot find the mount of {}", data.display()))?,
+        "data_directory {} is on an overlay with the mount option volatile, which omits syncs: mount a volume there, or set allow_volatile_data for a benchmark",
+        data.display()
+    );
     Ok(())
+}
+
+fn is_on_volatile_overlay(path: &Path) -> std::io::Result<bool> {
+    let mount_id = rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID)?.stx_mnt_id;
+    let mounts = std::fs::read("/proc/self/mountinfo")?;
+    Ok(is_volatile_overlay(
+        &String::from_utf8_lossy(&mounts),
+        mount_id,
+    ))
+}
+
+/// `mounts` has the format of `proc_pid_mountinfo(5)`.
+fn is_volatile_overlay(mounts: &str, mount_id: u64) -> bool {
+    mounts
+        .lines()
+        .filter(|line| line.starts_with(&format!("{mount_id} ")))
+        .filter_map(|line| line.split_once(" - overlay "))
+        .flat_map(|(_, options)| options.split([' ', ',']))
+        .any(|option| matches!(option, "volatile" | "fsync=volatile"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_volatile_option_of_the_same_mount_counts() {
+        let mounts = "\
+            1 0 0:1 / /a rw - overlay overlay rw,lowerdir=/volatile,upperdir=/u\n\
+            11 1 0:2 / /b rw shared:1 - overlay overlay rw,upperdir=/u,volatile\n\
+            12 1 0:3 / /c rw - overlay none rw,fsync=volatile,uuid=on\n\
+            13 1 8:1 / /volatile rw - ext4 /dev/sda1 rw\n";
+        let results = [1, 11, 12, 13].map(|mount_id| is_volatile_overlay(mounts, mount_id));
+        assert_eq!(results, [false, true, true, false]);
+    }
 }

@@ -15,8 +15,9 @@ use walbroker_log_store::{LogReader, LogRepairer, LogStore, StoreError};
 /// A node whose write lasts this long yields its id to a replacement, as a silent one does.
 const HANG_TIMEOUT: Duration = Duration::from_secs(10);
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// How soon a node without writes learns of corruption that a read or the scrubber has found.
-const FAILURE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How soon a node without writes terminates its log, and learns of corruption that a read or the
+/// scrubber has found.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Up to this size, two wake-ups take longer than receiving the next batch in parallel would save.
 const MAX_INLINE_BYTES: usize = 256 << 10;
@@ -150,15 +151,23 @@ pub(crate) fn measure_usage(reader: &LogReader, budget_bytes: u64) -> DiskUsage 
     }
 }
 
+fn maintain_idle_store(store: &mut LogStore) -> WriteResult {
+    store.check_failure()?;
+    match store.terminate_log(IDLE_POLL_INTERVAL) {
+        Err(StoreError::DiskFull { .. }) => Ok(()),
+        result => result,
+    }
+}
+
 impl SharedStore {
     fn write_batches(&self, batches: Receiver<Vec<WriteOperation>>) {
         loop {
-            self.report_result(match batches.recv_timeout(FAILURE_POLL_INTERVAL) {
+            self.report_result(match batches.recv_timeout(IDLE_POLL_INTERVAL) {
                 Ok(operations) => self.write_batch(operations),
                 // Closing the store may wait for the disk, which must not delay the loop's exit.
                 Err(RecvTimeoutError::Disconnected) => return drop(self.store.lock().take()),
                 Err(RecvTimeoutError::Timeout) => {
-                    (self.use_store(|store| store.check_failure())).filter(Result::is_err)
+                    self.use_store(maintain_idle_store).filter(Result::is_err)
                 }
             });
         }

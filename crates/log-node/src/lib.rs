@@ -64,7 +64,11 @@ pub async fn run_log_node(
                 metrics.corruptions.inc();
                 tracing::error!(%error, "reopening the disk as unverified");
             }
-            Err(error) if matches!(error.downcast_ref(), Some(StoreError::DiskFull { .. })) => {
+            Err(error)
+                if error
+                    .downcast_ref()
+                    .is_some_and(StoreError::is_out_of_space) =>
+            {
                 tracing::error!(%error, "waiting for disk space");
                 let delay = tokio::time::sleep(retry_delay);
                 if context.shutdown.run_until_cancelled(delay).await.is_none() {

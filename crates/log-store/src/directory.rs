@@ -1,7 +1,7 @@
 //! File operations in the data directory, with typed errors and space accounting.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -13,6 +13,9 @@ use crate::{File, FileSystem, OpenMode, StoreError};
 
 /// The cache of read handles is emptied at this size.
 const MAX_READ_HANDLE_COUNT: usize = 128;
+/// An empty file. It exists from when a start finds the disk empty, damaged or old until the first
+/// batch of the next generation, which tells each replica, is durable.
+const DAMAGE_FLAG_NAME: &str = "damaged";
 
 pub(crate) struct Directory {
     pub(crate) file_system: Arc<dyn FileSystem>,
@@ -84,15 +87,41 @@ impl Directory {
         self.sync_entries()
     }
 
-    pub(crate) fn remove_file(&self, id: FileId) -> Result<(), StoreError> {
-        let path = self.get_path(id);
-        if let Err(error) = self.file_system.remove_file(&path)
-            && error.kind() != std::io::ErrorKind::NotFound
-        {
-            return Err(StoreError::from_io("remove", &path, error));
+    pub(crate) fn has_damage_flag(&self) -> Result<bool, StoreError> {
+        let path = self.path.join(DAMAGE_FLAG_NAME);
+        match self.file_system.read_file(&path) {
+            Ok(_) => Ok(true),
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
+            Err(error) => Err(StoreError::from_fatal("read", &path, error)),
         }
+    }
+
+    pub(crate) fn set_damage_flag(&self) -> Result<(), StoreError> {
+        let path = self.path.join(DAMAGE_FLAG_NAME);
+        self.file_system
+            .open_file(&path, OpenMode::WriteBuffered)
+            .map_err(|error| StoreError::from_io("create", &path, error))?;
+        self.sync_entries()
+    }
+
+    pub(crate) fn clear_damage_flag(&self) -> Result<(), StoreError> {
+        self.remove_path(&self.path.join(DAMAGE_FLAG_NAME))?;
+        self.sync_entries()
+    }
+
+    pub(crate) fn remove_file(&self, id: FileId) -> Result<(), StoreError> {
+        self.remove_path(&self.get_path(id))?;
         self.unregister_file(id);
         Ok(())
+    }
+
+    fn remove_path(&self, path: &Path) -> Result<(), StoreError> {
+        match self.file_system.remove_file(path) {
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+                Err(StoreError::from_io("remove", path, error))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn rename_file(

@@ -58,6 +58,15 @@ pub enum StoreError {
 }
 
 impl StoreError {
+    /// Returns whether the store can be opened again once the file system has space. On a
+    /// copy-on-write file system, even a sync or a write to allocated space can lack it.
+    pub fn is_out_of_space(&self) -> bool {
+        match self {
+            Self::Io { cause, .. } => is_space_error(cause),
+            error => matches!(error, Self::DiskFull { .. }),
+        }
+    }
+
     pub(crate) fn from_corruption(path: &Path, cause: impl ToString) -> Self {
         Self::Corrupt(Corruption {
             path: path.into(),
@@ -77,9 +86,7 @@ impl StoreError {
     /// Wraps the error of a call that may be retried once the file system has space.
     pub(crate) fn from_io(action: &'static str, path: &Path, cause: io::Error) -> Self {
         match cause.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
-                Self::DiskFull { path: path.into() }
-            }
+            _ if is_space_error(&cause) => Self::DiskFull { path: path.into() },
             io::ErrorKind::WouldBlock => Self::Locked { path: path.into() },
             _ => Self::from_fatal(action, path, cause),
         }
@@ -97,6 +104,13 @@ impl StoreError {
             Self::from_fatal("read", path, cause)
         }
     }
+}
+
+fn is_space_error(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+    )
 }
 
 /// Why a range could not be read.

@@ -44,7 +44,7 @@ pub fn is_memory_file_system(path: &Path) -> io::Result<bool> {
 /// Makes the next open of a closed store unverified.
 pub fn invalidate_marker(settings: &LogStoreSettings) -> Result<(), StoreError> {
     let &LogStoreSettings { cluster, node, .. } = settings;
-    Marker::open(&settings.runtime_directory, Identity { cluster, node })?.clear_generation();
+    Marker::open(&settings.runtime_directory, Identity { cluster, node })?.record_damage();
     Ok(())
 }
 

@@ -38,6 +38,7 @@ pub enum Verification {
 pub enum UnverifiedReason {
     #[error("the data directory has no manifest")]
     EmptyDirectory,
+    /// The only reason that leaves the disk intact, unless it is an old copy.
     #[error("the runtime directory has no valid marker")]
     MissingMarker,
     #[error("the disk has generation {disk}, but the marker has generation {marker}")]
@@ -49,6 +50,8 @@ pub enum UnverifiedReason {
     SequenceMismatch { disk: u64, marker: u64 },
     #[error(transparent)]
     Corrupt(Corruption),
+    #[error("an interrupted start found the disk empty, damaged or old")]
+    InterruptedRecovery,
 }
 
 /// Reads the directory without changing it.
@@ -78,6 +81,7 @@ pub(crate) fn recover_index(
     })?;
 
     let disk = boot.incarnation.generation;
+    let has_damage_flag = directory.has_damage_flag()?;
     let marker_sequence = match (
         reason.or_else(|| find_truncated_file(directory, &index)),
         marker.get_position(),
@@ -87,6 +91,7 @@ pub(crate) fn recover_index(
             path: directory.path.clone(),
             cause: "damage was found since its last generation began".into(),
         })),
+        (None, _) if has_damage_flag => Err(UnverifiedReason::InterruptedRecovery),
         (None, None) => Err(UnverifiedReason::MissingMarker),
         (None, Some((marker, _))) if marker != disk => {
             Err(UnverifiedReason::GenerationMismatch { disk, marker })
@@ -110,7 +115,12 @@ pub(crate) fn recover_index(
         }
         Err(reason) => {
             scanner.replay_frames(&mut index, u64::MAX)?;
-            reason
+            match reason {
+                UnverifiedReason::MissingMarker => scanner
+                    .find_log_damage(index.cursor)?
+                    .map_or(reason, UnverifiedReason::Corrupt),
+                reason => reason,
+            }
         }
     };
     // A power loss can tear only the frames that were just replayed. Every older block was synced
@@ -221,14 +231,59 @@ impl Scanner<'_> {
         Ok(())
     }
 
+    /// Returns the evidence that frames after `cursor`, where the valid ones end, were lost.
+    ///
+    /// A power loss tears only the last frame, because a frame is synced before the next is begun.
+    /// It never removes a file: those of a frame and of its successor's start are created first.
+    fn find_log_damage(&mut self, cursor: LogCursor) -> Result<Option<Corruption>, StoreError> {
+        let directory = self.directory;
+        let describe_damage = |id, cause| {
+            let path = directory.get_path(id);
+            Ok(Some(Corruption { path, cause }))
+        };
+        let mut next = cursor;
+        if let Some(header) = self.read_header(cursor)?
+            && header.sequence == cursor.sequence + 1
+        {
+            next.skip_frame(header);
+        }
+        for id in (cursor.get_file_number()..=next.get_file_number()).map(FileId::Log) {
+            if directory.get_file_size(id) < cursor.file_size {
+                return describe_damage(id, "the file is missing or truncated".into());
+            }
+        }
+        let payload_size = cursor.get_file_payload_size();
+        for id in directory.list_files() {
+            let FileId::Log(number) = id else { continue };
+            let positions = next.position.max(number * payload_size)..(number + 1) * payload_size;
+            for position in positions.step_by(PAYLOAD_SIZE) {
+                // Each frame fills a block. The bound keeps log bytes from passing for a header.
+                let max_frame_count = 1 + (position - cursor.position) / PAYLOAD_SIZE as u64;
+                if let Some(header) = self.read_header(LogCursor { position, ..cursor })?
+                    && (cursor.sequence + 2..=cursor.sequence + max_frame_count)
+                        .contains(&header.sequence)
+                {
+                    let (invalid, valid) = (cursor.sequence + 1, header.sequence);
+                    let cause = format!("frame {valid} is valid, but frame {invalid} is not");
+                    return describe_damage(id, cause);
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_header(&mut self, cursor: LogCursor) -> Result<Option<FrameHeader>, StoreError> {
+        let prefix = self.read_log(cursor, FrameHeader::SIZE as u64)?;
+        Ok(prefix.and_then(|prefix| FrameHeader::decode(&prefix)))
+    }
+
     /// Returns the frame at `cursor`, or `None` at the end of the log.
     fn read_frame(
         &mut self,
         cursor: LogCursor,
     ) -> Result<Option<(FrameHeader, Vec<WriteOperation>)>, StoreError> {
         let header = self
-            .read_log(cursor, FrameHeader::SIZE as u64)?
-            .and_then(|prefix| FrameHeader::decode(&prefix))
+            .read_header(cursor)?
             .filter(|header| header.sequence == cursor.sequence + 1);
         let Some(header) = header else {
             return Ok(None);

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use walbroker_core::progress::Incarnation;
@@ -12,6 +12,7 @@ use walbroker_core::storage::WriteOperation;
 use walbroker_core::{ClusterId, Generation, NodeId};
 
 use crate::batch::group_by_timeline;
+use crate::block::FileId;
 use crate::compactor::{Compactor, run_compaction};
 use crate::directory::Directory;
 use crate::frame::{MAX_BATCH_BYTES, encode_prefix};
@@ -60,6 +61,8 @@ pub struct LogStore {
     compaction_thread: Option<JoinHandle<()>>,
     /// The bytes written or discarded since the compaction thread was last woken.
     changed_bytes: u64,
+    /// When the last frame was written, unless it is empty.
+    unterminated_time: Option<Instant>,
     _directory_lock: Box<dyn Send + Sync>,
 }
 
@@ -101,16 +104,29 @@ impl LogStore {
         let directory = Directory::open(file_system, path)?;
         let mut marker = Marker::open(&runtime_directory, identity)?;
         let (boot, index, verification) = recover_index(&directory, identity, &marker)?;
-        match verification {
-            Verification::Verified => {}
-            Verification::Unverified(
-                UnverifiedReason::EmptyDirectory | UnverifiedReason::MissingMarker,
-            ) => marker.clear_generation(),
-            Verification::Unverified(_) => marker.record_damage(),
-        }
+        let is_damaged = match verification {
+            Verification::Verified => false,
+            Verification::Unverified(UnverifiedReason::MissingMarker) => {
+                marker.clear_generation();
+                false
+            }
+            // A volume that is mounted later is not damaged.
+            Verification::Unverified(UnverifiedReason::EmptyDirectory) => {
+                marker.clear_generation();
+                true
+            }
+            Verification::Unverified(_) => {
+                marker.record_damage();
+                true
+            }
+        };
         let state = index.to_stored_state();
         let shared = Arc::new(Shared::new(identity, limits, directory, index, marker));
         shared.refresh_available_bytes()?;
+        if is_damaged {
+            let result = shared.directory.set_damage_flag();
+            result.inspect_err(|error| shared.record_failure(error))?;
+        }
         let mut store = Self {
             compactor: Arc::new(Mutex::new(Compactor::new(shared.clone(), boot))),
             shared,
@@ -119,6 +135,7 @@ impl LogStore {
             has_background_thread,
             compaction_thread: None,
             changed_bytes: 0,
+            unterminated_time: None,
             _directory_lock: directory_lock,
         };
         if verification == Verification::Verified {
@@ -161,7 +178,10 @@ impl LogStore {
         let identity = encode_envelope(self.shared.identity, |content| content);
         let result = (self.shared.directory.replace_file(IDENTITY_NAME, &identity))
             .and_then(|()| self.begin_boot(generation))
-            .and_then(|()| self.commit_batch(&operations));
+            .and_then(|()| self.commit_batch(&operations))
+            // Once the flag is gone, corruption of this batch must not pass for a torn write.
+            .and_then(|()| self.terminate_log(Duration::ZERO))
+            .and_then(|()| self.shared.directory.clear_damage_flag());
         if let Err(error) = result {
             self.shared.record_failure(&error);
             self.log_writer = None;
@@ -190,6 +210,15 @@ impl LogStore {
     ) -> Result<(), StoreError> {
         self.commit_batch(operations.as_ref())
             .inspect_err(|error| self.shared.record_failure(error))
+    }
+
+    /// Writes an empty frame if the last one has operations and is at least `min_age` old. Only a
+    /// successor lets a start without the marker tell a corrupt frame from a torn write.
+    pub fn terminate_log(&mut self, min_age: Duration) -> Result<(), StoreError> {
+        match self.unterminated_time {
+            Some(time) if time.elapsed() >= min_age => self.write_batch([]),
+            _ => Ok(()),
+        }
     }
 
     /// Returns the error that a reader, compaction or scrubbing has found, if there is one.
@@ -252,6 +281,7 @@ impl LogStore {
             return Err(StoreError::InvalidBatch(cause));
         }
         log_writer.write_frame(header.length, &prefix, &operations)?;
+        self.unterminated_time = (!operations.is_empty()).then(Instant::now);
 
         let mut state = state.lock();
         let appended_bytes = header.length - header.data_offset;
@@ -289,10 +319,15 @@ impl LogStore {
         // The manifest that recovery read must be durable before its predecessor's files go.
         directory.sync_entries()?;
         spare_files.lock().clear();
-        for id in directory.list_files() {
-            if !state.lock().index.files.contains_key(&id) {
-                directory.remove_file(id)?;
-            }
+        let (obsolete_files, unused_logs): (Vec<_>, Vec<_>) = {
+            let index = &state.lock().index;
+            let files = directory.list_files().into_iter();
+            files
+                .filter(|id| !index.files.contains_key(id))
+                .partition(|&id| index.cursor.is_sealed(id))
+        };
+        for id in obsolete_files {
+            directory.remove_file(id)?;
         }
         let cursor = {
             let mut state = state.lock();
@@ -319,11 +354,16 @@ impl LogStore {
             incarnation,
             sequence: cursor.sequence,
         };
+        // Whichever manifest a crash leaves, the files at its cursor exist.
+        let log_writer = LogWriter::create(self.shared.clone(), cursor)?;
         compactor.write_checkpoint(&Default::default())?;
         state.lock().get_marker().set_sequence(cursor.sequence);
         self.incarnation = incarnation;
-        self.log_writer = Some(LogWriter::new(self.shared.clone(), cursor));
-        Ok(())
+        self.log_writer = Some(log_writer);
+        unused_logs
+            .into_iter()
+            .filter(|&id| id != FileId::Log(cursor.get_file_number()))
+            .try_for_each(|id| directory.remove_file(id))
     }
 
     fn start_compaction(&mut self, scrubber: Scrubber) -> Result<(), StoreError> {

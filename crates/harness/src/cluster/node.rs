@@ -124,6 +124,8 @@ impl LocalNode {
             command
                 .arg("--runtime-directory")
                 .arg(&self.runtime_directory);
+            // A local cluster may run in a disposable container.
+            command.env("WALBROKER_ALLOW_VOLATILE_DATA", "true");
         }
         for variable in REMOVED_VARIABLES {
             command.env_remove(variable);

@@ -3,15 +3,18 @@
 use std::time::{Duration, Instant};
 
 use rand::RngExt;
-use walbroker_core::Lsn;
+use walbroker_core::storage::WriteOperation;
+use walbroker_core::{Generation, Lsn};
 
 use super::fixture::Fixture;
-use super::memory_file_system::Snapshot;
+use super::memory_file_system::{Fault, Snapshot};
 use super::model::Model;
 use crate::block::BLOCK_SIZE;
 use crate::policy::Activity;
 use crate::scrubber::Scrubber;
 use crate::{ReadError, StoreError, UnverifiedReason, Verification};
+
+const REBOOTED: Verification = Verification::Unverified(UnverifiedReason::MissingMarker);
 
 fn edit_files(fixture: &Fixture, edit: impl FnOnce(&mut Snapshot)) {
     let mut disk = fixture.file_system.lock_disk();
@@ -273,4 +276,76 @@ fn scrubber_finds_exactly_the_damage_that_a_read_would_find() {
         outcome_counts[usize::from(is_damaged)] += 1;
     }
     assert!(outcome_counts.iter().all(|count| *count >= 5));
+}
+
+#[test]
+fn log_that_lost_a_confirmed_batch_never_passes_for_rebooted() {
+    let mut loss_count = 0;
+    for seed in 0..600 {
+        let mut fixture = Fixture::with_steps(seed, 10);
+        for _ in 0..seed % 4 {
+            fixture.write_random_batch().unwrap();
+        }
+        fixture.get_store().terminate_log(Duration::ZERO).unwrap();
+        let expected = fixture.model.clone();
+        fixture.lose_power();
+        let [file_choice, offset] = fixture
+            .random
+            .random::<[u32; 2]>()
+            .map(|value| value as usize);
+        edit_files(&fixture, |files| {
+            let names = Vec::from_iter(files.keys().filter(|name| name.ends_with(".log")));
+            let name = names[file_choice % names.len()].clone();
+            let data = files.get_mut(&name).unwrap();
+            let offset = offset % data.len();
+            match seed % 5 {
+                0 => drop(files.remove(&name)),
+                1 => data.truncate(offset),
+                _ => data[offset] ^= 1,
+            }
+        });
+        let recovery = fixture.open_store().unwrap();
+        let content = Model::read_store(&recovery.state, &fixture.get_store().create_reader());
+        if content.is_ok_and(|content| content != expected) {
+            assert_ne!(recovery.verification, REBOOTED, "seed {seed}");
+            loss_count += 1;
+        }
+    }
+    assert!(loss_count > 100, "only {loss_count} cases lost a batch");
+}
+
+#[test]
+fn damage_outlasts_a_power_loss_at_every_call_of_the_start() {
+    let damages: [fn(&mut Snapshot); 2] = [Snapshot::clear, |files| {
+        let log = files.iter_mut().find(|(name, _)| name.ends_with(".log"));
+        log.unwrap().1[BLOCK_SIZE] ^= 1;
+    }];
+    for damage in damages {
+        for index in 0.. {
+            let mut fixture = Fixture::with_steps(index, 0);
+            (0..3).for_each(|_| fixture.append_bytes([1], 100));
+            fixture.lose_power();
+            edit_files(&fixture, damage);
+            let call_count = fixture.file_system.lock_disk().call_count;
+            fixture.file_system.lock_disk().fault = Fault::Crash(call_count + index);
+            let metadata = "the replicas are marked".into();
+            let result = fixture.open_store().and_then(|_| {
+                let operations = vec![WriteOperation::SetNodeMetadata { metadata }];
+                fixture
+                    .get_store()
+                    .begin_generation(Generation(2), operations)
+            });
+            fixture.lose_power();
+            fixture.file_system.lock_disk().fault = Fault::None;
+            let recovery = fixture.open_store().unwrap();
+            if result.is_ok() {
+                assert_eq!(recovery.verification, REBOOTED);
+                break;
+            }
+            assert!(
+                recovery.verification != REBOOTED || recovery.state.node_metadata.is_some(),
+                "a crash at call {index} hides the damage"
+            );
+        }
+    }
 }

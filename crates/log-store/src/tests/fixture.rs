@@ -12,7 +12,9 @@ use walbroker_core::{Generation, NodeId};
 use super::memory_file_system::{Fault, MemoryFileSystem};
 use super::model::{Model, generate_bytes};
 use crate::policy::{Activity, Limits};
-use crate::{LogStore, LogStoreSettings, OsFileSystem, Recovery, StoreError, Verification};
+use crate::{
+    LogStore, LogStoreSettings, OsFileSystem, Recovery, StoreError, UnverifiedReason, Verification,
+};
 
 /// Returns settings for a store on the real file system under `directory`.
 pub(super) fn build_settings(directory: &Path) -> LogStoreSettings {
@@ -128,15 +130,25 @@ impl Fixture {
         );
     }
 
-    /// Asserts that a power loss loses no confirmed batch.
-    pub(super) fn assert_power_loss_recovery(&mut self) {
-        let expected = [self.model.clone(), self.attempted_model.clone()];
+    pub(super) fn lose_power(&mut self) {
         self.store = None;
         self.file_system.lock_disk().lose_power(&mut self.random);
         if self.settings.runtime_directory.exists() {
             std::fs::remove_dir_all(&self.settings.runtime_directory).unwrap();
         }
-        assert_ne!(self.recover_store(), Verification::Verified);
+    }
+
+    /// Asserts that a power loss loses no confirmed batch, and does not pass for damage.
+    pub(super) fn assert_power_loss_recovery(&mut self) {
+        let expected = [self.model.clone(), self.attempted_model.clone()];
+        self.lose_power();
+        let verification = self.recover_store();
+        assert!(
+            verification == Verification::Unverified(UnverifiedReason::MissingMarker)
+                || expected[0] == Model::default(),
+            "a power loss left the disk {verification:?}"
+        );
+        assert_ne!(verification, Verification::Verified);
         assert!(
             expected.contains(&self.model),
             "a power loss changed the state"
