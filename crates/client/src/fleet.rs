@@ -2,17 +2,20 @@
 //!
 //! The catalog holds all state of these operations: after an interruption, repeat the call.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use thiserror::Error;
-use walbroker_core::NodeId;
-use walbroker_core::catalog::NodeState;
+use walbroker_core::catalog::{AdmissionChange, Change, NodeState};
 use walbroker_core::fleet::{
-    Coordinator, FleetGoal, LostDiskDetector, Probe, ProbeAnswer, ROUND_INTERVAL, plan_drain_start,
+    Coordinator, FleetGoal, LostDiskDetector, Probe, ProbeAnswer, ROUND_INTERVAL,
+    is_waiting_for_node, plan_drain_start,
 };
 pub use walbroker_core::fleet::{FleetProgress, FleetStatus, MoveLimits};
 use walbroker_core::protocol::Refusal;
+use walbroker_core::{NodeId, TimelineId};
 use walbroker_proto::Transport;
 use walbroker_remote_store::{CatalogClient, StoreError};
 
@@ -20,6 +23,7 @@ use crate::{Clock, LogReader, ReplicaError};
 
 /// Bounds how long a frozen node delays a round.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_PARALLEL_PROBE_COUNT: usize = 512;
 
 /// Why a fleet change did not complete.
 #[derive(Debug, Error)]
@@ -28,6 +32,13 @@ pub enum FleetError {
     Store(#[from] StoreError),
     #[error("the fleet change made no progress for {timeout:?}: {cause}")]
     Stalled { timeout: Duration, cause: String },
+}
+
+/// What a drain does about a silent node whose answer rebooted replicas need.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SilentNodePolicy {
+    Wait,
+    DeclareDiskLost,
 }
 
 /// Changes the fleet. It needs write access to the catalog and an administrator's certificate.
@@ -53,18 +64,40 @@ impl FleetClient {
         nodes: &[NodeId],
         report_progress: impl FnMut(&FleetProgress),
     ) -> Result<FleetProgress, FleetError> {
-        self.run_drain(nodes, &[], report_progress).await
+        self.run_drain(nodes, SilentNodePolicy::Wait, report_progress)
+            .await
     }
 
     /// Drains `nodes`, retires their ids permanently, and deletes their offloaded tails.
     ///
-    /// If replicas wait for one that stays silent, it declares that node's disk lost.
+    /// If replicas wait for one that stays silent, it stalls and names their timelines.
     pub async fn remove_nodes(
         &self,
         nodes: &[NodeId],
         report_progress: impl FnMut(&FleetProgress),
     ) -> Result<FleetProgress, FleetError> {
-        let progress = self.run_drain(nodes, nodes, report_progress).await?;
+        self.run_removal(nodes, SilentNodePolicy::Wait, report_progress)
+            .await
+    }
+
+    /// Like [`Self::remove_nodes`], but declares the disk of such a node lost. That loses
+    /// acknowledged bytes if a waiting replica's disk was restored from an old copy.
+    pub async fn remove_lost_nodes(
+        &self,
+        nodes: &[NodeId],
+        report_progress: impl FnMut(&FleetProgress),
+    ) -> Result<FleetProgress, FleetError> {
+        self.run_removal(nodes, SilentNodePolicy::DeclareDiskLost, report_progress)
+            .await
+    }
+
+    async fn run_removal(
+        &self,
+        nodes: &[NodeId],
+        policy: SilentNodePolicy,
+        report_progress: impl FnMut(&FleetProgress),
+    ) -> Result<FleetProgress, FleetError> {
+        let progress = self.run_drain(nodes, policy, report_progress).await?;
         self.catalog
             .set_node_states(nodes, NodeState::Removed)
             .await?;
@@ -81,36 +114,40 @@ impl FleetClient {
         report_progress: impl FnMut(&FleetProgress),
     ) -> Result<FleetProgress, FleetError> {
         self.catalog.look_up_all_timelines().await?;
-        self.run_rounds(FleetGoal::Rebalance, &[], report_progress)
-            .await
-    }
-
-    async fn run_drain(
-        &self,
-        nodes: &[NodeId],
-        removed_nodes: &[NodeId],
-        report_progress: impl FnMut(&FleetProgress),
-    ) -> Result<FleetProgress, FleetError> {
-        self.catalog
-            .commit_changes(|catalog| plan_drain_start(catalog, nodes))
-            .await?;
         self.run_rounds(
-            FleetGoal::Drain(nodes.to_vec()),
-            removed_nodes,
+            FleetGoal::Rebalance,
+            SilentNodePolicy::Wait,
             report_progress,
         )
         .await
     }
 
+    async fn run_drain(
+        &self,
+        nodes: &[NodeId],
+        policy: SilentNodePolicy,
+        report_progress: impl FnMut(&FleetProgress),
+    ) -> Result<FleetProgress, FleetError> {
+        self.catalog
+            .commit_changes(|catalog| plan_drain_start(catalog, nodes))
+            .await?;
+        self.run_rounds(FleetGoal::Drain(nodes.to_vec()), policy, report_progress)
+            .await
+    }
+
     async fn run_rounds(
         &self,
         goal: FleetGoal,
-        removed_nodes: &[NodeId],
+        policy: SilentNodePolicy,
         mut report_progress: impl FnMut(&FleetProgress),
     ) -> Result<FleetProgress, FleetError> {
         let (clock, timeout) = (Clock::start(), self.limits.stall_timeout);
+        let mut lost_disks = LostDiskDetector::new(match &goal {
+            FleetGoal::Drain(nodes) => nodes,
+            _ => &[],
+        });
+        let mut blocking_nodes = BTreeSet::new();
         let mut coordinator = Coordinator::new(clock.now(), goal, self.limits);
-        let mut lost_disks = LostDiskDetector::new(removed_nodes);
         let mut commit_time = clock.now();
         loop {
             let catalog = self.catalog.get_catalog();
@@ -127,16 +164,30 @@ impl FleetClient {
             let mut changes = coordinator
                 .finish_round(clock.now(), &catalog, answers.clone())
                 .map_err(StoreError::from)?;
-            changes.extend(lost_disks.review_answers(clock.now(), &catalog, answers));
+            for node in lost_disks.find_blocking_nodes(clock.now(), &catalog, answers) {
+                if blocking_nodes.insert(node)
+                    && let Some(risk) = self.describe_risk(node, policy).await
+                {
+                    tracing::error!("{risk}");
+                }
+                if policy == SilentNodePolicy::DeclareDiskLost {
+                    let generation = catalog.get_quorum_generation(node);
+                    let change = AdmissionChange::DeclareDiskLost { generation };
+                    changes.push(Change::ChangeAdmission { node, change });
+                }
+            }
             let progress = coordinator.get_progress();
             match progress.status {
                 FleetStatus::Running => report_progress(progress),
                 FleetStatus::Complete => return Ok(progress.clone()),
                 FleetStatus::Stalled => {
-                    return Err(FleetError::Stalled {
-                        timeout,
-                        cause: describe_stall(progress, &results),
-                    });
+                    let mut cause = describe_stall(progress, &results);
+                    blocking_nodes.retain(|&node| !catalog.is_disk_declared_lost(node));
+                    for node in blocking_nodes {
+                        let risk = self.describe_risk(node, policy).await;
+                        cause.extend(risk.map(|risk| format!("\n{risk}")));
+                    }
+                    return Err(FleetError::Stalled { timeout, cause });
                 }
             }
             match self
@@ -152,6 +203,39 @@ impl FleetClient {
             }
             tokio::time::sleep(ROUND_INTERVAL).await;
         }
+    }
+
+    /// Names every timeline that waits for the silent `node`. Returns `None` if there is none.
+    async fn describe_risk(&self, node: NodeId, policy: SilentNodePolicy) -> Option<String> {
+        let catalog = self.catalog.get_catalog();
+        let probes: Vec<_> = catalog
+            .iter_timelines()
+            .filter(|spec| spec.membership.contains(node))
+            .flat_map(|spec| spec.membership.iter_peers(node).map(|peer| (peer, spec.id)))
+            .collect();
+        let mut results = stream::iter(probes)
+            .map(|probe| send_probe(&self.reader, probe))
+            .buffer_unordered(MAX_PARALLEL_PROBE_COUNT);
+        let mut timelines = BTreeSet::new();
+        while let Some((probe, result)) = results.next().await {
+            if result.is_ok_and(|answer| is_waiting_for_node(&catalog, node, (probe, answer))) {
+                timelines.insert(probe.1);
+            }
+        }
+        let ids: Vec<_> = timelines.iter().map(TimelineId::to_string).collect();
+        let consequence = match policy {
+            SilentNodePolicy::Wait => format!(
+                "Start it. If its disk is gone, and no peer's disk was restored from a copy, run `walbroker node remove {node} --declare-disk-lost`"
+            ),
+            SilentNodePolicy::DeclareDiskLost => "Its disk is being declared lost".into(),
+        };
+        (!ids.is_empty()).then(|| {
+            format!(
+                "rebooted replicas wait for log node {node}, which may hold the only copy of acknowledged bytes. {consequence}. Timelines at risk ({}): {}",
+                ids.len(),
+                ids.join(" ")
+            )
+        })
     }
 }
 

@@ -25,9 +25,14 @@ pub(crate) enum NodeCommand {
     /// Move all replicas or shards away from nodes, alive or dead. Repeat it to resume
     Drain(DrainArguments),
     /// Drain nodes, then retire their ids permanently. Repeat it to resume
-    ///
-    /// If rebooted replicas wait for a node that stays silent, this declares its disk lost.
-    Remove(DrainArguments),
+    Remove {
+        /// Let rebooted replicas continue without a node that stays silent. This loses
+        /// acknowledged bytes if one of their disks was restored from an old copy
+        #[arg(long)]
+        declare_disk_lost: bool,
+        #[command(flatten)]
+        drain: DrainArguments,
+    },
     /// Let draining nodes receive replicas or shards again
     Activate {
         #[command(flatten)]
@@ -92,7 +97,6 @@ struct NodeRow<'a> {
 }
 
 pub(crate) async fn run_node_command(command: NodeCommand) -> anyhow::Result<()> {
-    let is_removal = matches!(command, NodeCommand::Remove(_));
     match command {
         NodeCommand::List(arguments) => print_nodes(
             &arguments.open_client().await?.get_catalog(),
@@ -105,22 +109,35 @@ pub(crate) async fn run_node_command(command: NodeCommand) -> anyhow::Result<()>
             client.set_node_states(&nodes, NodeState::Active).await?;
             print_nodes(&client.get_catalog(), catalog.output)
         }
-        NodeCommand::Drain(DrainArguments { selection, moves })
-        | NodeCommand::Remove(DrainArguments { selection, moves }) => {
-            let catalog = moves.catalog.open_client().await?;
-            let nodes = selection.resolve_nodes(&catalog.get_catalog())?;
-            let (fleet, output) = (moves.create_client(catalog)?, moves.catalog.output);
-            let progress = if is_removal {
-                fleet
-                    .remove_nodes(&nodes, create_progress_printer(output))
-                    .await?
+        NodeCommand::Drain(drain) => {
+            let (fleet, nodes, output) = drain.open_fleet().await?;
+            let progress = fleet
+                .drain_nodes(&nodes, create_progress_printer(output))
+                .await?;
+            output.print_value(&progress, format_progress)
+        }
+        NodeCommand::Remove {
+            declare_disk_lost,
+            drain,
+        } => {
+            let (fleet, nodes, output) = drain.open_fleet().await?;
+            let printer = create_progress_printer(output);
+            let progress = if declare_disk_lost {
+                fleet.remove_lost_nodes(&nodes, printer).await?
             } else {
-                fleet
-                    .drain_nodes(&nodes, create_progress_printer(output))
-                    .await?
+                fleet.remove_nodes(&nodes, printer).await?
             };
             output.print_value(&progress, format_progress)
         }
+    }
+}
+
+impl DrainArguments {
+    async fn open_fleet(self) -> anyhow::Result<(FleetClient, Vec<NodeId>, OutputArguments)> {
+        let Self { selection, moves } = self;
+        let catalog = moves.catalog.open_client().await?;
+        let nodes = selection.resolve_nodes(&catalog.get_catalog())?;
+        Ok((moves.create_client(catalog)?, nodes, moves.catalog.output))
     }
 }
 

@@ -1,15 +1,27 @@
-//! Decides when a removal declares the disk of its node lost.
+//! Finds the timelines whose removal of a node needs a declaration that its disk is lost.
 //!
 //! Replicas that rebooted before they could exclude the node wait for its answer. Doing without it
-//! loses data if one of their disks is an old copy, so only an operator's removal may decide that,
-//! and only when nothing else helps.
+//! loses data if one of their disks is an old copy, so only an operator may decide that, and only
+//! when nothing else helps.
 
 use std::collections::BTreeMap;
 
 use super::{Probe, ProbeAnswer};
-use crate::catalog::{AdmissionChange, Catalog, Change};
+use crate::catalog::Catalog;
 use crate::timeouts::LOST_DISK_DELAY;
 use crate::{Instant, NodeId};
+
+/// Returns whether `answer` is that of an unverified member of a timeline that `node` holds.
+pub fn is_waiting_for_node(
+    catalog: &Catalog,
+    node: NodeId,
+    ((member, timeline), answer): (Probe, ProbeAnswer),
+) -> bool {
+    matches!(answer, ProbeAnswer::State(_, progress) if !progress.is_verified)
+        && catalog.get_timeline(timeline).is_some_and(|spec| {
+            spec.membership.contains(node) && spec.membership.members.contains(&member)
+        })
+}
 
 /// Watches the rounds of the [`super::Coordinator`] of one removal.
 #[derive(Clone, Debug)]
@@ -26,33 +38,27 @@ impl LostDiskDetector {
         }
     }
 
-    /// Returns the declarations that follow from the answers of a round.
-    pub fn review_answers(
+    /// Returns the nodes whose silence has blocked the removal for longer than an exclusion takes.
+    pub fn find_blocking_nodes(
         &mut self,
         now: Instant,
         catalog: &Catalog,
         answers: impl Iterator<Item = (Probe, ProbeAnswer)> + Clone,
-    ) -> Vec<Change> {
-        let mut changes = Vec::new();
+    ) -> Vec<NodeId> {
+        let mut nodes = Vec::new();
         for (&node, blocking_time) in &mut self.blocking_times {
-            let waits_for_node = |((member, timeline), answer)| {
-                matches!(answer, ProbeAnswer::State(_, progress) if !progress.is_verified)
-                    && catalog.get_timeline(timeline).is_some_and(|spec| {
-                        spec.membership.contains(node) && spec.membership.members.contains(&member)
-                    })
-            };
             if answers.clone().any(|(probe, _)| probe.0 == node) {
                 *blocking_time = None;
-            } else if answers.clone().any(waits_for_node)
+            } else if answers
+                .clone()
+                .any(|answer| is_waiting_for_node(catalog, node, answer))
                 && now - *blocking_time.get_or_insert(now) >= LOST_DISK_DELAY
                 && !catalog.is_disk_declared_lost(node)
             {
-                let generation = catalog.get_quorum_generation(node);
-                let change = AdmissionChange::DeclareDiskLost { generation };
-                changes.push(Change::ChangeAdmission { node, change });
+                nodes.push(node);
             }
         }
-        changes
+        nodes
     }
 }
 
@@ -64,9 +70,9 @@ mod tests {
     use crate::catalog::tests::build_catalog;
     use crate::progress::Progress;
 
-    /// Returns the first second at which node 0 is declared lost, if it answers every
+    /// Returns the first second at which node 0 blocks the removal, if it answers every
     /// `answer_interval` seconds.
-    fn find_declaration_second(is_verified: bool, answer_interval: u64) -> Option<u64> {
+    fn find_blocking_second(is_verified: bool, answer_interval: u64) -> Option<u64> {
         let (catalog, timeline) = (build_catalog(3, 3, 1, 1), 1.into());
         let mut detector = LostDiskDetector::new(&[NodeId(0)]);
         let progress = Progress {
@@ -78,14 +84,16 @@ mod tests {
             let nodes = u32::from(second % answer_interval != 0)..3;
             let answers = nodes.map(|node| ((NodeId(node), timeline), answer));
             let now = Instant::ZERO + Duration::from_secs(*second);
-            !detector.review_answers(now, &catalog, answers).is_empty()
+            !detector
+                .find_blocking_nodes(now, &catalog, answers)
+                .is_empty()
         })
     }
 
     #[test]
-    fn disk_is_declared_lost_only_while_its_silence_blocks_the_removal() {
-        assert_eq!(find_declaration_second(false, 100), Some(11));
-        assert_eq!(find_declaration_second(true, 100), None);
-        assert_eq!(find_declaration_second(false, 9), None);
+    fn node_blocks_its_removal_only_while_it_is_silent_and_a_replica_waits() {
+        assert_eq!(find_blocking_second(false, 100), Some(11));
+        assert_eq!(find_blocking_second(true, 100), None);
+        assert_eq!(find_blocking_second(false, 9), None);
     }
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use coordinator::{Coordinator, Probe, ProbeAnswer, ROUND_INTERVAL};
-pub use lost_disks::LostDiskDetector;
+pub use lost_disks::{LostDiskDetector, is_waiting_for_node};
 pub use replacement::{
     Outage, ReplacementBlocker, ReplacementSettings, ReplacementStatus, Replacer, find_outage,
 };

@@ -71,6 +71,11 @@ impl Injector<'_> {
         let mut arguments: Vec<_> = words.iter().map(ToString::to_string).collect();
         arguments.extend(nodes.iter().map(ToString::to_string));
         arguments.extend(change.max_moves.map(|count| format!("--max-moves={count}")));
+        arguments.extend(
+            change
+                .declare_disk_lost
+                .then(|| "--declare-disk-lost".into()),
+        );
 
         let client = self.coordinator.client.get_catalog_client();
         let before = client.refresh_catalog().await?;

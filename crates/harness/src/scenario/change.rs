@@ -19,6 +19,9 @@ pub struct FleetChange {
     pub targets: Vec<Target>,
     /// The command's `--max-moves`.
     pub max_moves: Option<NonZeroUsize>,
+    /// The `--declare-disk-lost` of a removal.
+    #[serde(default)]
+    pub declare_disk_lost: bool,
     /// How many times the command is killed after it has changed a timeline, and is run again.
     #[serde(default)]
     pub kill_count: u32,
