@@ -13,11 +13,11 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use walbroker_client::LogReader;
+use walbroker_core::NodeId;
 use walbroker_core::catalog::Catalog;
-use walbroker_core::{Lsn, NodeId, TimelineId};
 use walbroker_log_store::{DamagedRange, LogRepairer};
 
-use crate::peer_reader::PeerReader;
+use crate::peer_reader::{PeerReader, read_from_peers};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Covers a tail recovery that commits the bytes. Compaction is paused meanwhile.
@@ -84,29 +84,5 @@ async fn fetch_range(
         "timeline {timeline} is not known to be committed up to LSN {}",
         range.end
     );
-    let peers = catalog
-        .require_timeline(timeline)?
-        .membership
-        .iter_peers(node);
-    let reads = peers.map(|peer| Box::pin(read_peer(reader, peer, timeline, range.clone())));
-    Ok(futures::future::select_ok(reads).await?.0)
-}
-
-async fn read_peer(
-    reader: &LogReader,
-    peer: NodeId,
-    timeline: TimelineId,
-    range: std::ops::Range<Lsn>,
-) -> anyhow::Result<Bytes> {
-    let (mut lsn, mut content) = (range.start, Vec::new());
-    while lsn < range.end {
-        let reply = (reader.read_replica(peer, timeline, lsn, range.end - lsn)).await?;
-        ensure!(
-            !reply.data.is_empty(),
-            "log node {peer} has no committed byte of timeline {timeline} at LSN {lsn}"
-        );
-        lsn = lsn + reply.data.len() as u64;
-        content.extend(reply.data);
-    }
-    Ok(content.into())
+    read_from_peers(reader, catalog, node, timeline, range).await
 }

@@ -114,7 +114,12 @@ impl EventLoop {
                 &settings.fleet.brokers,
                 Participant { cluster, reporter },
             )?,
-            storage: Storage::new(identity, disk.reader.clone(), catalog.clone()),
+            storage: Storage::new(
+                identity,
+                disk.reader.clone(),
+                catalog.clone(),
+                context.transport.clone(),
+            ),
             catalog,
             catalog_versions,
             health: HealthHooks::new(settings, metrics.health.clone(), inspections),

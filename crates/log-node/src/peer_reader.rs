@@ -1,11 +1,15 @@
 //! Sessions to other log nodes for the work that runs beside the event loop.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use anyhow::ensure;
+use bytes::Bytes;
 use walbroker_client::LogReader;
-use walbroker_core::Generation;
+use walbroker_core::catalog::Catalog;
 use walbroker_core::log_node::NodeIdentity;
 use walbroker_core::protocol::SessionRole;
+use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
 use walbroker_proto::Transport;
 use walbroker_remote_store::CatalogClient;
 
@@ -58,4 +62,39 @@ impl PeerReader {
     pub(crate) fn close_sessions(&mut self) {
         self.reader = None;
     }
+}
+
+/// Returns the committed bytes of `range` from the first peer of `node` that has all of them.
+pub(crate) async fn read_from_peers(
+    reader: &LogReader,
+    catalog: &Catalog,
+    node: NodeId,
+    timeline: TimelineId,
+    range: Range<Lsn>,
+) -> anyhow::Result<Bytes> {
+    let peers = catalog
+        .require_timeline(timeline)?
+        .membership
+        .iter_peers(node);
+    let reads = peers.map(|peer| Box::pin(read_peer(reader, peer, timeline, range.clone())));
+    Ok(futures::future::select_ok(reads).await?.0)
+}
+
+async fn read_peer(
+    reader: &LogReader,
+    peer: NodeId,
+    timeline: TimelineId,
+    range: Range<Lsn>,
+) -> anyhow::Result<Bytes> {
+    let (mut lsn, mut content) = (range.start, Vec::new());
+    while lsn < range.end {
+        let reply = (reader.read_replica(peer, timeline, lsn, range.end - lsn)).await?;
+        ensure!(
+            !reply.data.is_empty(),
+            "log node {peer} has no committed byte of timeline {timeline} at LSN {lsn}"
+        );
+        lsn = lsn + reply.data.len() as u64;
+        content.extend(reply.data);
+    }
+    Ok(content.into())
 }

@@ -107,9 +107,7 @@ pub(crate) async fn recover_node(
     if let Verification::Unverified(reason) = &recovery.verification {
         tracing::info!(%reason, "taking a new disk generation");
         identity.incarnation.generation = new_generation.expect("the disk is unverified");
-        let stored_tails = retry_transient(|| catalog.get_store().list_tails(id)).await?;
         verification = DiskVerification::Unverified {
-            stored_tails,
             is_damaged: *reason != UnverifiedReason::MissingMarker || is_superseded,
         };
     }

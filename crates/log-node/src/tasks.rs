@@ -15,7 +15,10 @@ use walbroker_core::log_node::{
 use walbroker_core::storage::{DeletionIntent, TailId};
 use walbroker_core::{Generation, Lsn, NodeId, SegmentIndex, TimelineId};
 use walbroker_log_store::LogReader;
+use walbroker_proto::Transport;
 use walbroker_remote_store::{CatalogClient, RemoteStore, StoreError};
+
+use crate::peer_reader::{PeerReader, read_from_peers};
 
 const MAX_DISK_READ_COUNT: usize = 4;
 const MAX_TAIL_DELETION_COUNT: usize = 16;
@@ -58,6 +61,7 @@ pub(crate) struct Storage {
     reader: LogReader,
     remote: RemoteStore,
     catalog: CatalogClient,
+    peers: Arc<Mutex<PeerReader>>,
     disk_reads: Arc<Semaphore>,
     tail_deletions: Arc<Semaphore>,
     /// Keeps each listing from queueing the waiting deletions again.
@@ -65,8 +69,14 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub(crate) fn new(identity: NodeIdentity, reader: LogReader, catalog: CatalogClient) -> Self {
+    pub(crate) fn new(
+        identity: NodeIdentity,
+        reader: LogReader,
+        catalog: CatalogClient,
+        transport: Transport,
+    ) -> Self {
         Self {
+            peers: Arc::new(PeerReader::new(identity, catalog.clone(), transport).into()),
             node: identity.node,
             generation: identity.incarnation.generation,
             reader,
@@ -134,7 +144,7 @@ impl Storage {
         let offload = async {
             let reads = plans
                 .into_iter()
-                .map(|plan| self.execute_plan(plan))
+                .map(|plan| self.read_or_fetch_range(plan))
                 .collect();
             anyhow::Ok(
                 self.remote
@@ -204,6 +214,22 @@ impl Storage {
             tracing::warn!(%error, "cannot commit an exclusion or admission");
         }
         Completion::ChangeAdmission
+    }
+
+    /// Fetches the range from a peer if it is in a tail object that cannot be read.
+    async fn read_or_fetch_range(&self, plan: ReadPlan) -> anyhow::Result<Bytes> {
+        match self.execute_plan(plan.clone()).await {
+            Err(error) if plan.has_tail() => {
+                let Some(reader) = self.peers.lock().await.get_reader() else {
+                    return Err(error);
+                };
+                let catalog = self.catalog.get_catalog();
+                read_from_peers(&reader, &catalog, self.node, plan.timeline, plan.range)
+                    .await
+                    .map_err(|peer_error| anyhow::anyhow!("{error}; from peers: {peer_error}"))
+            }
+            result => result,
+        }
     }
 
     async fn execute_plan(&self, plan: ReadPlan) -> anyhow::Result<Bytes> {

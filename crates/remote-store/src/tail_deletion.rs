@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use walbroker_core::NodeId;
-use walbroker_core::storage::{DeletionIntent, TailId, TailListing};
+use walbroker_core::storage::{DeletionIntent, TailListing};
 
 use crate::keys::{
     format_intent_key, format_intent_prefix, format_tail_key, format_tail_prefix, parse_intent_key,
@@ -24,15 +24,21 @@ impl RemoteStore {
         Ok(TailListing { intents, tails })
     }
 
-    /// Deletes the intents whose object no longer exists, and returns the objects that do.
-    pub async fn delete_fulfilled_intents(&self, node: NodeId) -> Result<Vec<TailId>, StoreError> {
-        let TailListing { intents, tails } = self.list_tails(node).await?;
-        let keys = (intents.into_iter())
-            .filter(|intent| tails.binary_search(&intent.tail).is_err())
-            .map(|intent| format_intent_key(node, intent))
-            .collect();
+    /// Like [`Self::list_tails`], and deletes the intents whose object no longer exists.
+    pub async fn delete_fulfilled_intents(&self, node: NodeId) -> Result<TailListing, StoreError> {
+        let listing = self.list_tails(node).await?;
+        let mut keys = Vec::new();
+        for &intent in &listing.intents {
+            if listing.tails.binary_search(&intent.tail).is_err()
+                && self
+                    .confirm_absence(&format_tail_key(node, intent.tail))
+                    .await?
+            {
+                keys.push(format_intent_key(node, intent));
+            }
+        }
         self.delete_objects(keys).await?;
-        Ok(tails)
+        Ok(listing)
     }
 }
 

@@ -9,7 +9,7 @@ use crate::disk::Disk;
 use crate::host::Host;
 use crate::process::{Input, LogNodeProcess};
 use crate::world::ProcessId;
-use crate::{Simulation, StoreFault};
+use crate::{Simulation, StoreFault, WrongAnswer};
 
 /// A fault that lasts until it is removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +27,7 @@ pub enum Fault {
     Delay(NodeId, Duration),
     DiskStall(NodeId),
     Store(NodeId, StoreFault),
+    WrongAnswer(WrongAnswer),
     /// Every request of a log node takes `latency`, after its body has crossed that node's link.
     /// The store still works, so the promises hold.
     SlowStore {

@@ -34,5 +34,5 @@ pub use host::{
 pub use machines::ReplacedMachine;
 pub use random::{FIRST_STORE_FAULT_SEED, SeedResults, run_seed, run_seeds};
 pub use simulation::{Simulation, SimulationSettings};
-pub use store::StoreFault;
+pub use store::{StoreFault, WrongAnswer};
 pub use timeline::SEGMENT_BYTES;

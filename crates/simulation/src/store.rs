@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use walbroker_core::catalog::Change;
-use walbroker_core::log_node::{ReadPart, ReadPlan};
+use walbroker_core::log_node::{ReadPart, ReadPlan, list_stored_replicas};
 use walbroker_core::page::{CheckpointView, ReplayPosition, TaskId};
 use walbroker_core::retry_budget::{Admission, BudgetedRequest, RetryBudget, TRIAL_INTERVAL};
 use walbroker_core::storage::{DeletionIntent, TailId, TailListing};
@@ -32,6 +32,19 @@ pub enum StoreFault {
     LostReply,
     /// Every write takes this long.
     Latency(Duration),
+}
+
+/// A successful reply of the object store that is false. It reaches every node at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WrongAnswer {
+    /// A listing has no key.
+    EmptyListing,
+    /// A listing omits each key with a probability of one half.
+    IncompleteListing,
+    /// A GET or HEAD of an existing object returns 404.
+    NotFound,
+    /// Like `NotFound`, for half of the requests.
+    IntermittentNotFound,
 }
 
 /// The latest manifest of a shard. Each simulated timeline has its own shard.
@@ -107,7 +120,7 @@ pub(crate) enum StoreReply {
     Failure,
     /// A conditional write met other content.
     Conflict,
-    Tails(Vec<TailId>),
+    Tails(TailListing),
     Manifest(Manifest),
 }
 
@@ -124,7 +137,7 @@ pub(crate) struct ObjectStore {
 }
 
 impl ObjectStore {
-    pub(crate) fn list_tails(&self, node: NodeId) -> TailListing {
+    fn list_tails(&self, node: NodeId) -> TailListing {
         let intents = self.intents.iter().filter(|key| key.0 == node);
         let tails = self.tails.keys().filter(|key| key.0 == node);
         TailListing {
@@ -159,7 +172,7 @@ impl ObjectStore {
                 self.intents
                     .retain(|key| (key.0, key.1.tail) != (node, tail));
             }
-            StoreRequest::ListTails(node) => return StoreReply::Tails(self.list_tails(node).tails),
+            StoreRequest::ListTails(node) => return StoreReply::Tails(self.list_tails(node)),
             StoreRequest::Probe | StoreRequest::CommitChanges(_) => {}
             StoreRequest::ReadManifest(task) => {
                 return StoreReply::Manifest(self.manifests[&to_timeline(task.shard)].clone());
@@ -234,7 +247,11 @@ impl World {
                 .iter()
                 .for_each(|change| _ = self.commit_change(change.clone()));
         }
-        let reply = self.store.apply_request(request.clone());
+        let mut reply = self.store.apply_request(request.clone());
+        if let StoreReply::Tails(listing) = &mut reply {
+            self.omit_listed_keys(&mut listing.intents);
+            self.omit_listed_keys(&mut listing.tails);
+        }
         let latency = self.draw_latency();
         match process {
             Some(process) => {
@@ -242,6 +259,27 @@ impl World {
             }
             None => self.coverage.count_path("store.write_after_failure"),
         }
+    }
+
+    /// Applies the active [`WrongAnswer`] to the result of a listing.
+    pub(crate) fn omit_listed_keys<Key>(&mut self, keys: &mut Vec<Key>) {
+        keys.retain(|_| {
+            !self.draw_wrong_answer(WrongAnswer::EmptyListing, WrongAnswer::IncompleteListing)
+        });
+    }
+
+    /// Returns whether a GET or HEAD of an existing object returns 404 now.
+    pub(crate) fn draw_false_not_found(&mut self) -> bool {
+        self.draw_wrong_answer(WrongAnswer::NotFound, WrongAnswer::IntermittentNotFound)
+    }
+
+    fn draw_wrong_answer(&mut self, constant: WrongAnswer, intermittent: WrongAnswer) -> bool {
+        let is_active = |answer| self.faults.contains(&Fault::WrongAnswer(answer));
+        let is_wrong = is_active(constant) || (is_active(intermittent) && self.rng.random());
+        if is_wrong {
+            self.coverage.count_variant("wrong_answer", &constant);
+        }
+        is_wrong
     }
 
     /// Returns whether a read by `node` succeeds now.
@@ -259,7 +297,7 @@ impl World {
             .parts
             .iter()
             .all(|part| matches!(part, ReadPart::Disk(_)));
-        if !is_local && !self.draw_store_success(node) {
+        if !is_local && (!self.draw_store_success(node) || self.draw_false_not_found()) {
             return None;
         }
         let mut data = Vec::new();
@@ -285,6 +323,49 @@ impl World {
             });
         }
         Some(data.into())
+    }
+
+    /// Like [`Self::read_plan`], but takes offloaded bytes that it cannot read from a peer.
+    pub(crate) fn read_or_fetch_plan(&mut self, node: NodeId, plan: &ReadPlan) -> Option<Bytes> {
+        let data = self.read_plan(node, plan);
+        if data.is_some() || !plan.has_tail() {
+            return data;
+        }
+        let membership = self.catalog.get_timeline(plan.timeline)?.membership;
+        let data = membership.iter_peers(node).find_map(|peer| {
+            let is_blocked =
+                |fault: &Fault| fault.blocks_packet(node, peer) || fault.blocks_packet(peer, node);
+            if self.faults.iter().any(is_blocked) || self.disks[&peer].marker.is_none() {
+                return None;
+            }
+            let peer_plan = self.plan_peer_read(peer, plan)?;
+            self.read_plan(peer, &peer_plan)
+                .filter(|data| self.is_committed(plan.timeline, plan.range.start, data))
+        })?;
+        self.coverage.count_path("tail.fetched");
+        Some(data)
+    }
+
+    /// Locates the range of `plan` on the disk and in the tail objects of `peer`.
+    fn plan_peer_read(&self, peer: NodeId, plan: &ReadPlan) -> Option<ReadPlan> {
+        let replicas = list_stored_replicas(&self.disks[&peer].to_stored_state()).ok()?;
+        let replica = replicas
+            .into_iter()
+            .find(|replica| replica.spec.id == plan.timeline)?;
+        let (Range { mut start, end }, mut parts) = (plan.range.clone(), Vec::new());
+        for (range, tail, offset) in replica.extents {
+            if range.contains(&start) && start < end {
+                let part_end = range.end.min(end);
+                let [first, last] = [start, part_end].map(|lsn| offset + (lsn - range.start));
+                parts.push(ReadPart::Tail(tail, first..last));
+                start = part_end;
+            }
+        }
+        parts.extend((start < end).then_some(ReadPart::Disk(start..end)));
+        Some(ReadPlan {
+            parts,
+            ..plan.clone()
+        })
     }
 
     /// Returns the time that a [`Fault::SlowStore`] adds to a request of `node`.

@@ -38,6 +38,9 @@ define_causes! {
     LogLost, "log_lost", Critical,
     "alarm: every replica ends below a committed LSN, so the timeline is stopped",
     "Two disks were lost, or a client announced a false commit. Run `walbroker timeline repair`, which says what can be resumed.";
+    TailMissing, "tail_missing", Critical,
+    "offloaded log bytes are missing from the object store, and no peer has supplied them",
+    "Check the store, start the log nodes that are down, and restore whatever was deleted under tails/. Appends still commit.";
     AppendsRefused, "appends_refused", Critical,
     "appends are refused, because the log cannot be trimmed",
     "Resolve the node's other findings, or the blocker that `walbroker timeline status` names.";

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::progress::{NodeLoad, Progress};
 use crate::protocol::Alarm;
-use crate::storage::TailId;
+use crate::storage::{TailId, TailListing};
 use crate::{
     Generation, LeaseEpoch, Lsn, NodeId, SegmentIndex, SegmentSize, TenantId, Term, TimelineId,
 };
@@ -40,6 +40,13 @@ pub struct ReadPlan {
 }
 
 impl ReadPlan {
+    /// Returns whether a part is in a tail object.
+    pub fn has_tail(&self) -> bool {
+        self.parts
+            .iter()
+            .any(|part| matches!(part, ReadPart::Tail(..)))
+    }
+
     /// Returns the length of the range.
     pub fn get_byte_count(&self) -> u64 {
         self.range.end - self.range.start
@@ -59,7 +66,8 @@ pub enum Action {
         plan: ReadPlan,
         segment: SegmentIndex,
     },
-    /// Store the concatenation of `plans` as a tail object.
+    /// Store the concatenation of `plans` as a tail object. If a plan has a [`ReadPart::Tail`] and
+    /// cannot be read, read its range from a peer.
     Offload {
         tail: TailId,
         plans: Vec<ReadPlan>,
@@ -119,7 +127,7 @@ pub enum Completion {
     },
     ChangeAdmission,
     /// `None` if the listing failed.
-    ListTails(Option<Vec<TailId>>),
+    ListTails(Option<TailListing>),
     ProbeStore {
         is_writable: bool,
     },

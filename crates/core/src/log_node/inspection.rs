@@ -21,17 +21,21 @@ impl LogNode {
         let (context, statistics) = (&self.context, self.get_statistics());
         let stall_start = (context.disk.get_write_start()).filter(|_| context.is_disk_stalled());
         let find_problems = |replica: &Replica| replica.iter_problems(context);
-        let replica_problems = if Replica::may_refuse_settled(context, statistics.retained_bytes) {
-            self.replicas
-                .iter_replicas()
-                .flat_map(find_problems)
-                .collect()
-        } else {
-            self.replicas
-                .iter_unsettled()
-                .flat_map(find_problems)
-                .collect()
-        };
+        let mut replica_problems: Vec<_> =
+            if Replica::may_refuse_settled(context, statistics.retained_bytes) {
+                self.replicas
+                    .iter_replicas()
+                    .flat_map(find_problems)
+                    .collect()
+            } else {
+                self.replicas
+                    .iter_unsettled()
+                    .flat_map(find_problems)
+                    .collect()
+            };
+        for timeline in self.list_timelines_with_missing_tail() {
+            replica_problems.push((timeline, Cause::TailMissing, String::new()));
+        }
         LogNodeFacts {
             load: statistics.load,
             configured_budget_bytes: statistics.load.disk_budget_bytes,

@@ -1,16 +1,22 @@
 //! Moving checkpointed, incomplete segments to the object store under disk pressure, and rewriting
-//! the objects of which little is still needed.
+//! the objects of which little is still needed, or which may be gone.
+//!
+//! An extent is dropped only once its segment or a copy of it is stored, so a wrong answer of the
+//! store costs at most a copy.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
 use super::metadata::TailExtent;
+use super::tail_table::TailState;
 use super::transfers::TransferQueue;
 use super::{Action, LogNode};
-use crate::storage::{MAX_PUT_DELAY, TailId};
+use crate::rules::select_usable_tails;
+use crate::storage::{MAX_PUT_DELAY, TailId, TailListing};
 use crate::{Instant, Lsn, TimelineId};
 
 /// The objects in flight. With one, the latency of its reads and PUT limits the append rate.
@@ -22,6 +28,9 @@ const MAX_REWRITE_EXTENT_COUNT: usize = 1024;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A failed PUT can still land and a DELETE can fail, so unreferenced objects are listed.
 const LISTING_INTERVAL: Duration = Duration::from_secs(30);
+/// Without a sign of a fault. On a versioned bucket, a listing also scans every deleted key.
+const AUDIT_INTERVAL: Duration = Duration::from_mins(10);
+const SUSPECT_LISTING_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A tail object that is being written.
 #[derive(Debug)]
@@ -33,13 +42,13 @@ struct TailWrite {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum TailSource {
     Disk,
-    SparseObjects,
+    Objects,
 }
 
 #[derive(Debug, Default)]
 struct Rewriter {
     is_active: bool,
-    /// `None` while the stored bytes are within their limit.
+    /// `None` while the stored bytes are within their limit, and no object needs repair.
     due_time: Option<Instant>,
     /// The first input of the last rewrite.
     cursor: Option<TailId>,
@@ -48,7 +57,8 @@ struct Rewriter {
 
 #[derive(Debug)]
 pub(super) struct Offloader {
-    start_time: Instant,
+    /// When a PUT last failed, or else when this process replaced one that may have sent some.
+    failed_put_time: Instant,
     writes: TransferQueue<TailId, (), TailWrite>,
     /// The timelines with an offload in `writes`.
     offloading_timelines: FxHashSet<TimelineId>,
@@ -59,12 +69,14 @@ pub(super) struct Offloader {
     next_offload_time: Instant,
     /// `None` while a listing is in flight, and while the node has never had a tail object.
     next_listing_time: Option<Instant>,
+    /// The objects that were in use when the listing in flight began.
+    expected_tails: Option<BTreeSet<TailId>>,
 }
 
 impl Offloader {
     pub(super) fn new(now: Instant, transfer_bytes: u64) -> Self {
         Self {
-            start_time: now,
+            failed_put_time: now,
             writes: TransferQueue::new(MAX_WRITE_COUNT, transfer_bytes),
             offloading_timelines: FxHashSet::default(),
             offloading_bytes: 0,
@@ -72,6 +84,7 @@ impl Offloader {
             object_count: 0,
             next_offload_time: now,
             next_listing_time: Some(now),
+            expected_tails: None,
         }
     }
 }
@@ -79,12 +92,14 @@ impl Offloader {
 impl LogNode {
     pub(super) fn maintain_tails(&mut self) {
         let now = self.context.now;
-        if self
-            .offloader
-            .next_listing_time
-            .take_if(|time| *time <= now)
-            .is_some()
+        if self.offloader.expected_tails.is_none()
+            && self
+                .offloader
+                .next_listing_time
+                .take_if(|time| *time <= now)
+                .is_some()
         {
+            self.offloader.expected_tails = Some(self.context.tails.list_objects());
             self.context.actions.push_back(Action::ListTails);
         }
         self.maintain_rewrite();
@@ -129,13 +144,19 @@ impl LogNode {
         self.start_tail_write(TailSource::Disk, candidates);
     }
 
-    /// Keeps the stored bytes within twice the live bytes plus one object.
+    /// Keeps the stored bytes within twice the live bytes plus one object, and replaces suspects.
     fn maintain_rewrite(&mut self) {
         let has_excess = self.context.tails.get_excess_bytes() > self.get_object_bytes();
         let (now, rewriter) = (self.context.now, &mut self.offloader.rewriter);
-        if !has_excess {
+        let needs_repair = self.context.tails.needs_repair();
+        let due_time = if needs_repair {
+            now
+        } else {
+            now + REWRITE_DELAY
+        };
+        if !has_excess && !needs_repair {
             rewriter.due_time = None;
-        } else if now >= *rewriter.due_time.get_or_insert(now + REWRITE_DELAY)
+        } else if now >= *rewriter.due_time.get_or_insert(due_time)
             && !rewriter.is_active
             && self.offloader.writes.has_capacity()
         {
@@ -143,14 +164,14 @@ impl LogNode {
         }
     }
 
-    /// Copies the extents of sparse objects to a new one. That frees more bytes than it writes.
+    /// Copies the extents of sparse or suspect objects to a new one.
     fn start_rewrite(&mut self) {
         let object_bytes = self.get_object_bytes();
         let rewriter = &mut self.offloader.rewriter;
         // After a failure there is one input, so that an unreadable object blocks no other.
         let max_bytes = if rewriter.has_failed { 0 } else { object_bytes };
         let (mut inputs, mut input_bytes) = (FxHashSet::default(), 0);
-        for (tail, live_bytes) in self.context.tails.iter_sparse_objects(rewriter.cursor) {
+        for (tail, live_bytes) in self.context.tails.iter_rewrite_inputs(rewriter.cursor) {
             if inputs.is_empty() {
                 rewriter.cursor = Some(tail);
             }
@@ -174,7 +195,7 @@ impl LogNode {
         let ranges = (extents.into_iter().take(MAX_REWRITE_EXTENT_COUNT))
             .map(|(timeline, extent)| (timeline, extent.range.clone()))
             .collect();
-        self.start_tail_write(TailSource::SparseObjects, ranges);
+        self.start_tail_write(TailSource::Objects, ranges);
     }
 
     /// Stores as many of `ranges` as fill one object, and at least one.
@@ -241,7 +262,7 @@ impl LogNode {
                     offloader.next_offload_time = now + RETRY_DELAY;
                 }
             }
-            TailSource::SparseObjects => {
+            TailSource::Objects => {
                 offloader.rewriter.is_active = false;
                 offloader.rewriter.has_failed = !is_stored;
                 if !is_stored {
@@ -253,30 +274,67 @@ impl LogNode {
             for (timeline, extent) in extents {
                 self.update_replica(timeline, |replica, context| match source {
                     TailSource::Disk => replica.add_extent(context, extent),
-                    TailSource::SparseObjects => replica.relocate_extent(context, extent),
+                    TailSource::Objects => replica.relocate_extent(context, extent),
                 });
             }
+        } else {
+            offloader.failed_put_time = now;
+            let due_time = now + LISTING_INTERVAL;
+            offloader.next_listing_time = Some(
+                offloader
+                    .next_listing_time
+                    .map_or(due_time, |time| time.min(due_time)),
+            );
         }
         self.context.delete_unreferenced_tail(tail);
     }
 
-    pub(super) fn handle_tail_listing(&mut self, tails: Option<Vec<TailId>>) {
-        // A PUT of the previous process can land until the listing after `MAX_PUT_DELAY`, which
-        // this clock may measure a tenth too fast.
-        if tails.as_ref().is_none_or(|tails| !tails.is_empty())
-            || self.offloader.object_count > 0
-            || self.context.now - self.offloader.start_time
-                < MAX_PUT_DELAY * 11 / 10 + LISTING_INTERVAL
-        {
-            self.offloader.next_listing_time = Some(self.context.now + LISTING_INTERVAL);
+    pub(super) fn handle_tail_listing(&mut self, listing: Option<TailListing>) {
+        let (now, tails) = (self.context.now, &mut self.context.tails);
+        let expected_tails = self.offloader.expected_tails.take().unwrap_or_default();
+        if let Some(listing) = &listing {
+            tails.set_suspects(now, &expected_tails - &select_usable_tails(listing));
         }
-        for tail in tails.into_iter().flatten() {
+        // A failed PUT can land until the listing after `MAX_PUT_DELAY`, which this clock may
+        // measure a tenth too fast.
+        let may_have_late_put =
+            now - self.offloader.failed_put_time < MAX_PUT_DELAY * 11 / 10 + LISTING_INTERVAL;
+        let has_objects = listing
+            .as_ref()
+            .is_none_or(|listing| !listing.tails.is_empty())
+            || !expected_tails.is_empty()
+            || self.offloader.object_count > 0;
+        self.offloader.next_listing_time = if tails.has_suspect(now, TailState::Suspect) {
+            Some(now + SUSPECT_LISTING_INTERVAL)
+        } else if may_have_late_put || tails.has_suspect(now, TailState::Missing) {
+            Some(now + LISTING_INTERVAL)
+        } else {
+            has_objects.then_some(now + AUDIT_INTERVAL)
+        };
+        // Until this disk has every byte again, a predecessor's object may hold the only copy.
+        let is_recovered =
+            !tails.needs_repair() && self.get_statistics().load.unverified_count == 0;
+        let generation = self.identity.incarnation.generation;
+        for tail in listing.unwrap_or_default().tails {
             // A higher generation belongs to a process that has superseded this one.
-            if tail.generation <= self.identity.incarnation.generation
+            if (tail.generation == generation || (tail.generation < generation && is_recovered))
                 && !self.offloader.writes.is_active(&tail)
             {
                 self.context.delete_unreferenced_tail(tail);
             }
         }
+    }
+
+    /// Returns the timelines that have bytes in a [`TailState::Missing`] object.
+    pub(super) fn list_timelines_with_missing_tail(&self) -> Vec<TimelineId> {
+        let context = &self.context;
+        if !context.tails.has_suspect(context.now, TailState::Missing) {
+            return Vec::new();
+        }
+        self.replicas
+            .iter_replicas()
+            .filter(|replica| replica.has_tail(context, TailState::Missing))
+            .map(|replica| replica.spec.id)
+            .collect()
     }
 }

@@ -8,8 +8,7 @@ use super::sweep::Sweep;
 use super::{DiskUsage, LogNode, LogNodeSettings, MetadataError};
 use crate::catalog::Catalog;
 use crate::progress::Incarnation;
-use crate::rules::select_usable_tails;
-use crate::storage::{StoredState, TailListing};
+use crate::storage::StoredState;
 use crate::{ClusterId, Instant, NodeId};
 
 /// Who a log node is.
@@ -27,8 +26,6 @@ pub enum DiskVerification {
     /// The node has just taken its generation, and the catalog includes that change. The driver
     /// must write the first batch before it treats the disk as current.
     Unverified {
-        /// This node's tail objects, listed after it took the generation.
-        stored_tails: TailListing,
         /// The disk is empty, corrupt or behind its marker. False if only the marker is missing.
         is_damaged: bool,
     },
@@ -78,11 +75,6 @@ impl LogNode {
             sweep: Sweep::default(),
             offloader: Offloader::new(now, settings.transfer_bytes),
         };
-        let disk_generation = (metadata.generations.iter())
-            .find_map(|&(node, generation)| {
-                (node == identity.node).then_some(generation.get_disk_generation())
-            })
-            .unwrap_or_default();
         node.context.raise_generations(
             metadata
                 .generations
@@ -99,15 +91,14 @@ impl LogNode {
         node.handle_catalog(now, catalog);
         node.context.restore_admission(metadata.catalog_epoch);
         // A node's first disk has no predecessor whose promises it could lack.
-        if let DiskVerification::Unverified {
-            stored_tails,
-            is_damaged,
-        } = verification
+        if let DiskVerification::Unverified { is_damaged } = verification
             && generation.0 > 1
         {
-            let usable_tails = select_usable_tails(&stored_tails, disk_generation);
+            // An old disk can refer to objects that a later generation has deleted.
+            let tails = &mut node.context.tails;
+            tails.set_suspects(now, tails.list_objects());
             node.update_all_replicas(|replica, context| {
-                replica.mark_unverified(context, &usable_tails, is_damaged)
+                replica.mark_unverified(context, is_damaged)
             });
         }
         node.initialize_statistics();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::storage::{TailId, TailListing};
-use crate::{Generation, Lsn, SegmentSize};
+use crate::{Lsn, SegmentSize};
 
 /// Returns the LSN below which a replica may discard its log.
 ///
@@ -18,19 +18,16 @@ pub fn compute_trim_lsn(
     segment_size.round_down(page_durable_lsn.min(uploaded_lsn).min(commit_lsn))
 }
 
-/// Returns the tail objects that a disk of `disk_generation` may keep using in a new generation.
-/// `listing` began after the catalog had that new generation.
+/// Returns the tail objects that no earlier generation of the node can delete. `listing` began
+/// after the catalog had the current generation.
 ///
 /// A restored disk can refer to an object whose DELETE is in flight. A process sends a DELETE only
 /// after it has stored an intent and then found its generation current in the catalog, so
-/// `listing` has that intent or lacks the object. An intent from before `disk_generation` was
-/// either seen when that generation began, or came too late to permit a DELETE.
-pub fn select_usable_tails(listing: &TailListing, disk_generation: Generation) -> BTreeSet<TailId> {
+/// `listing` has that intent or lacks the object.
+pub fn select_usable_tails(listing: &TailListing) -> BTreeSet<TailId> {
     let mut tails = BTreeSet::from_iter(listing.tails.iter().copied());
     for intent in &listing.intents {
-        if intent.generation >= disk_generation {
-            tails.remove(&intent.tail);
-        }
+        tails.remove(&intent.tail);
     }
     tails
 }

@@ -26,10 +26,7 @@ pub(crate) fn run_inputs(data: &[u8]) {
         let mut verification = DiskVerification::Verified;
         if incarnation.boot_count == 1 || input.take_value() {
             incarnation.generation = incarnation.generation.next();
-            verification = DiskVerification::Unverified {
-                is_damaged: false,
-                stored_tails: Default::default(),
-            };
+            verification = DiskVerification::Unverified { is_damaged: false };
         }
         let recover_node = |stored| {
             let startup = Startup {
@@ -245,7 +242,7 @@ impl Driver<'_> {
                     tail,
                     is_stored: input.take_value(),
                 },
-                Action::ListTails => Completion::ListTails(Some(Vec::new())),
+                Action::ListTails => Completion::ListTails(Some(Default::default())),
                 Action::ProbeStore => Completion::ProbeStore {
                     is_writable: input.take_value(),
                 },

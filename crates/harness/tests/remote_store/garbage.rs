@@ -151,7 +151,10 @@ async fn only_the_current_generation_deletes_a_tail_object() {
         let generation = register_generation().await.unwrap();
 
         stale_client.delete_tail(node, INTENT).await.unwrap();
-        assert_eq!(store.delete_fulfilled_intents(node).await.unwrap(), [TAIL]);
+        assert_eq!(
+            store.delete_fulfilled_intents(node).await.unwrap().tails,
+            [TAIL]
+        );
         assert_eq!(store.list_tails(node).await.unwrap().intents, [INTENT]);
 
         let intent = DeletionIntent {
@@ -159,7 +162,10 @@ async fn only_the_current_generation_deletes_a_tail_object() {
             ..INTENT
         };
         client.delete_tail(node, intent).await.unwrap();
-        assert_eq!(store.delete_fulfilled_intents(node).await.unwrap(), []);
+        assert_eq!(
+            store.delete_fulfilled_intents(node).await.unwrap().tails,
+            []
+        );
         assert_eq!(
             store.list_tails(node).await.unwrap(),
             TailListing::default()

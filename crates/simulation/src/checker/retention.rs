@@ -16,6 +16,14 @@ impl World {
         Lsn(self.history.committed_logs[&timeline].len() as u64)
     }
 
+    /// Returns whether `data` is what was committed at `lsn`.
+    pub(crate) fn is_committed(&self, timeline: TimelineId, lsn: Lsn, data: &[u8]) -> bool {
+        let committed = &self.history.committed_logs[&timeline][lsn.0 as usize..];
+        data.iter()
+            .zip(committed)
+            .all(|(&byte, &known)| known == Some(byte))
+    }
+
     pub(crate) fn record_creation(&mut self, timeline: TimelineId, start_lsn: Lsn) {
         self.history
             .committed_logs

@@ -50,7 +50,6 @@ impl LogNodeProcess {
             );
             environment.world.get_disk_mut(id).cached_catalog = read_catalog(environment);
             verification = DiskVerification::Unverified {
-                stored_tails: environment.world.store.list_tails(id),
                 is_damaged: std::mem::take(&mut environment.world.get_disk_mut(id).is_damaged),
             };
             environment

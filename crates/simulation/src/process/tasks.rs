@@ -42,7 +42,7 @@ fn build_request(
         Action::Offload { tail, plans } => {
             let parts: Option<Vec<_>> = plans
                 .iter()
-                .map(|plan| world.read_plan(node, plan))
+                .map(|plan| world.read_or_fetch_plan(node, plan))
                 .collect();
             let data = parts
                 .ok_or(Completion::Offload {

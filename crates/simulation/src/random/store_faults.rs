@@ -4,15 +4,29 @@ use rand::RngExt;
 
 use super::RandomRun;
 use super::operations::Repair;
-use crate::{BROKERS, LOG_NODES, PAGE_SERVERS};
+use crate::{BROKERS, Fault, LOG_NODES, PAGE_SERVERS, WrongAnswer};
 
 /// Lower seeds draw no copied or restored store, so that each keeps its schedule of faults.
 pub const FIRST_STORE_FAULT_SEED: u64 = 1 << 32;
 
-pub(super) const STORE_OPERATIONS: [fn(&mut RandomRun); 2] =
-    [RandomRun::use_copied_store, RandomRun::restore_store];
+pub(super) const STORE_OPERATIONS: [fn(&mut RandomRun); 3] = [
+    RandomRun::use_copied_store,
+    RandomRun::restore_store,
+    RandomRun::answer_wrongly,
+];
 
 impl RandomRun {
+    fn answer_wrongly(&mut self) {
+        let fault = Fault::WrongAnswer(self.draw_item(&[
+            WrongAnswer::EmptyListing,
+            WrongAnswer::IncompleteListing,
+            WrongAnswer::NotFound,
+            WrongAnswer::IntermittentNotFound,
+        ]));
+        self.simulation.add_fault(fault);
+        self.schedule_repair(Repair::Remove(fault));
+    }
+
     fn use_copied_store(&mut self) {
         // If every log node uses the copy, it is the fleet's store.
         let node = self.draw_item(&[&LOG_NODES[1..], &PAGE_SERVERS].concat());

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use walbroker_core::{Lsn, TimelineId};
+use walbroker_core::{Lsn, NodeId, TimelineId};
 use walbroker_simulation::*;
 
 use crate::scenario::*;
@@ -340,7 +340,7 @@ fn start_with_offloaded_tails() -> Simulation {
 fn restored_replica_survives_a_late_delete_of_its_tail_object() {
     // The wiped node's listing returns after 5 s, its intent lands after 10 s and its DELETE, if it
     // is still running to send one, after 15 s.
-    for (restore_seconds, expected_reset_count) in [(7, 0), (12, 1), (17, 1)] {
+    for restore_seconds in [7, 12, 17] {
         for has_store_outage in [false, true] {
             let (mut simulation, node) = (start_with_offloaded_tails(), MEMBERS[0]);
             simulation.snapshot_disk(node);
@@ -358,14 +358,78 @@ fn restored_replica_survives_a_late_delete_of_its_tail_object() {
             }
             simulation.run_seconds(10);
             simulation.check_recovery();
-            // An intent that permitted no DELETE must not cost the log at a later reboot.
+            // An intent costs one copy, and none at a later reboot.
             simulation.restart_node(node, Shutdown::PowerLoss);
             simulation.check_convergence();
-            assert_eq!(simulation.get_count("disk.reset"), expected_reset_count);
+            assert_eq!(simulation.get_count("disk.reset"), 0);
+            assert_eq!(simulation.get_count("event.ExtentRelocated"), 1);
             simulation.commit_bytes(200);
             simulation.check_convergence();
         }
     }
+}
+
+fn is_verified(simulation: &Simulation, node: NodeId) -> bool {
+    simulation
+        .get_progress(node, TIMELINE)
+        .is_some_and(|progress| progress.is_verified)
+}
+
+#[test]
+fn power_loss_beside_a_store_that_denies_its_objects_loses_nothing_and_commits() {
+    for answers in [
+        &[WrongAnswer::EmptyListing][..],
+        &[WrongAnswer::EmptyListing, WrongAnswer::NotFound],
+    ] {
+        let mut simulation = start_with_offloaded_tails();
+        simulation.commit_bytes(20);
+        for &answer in answers {
+            simulation.add_fault(Fault::WrongAnswer(answer));
+        }
+        for node in MEMBERS {
+            simulation.restart_node(node, Shutdown::PowerLoss);
+        }
+        simulation.wait_until(40, |simulation| {
+            MEMBERS.iter().all(|&node| is_verified(simulation, node))
+        });
+        simulation.commit_bytes(20);
+        assert!(simulation.get_count("wrong_answer.EmptyListing") >= 3);
+        simulation.heal_fleet();
+        simulation.commit_bytes(200);
+        simulation.check_convergence();
+        assert_eq!(simulation.get_stored_lsn(TIMELINE), Lsn(SEGMENT_BYTES));
+    }
+}
+
+#[test]
+fn restored_replica_fetches_a_deleted_extent_before_it_is_verified() {
+    let (mut simulation, node) = (start_with_offloaded_tails(), MEMBERS[0]);
+    simulation.snapshot_disk(node);
+    for loss in [DiskLoss::Wipe, DiskLoss::Restore] {
+        simulation.run_seconds(40);
+        assert!(simulation.lose_disk(node, loss));
+        simulation.start_node(node);
+    }
+    simulation.wait_until(10, |simulation| is_verified(simulation, node));
+    assert_eq!(simulation.get_count("tail.fetched"), 1);
+    assert_eq!(simulation.get_count("event.ExtentRelocated"), 1);
+}
+
+/// The volume of each node may only be unmounted.
+#[test]
+fn empty_disk_deletes_no_object_until_it_has_fetched_the_bytes() {
+    let (mut simulation, node) = (start_with_offloaded_tails(), MEMBERS[0]);
+    for peer in &MEMBERS[1..] {
+        simulation.stop_node(*peer, Shutdown::Crash);
+    }
+    assert!(simulation.lose_disk(node, DiskLoss::Wipe));
+    simulation.start_node(node);
+    simulation.run_seconds(70);
+    assert_eq!(simulation.get_tail_bytes(node), 900);
+    simulation.heal_fleet();
+    simulation.commit_bytes(200);
+    simulation.check_convergence();
+    assert_eq!(simulation.get_tail_bytes(node), 0);
 }
 
 #[test]

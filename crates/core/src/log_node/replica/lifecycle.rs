@@ -1,6 +1,5 @@
 //! Creation, recovery, membership change and deletion of a replica.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -18,8 +17,7 @@ use crate::log_node::uploader::Uploader;
 use crate::progress::LeasePromise;
 use crate::protocol::{Alarm, Refusal};
 use crate::rules::{Acceptor, Reconciliation, Takeover, UnverifiedCause};
-use crate::storage::TailId;
-use crate::{LeaseEpoch, Lsn, Membership, TermHistory};
+use crate::{LeaseEpoch, Lsn, Membership};
 
 impl Replica {
     /// Creates the replica of a timeline that the disk does not hold.
@@ -132,24 +130,10 @@ impl Replica {
         }
     }
 
-    /// Marks the replica unverified, because the disk may be old. If it needs an object outside
-    /// `usable_tails`, it discards its log, which it then fetches from its peers.
-    pub(in crate::log_node) fn mark_unverified(
-        &mut self,
-        context: &mut Context,
-        usable_tails: &BTreeSet<TailId>,
-        is_damaged: bool,
-    ) {
-        let lacks_tail =
-            (self.log.get_extents().iter()).any(|extent| !usable_tails.contains(&extent.tail));
-        let stored = self.reconciliation.as_deref();
-        let cause = Reconciliation::select_boot_cause(stored, is_damaged || lacks_tail);
+    /// Marks the replica unverified, because the disk may be old.
+    pub(in crate::log_node) fn mark_unverified(&mut self, context: &mut Context, is_damaged: bool) {
+        let cause = Reconciliation::select_boot_cause(self.reconciliation.as_deref(), is_damaged);
         self.start_reconciliation(context, cause);
-        if lacks_tail {
-            self.acceptor.history = TermHistory::default();
-            self.log.change_version(context);
-            self.reset_log(context, self.spec.start_lsn);
-        }
     }
 
     pub(in crate::log_node) fn change_membership(

@@ -7,6 +7,7 @@ use crate::Lsn;
 use crate::log_node::Event;
 use crate::log_node::context::Context;
 use crate::log_node::metadata::TailExtent;
+use crate::log_node::tail_table::TailState;
 use crate::rules::compute_trim_lsn;
 
 impl Replica {
@@ -33,6 +34,12 @@ impl Replica {
 
     pub(in crate::log_node) fn get_extents(&self) -> &[TailExtent] {
         self.log.get_extents()
+    }
+
+    /// Returns whether an extent is in an object that has `state`.
+    pub(in crate::log_node) fn has_tail(&self, context: &Context, state: TailState) -> bool {
+        let mut extents = self.get_extents().iter();
+        extents.any(|extent| context.tails.get_state(context.now, extent.tail) == state)
     }
 
     pub(in crate::log_node) fn relocate_extent(&mut self, context: &mut Context, copy: TailExtent) {
