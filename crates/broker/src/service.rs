@@ -17,7 +17,7 @@ use walbroker_proto::v1::{
 use walbroker_proto::{Routes, Transport};
 
 use crate::Broker;
-use crate::access::{authorize_fleet_view, authorize_reporter, get_tenant_restriction};
+use crate::access::{authorize_fleet_view, authorize_reporter};
 use crate::health::HealthService;
 use crate::queries::parse_id;
 use crate::streams::{ResponseStream, create_session_stream, create_watch_stream};
@@ -56,7 +56,7 @@ impl broker_server::Broker for Service {
         if let Some(reporter) = &participant.reporter {
             authorize_reporter(identity, reporter)?;
         }
-        let session = (self.broker).open_session(participant, get_tenant_restriction(identity))?;
+        let session = (self.broker).open_session(participant, identity.get_tenant_restriction())?;
         Ok(Response::new(create_session_stream(session, requests)))
     }
 
@@ -66,7 +66,7 @@ impl broker_server::Broker for Service {
     ) -> Result<Response<PublishResponse>, Status> {
         let identity = self.transport.get_identity(&request)?;
         let publication =
-            parse_publication(request.into_inner(), get_tenant_restriction(identity))?;
+            parse_publication(request.into_inner(), identity.get_tenant_restriction())?;
         authorize_reporter(identity, &publication.reporter)?;
         let is_new_session = self.broker.apply_publication(&publication)?;
         Ok(Response::new(PublishResponse { is_new_session }))
@@ -76,7 +76,10 @@ impl broker_server::Broker for Service {
         &self,
         request: Request<WatchRequest>,
     ) -> Result<Response<Self::WatchStream>, Status> {
-        let tenant = get_tenant_restriction(self.transport.get_identity(&request)?);
+        let tenant = self
+            .transport
+            .get_identity(&request)?
+            .get_tenant_restriction();
         let request = request.into_inner();
         let timelines = parse_timelines(request.timelines.iter(), "timelines")?;
         require_field(timelines.first(), "timelines")?;
@@ -95,7 +98,10 @@ impl broker_server::Broker for Service {
         &self,
         request: Request<GetTimelineRequest>,
     ) -> Result<Response<TimelineProgress>, Status> {
-        let tenant = get_tenant_restriction(self.transport.get_identity(&request)?);
+        let tenant = self
+            .transport
+            .get_identity(&request)?
+            .get_tenant_restriction();
         (self.broker.get_timeline(request.get_ref(), tenant)).map(Response::new)
     }
 

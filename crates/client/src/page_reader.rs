@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tonic::transport::Channel;
 use tonic::{Code, Status};
 use walbroker_core::catalog::{Catalog, ConsumerSpec};
-use walbroker_core::page::ReadHedging;
+use walbroker_core::page::{ReadHedging, ReadPositions};
 use walbroker_core::{Lsn, NodeId, ShardId, TimelineId};
 use walbroker_proto::v1::GetPageRequest;
 use walbroker_proto::v1::pages_client::PagesClient;
@@ -100,6 +100,7 @@ pub struct PageReader {
     channels: Arc<Mutex<HashMap<Route, Channel>>>,
     hedging: Arc<Mutex<ReadHedging>>,
     clock: Clock,
+    read_positions: Arc<Mutex<ReadPositions>>,
 }
 
 impl PageReader {
@@ -113,6 +114,7 @@ impl PageReader {
             channels: Arc::default(),
             hedging: Arc::default(),
             clock: Clock::start(),
+            read_positions: Arc::default(),
         }
     }
 
@@ -135,8 +137,8 @@ impl PageReader {
 
     /// Returns the page at an LSN of at least `min_lsn`, retrying for up to `timeout`.
     ///
-    /// Only `min_lsn` guarantees freshness: a follower, or a page server that replays its log after a
-    /// restart, can answer a lower `min_lsn` with an older page than an earlier read returned.
+    /// The LSN is also at least that of every page of `timeline` that this reader or a clone of it
+    /// had returned when the call began.
     pub async fn get_page(
         &self,
         timeline: TimelineId,
@@ -150,6 +152,7 @@ impl PageReader {
         {
             Box::pin(lookups.look_up_timelines(&[timeline])).await?;
         }
+        let min_lsn = min_lsn.max(self.read_positions.lock().get_lsn(timeline));
         let read = Read {
             request: GetPageRequest {
                 timeline: timeline.to_string(),
@@ -164,13 +167,17 @@ impl PageReader {
         let mut updates = self.catalog.clone();
         loop {
             let catalog = updates.borrow_and_update().clone();
-            let shard = find_shard(&catalog, timeline)?;
+            let shard = find_shard(&catalog, timeline, self.transport.get_own_identity())?;
             // A paused server never answers, so the catalog has to end its request.
             let has_changed = |current: &Catalog| {
                 !current.has_same_fleet(&catalog) || current.get_timeline(timeline).is_none()
             };
             tokio::select! {
-                result = self.read_shard(&catalog, shard, &read) => return result,
+                result = self.read_shard(&catalog, shard, &read) => {
+                    return result.inspect(|page| {
+                        self.read_positions.lock().record_lsn(&catalog, timeline, page.lsn);
+                    });
+                }
                 () = wait_for_catalog(&mut updates, has_changed) => {}
             }
         }
@@ -299,12 +306,27 @@ async fn send_request(channel: Channel, request: GetPageRequest) -> Result<Page,
     })
 }
 
-fn find_shard(catalog: &Catalog, timeline: TimelineId) -> Result<ShardId, PageReadError> {
-    match catalog.get_timeline(timeline).map(|spec| spec.consumer) {
-        Some(ConsumerSpec::Shard(shard)) => Ok(shard),
-        Some(ConsumerSpec::External(_)) => Err(PageReadError::ExternalConsumer(timeline)),
-        None => Err(PageReadError::UnknownTimeline(timeline)),
+fn find_shard(
+    catalog: &Catalog,
+    timeline: TimelineId,
+    identity: Identity,
+) -> Result<ShardId, PageReadError> {
+    let spec = catalog
+        .get_timeline(timeline)
+        .ok_or(PageReadError::UnknownTimeline(timeline))?;
+    let (ConsumerSpec::Shard(shard), Some(node)) =
+        (spec.consumer, catalog.get_consumer_node(spec.consumer))
+    else {
+        return Err(PageReadError::ExternalConsumer(timeline));
+    };
+    if !identity.can_see_tenant(spec.tenant) {
+        let message = format!("timeline {timeline} does not belong to the tenant of {identity}");
+        return Err(PageReadError::Refused {
+            node,
+            status: Status::permission_denied(message),
+        });
     }
+    Ok(shard)
 }
 
 /// `NotFound` is transient, because the server's catalog may be older than the reader's.

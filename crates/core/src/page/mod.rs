@@ -9,6 +9,7 @@ mod event;
 mod handover;
 mod hedging;
 mod ownership;
+mod read_positions;
 mod record;
 mod replay;
 mod shards;
@@ -22,6 +23,7 @@ pub use event::PageServerEvent;
 pub use handover::DrainState;
 pub use hedging::{PREVIOUS_OWNER_DURATION, ReadHedging};
 pub use ownership::{PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, StoreProbe};
+pub use read_positions::ReadPositions;
 pub use record::{MAX_RECORD_BYTES, RECORD_OVERHEAD_BYTES, Record, RecordDecoder, RecordError};
 pub use replay::{ApplyOutcome, RecentPage, Replay, ReplaySettings};
 pub use shards::{

@@ -41,17 +41,14 @@ impl Server {
             timeline,
             page_number,
         } = read.page;
-        let Some(spec) = self.shards.get_catalog().get_timeline(timeline) else {
+        let spec = self.shards.get_catalog().get_timeline(timeline);
+        let Some(spec) = spec.filter(|spec| read.tenant.is_none_or(|tenant| tenant == spec.tenant))
+        else {
             self.shared.catalog.request_refresh();
             return Err(Status::not_found(format!(
                 "timeline {timeline} is not in the catalog"
             )));
         };
-        if let Some(tenant) = read.tenant.filter(|&tenant| tenant != spec.tenant) {
-            return Err(Status::permission_denied(format!(
-                "timeline {timeline} does not belong to tenant {tenant}"
-            )));
-        }
         match self.shards.find_page(spec, page_number, read.min_lsn) {
             PageLookup::Ready(view, recent) => Ok(Some(PageSnapshot {
                 shard: view.get_shard(),

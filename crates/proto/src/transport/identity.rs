@@ -70,6 +70,25 @@ impl Identity {
         })
     }
 
+    /// Returns the only tenant whose timelines this identity may see, or `None` if it may see all.
+    pub fn get_tenant_restriction(self) -> Option<TenantId> {
+        match self {
+            Self::Writer(tenant) | Self::Consumer(_, tenant) => Some(tenant),
+            Self::Unrestricted
+            | Self::Admin
+            | Self::Broker
+            | Self::LogNode(_)
+            | Self::PageServer(_) => None,
+        }
+    }
+
+    /// Returns whether the timelines of `tenant` exist for this identity. Nodes answer that others are
+    /// unknown, so only a client whose catalog has them can name the cause.
+    pub fn can_see_tenant(self, tenant: TenantId) -> bool {
+        self.get_tenant_restriction()
+            .is_none_or(|own| own == tenant)
+    }
+
     /// Returns the role with which this identity may open a session that claims `role`. The claim
     /// of a writer or an external consumer is narrowed to its own tenant.
     pub fn authorize_role(self, role: SessionRole) -> Result<SessionRole, Status> {

@@ -1,11 +1,14 @@
-use walbroker_core::NodeId;
+use std::time::Duration;
+
+use walbroker_core::{Lsn, NodeId};
 use walbroker_harness::cluster::{FIRST_PAGE_SERVER_ID, NodeName};
+use walbroker_harness::faults::{LinkConditions, Network};
 use walbroker_harness::store_service::{FaultRule, StoreFault};
 use walbroker_remote_store::keys::CATALOG_PREFIX;
 
-use super::fixture::{FIRST_SERVER_ID, Fixture};
+use super::fixture::{FIRST_SERVER_ID, Fixture, create_cluster};
 use super::shard_moves::wait_for_shard_counts;
-use crate::support::wait_until;
+use crate::support::{TIMEOUT, wait_until};
 
 fn get_server(index: u32) -> NodeName {
     NodeName::PageServer(NodeId(FIRST_PAGE_SERVER_ID + index))
@@ -51,6 +54,56 @@ async fn followers_serve_from_memory_through_two_failures_in_a_row() {
     }
     fixture.wait_until_trimmed().await;
     fixture.verify_pages().await;
+}
+
+#[tokio::test]
+async fn reader_returns_no_older_page_than_before_from_a_lagging_follower() {
+    let (mut cluster, store) = create_cluster(|settings| {
+        settings.page_server_count = 2;
+        settings.page_server_arguments = vec!["--checkpoint-interval=24h".to_owned()];
+    })
+    .await;
+    let mut network = Network::start(&cluster.get_directory().join("network")).unwrap();
+    let (mut log_nodes, mut follower) = (Vec::new(), Vec::new());
+    for node in cluster.iter_nodes_mut() {
+        let endpoint = network.add_endpoint(&[node.address]).unwrap();
+        node.environment.extend(network.get_environment(endpoint));
+        log_nodes.extend(matches!(node.name, NodeName::LogNode(_)).then_some(endpoint));
+        follower.extend((node.name == get_server(1)).then_some(endpoint));
+    }
+    let mut fixture = Fixture::start_cluster(cluster, store).await;
+    let catalog = fixture.fetch_catalog().await;
+    fixture.timelines.retain(|timeline| {
+        catalog.get_consumer_node(timeline.spec.consumer) == Some(FIRST_SERVER_ID)
+    });
+    wait_until("the follower has loaded the timelines", async || {
+        sum_metric(&fixture, 1..2, "followed_timelines").await == fixture.timelines.len() as f64
+    })
+    .await;
+    let cut = LinkConditions {
+        is_cut: true,
+        ..LinkConditions::default()
+    };
+    network.set_conditions(&log_nodes, &follower, cut).unwrap();
+    fixture.append_updates().await;
+    fixture.verify_pages().await;
+
+    fixture.get_first_server().pause_process().unwrap();
+    let timeline = &fixture.timelines[0];
+    let read_page = |timeout| {
+        fixture
+            .reader
+            .get_page(timeline.spec.id, 0, Lsn(0), timeout)
+    };
+    let stale_lsn = read_page(Duration::from_millis(500))
+        .await
+        .map(|page| page.lsn);
+    assert!(stale_lsn.is_err(), "{stale_lsn:?}");
+    network.heal_links();
+    assert_eq!(
+        read_page(TIMEOUT).await.unwrap().lsn,
+        timeline.get_commit_lsn()
+    );
 }
 
 #[tokio::test]

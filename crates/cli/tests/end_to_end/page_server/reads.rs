@@ -128,3 +128,29 @@ async fn certificate_limits_reads_to_its_tenant_and_peer_requests_to_page_server
         );
     }
 }
+
+#[tokio::test]
+async fn timeline_of_another_tenant_is_indistinguishable_from_an_unknown_one() {
+    let mut fixture = Fixture::start(|settings| settings.use_tls = true).await;
+    fixture.verify_pages().await;
+    let spec = fixture.timelines[0].spec;
+    let identity = Identity::Writer(TenantId(spec.tenant.0 + 1));
+    let settings = fixture.cluster.create_transport_settings(identity).unwrap();
+    let address = fixture.get_first_server().address.to_string();
+    let channel = Transport::new(&settings)
+        .unwrap()
+        .create_lazy_channel(&address, Identity::PageServer(FIRST_SERVER_ID));
+    let mut client = PagesClient::new(channel.unwrap());
+    for timeline in [spec.id.to_string(), "f".repeat(32)] {
+        let expected_message = format!("timeline {timeline} is not in the catalog");
+        let request = v1::GetPageRequest {
+            timeline,
+            ..Default::default()
+        };
+        let status = client.get_page(request).await.unwrap_err();
+        assert_eq!(
+            (status.code(), status.message()),
+            (Code::NotFound, &*expected_message)
+        );
+    }
+}

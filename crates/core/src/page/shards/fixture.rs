@@ -45,7 +45,7 @@ pub(super) struct Server {
     task: Option<(TaskId, StoreTask<Manifest>)>,
     /// The task that holds a claim, and its last manifest.
     writer: Option<(TaskId, Manifest)>,
-    checkpoint: Option<Arc<Checkpoint>>,
+    checkpoint: Option<(Arc<Checkpoint>, CatalogVersion)>,
     /// The result of a store request that the table has not seen yet.
     event: Option<(TaskId, TaskEvent<Manifest>)>,
     pub(super) claim: Option<u64>,
@@ -121,6 +121,13 @@ impl Fleet {
         (catalog.apply_changes([Change::AssignShard { shard, owner }])).unwrap();
     }
 
+    pub(super) fn delete_timeline(&mut self) {
+        let change = Change::DeleteTimeline(self.spec.id);
+        Arc::make_mut(&mut self.catalog)
+            .apply_changes([change])
+            .unwrap();
+    }
+
     /// Lets `servers` take every step in each of `round_count` rounds of 100 ms.
     pub(super) fn run_servers(&mut self, servers: std::ops::Range<usize>, round_count: u32) {
         for _ in 0..round_count {
@@ -194,16 +201,16 @@ impl Fleet {
             }
             (None, Some((id, _))) => {
                 let checkpoint = server.checkpoint.take();
-                if let Some(entry) = checkpoint
-                    .as_ref()
-                    .map(|checkpoint| &checkpoint.timelines[0])
-                {
-                    for (page_number, delta) in entry.pages.list_deltas() {
+                if let Some((checkpoint, catalog_version)) = &checkpoint {
+                    let entry = checkpoint.timelines.first();
+                    for (page_number, delta) in
+                        entry.iter().flat_map(|entry| entry.pages.list_deltas())
+                    {
                         let page = Arc::make_mut(&mut latest.pages).entry(page_number);
                         page.or_default().extend(delta);
                     }
-                    (latest.number, latest.position) =
-                        (latest.number + 1, Some(entry.position.clone()));
+                    latest.position = entry.map(|entry| entry.position.clone());
+                    (latest.number, latest.catalog_version) = (latest.number + 1, *catalog_version);
                 }
                 server.writer = Some((id, latest.clone()));
                 checkpoint.map(|_| (id, TaskEvent::Checkpointed(latest.clone())))
@@ -292,9 +299,11 @@ impl Fleet {
                 ShardCommand::CancelTask(shard) if shard == self.shard => {
                     (server.task, server.writer) = (None, None)
                 }
-                ShardCommand::WriteCheckpoint { checkpoint, .. } => {
-                    server.checkpoint = Some(checkpoint)
-                }
+                ShardCommand::WriteCheckpoint {
+                    checkpoint,
+                    catalog_version,
+                    ..
+                } => server.checkpoint = Some((checkpoint, catalog_version)),
                 ShardCommand::StartStream { claim, .. } => {
                     (server.claim, server.is_paused) = (Some(claim), false);
                     server.stream_start_count += 1;

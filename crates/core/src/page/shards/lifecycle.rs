@@ -224,11 +224,17 @@ impl<V: CheckpointView> ShardTable<V> {
     }
 
     fn handle_load(&mut self, shard: ShardId, view: V) {
+        let (now, node, generation) = (self.now, self.settings.node, self.settings.generation);
+        // A checkpoint drops the position of a deleted timeline before its pages. With an older catalog,
+        // that timeline would pass for a new one, and replay from its start on top of later pages.
+        if view.get_catalog_version() > self.catalog.get_version() {
+            self.commands.push(ShardCommand::RefreshCatalog);
+            return self.get_slot_mut(shard).schedule_retry(now);
+        }
         if let Some(assignment) = self.assignments.get_mut(&shard) {
             assignment.manifest_hint = view.get_manifest_number();
         }
         self.adopt_view(shard, view.clone());
-        let (now, node, generation) = (self.now, self.settings.node, self.settings.generation);
         if may_claim_shard(
             &self.catalog,
             shard,

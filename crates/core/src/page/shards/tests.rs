@@ -113,3 +113,17 @@ fn standby_follows_only_while_the_owner_is_silent_and_claims_nothing() {
     fleet.run_servers(0..3, 130);
     assert_eq!(fleet.servers[1].claim, None);
 }
+
+#[test]
+fn follower_that_has_not_seen_a_deletion_returns_no_inexact_page() {
+    let mut fleet = Fleet::new(true);
+    fleet.append_update(0, 0, b"data");
+    fleet.run_servers(0..2, 50);
+    fleet.delete_timeline();
+    fleet.run_servers(0..1, 20);
+    assert!(fleet.manifest.position.is_none());
+    fleet.send_hint(1);
+    fleet.execute_task(1);
+    fleet.deliver_event(1);
+    assert_eq!(fleet.verify_page(1, 0, 0), Some(fleet.log.len()));
+}
