@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use thiserror::Error;
-use walbroker_core::catalog::CatalogError;
+use walbroker_core::catalog::{CatalogError, TimelineSpec};
 use walbroker_core::protocol::{Alarm, Refusal};
 use walbroker_core::writer::WriterError;
 use walbroker_core::{Lsn, NodeId, Term, TimelineId};
@@ -97,6 +97,20 @@ impl ClientError {
             | Self::CommitPending { .. }
             | Self::Unreadable { .. } => true,
             _ => false,
+        }
+    }
+
+    /// Returns `spec`, unless the log nodes would treat it as unknown to `identity`.
+    pub(crate) fn check_tenant(
+        identity: Identity,
+        spec: &TimelineSpec,
+    ) -> Result<TimelineSpec, Self> {
+        match identity.can_see_tenant(spec.tenant) {
+            true => Ok(*spec),
+            false => Err(Self::PermissionDenied {
+                timeline: spec.id,
+                identity,
+            }),
         }
     }
 

@@ -222,6 +222,14 @@ async fn log_node_refuses_the_requests_of_other_roles() {
     ] {
         assert_eq!(get_refusal(sender, body).await, Refusal::PermissionDenied);
     }
+    let other_writer = (Identity::Writer(TenantId(8)), owner.1);
+    let other_consumer = (
+        Identity::Consumer(CONSUMER, TenantId(8)),
+        consumer(CONSUMER).1,
+    );
+    for (sender, body) in [(other_writer, &vote), (other_consumer, &subscribe)] {
+        assert_eq!(get_refusal(sender, body).await, Refusal::UnknownTimeline);
+    }
     let refusal = get_refusal(consumer(NodeId(5001)), &subscribe).await;
     assert!(
         refusal

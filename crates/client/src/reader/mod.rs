@@ -192,10 +192,10 @@ impl LogReader {
     ) -> Result<TimelineSpec, ClientError> {
         match self.0.catalog.get_catalog().require_timeline(timeline) {
             Err(CatalogError::UnknownTimeline(_)) => {}
-            result => return Ok(*result?),
+            result => return ClientError::check_tenant(self.0.identity, result?),
         }
         let catalog = Box::pin(self.0.catalog.look_up_timelines(&[timeline])).await?;
-        Ok(*catalog.require_timeline(timeline)?)
+        ClientError::check_tenant(self.0.identity, catalog.require_timeline(timeline)?)
     }
 
     /// Like [`Self::get_replica_state`], with the generations that the replica's node knows.

@@ -181,7 +181,7 @@ impl BatchWriter {
             .authorize_role(ROLE)
             .map_err(|_| ClientError::PermissionDenied { timeline, identity })?;
         self.apply_catalog();
-        Ok(*self.catalog.require_timeline(timeline)?)
+        ClientError::check_tenant(identity, self.catalog.require_timeline(timeline)?)
     }
 
     /// Forgets `timeline`, and its events that were not yet returned. Its uncommitted appends may or

@@ -108,7 +108,7 @@ impl LogNode {
         if matches!(role, SessionRole::Client { .. }) {
             (self.context.ingress).charge_requests(now, session, &requests, |timeline| {
                 let replica = self.replicas.get_replica(timeline)?;
-                Some((replica.spec.tenant, replica.consumer_node))
+                is_visible(replica, role).then_some((replica.spec.tenant, replica.consumer_node))
             });
         }
         let indexes = (self.replicas).find_indexes(requests.iter().map(|request| request.timeline));
@@ -118,7 +118,7 @@ impl LogNode {
                 self.add_credit(session, byte_count);
                 continue;
             }
-            if self.is_early_request(timeline, &body) {
+            if self.is_early_request(role, timeline, &body) {
                 self.context.needs_catalog = true;
                 let request = (now, session, Request { timeline, body });
                 self.context.sessions.early_requests.push(request);
@@ -153,7 +153,12 @@ impl LogNode {
 
     /// A consumer can learn of a new timeline moments before its replicas do. A refusal
     /// would cost it a retry delay, so its subscription waits for the catalog instead.
-    fn is_early_request(&self, timeline: TimelineId, body: &RequestBody) -> bool {
+    fn is_early_request(
+        &self,
+        role: SessionRole,
+        timeline: TimelineId,
+        body: &RequestBody,
+    ) -> bool {
         use RequestBody::{Subscribe, Unsubscribe};
         let limit = match body {
             Subscribe(_) => MAX_EARLY_REQUEST_COUNT,
@@ -162,7 +167,13 @@ impl LogNode {
             _ => return false,
         };
         self.context.sessions.early_requests.len() < limit
-            && self.replicas.get_replica(timeline).is_none()
+            && !self.has_visible_replica(role, timeline)
+    }
+
+    fn has_visible_replica(&self, role: SessionRole, timeline: TimelineId) -> bool {
+        self.replicas
+            .get_replica(timeline)
+            .is_some_and(|replica| is_visible(replica, role))
     }
 
     /// Handles the early requests whose timeline has appeared, and refuses the expired ones.
@@ -170,7 +181,15 @@ impl LogNode {
         let now = self.context.now;
         for entry in std::mem::take(&mut self.context.sessions.early_requests) {
             let (arrival_time, session, request) = entry;
-            if self.replicas.get_replica(request.timeline).is_some() {
+            let Some(role) = self
+                .context
+                .sessions
+                .get_session_mut(session)
+                .map(|state| state.role)
+            else {
+                continue;
+            };
+            if self.has_visible_replica(role, request.timeline) {
                 self.handle_requests(now, session, vec![request]);
             } else if now - arrival_time < EARLY_REQUEST_TIMEOUT {
                 (self.context.sessions.early_requests).push((arrival_time, session, request));
@@ -302,6 +321,16 @@ fn refuse_request(
     );
 }
 
+/// A tenant's session cannot distinguish another tenant's timeline from an unknown one.
+fn is_visible(replica: &Replica, role: SessionRole) -> bool {
+    match role {
+        SessionRole::Client { tenant } | SessionRole::Consumer { tenant, .. } => {
+            tenant.is_none_or(|tenant| tenant == replica.spec.tenant)
+        }
+        SessionRole::Peer { .. } => true,
+    }
+}
+
 fn authorize_request(
     replica: &Replica,
     context: &mut Context,
@@ -309,17 +338,10 @@ fn authorize_request(
     body: &RequestBody,
     is_permitted_consumer: impl Fn(NodeId) -> bool,
 ) -> Result<(), Refusal> {
+    if !is_visible(replica, role) {
+        return Err(Refusal::UnknownTimeline);
+    }
     let unassigned_node = match (role, body) {
-        (
-            SessionRole::Client {
-                tenant: Some(tenant),
-            }
-            | SessionRole::Consumer {
-                tenant: Some(tenant),
-                ..
-            },
-            _,
-        ) if tenant != replica.spec.tenant => return Err(Refusal::PermissionDenied),
         // A seal is permanent. Only PostgreSQL's failover needs it without an administrator.
         (SessionRole::Client { tenant: Some(_) }, _)
             if is_seal_request(body) && !replica.spec.is_postgres() =>
