@@ -5,7 +5,7 @@ use walbroker_remote_store::CatalogClient;
 
 /// Opens the catalog with every timeline that the caller may see.
 pub(crate) async fn open_catalog(settings: &ClientSettings) -> anyhow::Result<CatalogClient> {
-    let client = Client::connect_to_fleet(settings).await?;
+    let client = Client::connect(settings).await?;
     Ok(client.get_catalog_client().clone())
 }
 
@@ -14,7 +14,7 @@ pub(crate) async fn open_catalog_as_administrator(
     settings: &ClientSettings,
 ) -> anyhow::Result<CatalogClient> {
     walbroker_proto::Transport::new(&settings.transport)?.require_administrator()?;
-    Ok(Client::connect(settings)
+    Ok(Client::connect_without_listing(settings)
         .await?
         .get_catalog_client()
         .clone())

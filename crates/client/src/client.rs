@@ -82,21 +82,26 @@ pub struct Client {
 }
 
 impl Client {
-    /// Opens the catalog. Sessions with log nodes open on first use.
-    ///
-    /// With `settings.nodes`, the catalog holds only the timelines that the client has used or has
-    /// passed to [`CatalogClient::look_up_timelines`]. With a store, it holds all of them.
+    /// Opens the catalog with every timeline that the client may see. Sessions with log nodes open
+    /// on first use.
     pub async fn connect(settings: &ClientSettings) -> Result<Self, ClientError> {
-        Self::connect_with_scope(settings, CatalogScope::All, CatalogQuery::default()).await
-    }
-
-    /// Like [`Self::connect`], but the catalog holds every timeline that the client may see.
-    pub async fn connect_to_fleet(settings: &ClientSettings) -> Result<Self, ClientError> {
         let query = CatalogQuery {
             has_all_timelines: true,
             ..CatalogQuery::default()
         };
         Self::connect_with_scope(settings, CatalogScope::All, query).await
+    }
+
+    /// The same as [`Self::connect`].
+    pub async fn connect_to_fleet(settings: &ClientSettings) -> Result<Self, ClientError> {
+        Self::connect(settings).await
+    }
+
+    /// Like [`Self::connect`], for a client that uses few of the timelines that it may see. With
+    /// `settings.nodes`, its catalog lists only those that it has used or has passed to
+    /// [`CatalogClient::look_up_timelines`].
+    pub async fn connect_without_listing(settings: &ClientSettings) -> Result<Self, ClientError> {
+        Self::connect_with_scope(settings, CatalogScope::All, CatalogQuery::default()).await
     }
 
     /// Like [`Self::connect`], but need reach only `timeline`, so it indexes no other timeline.

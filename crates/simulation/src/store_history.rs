@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use rand::RngExt;
 use walbroker_core::NodeId;
-use walbroker_core::catalog::{Catalog, CatalogScope};
+use walbroker_core::catalog::Catalog;
 use walbroker_core::store_identity::{Attachment, StoreVerdict, WitnessReply, judge_store};
 
 use crate::process::Input;
@@ -99,7 +99,7 @@ impl Simulation {
         );
         for node in LOG_NODES {
             let disk = world.get_disk_mut(node);
-            disk.cached_catalog = Rc::new(catalog.restrict_scope(CatalogScope::Node(node)));
+            disk.cached_catalog = Rc::new(catalog.clone());
             disk.recovered_version = catalog.get_version();
         }
         world.catalog = Rc::new(catalog);

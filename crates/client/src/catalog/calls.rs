@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -10,13 +11,15 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::Channel;
 use tonic::{Code, Status};
-use walbroker_core::catalog::{NodeSpec, Proposal};
+use walbroker_core::catalog::{Batch, NodeSpec, Proposal};
 use walbroker_core::{CatalogVersion, ClusterId};
 use walbroker_proto::catalog::MAX_BULK_BYTES;
 use walbroker_proto::v1::catalog_relay_client::CatalogRelayClient;
 use walbroker_proto::v1::{ChangeCatalogRequest, ChangeCatalogResponse, ProposeChangeRequest};
 use walbroker_proto::{Identity, Transport, TransportError, format_error_chain};
 use walbroker_remote_store::{CommitOutcome, decode_batch};
+
+use super::{ENCODED_TIMELINE_BYTES, run_work};
 
 /// After this long without response headers, the next node is called too.
 const HEDGE_DELAY: Duration = Duration::from_millis(150);
@@ -194,7 +197,7 @@ impl NodeCaller {
             let (index, response) = self.call_first_node(targets, extension, start_call).await?;
             let result = timeout(result_timeout + extension, response.into_inner().message()).await;
             let status = match result {
-                Ok(Ok(Some(response))) => return decode_outcome(&response),
+                Ok(Ok(Some(response))) => return decode_outcome(response).await,
                 Ok(Err(status)) => status,
                 Ok(Ok(None)) | Err(_) => Status::unavailable("the commit has no result"),
             };
@@ -207,16 +210,23 @@ impl NodeCaller {
     }
 }
 
-fn decode_outcome(response: &ChangeCatalogResponse) -> Result<CommitOutcome, Status> {
+async fn decode_outcome(response: ChangeCatalogResponse) -> Result<CommitOutcome, Status> {
     let version = CatalogVersion(response.version);
     Ok(if response.has_conflict {
         CommitOutcome::Conflict(version)
     } else if response.batch.is_empty() {
         CommitOutcome::Unchanged(version)
     } else {
-        let batch = decode_batch("from a node", &response.batch);
-        CommitOutcome::Applied(Arc::new(
-            batch.map_err(|error| Status::unavailable(error.to_string()))?,
-        ))
+        CommitOutcome::Applied(Arc::new(decode_node_batch(response.batch).await?))
     })
+}
+
+/// Decodes a batch that a node has sent.
+pub(super) async fn decode_node_batch(encoded: Bytes) -> Result<Batch, Status> {
+    let timeline_count = encoded.len() / ENCODED_TIMELINE_BYTES;
+    let result = run_work(timeline_count, move || {
+        decode_batch("from a node", &encoded)
+    })
+    .await;
+    result.map_err(|error| Status::unavailable(error.to_string()))
 }

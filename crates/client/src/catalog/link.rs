@@ -1,134 +1,164 @@
-//! One end of a connection over which two processes pass each other the batches of the chain.
+//! One end of `CatalogRelay.RelayChain`. Both ends behave alike, so a node's own links carry its
+//! commits even if no other node has linked to it.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{Stream, StreamExt, stream};
-use tokio::sync::watch;
-use tokio::time::{Instant, interval_at, timeout};
+use futures::{FutureExt, Stream, StreamExt, stream};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 use tonic::{Status, Streaming};
-use walbroker_core::CatalogVersion;
+use walbroker_core::catalog::chain::{ChainStatus, LinkMessage, LinkPeer, StoredBatch};
+use walbroker_core::{CatalogVersion, NodeId};
 use walbroker_proto::v1::ChainUpdate;
 use walbroker_remote_store::CatalogFollower;
 
-const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+use super::calls::decode_node_batch;
 
-/// One end of `CatalogRelay.RelayChain`. Both ends behave alike, so a node's own links carry its
-/// commits even if no other node has linked to it.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// Ends a link. Until then the other links deliver, so nothing waits for it.
+pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Holds all batches that a peer can request. A peer that falls further behind loses its link.
+const MAX_QUEUED_MESSAGES: usize = 2048;
+
+/// A link whose peer has not yet introduced itself.
 pub(super) struct ChainLink {
     follower: Arc<CatalogFollower>,
-    /// What the other end has, or has been sent. `None` until its first message.
-    peer_version: watch::Sender<Option<CatalogVersion>>,
+    store: String,
+    messages: mpsc::Sender<LinkMessage>,
+    /// Whether the peer has version 0.3.0, which pushes unverified batches and names no batch id.
+    is_peer_pushing: oneshot::Sender<bool>,
 }
 
 impl ChainLink {
-    /// Ends a link. Until then the other links deliver, so nothing waits for it.
-    pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
-
-    /// Creates a link that has exchanged no message.
-    pub(super) fn new(follower: Arc<CatalogFollower>) -> Arc<Self> {
-        Arc::new(Self {
-            follower,
-            peer_version: watch::Sender::new(None),
-        })
-    }
-
-    /// Returns the messages to send. Without `has_batches`, they only announce new versions.
-    pub(super) fn create_updates(
-        self: &Arc<Self>,
+    /// Also returns the messages to send. They end when the link does.
+    pub(super) fn new(
+        follower: Arc<CatalogFollower>,
         store: String,
-        has_batches: bool,
-    ) -> impl Stream<Item = ChainUpdate> + Send + use<> {
-        let hello = ChainUpdate {
-            cluster: self.follower.get_head().get_cluster_id().to_string(),
-            store,
-            ..self.create_heartbeat()
+    ) -> (Self, impl Stream<Item = ChainUpdate> + Send + use<>) {
+        let position = follower.get_head().get_position();
+        let status = ChainStatus {
+            version: position.version,
+            batch_id: position.batch_id,
+            ..ChainStatus::default()
         };
-        let mut heartbeats = interval_at(Instant::now() + HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL);
-        heartbeats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let inputs = (
-            self.follower.subscribe_to_head(),
-            self.peer_version.subscribe(),
-        );
-        let state = (self.clone(), inputs, heartbeats);
-        let updates = stream::unfold(
-            state,
-            move |(link, mut inputs, mut heartbeats)| async move {
-                let update = loop {
-                    if let Some(update) = link.take_next_update(has_batches) {
-                        break update;
-                    }
-                    tokio::select! {
-                        _ = inputs.0.changed() => {}
-                        _ = inputs.1.changed() => {}
-                        _ = heartbeats.tick() => {
-                            break (link.take_next_update(has_batches)).unwrap_or_else(|| link.create_heartbeat());
-                        }
-                    }
-                };
-                Some((update, (link, inputs, heartbeats)))
-            },
-        );
-        stream::iter([hello]).chain(updates)
+        let hello = ChainUpdate {
+            cluster: position.cluster.to_string(),
+            store: store.clone(),
+            node: follower.get_node().map(|node| node.0),
+            ..encode_status(&status)
+        };
+        let (messages, receiver) = mpsc::channel(MAX_QUEUED_MESSAGES);
+        let (is_peer_pushing, introduction) = oneshot::channel();
+        let updates =
+            introduction.map(|result| encode_messages(receiver, status, result == Ok(true)));
+        let link = Self {
+            follower,
+            store,
+            messages,
+            is_peer_pushing,
+        };
+        (link, stream::iter([hello]).chain(updates.flatten_stream()))
     }
 
-    fn create_heartbeat(&self) -> ChainUpdate {
-        ChainUpdate {
-            version: self.follower.get_head().get_version().0,
-            is_isolated: self.follower.is_isolated(),
-            ..ChainUpdate::default()
-        }
+    /// Handles the `updates` that follow `hello`. `may_be_node` is false for an administrator.
+    pub(super) async fn handle_updates(
+        self,
+        hello: ChainUpdate,
+        updates: Streaming<ChainUpdate>,
+        may_be_node: bool,
+    ) -> Result<Infallible, Status> {
+        let is_pushing = hello.batch_id.is_empty();
+        _ = self.is_peer_pushing.send(is_pushing);
+        let peer = LinkPeer {
+            is_node: may_be_node && (hello.node.is_some() || is_pushing),
+            node: hello.node.map(NodeId),
+            has_same_store_name: hello.store == self.store,
+        };
+        let messages = stream::try_unfold(updates, move |mut updates| async move {
+            let message = decode_update(receive_update(&mut updates).await?).await?;
+            Ok(Some((message, updates)))
+        });
+        self.follower.run_link(peer, messages, self.messages).await
     }
+}
 
-    fn take_next_update(&self, has_batches: bool) -> Option<ChainUpdate> {
-        let mut update = self.create_heartbeat();
-        let peer_version = (*self.peer_version.borrow())?;
-        if peer_version.0 >= update.version {
-            return None;
-        }
-        let next = peer_version.next();
-        if has_batches && let Some(batch) = self.follower.find_recent_batch(next) {
-            (update.version, update.batch) = (next.0, batch);
-        }
-        self.raise_peer_version(CatalogVersion(update.version));
-        Some(update)
-    }
+pub(super) async fn receive_update(
+    updates: &mut Streaming<ChainUpdate>,
+) -> Result<ChainUpdate, Status> {
+    let result = timeout(SILENCE_TIMEOUT, updates.message()).await;
+    let update = result.map_err(|_| Status::unavailable("the link is silent"))??;
+    update.ok_or_else(|| Status::unavailable("the link has ended"))
+}
 
-    fn raise_peer_version(&self, version: CatalogVersion) {
-        self.peer_version
-            .send_modify(|known| *known = Some(version).max(*known));
-    }
-
-    /// Returns the next message of `updates`, which has no effect until [`Self::handle_update`].
-    pub(super) async fn receive_update(
-        updates: &mut Streaming<ChainUpdate>,
-    ) -> Result<ChainUpdate, Status> {
-        let result = timeout(Self::SILENCE_TIMEOUT, updates.message()).await;
-        (result.map_err(|_| Status::unavailable("the link is silent"))??)
-            .ok_or_else(|| Status::unavailable("the link has ended"))
-    }
-
-    /// Applies a message. Only a batch from a node is trusted to be in the store.
-    pub(super) async fn handle_update(
-        &self,
-        update: ChainUpdate,
-        is_node: bool,
-    ) -> Result<(), Status> {
-        let version = CatalogVersion(update.version);
-        let is_hello = self.peer_version.borrow().is_none();
-        if update.batch.is_empty() {
-            // It may be lower than what was sent, if the other end could not apply a batch.
-            self.peer_version.send_replace(Some(version));
-        } else if is_node {
-            self.raise_peer_version(version);
-            if let Err(error) = self.follower.accept_batch(version, update.batch).await {
-                tracing::warn!(%error, %version, "refusing a catalog batch from another node");
-                return Err(Status::aborted(error.to_string()));
+fn encode_messages(
+    receiver: mpsc::Receiver<LinkMessage>,
+    status: ChainStatus,
+    is_peer_pushing: bool,
+) -> impl Stream<Item = ChainUpdate> {
+    let encode_next = move |(mut receiver, mut status): (mpsc::Receiver<_>, ChainStatus)| async move {
+        let result = timeout(HEARTBEAT_INTERVAL, receiver.recv()).await;
+        let mut updates = vec![ChainUpdate::default()];
+        match result.unwrap_or_else(|_| Some(LinkMessage::Status(status.clone())))? {
+            LinkMessage::Request(versions) => {
+                (updates[0].request_start, updates[0].request_end) = (versions.start, versions.end)
+            }
+            LinkMessage::Batch(StoredBatch { batch, encoded }) => {
+                (updates[0].version, updates[0].verified_version) =
+                    (batch.version.0, batch.version.0);
+                updates[0].batch = encoded;
+            }
+            LinkMessage::Status(latest) => {
+                (updates[0], status) = (encode_status(&latest), latest);
+                // Such a peer shows which batch it has only by sending it to a process that lacks it.
+                if is_peer_pushing && status.verified_version < status.version {
+                    let version = status.version.0 - 1;
+                    updates.push(ChainUpdate {
+                        version,
+                        ..encode_status(&status)
+                    });
+                }
             }
         }
-        if !is_hello && version > self.follower.get_head().get_version() {
-            self.follower.request_refresh();
-        }
-        Ok(())
+        Some((stream::iter(updates), (receiver, status)))
+    };
+    stream::unfold((receiver, status), encode_next).flatten()
+}
+
+fn encode_status(status: &ChainStatus) -> ChainUpdate {
+    ChainUpdate {
+        version: status.version.0,
+        batch_id: status.batch_id.map(|id| id.to_string()).unwrap_or_default(),
+        verified_version: status.verified_version.0,
+        first_relayed_version: status.first_relayed_version.0,
+        relayed_byte_count: status.relayed_byte_count,
+        is_isolated: status.is_isolated,
+        ..ChainUpdate::default()
     }
+}
+
+async fn decode_update(update: ChainUpdate) -> Result<LinkMessage, Status> {
+    if update.request_end > 0 {
+        return Ok(LinkMessage::Request(
+            update.request_start..update.request_end,
+        ));
+    }
+    let mut batch_id = update.batch_id.parse().ok();
+    if !update.batch.is_empty() {
+        let (batch, encoded) = (decode_node_batch(update.batch.clone()).await?, update.batch);
+        if batch.version.0 <= update.verified_version {
+            let batch = Arc::new(batch);
+            return Ok(LinkMessage::Batch(StoredBatch { batch, encoded }));
+        }
+        batch_id = batch.id;
+    }
+    Ok(LinkMessage::Status(ChainStatus {
+        version: CatalogVersion(update.version),
+        batch_id,
+        verified_version: CatalogVersion(update.verified_version),
+        first_relayed_version: CatalogVersion(update.first_relayed_version),
+        relayed_byte_count: update.relayed_byte_count,
+        is_isolated: update.is_isolated,
+    }))
 }

@@ -2,14 +2,15 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, join_all};
-use parking_lot::Mutex;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use walbroker_core::NodeId;
-use walbroker_core::catalog::{Catalog, NodeState, Proposal, RELAY_RING_COUNT};
+use walbroker_core::catalog::{Catalog, Proposal, RELAY_RING_COUNT};
 use walbroker_proto::Transport;
 use walbroker_proto::catalog::MAX_BULK_BYTES;
 use walbroker_proto::v1::catalog_relay_client::CatalogRelayClient;
@@ -18,10 +19,8 @@ use walbroker_remote_store::{
 };
 
 use super::calls::{NodeCaller, Target};
-use super::link::ChainLink;
+use super::link::{ChainLink, SILENCE_TIMEOUT, receive_update};
 
-/// The mean interval at which some node of the fleet looks for a batch that no node has relayed.
-const FLEET_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a committer that has accepted a proposal may take, before the next one is asked.
 const RESULT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How often a link looks for a change of its ring.
@@ -61,19 +60,19 @@ pub(crate) fn connect_catalog_relay(
         caller: NodeCaller::new(transport.clone()),
         store: identify_store(store),
     };
-    follower.set_committers(Box::new(committers), node.is_some());
+    follower.set_committers(Box::new(committers), node);
     let relay = Relay {
         follower,
         transport: transport.clone(),
         store: identify_store(store),
         node: node.unwrap_or_else(|| NodeId(rand::random())),
-        is_node: node.is_some(),
-        live_rings: Mutex::default(),
+        has_warned: AtomicBool::new(false),
     };
     let ring_count = node.map_or(CLIENT_RING_COUNT, |_| RELAY_RING_COUNT);
     tokio::spawn(async move {
         tokio::select! {
             () = relay.follower.wait_until_unused() => {}
+            () = relay.link_to_verifiers() => {}
             _ = join_all((0..ring_count).map(|ring| relay.run_ring(ring))) => {}
         }
     });
@@ -113,9 +112,7 @@ struct Relay {
     transport: Transport,
     store: String,
     node: NodeId,
-    is_node: bool,
-    /// Whether each ring has a link to a node that follows the chain.
-    live_rings: Mutex<[bool; RELAY_RING_COUNT]>,
+    has_warned: AtomicBool,
 }
 
 impl Relay {
@@ -127,24 +124,21 @@ impl Relay {
 
     async fn run_ring(&self, ring: usize) {
         let (mut failure_count, mut delay) = (0, MIN_RECONNECT_DELAY);
-        let mut has_warned = false;
         loop {
             let (peers, start_time) = (self.list_peers(ring), Instant::now());
             let index = failure_count % peers.len().max(1);
             let link = async {
                 match peers.get(index) {
-                    Some(peer) => self.run_link(ring, peer).await,
+                    Some(peer) => self.run_link(peer).await,
                     None => std::future::pending().await,
                 }
             };
             tokio::select! {
                 Err(status) = link => {
-                    self.set_ring_liveness(ring, false);
-                    let (address, cause) = (&peers[index].address, status.message());
-                    if status.code() == tonic::Code::NotFound && !std::mem::replace(&mut has_warned, true) {
-                        tracing::warn!(address, cause, "a node refuses to relay the catalog");
+                    if status.code() == tonic::Code::NotFound {
+                        self.warn_once(&peers[index], status.message());
                     }
-                    if start_time.elapsed() > ChainLink::SILENCE_TIMEOUT {
+                    if start_time.elapsed() > SILENCE_TIMEOUT {
                         delay = MIN_RECONNECT_DELAY;
                     }
                     sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
@@ -169,39 +163,51 @@ impl Relay {
         }
     }
 
-    async fn run_link(&self, ring: usize, peer: &Target) -> Result<Infallible, Status> {
-        let channel = (peer.create_channel(&self.transport))
-            .map_err(|error| Status::unavailable(error.to_string()))?;
-        let mut client = CatalogRelayClient::new(channel).max_decoding_message_size(MAX_BULK_BYTES);
-        let link = ChainLink::new(self.follower.clone());
-        // The request stream must end with this future, or the connection would outlive it.
-        let (_stop, stopped) = tokio::sync::oneshot::channel::<()>();
-        let updates = link.create_updates(self.store.clone(), self.is_node);
-        let call = client.relay_chain(futures::StreamExt::take_until(updates, stopped));
-        let mut updates = timeout(ChainLink::SILENCE_TIMEOUT, call)
-            .await
-            .map_err(|_| Status::unavailable("the node is silent"))??
-            .into_inner();
-        loop {
-            let update = ChainLink::receive_update(&mut updates).await?;
-            self.set_ring_liveness(ring, !update.is_isolated);
-            link.handle_update(update, true).await?;
+    /// Keeps links to further nodes while the peers of the rings, which may all be frozen or
+    /// without the store, do not verify this node's last batch.
+    async fn link_to_verifiers(&self) {
+        let mut health = self.follower.subscribe_to_health();
+        for ring in RELAY_RING_COUNT.. {
+            drop(health.wait_for(|health| health.needs_verifier).await);
+            let peers = self.list_peers(ring);
+            let links = join_all(peers.iter().map(|peer| self.run_link(peer)));
+            tokio::select! {
+                _ = join(timeout(2 * SILENCE_TIMEOUT, links), sleep(MAX_RECONNECT_DELAY)) => {}
+                () = health.wait_for(|health| !health.needs_verifier).map(drop) => {}
+            }
         }
     }
 
-    fn set_ring_liveness(&self, ring: usize, is_live: bool) {
-        let mut live_rings = self.live_rings.lock();
-        live_rings[ring] = is_live;
-        let interval = live_rings.contains(&true).then(|| {
-            let head = self.follower.get_head();
-            let nodes = head
-                .iter_nodes()
-                .filter(|spec| spec.state != NodeState::Removed);
-            match self.is_node {
-                true => FLEET_POLL_INTERVAL * nodes.count() as u32,
-                false => Duration::MAX,
-            }
-        });
-        self.follower.set_fallback_interval(interval);
+    async fn run_link(&self, peer: &Target) -> Result<Infallible, Status> {
+        let channel = peer
+            .create_channel(&self.transport)
+            .map_err(|error| Status::unavailable(error.to_string()))?;
+        let mut client = CatalogRelayClient::new(channel).max_decoding_message_size(MAX_BULK_BYTES);
+        let (link, outgoing) = ChainLink::new(self.follower.clone(), self.store.clone());
+        let mut updates = timeout(SILENCE_TIMEOUT, client.relay_chain(outgoing))
+            .await
+            .map_err(|_| Status::unavailable("the node is silent"))??
+            .into_inner();
+        let hello = receive_update(&mut updates).await?;
+        if hello.store != self.store {
+            self.warn_once(
+                peer,
+                &format!(
+                    "the node's store is {}, but this one's is {}",
+                    hello.store, self.store
+                ),
+            );
+        }
+        link.handle_updates(hello, updates, true).await
+    }
+
+    fn warn_once(&self, peer: &Target, cause: &str) {
+        if !self.has_warned.swap(true, Relaxed) {
+            tracing::warn!(
+                address = peer.address,
+                cause,
+                "a node refuses to relay the catalog"
+            );
+        }
     }
 }

@@ -20,10 +20,11 @@ use walbroker_proto::catalog::{MAX_BULK_BYTES, MAX_WATCHED_TIMELINES};
 use walbroker_proto::v1::catalog_client::CatalogClient as GrpcClient;
 use walbroker_proto::v1::{CatalogUpdate, WatchCatalogRequest};
 use walbroker_remote_store::{
-    CatalogClient, CatalogNodes, CatalogQuery, CommitOutcome, StoreError, decode_batch,
+    CatalogClient, CatalogNodes, CatalogQuery, CommitOutcome, StoreError,
 };
 
-use super::calls::{NodeCaller, Target, is_refusal};
+use super::calls::{NodeCaller, Target, decode_node_batch, is_refusal};
+use super::{ENCODED_TIMELINE_BYTES, run_work};
 use crate::ClientError;
 
 /// Three missed heartbeats.
@@ -217,6 +218,9 @@ impl Watcher {
         // The first update replaces the catalog.
         let mut catalog = None;
         let mut update_time = Instant::now();
+        // A node answers each request with an update. The queries that arrive until then share one.
+        let mut may_send = false;
+        let mut queries = Vec::new();
         loop {
             let is_listing = self.has_all_timelines && catalog.is_none()
                 || (self.pending.iter()).any(|pending| pending.query.has_all_timelines);
@@ -229,12 +233,15 @@ impl Watcher {
                 biased;
                 update = updates.message() => {
                     let update = update?.ok_or_else(|| Status::unavailable("the watch has ended"))?;
-                    self.handle_update(&mut catalog, &update)?;
-                    update_time = Instant::now();
+                    self.handle_update(&mut catalog, update).await?;
+                    (update_time, may_send) = (Instant::now(), true);
                 }
-                Some((query, reply)) = self.queries.recv() => {
-                    if let Some(request) = self.add_query(query, reply) {
-                        _ = requests.send(request);
+                _ = self.queries.recv_many(&mut queries, usize::MAX), if may_send => {
+                    let sent_count = self.pending.len();
+                    self.add_queries(queries.drain(..));
+                    if self.pending.len() > sent_count {
+                        _ = requests.send(self.create_request(CatalogQuery::default(), sent_count));
+                        may_send = false;
                     }
                 }
                 () = sleep_until(update_time + timeout) => {
@@ -254,9 +261,8 @@ impl Watcher {
         ),
         Status,
     > {
-        while let Ok((query, reply)) = self.queries.try_recv() {
-            self.add_query(query, reply);
-        }
+        let queries: Vec<_> = std::iter::from_fn(|| self.queries.try_recv().ok()).collect();
+        self.add_queries(queries);
         self.pending.retain(|pending| !pending.reply.is_closed());
         let catalog = self.shared.catalog.borrow().clone();
         let mut query = CatalogQuery {
@@ -266,12 +272,7 @@ impl Watcher {
         if !self.has_all_timelines {
             query.timelines = catalog.iter_timelines().map(|spec| spec.id).collect();
         }
-        for PendingQuery { query: other, .. } in &self.pending {
-            query.timelines.extend(&other.timelines);
-            query.min_version = query.min_version.max(other.min_version);
-            query.needs_latest |= other.needs_latest;
-        }
-        let first_request = self.create_request(&query);
+        let first_request = self.create_request(query, 0);
         let start_call = |channel| {
             let (requests, receiver) = mpsc::unbounded_channel();
             let messages = stream::iter([first_request.clone()]);
@@ -285,7 +286,19 @@ impl Watcher {
         Ok(watch)
     }
 
-    fn create_request(&mut self, query: &CatalogQuery) -> WatchCatalogRequest {
+    /// Merges `query` with the pending ones from `first_index` on.
+    fn create_request(
+        &mut self,
+        mut query: CatalogQuery,
+        first_index: usize,
+    ) -> WatchCatalogRequest {
+        for PendingQuery { query: other, .. } in self.pending.range(first_index..) {
+            query.timelines.extend(&other.timelines);
+            query.min_version = query.min_version.max(other.min_version);
+            query.needs_latest |= other.needs_latest;
+        }
+        query.timelines.sort_unstable();
+        query.timelines.dedup();
         self.last_sequence += 1;
         WatchCatalogRequest {
             sequence: self.last_sequence,
@@ -297,54 +310,60 @@ impl Watcher {
         }
     }
 
-    /// Returns the request to send, if the query needs one.
-    fn add_query(&mut self, query: CatalogQuery, reply: Reply) -> Option<WatchCatalogRequest> {
+    /// Answers each query, or adds it to the next request.
+    fn add_queries(&mut self, queries: impl IntoIterator<Item = (CatalogQuery, Reply)>) {
         let catalog = self.shared.catalog.borrow().clone();
         let sequence = self.last_sequence + 1;
-        let pending = PendingQuery {
-            sequence,
-            query,
-            reply,
-        };
-        let query = &pending.query;
-        let is_hint = pending.reply.is_closed() && query.timelines.is_empty();
-        if pending.is_answered_by(&catalog)
-            || is_hint && self.pending.iter().any(|other| other.query.needs_latest)
-        {
-            _ = pending.reply.send(Ok(()));
-            return None;
-        }
-        let followed_count = if self.has_all_timelines {
+        let mut named_count = if self.has_all_timelines {
             0
         } else {
             catalog.get_timeline_count()
         };
-        if followed_count + query.timelines.len() > MAX_WATCHED_TIMELINES {
-            _ = pending.reply.send(Err(StoreError::CatalogRefusal(format!(
-                "a client looks up at most {MAX_WATCHED_TIMELINES} timelines by id"
-            ))));
-            return None;
+        for (query, reply) in queries {
+            let pending = PendingQuery {
+                sequence,
+                query,
+                reply,
+            };
+            let query = &pending.query;
+            let is_hint = pending.reply.is_closed() && query.timelines.is_empty();
+            if pending.is_answered_by(&catalog)
+                || is_hint && self.pending.iter().any(|other| other.query.needs_latest)
+            {
+                _ = pending.reply.send(Ok(()));
+            } else if named_count + query.timelines.len() > MAX_WATCHED_TIMELINES {
+                _ = pending.reply.send(Err(StoreError::CatalogRefusal(format!(
+                    "a client looks up at most {MAX_WATCHED_TIMELINES} timelines by id"
+                ))));
+            } else {
+                named_count += query.timelines.len();
+                self.has_all_timelines |= query.has_all_timelines;
+                self.pending.push_back(pending);
+            }
         }
-        self.has_all_timelines |= query.has_all_timelines;
-        let request = self.create_request(query);
-        self.pending.push_back(pending);
-        Some(request)
     }
 
-    fn handle_update(
+    async fn handle_update(
         &mut self,
         catalog: &mut Option<Catalog>,
-        update: &CatalogUpdate,
+        update: CatalogUpdate,
     ) -> Result<(), Status> {
-        let to_status = |error: StoreError| Status::unavailable(error.to_string());
-        let batch = decode_batch("from a node", &update.batch).map_err(to_status)?;
+        let timeline_count = update.batch.len() / ENCODED_TIMELINE_BYTES;
+        let batch = decode_node_batch(update.batch).await?;
         let previous = self.shared.catalog.borrow().clone();
         let is_first = catalog.is_none();
         // Only the first node may choose the cluster.
         let cluster = (previous.get_version().0 > 0).then(|| previous.get_cluster_id());
-        let catalog = catalog.get_or_insert_with(|| Catalog::new(cluster.unwrap_or(batch.cluster)));
+        let mut next = catalog
+            .take()
+            .unwrap_or_else(|| Catalog::new(cluster.unwrap_or(batch.cluster)));
         let has_changed = is_first || !batch.is_empty() || batch.version != batch.base_version;
-        (catalog.apply_batches(&[batch])).map_err(|error| to_status(error.into()))?;
+        let result = run_work(timeline_count, move || {
+            next.apply_batches(&[batch]).map(|()| next)
+        })
+        .await;
+        let catalog =
+            catalog.insert(result.map_err(|error| Status::unavailable(error.to_string()))?);
         if has_changed {
             self.shared.catalog.send_replace(Arc::new(catalog.clone()));
         }

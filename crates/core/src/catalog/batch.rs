@@ -169,7 +169,7 @@ impl Catalog {
         Ok(())
     }
 
-    fn check_continuity(&self, batch: &Batch) -> Result<(), BatchError> {
+    pub(super) fn check_continuity(&self, batch: &Batch) -> Result<(), BatchError> {
         if batch.cluster != self.cluster {
             return Err(BatchError::WrongCluster {
                 expected: self.cluster,

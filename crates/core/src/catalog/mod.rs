@@ -26,6 +26,7 @@
 mod admission;
 mod archive;
 mod batch;
+pub mod chain;
 mod change;
 mod error;
 mod extension;

@@ -65,13 +65,20 @@ impl CatalogView {
         if self.selection.take().is_none() {
             return;
         }
-        if self.tenant.is_none() {
-            self.visible = self.source.clone();
-            return;
+        let source = self.source.clone();
+        match self.tenant {
+            None => self.visible = source,
+            Some(tenant) => {
+                for spec in source.iter_timelines().filter(|spec| spec.tenant == tenant) {
+                    self.copy_timeline(spec.id);
+                }
+            }
         }
-        for spec in self.source.clone().iter_timelines() {
-            self.copy_timeline(spec.id);
-        }
+    }
+
+    /// Returns whether every timeline is selected.
+    pub fn has_all_timelines(&self) -> bool {
+        self.selection.is_none()
     }
 
     /// Follows `source`, a later version of the whole catalog.

@@ -11,12 +11,9 @@ use walbroker_remote_store::{
     CatalogClient, CatalogScope, RemoteStore, StoreError, initialize_cluster,
 };
 
-use crate::fixture::{
-    Fixture, PAGE_SERVERS, build_registration, build_requests, create_cluster, open_client,
-    wait_until,
-};
+use crate::fixture::{Fixture, build_registration, build_requests, create_cluster, open_client};
 
-const SCOPE: CatalogScope = CatalogScope::Node(NodeId(1));
+const SCOPE: CatalogScope = CatalogScope::All;
 
 fn assert_same_content(actual: &Catalog, complete: &Catalog) {
     assert_eq!(
@@ -91,39 +88,6 @@ async fn generations_stay_distinct_under_store_faults() {
 }
 
 #[tokio::test]
-async fn page_server_that_gains_a_shard_receives_its_timelines() {
-    let fixture = Fixture::new();
-    let store = fixture.open_store("test");
-    let administrator = create_cluster(&store).await;
-    administrator
-        .create_timelines(&build_requests(0..320))
-        .await
-        .unwrap();
-    let loser = open_client(&store, CatalogScope::Node(PAGE_SERVERS[0]))
-        .await
-        .subscribe();
-    let successor = open_client(&store, CatalogScope::Node(PAGE_SERVERS[1])).await;
-    let shard = loser
-        .borrow()
-        .iter_owned_shards(PAGE_SERVERS[0])
-        .next()
-        .unwrap();
-    successor
-        .assign_shards(&[(shard, PAGE_SERVERS[1])])
-        .await
-        .unwrap();
-    assert_eq!(successor.get_catalog().get_timeline_count(), 170);
-    wait_until("the old owner drops the shard", async || {
-        loser.borrow().get_timeline_count() == 150
-    })
-    .await;
-    assert_same_content(
-        &successor.get_catalog(),
-        &administrator.refresh_catalog().await.unwrap(),
-    );
-}
-
-#[tokio::test]
 async fn reader_starts_from_a_snapshot_that_keeps_tombstones() {
     let fixture = Fixture::new();
     let administrator = create_cluster(&fixture.open_store("test")).await;
@@ -194,7 +158,7 @@ async fn cache_serves_the_last_published_version_while_the_store_is_down() {
     drop(restarted);
 
     // A damaged last record must not expose the version before it.
-    let path = fixture.directory.path().join("cache/node-1.catalog");
+    let path = fixture.directory.path().join("cache/all.catalog");
     let content = std::fs::read(&path).unwrap();
     std::fs::write(&path, &content[..content.len() - 1]).unwrap();
     assert!(

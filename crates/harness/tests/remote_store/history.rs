@@ -1,13 +1,14 @@
 //! The archive of tombstones, and the recovery of a chain that was restored from a backup.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use walbroker_core::catalog::chain::{LinkMessage, LinkPeer, StoredBatch};
 use walbroker_core::catalog::{CatalogError, MAX_TOMBSTONE_COUNT};
 use walbroker_core::{NodeId, SegmentIndex, TimelineId};
 use walbroker_harness::faults::disk::snapshot_directory;
 use walbroker_remote_store::{
-    CatalogClient, CatalogScope, RemoteStore, StoreError, StoreSettings, encode_batch,
-    read_cached_catalog,
+    CatalogClient, CatalogScope, RemoteStore, StoreError, StoreSettings, decode_batch,
+    encode_batch, read_cached_catalog,
 };
 
 use crate::fixture::{Fixture, build_requests, create_cluster, open_client};
@@ -199,16 +200,22 @@ async fn relayed_batch_of_a_fork_is_refused() {
     );
     let position = follower.get_head().get_position();
     assert_eq!(position.version.next(), version);
-    let batch = fork
-        .find_follower()
-        .unwrap()
-        .find_recent_batch(version)
-        .unwrap();
-    let error = follower.accept_batch(version, batch).await.unwrap_err();
-    assert!(
-        error.to_string().contains("follows another batch"),
-        "{error}"
-    );
+    let encoded = std::fs::read(copy.join(format!("catalog/batches/{:020}", version.0))).unwrap();
+    let message = LinkMessage::Batch(StoredBatch {
+        batch: decode_batch("fork", &encoded).unwrap().into(),
+        encoded: encoded.into(),
+    });
+    let peer = LinkPeer {
+        is_node: true,
+        node: Some(NodeId(1)),
+        has_same_store_name: true,
+    };
+    let (sender, mut receiver) = tokio::sync::mpsc::channel(16);
+    tokio::select! {
+        Err(()) = follower.run_link(peer, futures::stream::iter([Ok(message)]), sender) => unreachable!(),
+        () = async { while receiver.recv().await.is_some() {} } => {}
+        () = tokio::time::sleep(Duration::from_secs(30)) => panic!("the link stays open"),
+    }
     assert_eq!(follower.get_head().get_position(), position);
     node.delete_timelines(&[1.into()]).await.unwrap();
     assert!(node.get_catalog().get_timeline(0.into()).is_some());

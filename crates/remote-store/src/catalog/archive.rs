@@ -52,8 +52,17 @@ impl RemoteStore {
         catalog: &Catalog,
         timelines: Vec<TimelineId>,
     ) -> Result<Catalog, StoreError> {
+        let archived = self.find_archived_timelines(catalog, timelines).await?;
+        Ok(catalog.with_archived_tombstones(archived))
+    }
+
+    pub(super) async fn find_archived_timelines(
+        &self,
+        catalog: &Catalog,
+        timelines: Vec<TimelineId>,
+    ) -> Result<Vec<TimelineId>, StoreError> {
         let Some(archive) = catalog.get_archive() else {
-            return Ok(catalog.clone());
+            return Ok(Vec::new());
         };
         let mut blocks = BTreeMap::<_, Vec<_>>::new();
         for timeline in timelines {
@@ -74,11 +83,17 @@ impl RemoteStore {
             timelines.retain(|timeline| ids.binary_search(timeline).is_ok());
             Ok::<_, StoreError>(timelines)
         });
-        let archived = lookups
+        match lookups
             .buffer_unordered(MAX_PARALLEL_READS)
             .try_concat()
-            .await?;
-        Ok(catalog.with_archived_tombstones(archived))
+            .await
+        {
+            // The catalog names the archive, so it is superseded or the answer is wrong.
+            Err(error @ StoreError::NotFound { .. }) => {
+                Err(StoreError::CatalogUnavailable(error.to_string()))
+            }
+            result => result,
+        }
     }
 
     /// Stores the successor of the catalog's archive, with its tombstones added. It has no effect

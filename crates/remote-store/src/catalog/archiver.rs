@@ -1,63 +1,76 @@
-//! Moves a catalog's tombstones to the archive, in the process that has committed the last of them.
+//! Writes the snapshots and the archives of tombstones, in the process whose commit made them due.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use parking_lot::Mutex;
-use walbroker_core::catalog::{Archival, Catalog, MAX_TOMBSTONE_COUNT, Proposal};
+use walbroker_core::CatalogVersion;
+use walbroker_core::catalog::{MAX_TOMBSTONE_COUNT, Proposal};
 
 use super::follower::CatalogFollower;
 use crate::StoreError;
 
+/// A reader that starts from a snapshot reads at most about this many batches.
+const SNAPSHOT_INTERVAL: u64 = 256;
 /// The next commit starts again, so a contended process need not insist.
 const MAX_ATTEMPT_COUNT: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Archiver {
-    /// Held from reading the old archive until the new one is committed.
-    lock: tokio::sync::Mutex<()>,
-    stored: Mutex<Option<Archival>>,
+    is_snapshot_due: AtomicBool,
+    /// The sequence number of the last archive that this process has stored. It is locked from
+    /// reading the old archive until the new one is committed.
+    stored_sequence: tokio::sync::Mutex<u64>,
 }
 
 impl Archiver {
-    /// Returns what the batch after `head` includes. Riding on any commit, it needs no pause in them.
-    pub(super) fn find_archival(&self, head: &Catalog) -> Option<Archival> {
-        let sequence = head.get_next_archive_sequence();
-        (self.stored.lock().as_ref())
-            .filter(|archival| archival.archive.sequence == sequence)
-            .cloned()
+    pub(super) fn record_commit(&self, version: CatalogVersion) {
+        self.is_snapshot_due
+            .fetch_or(version.0.is_multiple_of(SNAPSHOT_INTERVAL), Relaxed);
     }
 }
 
 impl CatalogFollower {
-    /// Archives the tombstones if there are enough. Only a node does that in the background.
-    pub(super) async fn archive_if_due(self: &Arc<Self>) {
-        if self.get_head().iter_tombstones().len() >= MAX_TOMBSTONE_COUNT {
-            let follower = self.clone();
-            let task = tokio::spawn(async move {
-                if let Err(error) = follower.archive_tombstones().await {
-                    tracing::warn!(%error, "cannot archive the catalog's tombstones");
-                }
-            });
-            if !self.is_node() {
-                _ = task.await;
+    /// Writes a snapshot or an archive if one is due. Only a node does that in the background.
+    pub(super) async fn compact_if_due(self: &Arc<Self>) {
+        let is_snapshot_due = self.archiver.is_snapshot_due.swap(false, Relaxed);
+        if !is_snapshot_due && !self.is_archive_due() {
+            return;
+        }
+        let follower = self.clone();
+        let task = tokio::spawn(async move {
+            if is_snapshot_due
+                && let Err(error) = follower.store.write_snapshot(&follower.get_head()).await
+            {
+                tracing::warn!(%error, "cannot write a catalog snapshot");
             }
+            if let Err(error) = follower.archive_tombstones().await {
+                tracing::warn!(%error, "cannot archive the catalog's tombstones");
+            }
+        });
+        if self.get_node().is_none() {
+            _ = task.await;
         }
     }
 
-    async fn archive_tombstones(self: &Arc<Self>) -> Result<(), StoreError> {
-        let archiver = &self.commit_queue.archiver;
-        let Ok(_guard) = archiver.lock.try_lock() else {
+    fn is_archive_due(&self) -> bool {
+        self.get_head().iter_tombstones().len() >= MAX_TOMBSTONE_COUNT
+    }
+
+    async fn archive_tombstones(&self) -> Result<(), StoreError> {
+        let lock = self.archiver.stored_sequence.try_lock().ok();
+        let Some(mut stored_sequence) = lock.filter(|_| self.is_archive_due()) else {
             return Ok(());
         };
         let head = self.get_head();
-        if archiver.find_archival(&head).is_none() {
+        if *stored_sequence != head.get_next_archive_sequence() {
             let archival = self.store.write_archive(&head).await?;
-            *archiver.stored.lock() = Some(archival);
+            *stored_sequence = archival.archive.sequence;
+            // It is part of any next commit, so it needs no pause in them.
+            self.send_input(|driver| driver.chain.set_archival(archival));
         }
         for _ in 0..MAX_ATTEMPT_COUNT {
             let head = self.get_head();
-            if archiver.find_archival(&head).is_none() {
-                *archiver.stored.lock() = None;
+            if *stored_sequence != head.get_next_archive_sequence() {
                 self.store.write_snapshot(&head).await?;
                 return self.store.delete_old_archives(&head).await;
             }

@@ -9,8 +9,8 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use walbroker_core::TimelineId;
 use walbroker_core::catalog::{Batch, Catalog, CatalogScope};
+use walbroker_core::{NodeId, TimelineId};
 
 use super::deletion_log::append_deletions;
 use super::format::{decode_batch, encode_batch};
@@ -23,6 +23,8 @@ const REWRITE_SLACK_BYTES: usize = 256 << 10;
 pub(super) struct CatalogCache {
     directory: PathBuf,
     path: PathBuf,
+    /// The file in which version 0.2.0 has cached only the timelines of one log node.
+    partial_path: Option<PathBuf>,
     scope: CatalogScope,
     /// `None` until this process has written a snapshot.
     appender: Option<Appender>,
@@ -34,8 +36,7 @@ struct Appender {
 }
 
 impl CatalogCache {
-    pub(super) fn new(directory: PathBuf, scope: CatalogScope) -> Self {
-        // The name includes the scope, so that no node reads another node's cache.
+    pub(super) fn new(directory: PathBuf, scope: CatalogScope, log_node: Option<NodeId>) -> Self {
         let name = match scope {
             CatalogScope::All => "all.catalog".to_owned(),
             CatalogScope::Node(node) => format!("node-{node}.catalog"),
@@ -44,6 +45,7 @@ impl CatalogCache {
         };
         Self {
             path: directory.join(name),
+            partial_path: log_node.map(|node| directory.join(format!("node-{node}.catalog"))),
             directory,
             scope,
             appender: None,
@@ -52,22 +54,22 @@ impl CatalogCache {
 
     /// Returns `None` if the file is absent or damaged.
     pub(super) fn load_catalog(&self) -> Option<Catalog> {
-        let result = match fs::read(&self.path) {
-            Ok(content) => self.decode_records(&content),
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => return None,
-            Err(cause) => Err(StoreError::Io {
-                path: self.path.clone(),
-                cause,
-            }),
-        };
-        result
-            .inspect_err(|error| tracing::warn!(%error, "ignoring the catalog cache"))
-            .ok()
-    }
-
-    /// Deletes the file of `scope`, which this cache supersedes.
-    pub(super) fn remove_other_scope(&self, scope: CatalogScope) {
-        _ = fs::remove_file(Self::new(self.directory.clone(), scope).path);
+        [&self.path]
+            .into_iter()
+            .chain(&self.partial_path)
+            .find_map(|path| {
+                let result = match fs::read(path) {
+                    Ok(content) => self.decode_records(&content),
+                    Err(cause) if cause.kind() == io::ErrorKind::NotFound => return None,
+                    Err(cause) => Err(StoreError::Io {
+                        path: path.clone(),
+                        cause,
+                    }),
+                };
+                result
+                    .inspect_err(|error| tracing::warn!(%error, "ignoring the catalog cache"))
+                    .ok()
+            })
     }
 
     /// Records the deletion of the node's `timelines`. A full disk must not keep it from freeing
@@ -103,6 +105,9 @@ impl CatalogCache {
         catalog: &Catalog,
         previous: &Catalog,
     ) -> Result<(), StoreError> {
+        if let Some(path) = self.partial_path.take() {
+            _ = fs::remove_file(path);
+        }
         let Err(error) = self.write_catalog(catalog, previous) else {
             return Ok(());
         };
@@ -118,10 +123,7 @@ impl CatalogCache {
     }
 
     fn write_catalog(&mut self, catalog: &Catalog, previous: &Catalog) -> io::Result<()> {
-        if let Some(appender) = &mut self.appender
-            && previous.get_batch_id().is_some()
-            && previous.get_scope() == self.scope
-        {
+        if let Some(appender) = &mut self.appender {
             let record = encode_record(&catalog.compute_batch(previous));
             if let Some(remaining_bytes) = appender.remaining_bytes.checked_sub(record.len()) {
                 appender.remaining_bytes = remaining_bytes;

@@ -1,25 +1,35 @@
 //! Reads and extends the chain. Batch N is created only by a process that has read batch N - 1,
 //! and no batch is ever deleted, so the first missing key is the end of the chain.
 
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::PutOptions;
+use walbroker_core::catalog::chain::{BatchRead, CommitInputs, ReadEnd, StoredBatch};
 use walbroker_core::catalog::{Batch, BatchError, Catalog, CatalogPosition, CatalogScope};
-use walbroker_core::{CatalogVersion, ClusterId};
+use walbroker_core::{CatalogVersion, ClusterId, TimelineId};
 
 use super::format::{HEADER_BYTES, decode_batch, decode_position, encode_batch};
 use crate::blocking::run_blocking;
+use crate::envelope::Envelope;
 use crate::keys::{SNAPSHOTS_PREFIX, format_batch_key, format_snapshot_key};
 use crate::{RemoteStore, StoreError};
 
-/// A reader that starts from a snapshot reads at most about this many batches.
-pub(super) const SNAPSHOT_INTERVAL: u64 = 256;
+/// Holds the version of a recent snapshot. Superseded snapshots are deleted, so on a versioned
+/// bucket their listing becomes slower without bound.
+const SNAPSHOT_HINT_KEY: &str = "catalog/latest-snapshot";
+const SNAPSHOT_HINT_ENVELOPE: Envelope = Envelope {
+    magic: *b"WBCS",
+    version: 1,
+};
 /// The older snapshot serves readers that listed before the newer one was stored.
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
 const MAX_PARALLEL_READS: u64 = 64;
 /// The pauses between attempts to learn the outcome of a create whose request failed.
-const CREATE_RETRY_DELAYS_MS: [u64; 4] = [50, 200, 800, 2000];
+pub(super) const CREATE_RETRY_DELAYS_MS: [u64; 4] = [50, 200, 800, 2000];
 /// The pauses between the reads of a batch that should exist.
 const ABSENCE_RETRY_DELAYS_MS: [u64; 3] = [50, 200, 750];
 /// The pause between the two reads that establish the end of the chain.
@@ -44,20 +54,6 @@ pub async fn initialize_cluster(store: &RemoteStore) -> Result<ClusterId, StoreE
 }
 
 impl RemoteStore {
-    /// Fails unless the chain has `version` and belongs to `cluster`.
-    pub(crate) async fn check_catalog_version(
-        &self,
-        cluster: ClusterId,
-        version: CatalogVersion,
-    ) -> Result<(), StoreError> {
-        self.check_catalog_position(CatalogPosition {
-            cluster,
-            version,
-            batch_id: None,
-        })
-        .await
-    }
-
     /// Fails with [`StoreError::WrongStore`] if the chain has another batch at `position`, or if
     /// repeated reads find none.
     pub async fn check_catalog_position(
@@ -134,16 +130,82 @@ impl RemoteStore {
         Ok(apply_batches(Catalog::with_scope(first.cluster, scope), batches).await?)
     }
 
-    /// Returns a catalog that includes `batches`, which follow `catalog`.
-    pub(super) async fn advance_catalog(
+    /// Creates `batch` unless its version exists, and returns the batch that has that version.
+    pub(super) async fn create_batch(&self, batch: Arc<Batch>) -> Result<StoredBatch, StoreError> {
+        let key = format_batch_key(batch.version);
+        let (encoded, batch) = run_blocking(move || (encode_batch(&batch), batch)).await;
+        match self.create_object(&key, encoded.clone()).await {
+            Err(StoreError::Mismatch { .. }) => self.read_existing_batch(batch.version).await,
+            result => result.map(|_| StoredBatch { batch, encoded }),
+        }
+    }
+
+    pub(super) async fn read_commit_inputs(
         &self,
         catalog: &Catalog,
-        batches: Vec<Batch>,
-    ) -> Result<Catalog, StoreError> {
-        match apply_batches(catalog.clone(), batches).await {
-            Err(BatchError::ShardGained(_)) => self.load_catalog(catalog.get_scope()).await,
-            result => Ok(result?),
+        versions: Range<u64>,
+        timelines: Vec<TimelineId>,
+    ) -> Result<CommitInputs, StoreError> {
+        let batches = stream::iter(versions)
+            .map(|version| self.read_existing_batch(CatalogVersion(version)))
+            .buffered(MAX_PARALLEL_READS as usize)
+            .map_ok(|stored| Arc::unwrap_or_clone(stored.batch))
+            .try_collect();
+        let (batches, archived_timelines) =
+            tokio::try_join!(batches, self.find_archived_timelines(catalog, timelines))?;
+        Ok(CommitInputs {
+            batches,
+            archived_timelines,
+        })
+    }
+
+    async fn read_existing_batch(
+        &self,
+        version: CatalogVersion,
+    ) -> Result<StoredBatch, StoreError> {
+        let key = format_batch_key(version);
+        match self.read_object(&key).await? {
+            Some(encoded) => decode_stored_batch(key, encoded).await,
+            None => Err(StoreError::CatalogUnavailable(
+                StoreError::NotFound { key }.to_string(),
+            )),
         }
+    }
+
+    /// Returns the first batches of `read` that exist and are within its size limit.
+    pub(super) async fn read_batches(
+        &self,
+        read: BatchRead,
+    ) -> Result<(Vec<StoredBatch>, ReadEnd), StoreError> {
+        self.confirm_cluster().await?;
+        let range = read.max_bytes.map(|max_bytes| 0..max_bytes);
+        let read_batch = |version| {
+            let (key, range) = (format_batch_key(CatalogVersion(version)), range.clone());
+            async move {
+                let part = match self.read_part(&key, range).await {
+                    Err(StoreError::NotFound { .. }) => return Ok(Err(ReadEnd::Absent)),
+                    result => result?,
+                };
+                if part.object_bytes > part.data.len() as u64 {
+                    return Ok(Err(ReadEnd::Oversized(part.object_bytes)));
+                }
+                self.sync_directory_entries(&key).await?;
+                decode_stored_batch(key, part.data).await.map(Ok)
+            }
+        };
+        let mut results = stream::iter(read.versions)
+            .map(read_batch)
+            .buffered(MAX_PARALLEL_READS as usize);
+        let (mut batches, mut end) = (Vec::new(), ReadEnd::Complete);
+        // A cancelled GET would close its connection.
+        while let Some(result) = results.try_next().await? {
+            match result {
+                _ if end != ReadEnd::Complete => {}
+                Ok(batch) => batches.push(batch),
+                Err(cause) => end = cause,
+            }
+        }
+        Ok((batches, end))
     }
 
     /// Returns every batch after `version` that existed when the call began.
@@ -151,56 +213,65 @@ impl RemoteStore {
         &self,
         version: CatalogVersion,
     ) -> Result<Vec<Batch>, StoreError> {
-        self.confirm_cluster().await?;
-        let (mut batches, mut absent_version) = (Vec::new(), None);
+        let (mut batches, mut has_found_end) = (Vec::new(), false);
+        let mut count = 1;
         loop {
             let first = version.0 + 1 + batches.len() as u64;
-            let window = match absent_version == Some(first) {
-                true => 1,
-                false => (batches.len() as u64).pow(2).clamp(1, MAX_PARALLEL_READS),
-            };
-            let reads = (first..first + window)
-                .map(|version| self.read_batch(format_batch_key(CatalogVersion(version))));
+            let (versions, max_bytes) = (first..first + count, None);
+            let (found, end) = self
+                .read_batches(BatchRead {
+                    versions,
+                    max_bytes,
+                })
+                .await?;
             batches.extend(
-                try_join_all(reads)
-                    .await?
+                found
                     .into_iter()
-                    .map_while(|batch| batch),
+                    .map(|stored| Arc::unwrap_or_clone(stored.batch)),
             );
-            let next = version.0 + 1 + batches.len() as u64;
-            if next < first + window {
-                if absent_version.replace(next) == Some(next) {
+            count = MAX_PARALLEL_READS.min(4 * count);
+            if end == ReadEnd::Absent {
+                if has_found_end {
                     return Ok(batches);
                 }
+                (has_found_end, count) = (true, 1);
                 tokio::time::sleep(END_CONFIRMATION_DELAY).await;
             }
         }
     }
 
     pub(super) async fn read_batch(&self, key: String) -> Result<Option<Batch>, StoreError> {
-        match self.read_object(&key).await? {
-            Some(encoded) if encoded.len() > 16 << 10 => {
-                run_blocking(move || decode_batch(&key, &encoded))
-                    .await
-                    .map(Some)
-            }
-            Some(encoded) => decode_batch(&key, &encoded).map(Some),
-            None => Ok(None),
-        }
+        let Some(encoded) = self.read_object(&key).await? else {
+            return Ok(None);
+        };
+        let stored = decode_stored_batch(key, encoded).await?;
+        Ok(Some(Arc::unwrap_or_clone(stored.batch)))
     }
 
     async fn read_latest_snapshot(&self) -> Result<Option<Batch>, StoreError> {
+        if let Some(hint) = self.read_object(SNAPSHOT_HINT_KEY).await?
+            && let Ok(version) = SNAPSHOT_HINT_ENVELOPE.decode_value(SNAPSHOT_HINT_KEY, &hint)
+            && let Some(snapshot) = self.read_snapshot(format_snapshot_key(version)).await?
+        {
+            return Ok(Some(snapshot));
+        }
         for object in self.list_objects(SNAPSHOTS_PREFIX).await?.into_iter().rev() {
-            match self.read_batch(object.key).await {
-                Ok(None) => {}
-                // The chain holds everything that a snapshot does.
-                Err(error @ StoreError::Corrupt { .. }) => {
-                    tracing::warn!(%error, "skipping a catalog snapshot")
-                }
-                result => return result,
+            if let Some(snapshot) = self.read_snapshot(object.key).await? {
+                return Ok(Some(snapshot));
             }
         }
         Ok(None)
+    }
+
+    /// Returns `None` for a corrupt snapshot too, because the chain holds everything that it does.
+    async fn read_snapshot(&self, key: String) -> Result<Option<Batch>, StoreError> {
+        match self.read_batch(key).await {
+            Err(error @ StoreError::Corrupt { .. }) => {
+                tracing::warn!(%error, "skipping a catalog snapshot");
+                Ok(None)
+            }
+            result => result,
+        }
     }
 
     /// Stores `catalog`, or a later version, as a snapshot, and deletes superseded snapshots.
@@ -210,8 +281,11 @@ impl RemoteStore {
             _ => self.load_catalog(CatalogScope::All).await?,
         };
         let key = format_snapshot_key(catalog.get_version());
+        let hint = SNAPSHOT_HINT_ENVELOPE.encode_value(&catalog.get_version());
         let encoded = run_blocking(move || encode_batch(&catalog.to_snapshot())).await;
         self.create_object(&key, encoded).await?;
+        self.send_put(SNAPSHOT_HINT_KEY, hint, PutOptions::default())
+            .await?;
         let snapshots = self.list_objects(SNAPSHOTS_PREFIX).await?;
         let superseded = snapshots.into_iter().rev().skip(RETAINED_SNAPSHOT_COUNT);
         let keys = superseded.map(|object| object.key).collect();
@@ -232,6 +306,17 @@ async fn repeat_while_absent<T, F: Future<Output = Result<Option<T>, StoreError>
     start_read().await
 }
 
-async fn apply_batches(mut catalog: Catalog, batches: Vec<Batch>) -> Result<Catalog, BatchError> {
+pub(super) async fn apply_batches(
+    mut catalog: Catalog,
+    batches: Vec<Batch>,
+) -> Result<Catalog, BatchError> {
     run_blocking(move || catalog.apply_batches(&batches).map(|()| catalog)).await
+}
+
+async fn decode_stored_batch(key: String, encoded: Bytes) -> Result<StoredBatch, StoreError> {
+    run_blocking(move || {
+        let batch = Arc::new(decode_batch(&key, &encoded)?);
+        Ok(StoredBatch { batch, encoded })
+    })
+    .await
 }

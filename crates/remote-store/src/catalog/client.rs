@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::Instant;
+use walbroker_core::catalog::chain::CommitOutcome;
 use walbroker_core::catalog::{Batch, Catalog, CatalogError, CatalogScope, Change, Proposal};
 use walbroker_core::{CatalogVersion, NodeId, TimelineId};
 
 use super::follower::CatalogFollower;
-use super::remote::{CatalogNodes, CatalogQuery, CommitOutcome};
+use super::remote::{CatalogNodes, CatalogQuery};
 use super::sweep_queue::SweepQueue;
 use crate::blocking::run_blocking;
 use crate::{RemoteStore, StoreError};
@@ -161,6 +162,9 @@ impl CatalogClient {
             timelines: timelines.clone(),
             ..CatalogQuery::default()
         };
+        if self.find_follower().is_none() {
+            return self.run_query(query).await;
+        }
         let mut updates = self.receiver.clone();
         let are_known = |catalog: &Arc<Catalog>| timelines.iter().all(|&id| is_known(catalog, id));
         // A relayed batch may arrive before the store answers.
@@ -184,7 +188,7 @@ impl CatalogClient {
     async fn run_query(&self, query: CatalogQuery) -> Result<Arc<Catalog>, StoreError> {
         match &self.source {
             Source::Store(follower) => {
-                follower.refresh_head().await?;
+                follower.confirm_head().await?;
                 follower.publish_head().await?;
             }
             Source::Nodes(nodes) => nodes.send_query(query).await?,
@@ -273,12 +277,13 @@ impl CatalogClient {
 
     /// A node's cache can be older than any `base_version` that a committer accepts.
     async fn find_base_version(&self) -> Result<CatalogVersion, StoreError> {
-        let catalog = match self.find_follower() {
-            Some(follower) if follower.is_current() => follower.get_head(),
-            Some(follower) => follower.refresh_head().await?,
-            None => self.get_catalog(),
+        let Some(follower) = self.find_follower() else {
+            return Ok(self.get_catalog().get_version());
         };
-        Ok(catalog.get_version())
+        if !follower.get_health().is_current {
+            follower.confirm_head().await?;
+        }
+        Ok(follower.get_head().get_version())
     }
 
     /// Returns once this client's catalog reflects the outcome.
@@ -286,7 +291,7 @@ impl CatalogClient {
         match &self.source {
             Source::Store(follower) => {
                 // A process with a wrong store must not change the catalog through another node.
-                if follower.is_node() {
+                if follower.get_node().is_some() {
                     follower.store.validate_store().await?;
                 }
                 let outcome = follower.submit_proposal(Arc::new(proposal)).await?;

@@ -1,33 +1,34 @@
 //! Follows the chain, from the store and from other nodes.
 
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bytes::Bytes;
+use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{sleep, timeout};
+use walbroker_core::catalog::chain::{
+    CatalogChain, ChainHealth, LinkId, LinkMessage, LinkPeer, RequestNumber,
+};
 use walbroker_core::catalog::{Batch, Catalog, CatalogScope};
 use walbroker_core::{CatalogVersion, NodeId, TimelineId};
 
+use super::archiver::Archiver;
 use super::cache::CatalogCache;
-use super::committer::CommitQueue;
-use super::format::{decode_batch, encode_batch};
-use super::recent::RecentBatches;
+use super::driver::{ChainDriver, Input, Reply};
 use super::remote::CatalogCommitters;
 use super::sweep_queue::SweepQueue;
 use crate::blocking::run_blocking;
 use crate::{RemoteStore, StoreError};
 
-/// The mean interval of one GET for the next batch, unless a node relays batches.
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// Bounds the store requests that clients cause by asking a node for unknown timelines.
-const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(25);
 /// How long a start from the cache waits for the store to reveal a wrong setting.
 const STARTUP_CHECK_TIMEOUT: Duration = Duration::from_millis(300);
 const CACHE_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A version that another process has seen usually arrives from a peer within this time.
+const RELAY_DELAY: Duration = Duration::from_millis(20);
 
 /// The state of a [`super::CatalogClient`] that has the store.
 ///
@@ -35,29 +36,24 @@ const CACHE_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// **published** to the node's own logic once the cache holds it, so a slow disk delays nobody else.
 pub struct CatalogFollower {
     pub(super) store: RemoteStore,
-    scope: CatalogScope,
     /// Restricts the sweeps to the timelines of this log node.
     log_node: Option<NodeId>,
+    /// The sender of each input waits for its result, or sends one at a time.
+    inputs: mpsc::UnboundedSender<Input>,
+    request_count: AtomicU64,
+    is_refresh_queued: Arc<AtomicBool>,
     head: watch::Sender<Arc<Catalog>>,
-    /// Orders the changes of `head`.
-    head_lock: tokio::sync::Mutex<()>,
-    pub(super) published: watch::Sender<Arc<Catalog>>,
+    health: watch::Sender<ChainHealth>,
+    published: watch::Sender<Arc<Catalog>>,
     /// Its lock also orders publications. Only blocking threads take it.
     cache: Mutex<Option<CatalogCache>>,
-    recent_batches: Mutex<RecentBatches>,
     /// Present with a cache directory. Only blocking threads lock it.
     pub(super) sweeps: Option<Arc<Mutex<SweepQueue>>>,
     /// The deletions of the head that `sweeps` lacks.
     new_deletions: Mutex<Vec<TimelineId>>,
-    refresh_request: Notify,
-    /// `None` while nothing relays batches to this process.
-    fallback_interval: Mutex<Option<Duration>>,
-    started_poll_count: AtomicU64,
-    /// The number of the last finished poll, and its error.
-    last_poll: watch::Sender<(u64, Option<String>)>,
-    /// Whether the process outlives its commits.
-    is_node: AtomicBool,
-    pub(super) commit_queue: CommitQueue,
+    /// Unset for a client.
+    node: OnceLock<NodeId>,
+    pub(super) archiver: Archiver,
     pub(super) committers: OnceLock<Box<dyn CatalogCommitters>>,
 }
 
@@ -70,69 +66,58 @@ impl CatalogFollower {
     ) -> Result<(Arc<Self>, watch::Receiver<Arc<Catalog>>), StoreError> {
         let (cached, cache, sweeps) = run_blocking(move || {
             let sweeps = cache_directory.as_deref().map(SweepQueue::open);
-            let open_cache = |scope| Some(CatalogCache::new(cache_directory.clone()?, scope));
-            // A log node of version 0.2.0 caches only its own timelines.
-            let cached = (open_cache(scope).and_then(|cache| cache.load_catalog()))
-                .or_else(|| open_cache(CatalogScope::Node(log_node?))?.load_catalog());
-            (cached, open_cache(scope), sweeps)
+            let cache =
+                cache_directory.map(|directory| CatalogCache::new(directory, scope, log_node));
+            (
+                cache.as_ref().and_then(CatalogCache::load_catalog),
+                cache,
+                sweeps,
+            )
         })
         .await;
-        let catalog = Arc::new(cached.clone().unwrap_or_default());
-        let (published, receiver) = watch::channel(catalog.clone());
+        if let Some(catalog) = &cached {
+            check_store(&store, catalog).await?;
+        }
+        // A cache of version 0.2.0 has no batch id, and only some entries.
+        let cached = cached
+            .filter(|catalog| catalog.get_batch_id().is_some())
+            .map(Arc::new);
+        let head = match &cached {
+            Some(catalog) => catalog.clone(),
+            None => Arc::new(store.load_catalog(scope).await?),
+        };
+        let is_cached = cached.is_some();
+        let (published, receiver) = watch::channel(cached.unwrap_or_default());
+        let (inputs, input_receiver) = mpsc::unbounded_channel();
+        let health = ChainHealth {
+            accepts_proposals: true,
+            ..ChainHealth::default()
+        };
         let follower = Arc::new(Self {
             store,
-            scope,
             log_node,
-            head: watch::Sender::new(catalog),
-            head_lock: tokio::sync::Mutex::new(()),
+            inputs,
+            request_count: AtomicU64::new(0),
+            is_refresh_queued: Arc::default(),
+            head: watch::Sender::new(head),
+            health: watch::Sender::new(health),
             published,
             cache: Mutex::new(cache),
-            recent_batches: Mutex::default(),
             sweeps: sweeps.map(|queue| Arc::new(Mutex::new(queue))),
             new_deletions: Mutex::default(),
-            refresh_request: Notify::new(),
-            fallback_interval: Mutex::default(),
-            started_poll_count: AtomicU64::new(0),
-            last_poll: watch::Sender::default(),
-            is_node: AtomicBool::new(false),
-            commit_queue: CommitQueue::default(),
+            node: OnceLock::new(),
+            archiver: Archiver::default(),
             committers: OnceLock::new(),
         });
-        let store = &follower.store;
-        match cached {
-            Some(catalog) => {
-                store.expect_catalog(catalog.get_cluster_id(), catalog.get_version());
-                let position = catalog.get_position();
-                let (presence, validation) = tokio::join!(
-                    timeout(STARTUP_CHECK_TIMEOUT, store.find_catalog_position(position)),
-                    timeout(STARTUP_CHECK_TIMEOUT, store.validate_store()),
-                );
-                // The store answers, and confirming the batch's absence takes longer.
-                let validation = match presence {
-                    Ok(Ok(None)) => Ok(store.validate_store().await),
-                    _ => validation,
-                };
-                if let Ok(Err(error)) = validation
-                    && matches!(
-                        error,
-                        StoreError::WrongStore { .. } | StoreError::NoConditionalWrites { .. }
-                    )
-                {
-                    return Err(error);
-                }
-                follower.request_refresh();
-            }
-            None => {
-                let catalog = store.load_catalog(scope).await?;
-                follower.head.send_replace(Arc::new(catalog));
-                follower.publish_head().await?;
-            }
+        follower.publish_head().await?;
+        if is_cached {
+            follower.request_refresh();
         }
-        let background = follower.clone();
+        let (background, driver) = (follower.clone(), ChainDriver::new(follower.clone()));
         tokio::spawn(async move {
             tokio::select! {
                 () = background.wait_until_unused() => {}
-                () = background.poll_store() => {}
+                () = driver.run_chain(input_receiver) => {}
                 () = background.publish_heads() => {}
             }
         });
@@ -154,140 +139,149 @@ impl CatalogFollower {
         self.head.subscribe()
     }
 
-    /// Returns false while the head derives from a cache of version 0.2.0, which lacks entries.
-    pub fn is_complete(&self) -> bool {
-        self.rank_catalog(&self.head.borrow()).1
+    /// Returns how well the process follows the chain.
+    pub fn get_health(&self) -> ChainHealth {
+        *self.health.borrow()
     }
 
-    fn rank_catalog(&self, catalog: &Catalog) -> (CatalogVersion, bool) {
-        let is_complete = catalog.get_batch_id().is_some() && catalog.get_scope() == self.scope;
-        (catalog.get_version(), is_complete)
+    /// Returns a receiver of [`Self::get_health`].
+    pub fn subscribe_to_health(&self) -> watch::Receiver<ChainHealth> {
+        self.health.subscribe()
     }
 
-    /// Returns the stored form of a batch, unless it is too old or too large to be in memory.
-    pub fn find_recent_batch(&self, version: CatalogVersion) -> Option<Bytes> {
-        self.recent_batches.lock().find_batch(version)
-    }
-
-    /// Makes later commits go through `committers`. A node also writes its snapshots in the
-    /// background.
-    pub fn set_committers(&self, committers: Box<dyn CatalogCommitters>, is_node: bool) {
-        self.is_node.store(is_node, Relaxed);
+    /// Makes later commits go through `committers`. `node` is `None` for a client.
+    pub fn set_committers(&self, committers: Box<dyn CatalogCommitters>, node: Option<NodeId>) {
         self.committers.get_or_init(|| committers);
+        if let Some(node) = node {
+            self.node.get_or_init(|| node);
+            self.send_input(move |driver| driver.chain.set_node(node));
+        }
     }
 
-    /// Slows the polls to `interval` while other nodes relay batches. `None` ends that.
-    pub fn set_fallback_interval(&self, interval: Option<Duration>) {
-        *self.fallback_interval.lock() = interval;
+    /// Returns `None` for a client.
+    pub fn get_node(&self) -> Option<NodeId> {
+        self.node.get().copied()
     }
 
-    /// Returns whether the process learns of new batches neither from nodes nor from the store.
-    pub fn is_isolated(&self) -> bool {
-        self.fallback_interval.lock().is_none() && self.has_poll_failed()
+    pub(super) fn send_input(&self, input: impl FnOnce(&mut ChainDriver) + Send + 'static) {
+        _ = self.inputs.send(Box::new(input));
     }
 
-    /// Returns whether the head has recently been compared with the store's or another node's.
-    pub(super) fn is_current(&self) -> bool {
-        self.fallback_interval.lock().is_some() || matches!(*self.last_poll.borrow(), (1.., None))
+    /// Sends `input` at once, and completes with its reply.
+    pub(super) fn send_request<T: Send + 'static, F>(
+        &self,
+        input: F,
+    ) -> impl Future<Output = Result<T, StoreError>> + Send + use<T, F>
+    where
+        F: FnOnce(&mut ChainDriver, RequestNumber, Reply<T>) + Send + 'static,
+    {
+        let (request, (reply, receiver)) =
+            (self.request_count.fetch_add(1, Relaxed), oneshot::channel());
+        self.send_input(move |driver| input(driver, request, reply));
+        let to_error = |_| StoreError::CatalogUnavailable("the process is stopping".to_owned());
+        async move { receiver.await.map_err(to_error)? }
     }
 
-    pub(super) fn is_node(&self) -> bool {
-        self.is_node.load(Relaxed)
-    }
-
-    pub(super) fn has_poll_failed(&self) -> bool {
-        self.last_poll.borrow().1.is_some()
+    /// Runs `query` after the inputs that the chain has already received.
+    pub async fn query_chain<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&CatalogChain) -> T + Send + 'static,
+    ) -> Result<T, StoreError> {
+        self.send_request(|driver, _, reply| drop(reply.send(Ok(query(&driver.chain)))))
+            .await
     }
 
     /// Starts a poll of the store. Any number of calls cause at most 40 a second.
     pub fn request_refresh(&self) {
-        self.refresh_request.notify_one();
+        if !self.is_refresh_queued.swap(true, Relaxed) {
+            let is_queued = self.is_refresh_queued.clone();
+            self.send_input(move |driver| {
+                is_queued.store(false, Relaxed);
+                driver.chain.request_refresh();
+            });
+        }
     }
 
     /// Completes once the head includes every change committed before the call. Concurrent callers
-    /// share a poll, so any client may cause it.
-    pub fn confirm_head(&self) -> impl Future<Output = Result<(), String>> + Send + use<> {
-        let (started_count, mut polls) = (
-            self.started_poll_count.load(Relaxed),
-            self.last_poll.subscribe(),
-        );
-        self.request_refresh();
-        async move {
-            let poll = polls.wait_for(|(number, _)| *number > started_count).await;
-            let error = poll.map_err(|error| error.to_string())?.1.clone();
-            error.map_or(Ok(()), Err)
+    /// share the reads of the store, so any client may cause it.
+    pub fn confirm_head(&self) -> impl Future<Output = Result<(), StoreError>> + Send + use<> {
+        self.send_request(|driver, request, reply| {
+            driver.confirmations.insert(request, reply);
+            driver.chain.confirm_head(request);
+        })
+    }
+
+    /// Completes once the head has `version`, which another process has seen.
+    pub async fn wait_for_version(&self, version: CatalogVersion) -> Result<(), StoreError> {
+        let mut heads = self.subscribe_to_head();
+        let confirmation = async {
+            if self.get_health().has_source {
+                sleep(RELAY_DELAY).await;
+            }
+            self.confirm_head().await
+        };
+        tokio::select! {
+            biased;
+            _ = async { heads.wait_for(|head| head.get_version() >= version).await.map(drop) } => {}
+            result = confirmation => result?,
+        }
+        match self.get_head().get_version() {
+            latest if latest >= version => Ok(()),
+            latest => Err(StoreError::CatalogUnavailable(format!(
+                "version {version} is required, but the latest catalog version is {latest}"
+            ))),
         }
     }
 
-    /// Applies a stored batch that another node has sent, with the checks of one from the store.
-    /// It ignores a batch that does not have the next version.
-    pub async fn accept_batch(
+    /// Exchanges messages with `peer` until `input` fails. It drops `output` to end the link.
+    pub async fn run_link<E>(
         &self,
-        version: CatalogVersion,
-        encoded: Bytes,
-    ) -> Result<(), StoreError> {
-        let _head_guard = self.head_lock.lock().await;
-        if version != self.get_head().get_version().next() || !self.is_complete() {
-            return Ok(());
+        peer: LinkPeer,
+        input: impl Stream<Item = Result<LinkMessage, E>>,
+        output: mpsc::Sender<LinkMessage>,
+    ) -> Result<Infallible, E> {
+        let link = self.request_count.fetch_add(1, Relaxed);
+        self.send_input(move |driver| {
+            driver.links.insert(link, output);
+            driver.chain.add_link(link, peer);
+        });
+        let _guard = LinkGuard(self, link);
+        let mut input = std::pin::pin!(input);
+        while let Some(message) = input.next().await.transpose()? {
+            let delivery = self.send_request(move |driver, _, reply| {
+                driver.chain.handle_message(driver.now(), link, message);
+                _ = reply.send(Ok(()));
+            });
+            _ = delivery.await;
         }
-        let batch = run_blocking(move || decode_batch("from another node", &encoded)).await?;
-        self.apply_batches(vec![batch]).await
+        std::future::pending().await
     }
 
-    /// Applies those of the consecutive `batches` that follow the head.
-    pub(super) async fn extend_head(&self, mut batches: Vec<Batch>) -> Result<(), StoreError> {
-        let _head_guard = self.head_lock.lock().await;
-        let version = self.get_head().get_version();
-        batches.retain(|batch| batch.version > version);
-        if batches.is_empty() {
-            return Ok(());
+    pub(super) fn set_state(&self, head: &Arc<Catalog>, health: ChainHealth) {
+        if !Arc::ptr_eq(head, &self.get_head()) {
+            self.head.send_replace(head.clone());
         }
-        self.apply_batches(batches).await
+        self.health
+            .send_if_modified(|current| std::mem::replace(current, health) != health);
     }
 
-    /// The caller holds `head_lock`.
-    async fn apply_batches(&self, batches: Vec<Batch>) -> Result<(), StoreError> {
-        let previous = self.get_head();
-        let is_own = |timeline: &TimelineId| {
-            (previous.get_timeline(*timeline)).is_some_and(|spec| {
-                (self.log_node).is_none_or(|node| spec.membership.contains(node))
+    /// Schedules the work that `batch`, the successor of `previous`, causes in this process.
+    pub(super) fn record_batch(&self, previous: &Catalog, batch: &Batch, is_own: bool) {
+        if is_own {
+            self.archiver.record_commit(batch.version);
+        }
+        let is_local = |timeline: &&TimelineId| {
+            let spec = previous.get_timeline(**timeline);
+            spec.is_some_and(|spec| {
+                self.log_node
+                    .is_none_or(|node| spec.membership.contains(node))
             })
         };
-        let deletions: Vec<_> = (batches.iter())
-            .flat_map(|batch| batch.removed_timelines.iter().copied())
-            .filter(|timeline| self.sweeps.is_some() && is_own(timeline))
-            .collect();
-        let encoded: Vec<_> = (batches.iter())
-            .map(|batch| (batch.version, encode_batch(batch)))
-            .collect();
-        let head = self.store.advance_catalog(&previous, batches).await?;
-        self.new_deletions.lock().extend(deletions);
-        for (version, batch) in encoded {
-            self.recent_batches.lock().add_batch(version, batch);
+        if self.sweeps.is_some() {
+            self.new_deletions
+                .lock()
+                .extend(batch.removed_timelines.iter().filter(is_local));
         }
-        self.head.send_replace(Arc::new(head));
-        Ok(())
-    }
-
-    /// Returns a head that includes every change committed before the call.
-    pub(super) async fn refresh_head(&self) -> Result<Arc<Catalog>, StoreError> {
-        let head = self.get_head();
-        let batches = self.store.read_batches_after(head.get_version()).await?;
-        if self.rank_catalog(&head).1 {
-            self.extend_head(batches).await?;
-            return Ok(self.get_head());
-        }
-        (self.store)
-            .check_catalog_version(head.get_cluster_id(), head.get_version())
-            .await?;
-        // This also queues the sweeps of the timelines that were deleted meanwhile.
-        self.extend_head(batches).await?;
-        let loaded = self.store.load_catalog(self.scope).await?;
-        let _head_guard = self.head_lock.lock().await;
-        if self.rank_catalog(&loaded) > self.rank_catalog(&self.get_head()) {
-            self.head.send_replace(Arc::new(loaded));
-        }
-        Ok(self.get_head())
     }
 
     /// Caches and then publishes the head.
@@ -299,22 +293,13 @@ impl CatalogFollower {
             if Arc::ptr_eq(&head, &published) {
                 return Ok(());
             }
-            let deletions = std::mem::take(&mut *follower.new_deletions.lock());
-            if let Some(sweeps) = follower.sweeps.as_ref().filter(|_| !deletions.is_empty()) {
-                if let Some(cache) = cache.as_ref() {
+            if let (Some(cache), Some(sweeps)) = (cache.as_mut(), &follower.sweeps) {
+                let deletions = std::mem::take(&mut *follower.new_deletions.lock());
+                if !deletions.is_empty() {
                     cache.record_deletions(&deletions);
-                }
-                sweeps.lock().add_timelines(deletions);
-            }
-            if let Some(cache) = cache.as_mut() {
-                // A partial catalog must not enter the cache of the whole one.
-                if head.get_scope() != follower.scope {
-                    return Ok(());
+                    sweeps.lock().add_timelines(deletions);
                 }
                 cache.store_catalog(&head, &published)?;
-                if published.get_scope() != follower.scope && published.get_version().0 > 0 {
-                    cache.remove_other_scope(published.get_scope());
-                }
             }
             follower.published.send_replace(head);
             Ok(())
@@ -334,35 +319,36 @@ impl CatalogFollower {
             }
         }
     }
+}
 
-    async fn poll_store(&self) {
-        loop {
-            tokio::select! {
-                () = self.refresh_request.notified() => {}
-                () = self.wait_for_next_poll() => {}
-            }
-            let number = self.started_poll_count.fetch_add(1, Relaxed) + 1;
-            let error = (self.refresh_head().await.err()).map(|error| error.to_string());
-            match (&error, self.has_poll_failed()) {
-                (Some(error), false) => tracing::warn!(error, "cannot follow the catalog"),
-                (None, true) => tracing::info!("following the catalog again"),
-                _ => {}
-            }
-            self.last_poll.send_replace((number, error));
-            sleep(MIN_REFRESH_INTERVAL).await;
-        }
+struct LinkGuard<'a>(&'a CatalogFollower, LinkId);
+
+impl Drop for LinkGuard<'_> {
+    fn drop(&mut self) {
+        let link = self.1;
+        self.0.send_input(move |driver| driver.close_link(link));
     }
+}
 
-    async fn wait_for_next_poll(&self) {
-        // A fleet that starts together must not poll in phase.
-        let (start_time, factor) = (Instant::now(), rand::random_range(0.5..1.5));
-        loop {
-            sleep(POLL_INTERVAL.mul_f64(rand::random_range(0.8..1.2))).await;
-            let is_healthy = self.is_complete() && !self.has_poll_failed();
-            let interval = self.fallback_interval.lock().filter(|_| is_healthy);
-            if interval.is_none_or(|interval| start_time.elapsed().div_f64(factor) >= interval) {
-                return;
-            }
-        }
+/// Ties `store` to the `cached` catalog. It fails only if the store answers promptly and is wrong.
+async fn check_store(store: &RemoteStore, cached: &Catalog) -> Result<(), StoreError> {
+    store.expect_catalog(cached.get_cluster_id(), cached.get_version());
+    let (presence, validation) = tokio::join!(
+        timeout(
+            STARTUP_CHECK_TIMEOUT,
+            store.find_catalog_position(cached.get_position())
+        ),
+        timeout(STARTUP_CHECK_TIMEOUT, store.validate_store()),
+    );
+    // Confirming an absence takes longer than the timeout.
+    let validation = match presence {
+        Ok(Ok(None)) => Ok(store.validate_store().await),
+        _ => validation,
+    };
+    match validation {
+        Ok(Err(
+            error @ (StoreError::WrongStore { .. } | StoreError::NoConditionalWrites { .. }),
+        )) => Err(error),
+        _ => Ok(()),
     }
 }

@@ -6,6 +6,7 @@ use walbroker_core::CatalogVersion;
 use walbroker_core::catalog::{Catalog, CatalogPosition, CatalogScope};
 
 use super::cache::CatalogCache;
+use super::chain::apply_batches;
 use super::deletion_log::read_deletions;
 use super::format::encode_batch;
 use crate::blocking::run_blocking;
@@ -17,9 +18,7 @@ use crate::{RemoteStore, StoreError};
 /// `scope`.
 pub async fn read_cached_catalog(directory: PathBuf, scope: CatalogScope) -> Option<Catalog> {
     run_blocking(move || {
-        let catalog = [CatalogScope::All, scope]
-            .into_iter()
-            .find_map(|scope| CatalogCache::new(directory.clone(), scope).load_catalog())?;
+        let catalog = open_cache(directory.clone(), scope).load_catalog()?;
         let deletions = read_deletions(&directory)
             .inspect_err(|error| tracing::warn!(%error, "ignoring the catalog cache"))
             .ok()?;
@@ -34,12 +33,16 @@ pub async fn write_cached_catalog(
     scope: CatalogScope,
     catalog: Catalog,
 ) -> Result<(), StoreError> {
-    run_blocking(move || {
-        let mut cache = CatalogCache::new(directory, CatalogScope::All);
-        cache.remove_other_scope(scope);
-        cache.store_catalog(&catalog, &Catalog::default())
-    })
-    .await
+    run_blocking(move || open_cache(directory, scope).store_catalog(&catalog, &Catalog::default()))
+        .await
+}
+
+fn open_cache(directory: PathBuf, scope: CatalogScope) -> CatalogCache {
+    let log_node = match scope {
+        CatalogScope::Node(node) => Some(node),
+        _ => None,
+    };
+    CatalogCache::new(directory, CatalogScope::All, log_node)
 }
 
 impl RemoteStore {
@@ -93,7 +96,7 @@ impl RemoteStore {
                 is_merged = false;
                 self.read_batches_after(catalog.get_version()).await?
             };
-            catalog = self.advance_catalog(&catalog, batches).await?;
+            catalog = apply_batches(catalog, batches).await?;
         }
     }
 }

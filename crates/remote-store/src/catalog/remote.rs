@@ -1,33 +1,11 @@
 //! What a [`super::CatalogClient`] needs from the nodes. The `walbroker-client` crate implements it.
 
-use std::sync::Arc;
-
 use futures::future::BoxFuture;
-use walbroker_core::catalog::{Batch, Catalog, Proposal};
+use walbroker_core::catalog::chain::CommitOutcome;
+use walbroker_core::catalog::{Catalog, Proposal};
 use walbroker_core::{CatalogVersion, TimelineId};
 
 use crate::StoreError;
-
-/// The result of a valid [`Proposal`].
-#[derive(Clone, Debug)]
-pub enum CommitOutcome {
-    /// This batch of the chain applies it, possibly with other proposals.
-    Applied(Arc<Batch>),
-    /// It has no effect on this version, which was the latest.
-    Unchanged(CatalogVersion),
-    /// Its condition fails at this version.
-    Conflict(CatalogVersion),
-}
-
-impl CommitOutcome {
-    /// Returns the first version that reflects the outcome.
-    pub fn get_version(&self) -> CatalogVersion {
-        match self {
-            Self::Applied(batch) => batch.version,
-            Self::Unchanged(version) | Self::Conflict(version) => *version,
-        }
-    }
-}
 
 /// The nodes that commit on behalf of a process that also has the store.
 pub trait CatalogCommitters: Send + Sync {

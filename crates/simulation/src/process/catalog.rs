@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use walbroker_core::Instant;
-use walbroker_core::catalog::{Catalog, CatalogScope};
+use walbroker_core::catalog::Catalog;
 
 use super::{CatalogSnapshot, Environment, Input};
 
@@ -18,15 +18,7 @@ pub(super) struct CatalogFollower {
 }
 
 pub(super) fn read_catalog(environment: &Environment<'_>) -> Rc<Catalog> {
-    if crate::PAGE_SERVERS.contains(&environment.id.node) {
-        return environment.world.catalog.clone();
-    }
-    Rc::new(
-        environment
-            .world
-            .catalog
-            .restrict_scope(CatalogScope::Node(environment.id.node)),
-    )
+    environment.world.catalog.clone()
 }
 
 impl CatalogFollower {

@@ -52,7 +52,7 @@ impl Fixture {
             timeout: TIMEOUT,
             ..ClientSettings::from_nodes(addresses)
         };
-        Client::connect(&settings).await.unwrap()
+        Client::connect_without_listing(&settings).await.unwrap()
     }
 
     /// Kills every log node and page server, and drops what a reboot would.

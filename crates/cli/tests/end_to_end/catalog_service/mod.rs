@@ -18,7 +18,7 @@ use walbroker_proto::v1::{
     ChangeCatalogRequest, ChangeCatalogResponse, TimelineCreation, WatchCatalogRequest,
 };
 use walbroker_proto::{Identity, Transport};
-use walbroker_remote_store::{StoreError, StoreSettings};
+use walbroker_remote_store::{CatalogScope, RemoteStore, StoreError, StoreSettings};
 
 use self::fixture::{Fixture, write_page};
 use crate::support::{
@@ -282,4 +282,68 @@ async fn change_to_a_copy_of_the_store_does_not_reach_the_running_cluster() {
         result,
         Err(ClientError::Catalog(CatalogError::UnknownTimeline(_)))
     ));
+}
+
+#[tokio::test]
+async fn new_client_lists_a_commit_that_no_node_has_received() {
+    let fixture = Fixture::start(|_| ()).await;
+    let store = RemoteStore::open(&fixture.store.get_store_settings("client")).unwrap();
+    // It has no link to a node, so they learn of its commits only from the store.
+    let author = walbroker_remote_store::CatalogClient::open(store, CatalogScope::All, None);
+    let author = author.await.unwrap();
+    let settings = ClientSettings::from_nodes(fixture.cluster.get_log_node_addresses());
+    let count_timelines = async || {
+        let client = Client::connect(&settings).await.unwrap();
+        client
+            .get_catalog_client()
+            .get_catalog()
+            .get_timeline_count()
+    };
+    // The last batch is too large for a poll.
+    for ids in [0..1, 1..2, 2..20_000] {
+        let requests: Vec<_> = ids
+            .clone()
+            .map(|id| TimelineRequest::new(id.into()))
+            .collect();
+        author.create_timelines(&requests).await.unwrap();
+        assert_eq!(count_timelines().await as u128, ids.end);
+    }
+    fixture.store.add_fault(FaultRule::new(StoreFault::Stall));
+    assert_eq!(count_timelines().await, 20_000);
+}
+
+#[tokio::test]
+async fn commit_counts_only_once_a_second_node_has_read_it() {
+    let fixture = Fixture::start(|_| ()).await;
+    let addresses = fixture.cluster.get_log_node_addresses();
+    let client = fixture
+        .connect_to_nodes(Identity::Admin, &addresses[..1])
+        .await;
+    let committer = NodeName::LogNode(NodeId(1));
+    let others = fixture
+        .cluster
+        .iter_nodes()
+        .filter(|node| node.name != committer);
+    create_timelines(&client, 1, 1 << 20).await;
+    let catalog = client.get_catalog_client();
+    catalog.look_up_all_timelines().await.unwrap();
+    fixture.store.add_fault(FaultRule {
+        callers: others.map(|node| node.name.to_string()).collect(),
+        key_prefix: "catalog/".to_owned(),
+        ..FaultRule::new(StoreFault::Stall)
+    });
+    let count_batches = || fixture.store.list_objects("catalog/batches/").len() as u64;
+    let mut creation = std::pin::pin!(create_timelines(&client, 1, 1 << 20));
+    let observation = async {
+        let has_new_batch = async || count_batches() > catalog.get_catalog().get_version().0;
+        wait_until("the batch is stored", has_new_batch).await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    };
+    tokio::select! {
+        _ = &mut creation => panic!("an unverified commit was acknowledged"),
+        () = observation => assert_eq!(catalog.get_catalog().get_timeline_count(), 1),
+    }
+    fixture.store.clear_faults();
+    creation.await;
+    assert_eq!(catalog.get_catalog().get_timeline_count(), 2);
 }

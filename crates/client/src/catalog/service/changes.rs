@@ -30,7 +30,7 @@ impl CatalogService {
         route: ChangeRoute,
     ) -> Result<ResponseStream<ChangeCatalogResponse>, Status> {
         self.check_origin(&request.cluster, "")?;
-        if route == ChangeRoute::Local && !self.follower.accepts_proposals() {
+        if route == ChangeRoute::Local && !self.follower.get_health().accepts_proposals {
             return Err(Status::unavailable(
                 "its requests to the object store fail or stall",
             ));

@@ -23,7 +23,7 @@ use walbroker_proto::{Identity, Routes, Transport};
 use walbroker_remote_store::{CatalogClient, CatalogFollower, StoreSettings};
 
 use self::changes::{ChangeRoute, MAX_PROPOSAL_COUNT};
-use super::link::ChainLink;
+use super::link::{ChainLink, receive_update};
 use super::relay::{connect_catalog_relay, identify_store};
 
 type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
@@ -84,15 +84,6 @@ impl CatalogService {
         }
     }
 
-    fn require_complete_catalog(&self) -> Result<(), Status> {
-        match self.follower.is_complete() {
-            true => Ok(()),
-            false => Err(Status::unavailable(
-                "the node has not yet loaded the whole catalog",
-            )),
-        }
-    }
-
     /// Refuses a caller that expects another node at this address. An empty value is not compared.
     fn check_origin(&self, cluster: &str, store: &str) -> Result<(), Status> {
         let own_cluster = self.follower.get_head().get_cluster_id().to_string();
@@ -143,23 +134,28 @@ impl CatalogRelay for CatalogService {
         &self,
         request: Request<Streaming<ChainUpdate>>,
     ) -> Result<Response<Self::RelayChainStream>, Status> {
-        let is_node = self.require_operator(&request)? != Identity::Admin;
+        let may_be_node = self.require_operator(&request)? != Identity::Admin;
         let mut updates = request.into_inner();
-        let hello = ChainLink::receive_update(&mut updates).await?;
+        let hello = receive_update(&mut updates).await?;
         if hello.cluster.is_empty() || hello.store.is_empty() {
             return Err(Status::invalid_argument(
                 "the first message needs cluster and store",
             ));
         }
-        self.check_origin(&hello.cluster, &hello.store)?;
-        let link = ChainLink::new(self.follower.clone());
-        link.handle_update(hello, is_node).await?;
-        let outgoing = link.create_updates(self.store.clone(), true).map(Ok);
+        // Nodes that spell their store differently still verify each other's batches.
+        let store = if hello.node.is_some() {
+            ""
+        } else {
+            &hello.store
+        };
+        self.check_origin(&hello.cluster, store)?;
+        let (link, outgoing) = ChainLink::new(self.follower.clone(), self.store.clone());
+        let outgoing = outgoing.map(Ok).chain(stream::iter([Err(Status::aborted(
+            "the node has closed the link",
+        ))]));
         let failure = stream::once(async move {
-            loop {
-                let update = ChainLink::receive_update(&mut updates).await?;
-                link.handle_update(update, is_node).await?;
-            }
+            let Err(status) = link.handle_updates(hello, updates, may_be_node).await;
+            Err(status)
         });
         Ok(Response::new(stream::select(outgoing, failure).boxed()))
     }

@@ -7,15 +7,17 @@ use futures::future::{BoxFuture, OptionFuture};
 use futures::{FutureExt, StreamExt, stream};
 use rustc_hash::FxHashSet;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tonic::{Status, Streaming};
+use walbroker_core::catalog::chain::CatalogChain;
 use walbroker_core::catalog::{Catalog, CatalogView};
 use walbroker_core::{CatalogVersion, TimelineId};
 use walbroker_proto::Identity;
 use walbroker_proto::catalog::{MAX_WATCHED_TIMELINES, parse_id};
 use walbroker_proto::v1::{CatalogUpdate, WatchCatalogRequest};
-use walbroker_remote_store::{CatalogFollower, encode_batch};
+use walbroker_remote_store::{CatalogFollower, StoreError, encode_batch};
 
+use super::super::run_work;
 use super::{CatalogService, ResponseStream};
 
 /// The limits on the watches of one node, in all and for one tenant.
@@ -24,10 +26,8 @@ const MAX_TENANT_WATCH_COUNT: usize = 4096;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// A version that a client has seen usually arrives from a peer within this time.
-const RELAY_DELAY: Duration = Duration::from_millis(20);
-/// Work on more timelines than this leaves the node's event thread.
-const MAX_INLINE_TIMELINES: usize = 1000;
+/// How long a listing waits for the store, unless the node knows that it lacks a version.
+const LISTING_STORE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl CatalogService {
     pub(super) fn start_watch(
@@ -44,7 +44,6 @@ impl CatalogService {
             }
             _ => None,
         };
-        self.require_complete_catalog()?;
         let limit = tenant.map_or(MAX_WATCH_COUNT, |_| MAX_TENANT_WATCH_COUNT);
         let create_permits = || Arc::new(Semaphore::new(limit));
         let own_permits = (self.watch_permits.lock().entry(tenant))
@@ -90,7 +89,7 @@ struct Progress {
 }
 
 /// A read of the store that has started after the requests of its `Progress`.
-type Confirmation = (Progress, BoxFuture<'static, Result<(), String>>);
+type Confirmation = (Progress, BoxFuture<'static, Result<(), StoreError>>);
 
 struct Watch {
     _permits: [OwnedSemaphorePermit; 2],
@@ -118,8 +117,12 @@ impl Watch {
             let request = (request.ok().transpose()?.flatten())
                 .ok_or_else(|| Status::deadline_exceeded("the watch has no request"))?;
             self.use_stored_format = Some(request.use_stored_format);
-            self.wait_for_version(CatalogVersion(request.min_version))
-                .await?;
+            // The first update replaces the client's catalog, which must not go back.
+            let min_version = CatalogVersion(request.min_version);
+            self.follower
+                .wait_for_version(min_version)
+                .await
+                .map_err(to_status)?;
             self.handle_request(request).await?;
         }
         loop {
@@ -143,33 +146,13 @@ impl Watch {
         }
     }
 
-    /// The first update replaces the client's catalog, which must not go back.
-    async fn wait_for_version(&mut self, version: CatalogVersion) -> Result<(), Status> {
-        let follower = &self.follower;
-        tokio::select! {
-            biased;
-            _ = self.heads.wait_for(|head| head.get_version() >= version).map(drop) => Ok(()),
-            result = sleep(RELAY_DELAY).then(|()| follower.confirm_head()) => {
-                result.map_err(Status::unavailable)?;
-                match follower.get_head().get_version() {
-                    latest if latest >= version => Ok(()),
-                    latest => Err(Status::unavailable(describe_gap(version, latest))),
-                }
-            }
-        }
-    }
-
     async fn access_view<T: Send + 'static>(
         &mut self,
         work_size: usize,
         operation: impl FnOnce(&mut CatalogView) -> T + Send + 'static,
     ) -> T {
         let mut view = self.view.take().expect("one operation runs at a time");
-        let run_operation = move || (operation(&mut view), view);
-        let (result, view) = match work_size > MAX_INLINE_TIMELINES {
-            true => (tokio::task::spawn_blocking(run_operation).await).expect("it does not panic"),
-            false => run_operation(),
-        };
+        let (result, view) = run_work(work_size, move || (operation(&mut view), view)).await;
         self.view = Some(view);
         result
     }
@@ -191,8 +174,17 @@ impl Watch {
         let mut timelines: Vec<TimelineId> = (request.timelines.iter())
             .map(|text| parse_id("timeline", text))
             .collect::<Result<_, _>>()?;
-        self.follow_head().await;
         let has_all = request.all_timelines;
+        if has_all
+            && !self
+                .view
+                .as_ref()
+                .is_some_and(CatalogView::has_all_timelines)
+            && !request.needs_latest
+        {
+            confirm_listing(&self.follower).await.map_err(to_status)?;
+        }
+        self.follow_head().await;
         let work_size = if has_all { usize::MAX } else { timelines.len() };
         let select_timelines = move |view: &mut CatalogView| {
             if has_all {
@@ -238,17 +230,16 @@ impl Watch {
             (self.template.answered_sequence, self.is_update_due) = (progress.sequence, true);
             return;
         }
-        let follower = self.follower.clone();
-        let result = match progress.needs_latest || !progress.absent_timelines.is_empty() {
-            true => follower.confirm_head().boxed(),
-            false => sleep(RELAY_DELAY)
-                .then(move |()| follower.confirm_head())
-                .boxed(),
+        let (follower, min_version) = (self.follower.clone(), progress.min_version);
+        let result = if progress.needs_latest || !progress.absent_timelines.is_empty() {
+            follower.confirm_head().boxed()
+        } else {
+            async move { follower.wait_for_version(min_version).await }.boxed()
         };
         self.confirmation = Some((progress, result));
     }
 
-    fn finish_confirmation(&mut self, result: Result<(), String>) {
+    fn finish_confirmation(&mut self, result: Result<(), StoreError>) {
         let (Some((progress, _)), Some(view)) = (self.confirmation.take(), &mut self.view) else {
             return;
         };
@@ -264,8 +255,10 @@ impl Watch {
             }
             result => {
                 template.failed_sequence = progress.sequence;
-                template.failure =
-                    (result.err()).unwrap_or_else(|| describe_gap(progress.min_version, version));
+                template.failure = result.err().map_or_else(
+                    || describe_gap(progress.min_version, version),
+                    |error| error.to_string(),
+                );
             }
         }
         self.is_update_due = true;
@@ -293,12 +286,26 @@ impl Watch {
             answered_sequence: template.answered_sequence,
             failed_sequence: template.failed_sequence,
             failure: std::mem::take(&mut template.failure),
-            is_isolated: self.follower.is_isolated(),
+            is_isolated: self.follower.get_health().is_isolated,
             ..changes
         })
     }
 }
 
+/// Confirms the head, but does not fail for a store outage alone: the node's peers then still relay
+/// every version, and clients must be able to connect.
+async fn confirm_listing(follower: &CatalogFollower) -> Result<(), StoreError> {
+    _ = timeout(LISTING_STORE_TIMEOUT, follower.confirm_head()).await;
+    let version = follower
+        .query_chain(CatalogChain::get_known_version)
+        .await?;
+    follower.wait_for_version(version).await
+}
+
 fn describe_gap(min_version: CatalogVersion, version: CatalogVersion) -> String {
     format!("min_version is {min_version}, but the latest catalog version is {version}")
+}
+
+fn to_status(error: StoreError) -> Status {
+    Status::unavailable(error.to_string())
 }

@@ -1,0 +1,268 @@
+//! One process's part in the chain of batches: it reads them from its store, exchanges them with
+//! other processes, and commits proposals.
+//!
+//! A batch is **verified** once two nodes have found it, each in its own store. A node relays and
+//! acknowledges only verified batches, and applies no batch that it has written before that. So a
+//! node whose store is a copy misleads no other process, and nobody acts on what it commits there.
+
+mod committer;
+mod log;
+mod reader;
+mod relay;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use thiserror::Error;
+
+use self::committer::Committer;
+pub use self::committer::{CommitInputs, CommitOutcome};
+use self::log::ChainLog;
+use self::reader::StoreReader;
+pub use self::reader::{BatchRead, ReadEnd};
+use self::relay::Relay;
+pub use self::relay::{ChainStatus, LinkId, LinkMessage, LinkPeer};
+use super::{Archival, Batch, BatchError, Catalog, CatalogError, Proposal};
+use crate::{BatchId, CatalogVersion, Instant, NodeId, TimelineId};
+
+/// How long a request waits for a batch to be verified or relayed.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A batch with its stored form, which is relayed unchanged.
+#[derive(Clone, Debug)]
+pub struct StoredBatch {
+    pub batch: Arc<Batch>,
+    pub encoded: Bytes,
+}
+
+/// Identifies a request of the driver in its answer.
+pub type RequestNumber = u64;
+
+/// What the driver must do. At most one read and one step of a commit are in flight.
+#[derive(Clone, Debug)]
+pub enum ChainAction {
+    Send(LinkId, LinkMessage),
+    /// The peer has sent a batch of another history.
+    CloseLink(LinkId, BatchError),
+    /// Completes with [`CatalogChain::handle_read`].
+    Read(BatchRead),
+    /// Reads the batches of `versions`, and finds those of `timelines` that the archive of `catalog`
+    /// holds. Completes with [`CatalogChain::handle_commit_inputs`].
+    ReadCommitInputs {
+        catalog: Arc<Catalog>,
+        versions: Range<u64>,
+        timelines: Vec<TimelineId>,
+    },
+    /// Creates the batch unless its version exists. Completes with [`CatalogChain::handle_creation`].
+    Create(Arc<Batch>),
+    /// Reports that `batch` was applied to the head `previous`.
+    Applied {
+        previous: Arc<Catalog>,
+        batch: Arc<Batch>,
+        is_own: bool,
+    },
+    /// Answers [`CatalogChain::confirm_head`].
+    Confirmed(RequestNumber, Result<(), ChainError>),
+    /// Answers [`CatalogChain::add_proposal`]. After `None`, another process has committed first.
+    Decided(RequestNumber, Result<Option<CommitOutcome>, ChainError>),
+}
+
+/// Why a request has failed. Only [`Self::Refused`] shows that a proposal is not applied.
+#[derive(Clone, Debug, PartialEq, Error)]
+pub enum ChainError {
+    #[error("the object store has failed a read of the catalog")]
+    ReadFailed,
+    #[error("the object store has failed a commit")]
+    CommitFailed,
+    #[error("no other node has found catalog version {0} in its object store")]
+    Unverified(CatalogVersion),
+    #[error("other nodes have catalog version {0}, which this process has not received")]
+    Behind(CatalogVersion),
+    #[error(
+        "the object store of this node has another catalog version {0} than that of the others"
+    )]
+    Diverged(CatalogVersion),
+    #[error(
+        "base_version is {base_version}, but catalog version {version} needs a value from {min_version} to {version}; an earlier attempt may have been applied"
+    )]
+    InvalidBase {
+        base_version: CatalogVersion,
+        min_version: CatalogVersion,
+        version: CatalogVersion,
+    },
+    #[error(transparent)]
+    Refused(#[from] CatalogError),
+    #[error(transparent)]
+    Batch(#[from] BatchError),
+}
+
+/// How well a process follows the chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ChainHealth {
+    /// A node that follows the chain relays it to this process.
+    pub has_source: bool,
+    /// The process learns of new batches neither from nodes nor from the store.
+    pub is_isolated: bool,
+    /// The head has been compared with the store's or another node's.
+    pub is_current: bool,
+    /// The process can be expected to commit promptly.
+    pub accepts_proposals: bool,
+    /// The peers of its links are late in verifying a batch, so the driver should open more links.
+    pub needs_verifier: bool,
+}
+
+/// The chain, as one process knows it. After any inputs, and at [`Self::get_deadline`], the driver
+/// calls [`Self::poll_actions`].
+#[derive(Debug)]
+pub struct CatalogChain {
+    log: ChainLog,
+    reader: StoreReader,
+    relay: Relay,
+    committer: Committer,
+}
+
+impl CatalogChain {
+    /// Starts at `head`, which comes from the store or a cache. `nonce` is random.
+    pub fn new(now: Instant, head: Arc<Catalog>, nonce: u64) -> Self {
+        Self {
+            log: ChainLog::new(head, nonce),
+            reader: StoreReader::new(now, nonce),
+            relay: Relay::default(),
+            committer: Committer::default(),
+        }
+    }
+
+    /// Makes the process act as `node`. Until then it is a client, which trusts its own store.
+    pub fn set_node(&mut self, node: NodeId) {
+        self.log.node = Some(node);
+    }
+
+    /// Returns the latest version on which the process may act.
+    pub fn get_head(&self) -> &Arc<Catalog> {
+        self.log.get_head()
+    }
+
+    /// Returns the id of a recent batch.
+    pub fn find_batch_id(&self, version: CatalogVersion) -> Option<BatchId> {
+        self.log.find_batch_id(version)
+    }
+
+    /// Returns the latest version that is known to exist, which the head may still lack.
+    pub fn get_known_version(&self) -> CatalogVersion {
+        let version = self
+            .get_head()
+            .get_version()
+            .max(self.relay.get_verified_version());
+        version.max(self.reader.get_deferred_version())
+    }
+
+    /// Returns how well the process follows the chain.
+    pub fn get_health(&self, now: Instant) -> ChainHealth {
+        let (has_source, has_failed) = (self.relay.has_source(), self.reader.has_failed());
+        ChainHealth {
+            has_source,
+            is_isolated: !has_source && has_failed,
+            is_current: has_source || self.reader.has_found_end(),
+            accepts_proposals: !has_failed && self.committer.is_prompt(now, &self.log),
+            needs_verifier: self.log.needs_verifier(now),
+        }
+    }
+
+    /// Asks for a read of the store. Any number of calls cause at most 40 a second.
+    pub fn request_refresh(&mut self) {
+        self.reader.request_refresh();
+    }
+
+    /// Answers once the head includes every change that was committed before the call.
+    pub fn confirm_head(&mut self, request: RequestNumber) {
+        self.reader
+            .confirm_head(request, self.relay.get_verified_version());
+    }
+
+    /// Completes [`ChainAction::Read`], with `None` after a failure.
+    pub fn handle_read(
+        &mut self,
+        now: Instant,
+        result: Option<(Vec<StoredBatch>, ReadEnd)>,
+    ) -> Result<(), ChainError> {
+        self.reader.handle_read(now, &mut self.log, result)
+    }
+
+    /// Adds a link, whose messages arrive in order.
+    pub fn add_link(&mut self, link: LinkId, peer: LinkPeer) {
+        self.relay.add_link(link, peer, self.log.node);
+    }
+
+    /// Removes a link that has ended.
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.relay.remove_link(link);
+    }
+
+    /// Handles a message from the other end of `link`.
+    pub fn handle_message(&mut self, now: Instant, link: LinkId, message: LinkMessage) {
+        if let LinkMessage::Status(status) = &message {
+            self.reader.handle_announcement(status.version);
+        }
+        self.relay.handle_message(now, &mut self.log, link, message);
+    }
+
+    /// Adds `proposal` to the next commit. The head must have reached its `base_version`.
+    pub fn add_proposal(&mut self, request: RequestNumber, proposal: Arc<Proposal>) {
+        self.committer
+            .add_proposal(request, proposal, self.log.node);
+    }
+
+    /// Drops, without an answer, the proposals that wait for a commit and fail `is_needed`.
+    pub fn retain_proposals(&mut self, is_needed: impl Fn(RequestNumber) -> bool) {
+        self.committer.retain_proposals(is_needed);
+    }
+
+    /// Adds `archival` to the next commit, unless another archive precedes it.
+    pub fn set_archival(&mut self, archival: Archival) {
+        self.committer.archival = Some(archival);
+    }
+
+    /// Completes [`ChainAction::ReadCommitInputs`], with `None` after a failure.
+    pub fn handle_commit_inputs(&mut self, now: Instant, inputs: Option<CommitInputs>) {
+        self.committer.handle_inputs(now, &mut self.log, inputs);
+    }
+
+    /// Completes [`ChainAction::Create`] with the batch that the store has at that version, or with
+    /// `None` if that is unknown.
+    pub fn handle_creation(&mut self, now: Instant, winner: Option<StoredBatch>) {
+        self.committer.handle_creation(now, &mut self.log, winner);
+    }
+
+    /// Returns what the inputs and the time have caused.
+    pub fn poll_actions(&mut self, now: Instant) -> Vec<ChainAction> {
+        self.relay.verify_batches(&mut self.log);
+        self.committer.advance_commits(now, &mut self.log);
+        self.log.evict_batches(now);
+        let health = self.get_health(now);
+        self.relay
+            .send_status(now, &mut self.log, health.is_isolated);
+        let is_fetching = self.relay.fetch_batches(now, &mut self.log);
+        self.reader.answer_confirmations(now, &mut self.log);
+        if !is_fetching {
+            self.reader
+                .start_read(now, &mut self.log, health.has_source);
+        }
+        std::mem::take(&mut self.log.actions)
+    }
+
+    /// Returns when [`Self::poll_actions`], which was last called at `now`, is due without an input.
+    pub fn get_deadline(&self, now: Instant) -> Instant {
+        let is_waiting = self.relay.is_fetching()
+            || self.committer.is_busy()
+            || self.log.get_pending_time().is_some();
+        let tick = now + Duration::from_millis(if is_waiting { 50 } else { 1000 });
+        let read_time = self
+            .reader
+            .find_read_time(&self.log, self.relay.has_source());
+        read_time
+            .filter(|&time| time > now)
+            .map_or(tick, |time| time.min(tick))
+    }
+}

@@ -1,0 +1,220 @@
+//! Connects a [`CatalogChain`] to the store, the links and the clock.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::sleep_until;
+use walbroker_core::Instant;
+use walbroker_core::catalog::chain::{
+    CatalogChain, ChainAction, ChainError, CommitOutcome, LinkId, LinkMessage, RequestNumber,
+};
+
+use super::follower::CatalogFollower;
+use crate::StoreError;
+use crate::blocking::run_blocking;
+
+/// Bounds the delay between an input and the actions that it causes.
+const MAX_INPUTS_PER_STEP: usize = 4096;
+
+/// An operation on the driver. It runs on a blocking thread, because it may apply a large batch.
+pub(super) type Input = Box<dyn FnOnce(&mut ChainDriver) + Send>;
+pub(super) type Reply<T> = oneshot::Sender<Result<T, StoreError>>;
+
+pub(super) struct ChainDriver {
+    pub(super) chain: CatalogChain,
+    pub(super) links: HashMap<LinkId, mpsc::Sender<LinkMessage>>,
+    pub(super) confirmations: HashMap<RequestNumber, Reply<()>>,
+    pub(super) proposals: HashMap<RequestNumber, Reply<Option<CommitOutcome>>>,
+    follower: Arc<CatalogFollower>,
+    start_time: tokio::time::Instant,
+    store_requests: JoinSet<Input>,
+    read_error: Option<StoreError>,
+    commit_error: Option<StoreError>,
+}
+
+impl ChainDriver {
+    pub(super) fn new(follower: Arc<CatalogFollower>) -> Self {
+        Self {
+            chain: CatalogChain::new(Instant::ZERO, follower.get_head(), rand::random()),
+            links: HashMap::default(),
+            confirmations: HashMap::default(),
+            proposals: HashMap::default(),
+            follower,
+            start_time: tokio::time::Instant::now(),
+            store_requests: JoinSet::new(),
+            read_error: None,
+            commit_error: None,
+        }
+    }
+
+    pub(super) fn now(&self) -> Instant {
+        Instant::ZERO + self.start_time.elapsed()
+    }
+
+    /// Never completes.
+    pub(super) async fn run_chain(mut self, mut receiver: mpsc::UnboundedReceiver<Input>) {
+        let mut deadline = Instant::ZERO;
+        loop {
+            let mut inputs = Vec::new();
+            tokio::select! {
+                _ = receiver.recv_many(&mut inputs, MAX_INPUTS_PER_STEP) => {}
+                Some(Ok(input)) = self.store_requests.join_next() => inputs.push(input),
+                () = sleep_until(self.start_time + (deadline - Instant::ZERO)) => {}
+            }
+            (deadline, self) = run_blocking(move || (self.run_step(inputs), self)).await;
+        }
+    }
+
+    /// Returns when the next step is due.
+    fn run_step(&mut self, inputs: Vec<Input>) -> Instant {
+        for input in inputs {
+            input(self);
+        }
+        let now = self.now();
+        let actions = self.chain.poll_actions(now);
+        // The follower learns of a batch before it has the head, and has that before any answer.
+        let (applications, others): (Vec<_>, Vec<_>) = actions
+            .into_iter()
+            .partition(|action| matches!(action, ChainAction::Applied { .. }));
+        for action in applications {
+            self.run_action(action);
+        }
+        self.follower
+            .set_state(self.chain.get_head(), self.chain.get_health(now));
+        for action in others {
+            self.run_action(action);
+        }
+        self.chain.get_deadline(now)
+    }
+
+    fn run_action(&mut self, action: ChainAction) {
+        let store = self.follower.store.clone();
+        match action {
+            ChainAction::Send(link, message) => {
+                if self
+                    .links
+                    .get(&link)
+                    .is_some_and(|sender| sender.try_send(message).is_err())
+                {
+                    self.close_link(link);
+                }
+            }
+            ChainAction::CloseLink(link, error) => {
+                tracing::warn!(%error, "refusing a catalog batch from another node");
+                self.close_link(link);
+            }
+            ChainAction::Read(read) => {
+                self.start_request(
+                    async move { store.read_batches(read).await },
+                    |driver, result| {
+                        let had_failed = driver.read_error.take().is_some();
+                        let result = result.map_err(|error| driver.read_error = Some(error)).ok();
+                        let result = driver.chain.handle_read(driver.now(), result);
+                        match result.map_err(|error| {
+                            driver
+                                .read_error
+                                .get_or_insert_with(|| convert_error(error))
+                        }) {
+                            Err(error) if !had_failed => {
+                                tracing::warn!(%error, "cannot follow the catalog")
+                            }
+                            Ok(()) if had_failed => tracing::info!("following the catalog again"),
+                            _ => {}
+                        }
+                    },
+                );
+            }
+            ChainAction::ReadCommitInputs {
+                catalog,
+                versions,
+                timelines,
+            } => {
+                let request = async move {
+                    store
+                        .read_commit_inputs(&catalog, versions, timelines)
+                        .await
+                };
+                self.start_request(request, |driver, result| {
+                    let inputs = driver.finish_commit_step(result);
+                    driver.chain.handle_commit_inputs(driver.now(), inputs);
+                });
+            }
+            ChainAction::Create(batch) => {
+                self.start_request(
+                    async move { store.create_batch(batch).await },
+                    |driver, result| {
+                        let winner = driver.finish_commit_step(result);
+                        driver.chain.handle_creation(driver.now(), winner);
+                    },
+                );
+            }
+            ChainAction::Applied {
+                previous,
+                batch,
+                is_own,
+            } => self.follower.record_batch(&previous, &batch, is_own),
+            ChainAction::Confirmed(request, result) => {
+                if let Some(reply) = self.confirmations.remove(&request) {
+                    _ = reply.send(result.map_err(|error| self.explain_error(error)));
+                }
+            }
+            ChainAction::Decided(request, result) => {
+                if let Some(reply) = self.proposals.remove(&request) {
+                    _ = reply.send(result.map_err(|error| self.explain_error(error)));
+                }
+            }
+        }
+    }
+
+    pub(super) fn close_link(&mut self, link: LinkId) {
+        self.links.remove(&link);
+        self.chain.remove_link(link);
+    }
+
+    fn start_request<T: Send + 'static>(
+        &mut self,
+        request: impl Future<Output = T> + Send + 'static,
+        handle_result: fn(&mut Self, T),
+    ) {
+        self.store_requests.spawn(async move {
+            let result = request.await;
+            Box::new(move |driver: &mut Self| handle_result(driver, result)) as Input
+        });
+    }
+
+    fn finish_commit_step<T>(&mut self, result: Result<T, StoreError>) -> Option<T> {
+        self.proposals.retain(|_, reply| !reply.is_closed());
+        self.chain
+            .retain_proposals(|request| self.proposals.contains_key(&request));
+        result.map_err(|error| self.commit_error = Some(error)).ok()
+    }
+
+    /// Returns the store's own error to its first recipient, and its text to later ones.
+    fn explain_error(&mut self, error: ChainError) -> StoreError {
+        let cause = match error {
+            ChainError::ReadFailed => self.read_error.as_mut(),
+            ChainError::CommitFailed => self.commit_error.as_mut(),
+            _ => None,
+        };
+        match cause {
+            Some(StoreError::CatalogUnavailable(text)) => {
+                StoreError::CatalogUnavailable(text.clone())
+            }
+            Some(cause) => {
+                std::mem::replace(cause, StoreError::CatalogUnavailable(cause.to_string()))
+            }
+            None => convert_error(error),
+        }
+    }
+}
+
+fn convert_error(error: ChainError) -> StoreError {
+    match error {
+        ChainError::Refused(error) => error.into(),
+        ChainError::Batch(error) => error.into(),
+        ChainError::InvalidBase { .. } => StoreError::InvalidRequest(error.to_string()),
+        _ => StoreError::CatalogUnavailable(error.to_string()),
+    }
+}
