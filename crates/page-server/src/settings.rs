@@ -8,7 +8,11 @@ use bytesize::ByteSize;
 use walbroker_client::ConsumerArguments;
 use walbroker_core::page::ReplaySettings;
 use walbroker_remote_store::StoreSettings;
-use walbroker_service::{FleetSettings, NodeSettings};
+use walbroker_service::{FleetSettings, NodeSettings, check_memory_limit, find_memory_limit};
+
+/// The memory beside `memory_limit` and `cache_size`: the catalog, sessions and indexes.
+const BASE_MEMORY: ByteSize = ByteSize::mib(64);
+const MIN_DEFAULT_CACHE_SIZE: ByteSize = ByteSize::mib(128);
 
 /// The settings of a page server.
 #[derive(Clone, Debug, clap::Args)]
@@ -28,9 +32,10 @@ pub struct PageServerSettings {
     /// Memory for changes that are not checkpointed; the busiest timelines pause as it fills
     #[arg(long, value_name = "SIZE", default_value = "512MiB")]
     pub memory_limit: ByteSize,
-    /// Memory for checkpoint blocks that were recently written or read
-    #[arg(long, value_name = "SIZE", default_value = "128MiB")]
-    pub cache_size: ByteSize,
+    /// Memory for pages that were recently written or read [default: a quarter of what memory_limit
+    /// leaves of the machine or cgroup, and at least 128MiB]
+    #[arg(long, value_name = "SIZE")]
+    pub cache_size: Option<ByteSize>,
     // It halves a page server's streams and replay, and makes the loss of a peer stall reads for up
     // to a second. Use it where that is acceptable: see journal/followers.md.
     /// Follow another page server's shards only while it is silent, instead of all the time
@@ -44,6 +49,21 @@ pub struct PageServerSettings {
 }
 
 impl PageServerSettings {
+    /// Returns `cache_size` or its default, unless the server would exceed a limit on its memory.
+    pub(crate) fn resolve_cache_bytes(&self) -> anyhow::Result<u64> {
+        let other_bytes = self.memory_limit.0.saturating_add(BASE_MEMORY.0);
+        let limit_bytes = find_memory_limit().map_or(0, |(limit, _)| limit.0);
+        let default_size = ByteSize(limit_bytes.saturating_sub(other_bytes) / 4);
+        let cache_size = self
+            .cache_size
+            .unwrap_or(default_size.max(MIN_DEFAULT_CACHE_SIZE));
+        check_memory_limit(
+            ByteSize(other_bytes.saturating_add(cache_size.0)),
+            "a page server with this memory_limit and cache_size",
+        )?;
+        Ok(cache_size.0)
+    }
+
     pub(crate) fn to_replay_settings(&self) -> anyhow::Result<ReplaySettings> {
         let Self {
             checkpoint_interval,

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytesize::ByteSize;
 use tokio::runtime::{Handle, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_client::LogConsumer;
@@ -15,7 +14,7 @@ use walbroker_core::progress::{Incarnation, NodeRole};
 use walbroker_proto::Routes;
 use walbroker_proto::v1::pages_server::PagesServer;
 use walbroker_remote_store::{CatalogClient, RemoteStore, make_path_private, retry_transient};
-use walbroker_service::{HealthMonitor, NodeServer, ServiceContext, check_memory_limit};
+use walbroker_service::{HealthMonitor, NodeServer, ServiceContext};
 
 use crate::PageServerSettings;
 use crate::applied_log::AppliedLog;
@@ -25,9 +24,6 @@ use crate::shared::Shared;
 
 /// Two, so that a read or a probe need not wait for a step of a compaction.
 const BACKGROUND_THREAD_COUNT: usize = 2;
-
-/// The memory beside `memory_limit` and `cache_size`: the catalog, sessions and checkpoint buffers.
-const BASE_MEMORY: ByteSize = ByteSize::mib(64);
 
 /// A runtime that may be dropped inside another runtime.
 struct BackgroundRuntime(Option<Runtime>);
@@ -61,14 +57,7 @@ pub async fn run_page_server(
     let replay = settings.to_replay_settings()?;
     let consumer_settings = settings.consumer.to_settings();
     consumer_settings.validate_timeouts()?;
-    check_memory_limit(
-        ByteSize(
-            [settings.memory_limit, settings.cache_size]
-                .iter()
-                .fold(BASE_MEMORY.0, |sum, size| sum.saturating_add(size.0)),
-        ),
-        "a page server with this memory_limit and cache_size",
-    )?;
+    let cache_bytes = settings.resolve_cache_bytes()?;
     let store = RemoteStore::open(&settings.store)?;
     store.restrict_access()?;
     let (node, role, rack) = (
@@ -149,7 +138,7 @@ pub async fn run_page_server(
         generation,
         context.clone(),
         catalog.clone(),
-        settings.cache_size.as_u64(),
+        cache_bytes,
         background,
     ));
     let shard_settings = ShardSettings {

@@ -23,7 +23,7 @@ mod shutdown;
 pub use context::{Readiness, ServiceContext};
 pub use event_log::{EventLog, EventRecord, get_monotonic_nanos};
 pub use health::{HealthMonitor, Inspection, ProcessHealth};
-pub use limits::{check_file_limit, check_memory_limit};
+pub use limits::{check_file_limit, check_memory_limit, find_memory_limit};
 pub use loader::{SettingsError, load_settings};
 pub use logging::{LogFormat, initialize_logging};
 pub use metrics::add_metric;

@@ -31,24 +31,32 @@ pub fn check_file_limit(node_count: usize) -> anyhow::Result<()> {
 
 /// Fails if the process may use less memory than `required`, which `purpose` explains.
 pub fn check_memory_limit(required: ByteSize, purpose: &str) -> anyhow::Result<()> {
-    let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let cgroup_limit = read_cgroup_limit(Path::new("/sys/fs/cgroup"), &cgroups);
-    let total_bytes = procfs::Meminfo::current()
-        .ok()
-        .map(|memory| memory.mem_total);
-    for (name, limit) in [
-        ("the machine's memory", total_bytes),
-        ("the cgroup's memory limit", cgroup_limit),
-        ("RLIMIT_AS", getrlimit(Resource::As).current),
-        ("RLIMIT_DATA", getrlimit(Resource::Data).current),
-    ] {
-        let limit = ByteSize(limit.unwrap_or(u64::MAX));
+    if let Some((limit, name)) = find_memory_limit() {
         ensure!(
             limit >= required,
             "{name} is {limit}, but {purpose} needs {required}"
         );
     }
     Ok(())
+}
+
+/// Returns the lowest limit on the memory of the process, and its name.
+pub fn find_memory_limit() -> Option<(ByteSize, &'static str)> {
+    let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let cgroup_limit = read_cgroup_limit(Path::new("/sys/fs/cgroup"), &cgroups);
+    let memory = procfs::Meminfo::current().ok();
+    [
+        (
+            memory.map(|memory| memory.mem_total),
+            "the machine's memory",
+        ),
+        (cgroup_limit, "the cgroup's memory limit"),
+        (getrlimit(Resource::As).current, "RLIMIT_AS"),
+        (getrlimit(Resource::Data).current, "RLIMIT_DATA"),
+    ]
+    .into_iter()
+    .filter_map(|(limit, name)| Some((ByteSize(limit?), name)))
+    .min()
 }
 
 /// Returns the lowest limit of the cgroups in `membership` and their ancestors.

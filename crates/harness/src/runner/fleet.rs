@@ -255,6 +255,15 @@ fn write_configuration(directory: &Path, fleet: &Fleet, role: Role) -> Result<Ve
     };
     let mut table = table.clone();
     table.extend(entry.map(|(key, value)| (key.to_owned(), value.into())));
+    if role == Role::PageServer
+        && let Some((memory, _)) = walbroker_service::find_memory_limit()
+    {
+        // Each server's default is a quarter of a machine, and here they share one.
+        let cache_bytes = (memory.0 / 4 / u64::from(fleet.page_servers.max(1))).max(128 << 20);
+        table
+            .entry("cache_size")
+            .or_insert(cache_bytes.to_string().into());
+    }
     let path = directory.join(format!("{}.toml", role.get_name()));
     std::fs::write(&path, table.to_string())?;
     Ok(vec![format!("--config={}", path.display())])
