@@ -100,11 +100,12 @@ async fn data_of_every_release_is_readable() {
 async fn verify_catalog_cache(cluster: &TestCluster, expected_version: CatalogVersion) {
     let store = StoreSettings::from_directory(cluster.get_directory().join("empty-store"));
     let node = cluster.get_node(NodeName::LogNode(LOG_NODES[0]));
-    let client = CatalogClient::open(
-        RemoteStore::open(&store).unwrap(),
-        CatalogScope::Node(LOG_NODES[0]),
-        Some(node.data_directory.join("catalog")),
-    );
+    let directory = node.data_directory.join("catalog");
+    let scope = match directory.join("all.catalog").exists() {
+        true => CatalogScope::All,
+        false => CatalogScope::Node(LOG_NODES[0]),
+    };
+    let client = CatalogClient::open(RemoteStore::open(&store).unwrap(), scope, Some(directory));
     let error = client.await.err().unwrap();
     assert!(
         matches!(error, StoreError::WrongStore { version, .. } if version == expected_version),
