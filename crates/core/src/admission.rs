@@ -1,4 +1,4 @@
-//! Whether a starting process may take its node id.
+//! Whether a starting process may take its node id, and how far it may trust its disk.
 //!
 //! Generations make any takeover safe for one node. These rules make it rare, because each costs
 //! the node its disk, and two at once can lose data. A process that answers keeps its id, and a
@@ -8,12 +8,13 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Catalog, NodeRegistration, NodeSpec, NodeState};
+use crate::catalog::{Catalog, Change, NodeRegistration, NodeSpec, NodeState};
+use crate::log_node::DiskVerification;
 use crate::{Generation, NodeId};
 
 /// Who has answered a probe of an address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Occupant {
+pub enum ProbeResult {
     ThisProcess,
     /// Another process of this cluster.
     Node(NodeId),
@@ -34,17 +35,22 @@ pub struct RegistrationHistory {
 }
 
 /// What a log node's data directory says about its id.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct DiskState {
     /// Zero for an empty disk.
     pub generation: Generation,
-    pub is_verified: bool,
+    pub verification: DiskVerification,
     pub history: RegistrationHistory,
 }
 
 /// A starting process.
+///
+/// Unless it [is registered](Self::is_registered), the driver reads the catalog, probes, and commits
+/// the result of [`Self::plan_commit`], until one commit succeeds. Then it calls
+/// [`Self::complete_registration`]. After either call it makes `disk` durable before it goes on, so
+/// a start may be interrupted anywhere.
 #[derive(Clone, Debug)]
-pub struct Applicant {
+pub struct RegistrationRequest {
     pub registration: NodeRegistration,
     /// The default for a page server.
     pub disk: DiskState,
@@ -54,12 +60,12 @@ pub struct Applicant {
     pub checks_reachability: bool,
 }
 
-/// The results of probing an [`Applicant`]'s addresses.
+/// The results of probing a [`RegistrationRequest`]'s addresses.
 #[derive(Clone, Copy, Debug)]
-pub struct Occupants {
-    pub advertised: Occupant,
+pub struct ProbeResults {
+    pub advertised: ProbeResult,
     /// At the address that the catalog lists for the id.
-    pub registered: Occupant,
+    pub registered: ProbeResult,
 }
 
 /// Why a process may not take its id.
@@ -108,10 +114,10 @@ impl AdmissionError {
     }
 }
 
-impl Applicant {
+impl RegistrationRequest {
     /// Returns whether the process continues the registered generation, and so takes no new one.
-    pub fn keeps_generation(&self, registered: Option<&NodeSpec>) -> bool {
-        self.disk.is_verified
+    fn keeps_generation(&self, registered: Option<&NodeSpec>) -> bool {
+        self.disk.verification == DiskVerification::Verified
             && self.replaced_generation != Some(self.disk.generation)
             && registered.is_some_and(|spec| spec.generation <= self.disk.generation)
     }
@@ -124,57 +130,108 @@ impl Applicant {
             && registered.is_some_and(|spec| spec.address == self.registration.address)
     }
 
-    /// Decides whether the process may register. The verdict holds only while the node's entry in
-    /// `catalog` is unchanged: see [`crate::catalog::Change::RequireNode`].
-    pub fn check_admission(
+    /// Returns the changes that register the process, and the generation that they give it unless
+    /// it keeps its own. They commit only while the node's entry in `catalog` is unchanged.
+    pub fn plan_commit(
+        &mut self,
+        catalog: &Catalog,
+        probes: ProbeResults,
+    ) -> Result<(Vec<Change>, Option<Generation>), AdmissionError> {
+        self.check_admission(catalog, probes).inspect_err(|error| {
+            self.disk.history.is_duplicate |= matches!(error, AdmissionError::IdInUse(_));
+        })?;
+        let node = self.registration.id;
+        let registered = catalog.get_node(node);
+        // Otherwise another disk has made promises under this id, which this one lacks.
+        let is_latest_disk = registered.is_some_and(|spec| {
+            self.has_generation_of(spec) && self.replaced_generation != Some(spec.generation)
+        });
+        if !is_latest_disk {
+            self.disk.verification = DiskVerification::Damaged;
+        }
+        let generation = registered.map_or(Generation(0), |spec| spec.generation);
+        let new_generation = (!self.keeps_generation(registered)).then(|| generation.next());
+        let entry = (
+            self.registration.address.clone(),
+            new_generation.unwrap_or(generation),
+        );
+        if !self.disk.history.requests.contains(&entry) {
+            self.disk.history.requests.push(entry);
+        }
+        let expected = registered.cloned();
+        let mut changes = vec![
+            Change::RequireNode { node, expected },
+            Change::RegisterNode(self.registration.clone()),
+        ];
+        changes.extend(new_generation.map(|_| Change::AdvanceGeneration(node)));
+        Ok((changes, new_generation))
+    }
+
+    /// Records that the process has its id, with `new_generation` or else that of its disk.
+    pub fn complete_registration(&mut self, new_generation: Option<Generation>) {
+        let generation = new_generation.unwrap_or(self.disk.generation);
+        self.disk.history = RegistrationHistory {
+            requests: vec![(self.registration.address.clone(), generation)],
+            is_duplicate: false,
+        };
+    }
+
+    fn has_generation_of(&self, spec: &NodeSpec) -> bool {
+        spec.generation <= self.disk.generation
+            || self
+                .disk
+                .history
+                .requests
+                .contains(&(spec.address.clone(), spec.generation))
+    }
+
+    fn check_admission(
         &self,
         catalog: &Catalog,
-        occupants: Occupants,
+        probes: ProbeResults,
     ) -> Result<(), AdmissionError> {
         let registered = catalog.get_node(self.registration.id);
         if let Some(spec) = registered
             && self.replaced_generation != Some(spec.generation)
         {
-            if occupants.registered == Occupant::Node(spec.id) {
+            if probes.registered == ProbeResult::Node(spec.id) {
                 return Err(AdmissionError::IdInUse(spec.clone()));
             }
             // The fleet connects to whoever has the registered address.
-            let has_address = occupants.registered == Occupant::ThisProcess;
+            let has_address = probes.registered == ProbeResult::ThisProcess;
             if self.disk.history.is_duplicate || (!has_address && self.is_superseded(spec)) {
                 return Err(AdmissionError::Superseded(spec.clone()));
             }
         }
         let is_new = registered.is_none_or(|spec| spec.address != self.registration.address);
-        self.check_address(catalog, occupants.advertised, is_new)
+        self.check_address(catalog, probes.advertised, is_new)
     }
 
     fn is_superseded(&self, spec: &NodeSpec) -> bool {
         let (disk, requests) = (&self.disk, &self.disk.history.requests);
-        let is_current = spec.generation <= disk.generation
-            || requests.contains(&(spec.address.clone(), spec.generation));
         let is_empty = disk.generation == Generation(0) && requests.is_empty();
         // A backup of the registered machine's disk, restored at a new address.
         let is_backup = spec.address != self.registration.address
             && requests.iter().any(|(address, _)| *address == spec.address);
-        !(is_current || is_empty || is_backup)
+        !(self.has_generation_of(spec) || is_empty || is_backup)
     }
 
     fn check_address(
         &self,
         catalog: &Catalog,
-        occupant: Occupant,
+        probe: ProbeResult,
         is_new: bool,
     ) -> Result<(), AdmissionError> {
         let address = self.registration.address.clone();
         let mut others = catalog
             .iter_nodes()
             .filter(|spec| spec.id != self.registration.id && spec.state != NodeState::Removed);
-        match occupant {
-            Occupant::Node(node) => Err(AdmissionError::AddressInUse { address, node }),
-            Occupant::Foreign => Err(AdmissionError::ForeignServer(address)),
+        match probe {
+            ProbeResult::Node(node) => Err(AdmissionError::AddressInUse { address, node }),
+            ProbeResult::Foreign => Err(AdmissionError::ForeignServer(address)),
             // A name service outage must not keep a rebooted node down.
             _ if !is_new => Ok(()),
-            Occupant::Silent => match others.find(|spec| spec.address == address) {
+            ProbeResult::Silent => match others.find(|spec| spec.address == address) {
                 Some(&NodeSpec { id: node, .. }) => {
                     Err(AdmissionError::AddressInUse { address, node })
                 }
@@ -182,7 +239,7 @@ impl Applicant {
                 None => Ok(()),
             },
             // The address may be listed for a dead node: each session names its target.
-            Occupant::ThisProcess => match others.find(|spec| !is_loopback(&spec.address)) {
+            ProbeResult::ThisProcess => match others.find(|spec| !is_loopback(&spec.address)) {
                 Some(other) if self.checks_reachability && is_loopback(&address) => {
                     let other = other.clone();
                     Err(AdmissionError::Loopback { address, other })
@@ -202,9 +259,8 @@ fn is_loopback(address: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::Occupant::{Foreign, Node, Silent, ThisProcess};
+    use super::ProbeResult::{Foreign, Node, Silent, ThisProcess};
     use super::*;
-    use crate::catalog::Change;
     use crate::catalog::tests::build_catalog;
     use crate::progress::NodeRole;
 
@@ -213,11 +269,15 @@ mod tests {
     const REGISTERED: &str = "node-1:1";
     const OTHER: &str = "other:1";
 
-    fn build_applicant(address: &str, generation: u64, requests: &[(&str, u64)]) -> Applicant {
+    fn build_request(
+        address: &str,
+        generation: u64,
+        requests: &[(&str, u64)],
+    ) -> RegistrationRequest {
         let requests = (requests.iter())
             .map(|&(address, generation)| (address.to_owned(), Generation(generation)))
             .collect();
-        Applicant {
+        RegistrationRequest {
             registration: NodeRegistration {
                 id: ID,
                 role: NodeRole::LogNode,
@@ -226,7 +286,7 @@ mod tests {
             },
             disk: DiskState {
                 generation: Generation(generation),
-                is_verified: false,
+                verification: DiskVerification::Rebooted,
                 history: RegistrationHistory {
                     requests,
                     is_duplicate: false,
@@ -238,15 +298,19 @@ mod tests {
     }
 
     /// Returns "Admitted" or the name of the error's variant.
-    fn get_verdict(applicant: &Applicant, advertised: Occupant, registered: Occupant) -> String {
+    fn get_result(
+        request: &RegistrationRequest,
+        advertised: ProbeResult,
+        registered: ProbeResult,
+    ) -> String {
         let mut catalog = build_catalog(3, 3, 1, 0);
         let changes = vec![Change::AdvanceGeneration(ID); 3];
         catalog.apply_changes(changes).unwrap();
-        let occupants = Occupants {
+        let probes = ProbeResults {
             advertised,
             registered,
         };
-        match applicant.check_admission(&catalog, occupants) {
+        match request.check_admission(&catalog, probes) {
             Ok(()) => "Admitted".into(),
             Err(error) => (format!("{error:?}").chars())
                 .take_while(char::is_ascii_alphabetic)
@@ -272,34 +336,62 @@ mod tests {
             ("replaced 0.2.0 disk", 2, &[], "Superseded"),
             ("lost race", 0, &[(OTHER, 3)], "Superseded"),
         ] {
-            let mut applicant = build_applicant(OTHER, generation, requests);
-            let verdicts = [Silent, Node(ID)].map(|old| get_verdict(&applicant, ThisProcess, old));
-            assert_eq!(verdicts, [expected, "IdInUse"], "{case}");
-            applicant.disk.history.is_duplicate = true;
+            let mut request = build_request(OTHER, generation, requests);
+            let results = [Silent, Node(ID)].map(|old| get_result(&request, ThisProcess, old));
+            assert_eq!(results, [expected, "IdInUse"], "{case}");
+            request.disk.history.is_duplicate = true;
             for (generation, expected) in [(2, "Superseded"), (3, "Admitted")] {
-                applicant.replaced_generation = Some(Generation(generation));
-                let verdict = get_verdict(&applicant, ThisProcess, Silent);
-                assert_eq!(verdict, expected, "{case}");
+                request.replaced_generation = Some(Generation(generation));
+                let result = get_result(&request, ThisProcess, Silent);
+                assert_eq!(result, expected, "{case}");
             }
         }
     }
 
     #[test]
+    fn rebooted_disk_is_damaged_if_another_has_had_a_later_generation() {
+        use DiskVerification::{Damaged, Rebooted};
+        let mut catalog = build_catalog(3, 3, 1, 0);
+        catalog
+            .apply_changes(vec![Change::AdvanceGeneration(ID); 3])
+            .unwrap();
+        let probes = ProbeResults {
+            advertised: ThisProcess,
+            registered: ThisProcess,
+        };
+        for (generation, requested, replaced, expected) in [
+            (3, 3, None, Rebooted),
+            (1, 3, None, Rebooted),
+            (3, 3, Some(Generation(2)), Rebooted),
+            (3, 3, Some(Generation(3)), Damaged),
+            (2, 2, None, Damaged),
+        ] {
+            let mut request = build_request(REGISTERED, generation, &[(REGISTERED, requested)]);
+            request.replaced_generation = replaced;
+            let (_, new_generation) = request.plan_commit(&catalog, probes).unwrap();
+            assert_eq!(
+                (new_generation, request.disk.verification),
+                (Some(Generation(4)), expected)
+            );
+        }
+    }
+
+    #[test]
     fn shared_name_belongs_to_the_machine_that_it_reaches() {
-        for (generation, occupant, expected) in [
+        for (generation, probe, expected) in [
             (2, ThisProcess, "Admitted"),
             (2, Node(ID), "IdInUse"),
             (2, Silent, "Superseded"),
             (3, Silent, "Admitted"),
         ] {
-            let applicant = build_applicant(REGISTERED, generation, &[(REGISTERED, generation)]);
-            assert_eq!(get_verdict(&applicant, occupant, occupant), expected);
+            let request = build_request(REGISTERED, generation, &[(REGISTERED, generation)]);
+            assert_eq!(get_result(&request, probe, probe), expected);
         }
     }
 
     #[test]
     fn new_address_must_reach_the_process() {
-        for (address, occupant, expected) in [
+        for (address, probe, expected) in [
             (OTHER, Silent, ["Unreachable", "Admitted"]),
             (OTHER, Foreign, ["ForeignServer"; 2]),
             (OTHER, Node(NodeId(2)), ["AddressInUse"; 2]),
@@ -308,12 +400,12 @@ mod tests {
             ("localhost:1", ThisProcess, ["Loopback", "Admitted"]),
             ("[::1]:1", ThisProcess, ["Loopback", "Admitted"]),
         ] {
-            let mut applicant = build_applicant(address, 0, &[]);
-            let verdicts = [true, false].map(|checks_reachability| {
-                applicant.checks_reachability = checks_reachability;
-                get_verdict(&applicant, occupant, Silent)
+            let mut request = build_request(address, 0, &[]);
+            let results = [true, false].map(|checks_reachability| {
+                request.checks_reachability = checks_reachability;
+                get_result(&request, probe, Silent)
             });
-            assert_eq!(verdicts, expected, "{address}");
+            assert_eq!(results, expected, "{address}");
         }
     }
 }

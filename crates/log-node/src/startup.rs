@@ -13,8 +13,7 @@ use walbroker_core::log_node::{
     DiskVerification, LogNode, NodeIdentity, Startup, read_catalog_position,
 };
 use walbroker_log_store::{
-    LogStore, LogStoreSettings, OsFileSystem, Recovery, UnverifiedReason, Verification,
-    invalidate_marker, read_identity,
+    LogStore, LogStoreSettings, OsFileSystem, Recovery, Verification, read_identity,
 };
 use walbroker_remote_store::{CatalogClient, HistoryFile, RemoteStore, retry_transient};
 use walbroker_service::NodeServer;
@@ -62,54 +61,41 @@ pub(crate) async fn recover_node(
     );
     let OpenedDisk {
         mut store,
-        mut recovery,
+        recovery,
         ..
     } = match inputs.disk {
         Some(disk) => disk,
         None => open_disk(settings, cluster).await?,
     };
+    let mut verification = DiskVerification::from(&recovery.verification);
     let registered_address = (catalog.get_catalog().get_node(id)).map(|spec| spec.address.clone());
-    if recovery.verification != Verification::Verified
-        || registered_address.as_deref() != Some(address)
+    if verification != DiskVerification::Verified || registered_address.as_deref() != Some(address)
     {
         guard.check_before_commit(address).await?;
     }
     let file = RegistrationFile::new(data_directory, id);
     let disk = DiskState {
         generation: store.get_incarnation().generation,
-        is_verified: recovery.verification == Verification::Verified,
+        verification,
         history: file.load_history()?,
     };
     let new_generation = server
-        .register_node(&catalog, &settings.fleet, disk, |history| {
-            file.save_history(history)
+        .register_node(&catalog, &settings.fleet, disk, |disk| {
+            if std::mem::replace(&mut verification, disk.verification) != disk.verification {
+                tracing::warn!("another disk has had a later generation of this node");
+                store.mark_damaged()?;
+            }
+            file.save_history(&disk.history)
         })
         .await?;
-    let is_superseded = settings.fleet.replace_generation.is_some()
-        || recovery.verification == Verification::Verified;
-    if new_generation.is_some() && recovery.verification == Verification::Verified {
-        // The marker knows nothing of what another disk has promised under this id.
-        drop(store);
-        invalidate_marker(&build_store_settings(settings, cluster))?;
-        OpenedDisk {
-            store,
-            recovery,
-            ..
-        } = open_disk(settings, cluster).await?;
-    }
-
     let mut identity = NodeIdentity {
         cluster,
         node: id,
         incarnation: store.get_incarnation(),
     };
-    let mut verification = DiskVerification::Verified;
+    identity.incarnation.generation = new_generation.unwrap_or(identity.incarnation.generation);
     if let Verification::Unverified(reason) = &recovery.verification {
         tracing::info!(%reason, "taking a new disk generation");
-        identity.incarnation.generation = new_generation.expect("the disk is unverified");
-        verification = DiskVerification::Unverified {
-            is_damaged: *reason != UnverifiedReason::MissingMarker || is_superseded,
-        };
     }
 
     let clock = Clock::start();
@@ -139,13 +125,13 @@ pub(crate) async fn recover_node(
         &catalog.get_catalog(),
     )
     .with_context(|| format!("cannot read data_directory {}", data_directory.display()))?;
-    if recovery.verification != Verification::Verified {
+    if let Some(generation) = new_generation {
         let operations = node
             .poll_write_batch()
             .expect("a new generation changes the node's metadata");
         store = spawn_blocking(move || {
             store
-                .begin_generation(identity.incarnation.generation, operations)
+                .begin_generation(generation, operations)
                 .map(|()| store)
         })
         .await??;

@@ -63,7 +63,7 @@ pub use error::{Corruption, ReadError, StoreError};
 pub use file_system::{File, FileSystem, OpenMode, OsFileSystem};
 pub use frame::MAX_BATCH_BYTES;
 pub use manifest::{Identity, read_identity};
-pub use marker::{invalidate_marker, is_memory_file_system};
+pub use marker::is_memory_file_system;
 pub use reader::{LogReader, Usage};
 pub use recovery::{Recovery, UnverifiedReason, Verification};
 pub use repair::{Damage, DamagedRange, LogRepairer};

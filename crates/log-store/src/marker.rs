@@ -15,7 +15,7 @@ use memmap2::MmapRaw;
 use walbroker_core::Generation;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Identity, LogStoreSettings, StoreError};
+use crate::{Identity, StoreError};
 
 const MAGIC_AND_VERSION: u64 = u64::from_le_bytes(*b"WALBMRK2");
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
@@ -39,13 +39,6 @@ pub fn is_memory_file_system(path: &Path) -> io::Result<bool> {
     const RAMFS_MAGIC: u32 = 0x8584_58f6;
     let magic = rustix::fs::statfs(path)?.f_type as u32;
     Ok(matches!(magic, TMPFS_MAGIC | RAMFS_MAGIC))
-}
-
-/// Makes the next open of a closed store unverified.
-pub fn invalidate_marker(settings: &LogStoreSettings) -> Result<(), StoreError> {
-    let &LogStoreSettings { cluster, node, .. } = settings;
-    Marker::open(&settings.runtime_directory, Identity { cluster, node })?.record_damage();
-    Ok(())
 }
 
 /// On a disk, writeback makes the change time advance, so the file has no fingerprint.

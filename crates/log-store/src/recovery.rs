@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use walbroker_core::Generation;
+use walbroker_core::log_node::DiskVerification;
 use walbroker_core::storage::{StoredState, WriteOperation};
 
 use crate::block::{BLOCK_SIZE, FileId, FileKey, PAYLOAD_SIZE, get_block_range};
@@ -31,6 +32,16 @@ pub enum Verification {
     /// The state is that after some batch, or empty, except that a timeline may end before a
     /// corrupt byte. If the disk is intact and not an old copy, it includes every confirmed batch.
     Unverified(UnverifiedReason),
+}
+
+impl From<&Verification> for DiskVerification {
+    fn from(verification: &Verification) -> Self {
+        match verification {
+            Verification::Verified => Self::Verified,
+            Verification::Unverified(UnverifiedReason::MissingMarker) => Self::Rebooted,
+            Verification::Unverified(_) => Self::Damaged,
+        }
+    }
 }
 
 /// Why a disk is not known to be current.

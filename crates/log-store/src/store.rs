@@ -7,6 +7,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use walbroker_core::log_node::DiskVerification;
 use walbroker_core::progress::Incarnation;
 use walbroker_core::storage::WriteOperation;
 use walbroker_core::{ClusterId, Generation, NodeId};
@@ -104,29 +105,16 @@ impl LogStore {
         let directory = Directory::open(file_system, path)?;
         let mut marker = Marker::open(&runtime_directory, identity)?;
         let (boot, index, verification) = recover_index(&directory, identity, &marker)?;
-        let is_damaged = match verification {
-            Verification::Verified => false,
-            Verification::Unverified(UnverifiedReason::MissingMarker) => {
-                marker.clear_generation();
-                false
-            }
-            // A volume that is mounted later is not damaged.
-            Verification::Unverified(UnverifiedReason::EmptyDirectory) => {
-                marker.clear_generation();
-                true
-            }
-            Verification::Unverified(_) => {
-                marker.record_damage();
-                true
-            }
-        };
+        match verification {
+            Verification::Verified => {}
+            Verification::Unverified(
+                UnverifiedReason::EmptyDirectory | UnverifiedReason::MissingMarker,
+            ) => marker.clear_generation(),
+            Verification::Unverified(_) => marker.record_damage(),
+        }
         let state = index.to_stored_state();
         let shared = Arc::new(Shared::new(identity, limits, directory, index, marker));
         shared.refresh_available_bytes()?;
-        if is_damaged {
-            let result = shared.directory.set_damage_flag();
-            result.inspect_err(|error| shared.record_failure(error))?;
-        }
         let mut store = Self {
             compactor: Arc::new(Mutex::new(Compactor::new(shared.clone(), boot))),
             shared,
@@ -138,7 +126,9 @@ impl LogStore {
             unterminated_time: None,
             _directory_lock: directory_lock,
         };
-        if verification == Verification::Verified {
+        if DiskVerification::from(&verification) == DiskVerification::Damaged {
+            store.mark_damaged()?;
+        } else if verification == Verification::Verified {
             store
                 .begin_boot(boot.incarnation.generation)
                 .inspect_err(|error| store.shared.record_failure(error))?;
@@ -151,6 +141,19 @@ impl LogStore {
                 verification,
             },
         ))
+    }
+
+    /// Records durably that the disk is old. It precedes the first batch, and a verified store then
+    /// needs [`Self::begin_generation`] too.
+    pub fn mark_damaged(&mut self) -> Result<(), StoreError> {
+        self.stop_compaction();
+        self.shared.is_closing.store(false, Relaxed);
+        self.log_writer = None;
+        // In this order, a crash cannot leave the disk with neither the marker nor the flag.
+        let result = self.shared.directory.set_damage_flag();
+        result.inspect_err(|error| self.shared.record_failure(error))?;
+        self.shared.state.lock().get_marker().clear_generation();
+        Ok(())
     }
 
     /// Makes an unverified store writable. It records `generation`, makes `operations` durable, and
@@ -366,6 +369,18 @@ impl LogStore {
             .try_for_each(|id| directory.remove_file(id))
     }
 
+    fn stop_compaction(&mut self) {
+        self.shared.is_closing.store(true, Relaxed);
+        if let Some(handle) = self.compaction_thread.take() {
+            handle.thread().unpark();
+            let has_panicked = handle.join().is_err();
+            assert!(
+                !has_panicked || std::thread::panicking(),
+                "the compaction thread panicked"
+            );
+        }
+    }
+
     fn start_compaction(&mut self, scrubber: Scrubber) -> Result<(), StoreError> {
         if self.has_background_thread {
             let (shared, compactor) = (self.shared.clone(), self.compactor.clone());
@@ -387,15 +402,7 @@ impl LogStore {
 
 impl Drop for LogStore {
     fn drop(&mut self) {
-        self.shared.is_closing.store(true, Relaxed);
-        if let Some(handle) = self.compaction_thread.take() {
-            handle.thread().unpark();
-            let has_panicked = handle.join().is_err();
-            assert!(
-                !has_panicked || std::thread::panicking(),
-                "the compaction thread panicked"
-            );
-        }
+        self.stop_compaction();
         // Readers may outlive the store, but must not touch the files or the marker of the next one.
         let _compactor = self.compactor.lock();
         let _barrier = self.shared.read_barrier.write();

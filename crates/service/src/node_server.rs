@@ -8,7 +8,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tonic::{Code, Request, Response, Status};
-use walbroker_core::admission::Occupant;
+use walbroker_core::admission::ProbeResult;
 use walbroker_core::catalog::NodeRegistration;
 use walbroker_core::{ClusterId, NodeId};
 use walbroker_proto::v1::node_client::NodeClient;
@@ -100,10 +100,10 @@ impl NodeServer {
     }
 
     /// Finds who answers at `address`.
-    pub(crate) async fn probe_address(&self, address: &str) -> Occupant {
+    pub(crate) async fn probe_address(&self, address: &str) -> ProbeResult {
         let id = self.registration.id;
         if self.is_bound_address && address == self.registration.address {
-            return Occupant::ThisProcess;
+            return ProbeResult::ThisProcess;
         }
         let request = async {
             let channel = self.service.transport.create_node_channel(address);
@@ -113,14 +113,14 @@ impl NodeServer {
         let own = &self.service.response;
         match tokio::time::timeout(PROBE_TIMEOUT, request).await {
             Ok(Some(Ok(response))) => match response.into_inner() {
-                answer if answer.process == own.process => Occupant::ThisProcess,
-                answer if answer.cluster != own.cluster => Occupant::Foreign,
-                answer if answer.is_stalled => Occupant::Silent,
-                answer => Occupant::Node(NodeId(answer.node)),
+                answer if answer.process == own.process => ProbeResult::ThisProcess,
+                answer if answer.cluster != own.cluster => ProbeResult::Foreign,
+                answer if answer.is_stalled => ProbeResult::Silent,
+                answer => ProbeResult::Node(NodeId(answer.node)),
             },
             // Version 0.2.0 lacks the service, so its id is taken to be the one that was sought.
-            Ok(Some(Err(status))) if status.code() == Code::Unimplemented => Occupant::Node(id),
-            _ => Occupant::Silent,
+            Ok(Some(Err(status))) if status.code() == Code::Unimplemented => ProbeResult::Node(id),
+            _ => ProbeResult::Silent,
         }
     }
 }

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use walbroker_core::admission::RegistrationHistory;
 use walbroker_core::catalog::Catalog;
-use walbroker_core::log_node::DiskUsage;
+use walbroker_core::log_node::{DiskUsage, DiskVerification};
 use walbroker_core::storage::{StoredState, StoredTimeline, WriteOperation};
 use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
 
@@ -29,6 +30,16 @@ pub(crate) struct Disk {
     pub(crate) marker: Option<Generation>,
     /// The next start finds the disk empty or corrupt. It cannot recognize an old copy.
     pub(crate) is_damaged: bool,
+    pub(crate) has_damage_flag: bool,
+    /// The generation in the manifest.
+    pub(crate) generation: Generation,
+    pub(crate) history: RegistrationHistory,
+    /// The machine's address, unless it is the registered one.
+    pub(crate) address: Option<String>,
+    /// For the checker: the last generation whose start has completed on this disk.
+    pub(crate) served_generation: Generation,
+    /// For the checker: the result of the next unverified start, if the evidence determines it.
+    pub(crate) expected_verification: Option<DiskVerification>,
 }
 
 impl Disk {

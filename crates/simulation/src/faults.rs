@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use walbroker_core::NodeId;
+use walbroker_core::log_node::DiskVerification;
 
 use crate::disk::Disk;
 use crate::host::Host;
@@ -146,7 +147,7 @@ impl Simulation {
     pub fn snapshot_disk(&mut self, node: NodeId) {
         let mut snapshot = self.world.disks[&node].clone();
         snapshot.unsynced_batch.clear();
-        snapshot.marker = None;
+        (snapshot.marker, snapshot.address) = (None, None);
         self.disk_snapshots.insert(node, snapshot);
     }
 
@@ -174,6 +175,7 @@ impl Simulation {
         world.trace_line(format_args!("fault starts: {loss:?} of node {node}"));
         world.coverage.count_variant("fault", &loss);
         let disk = world.disks.entry(node).or_default();
+        let served_generation = disk.served_generation;
         match loss {
             DiskLoss::Wipe => *disk = Disk::default(),
             DiskLoss::Restore => {
@@ -187,6 +189,8 @@ impl Simulation {
             }
         }
         disk.is_damaged |= loss != DiskLoss::Restore || !self.disk_snapshots.contains_key(&node);
+        let is_evident = disk.is_damaged || disk.served_generation < served_generation;
+        disk.expected_verification = is_evident.then_some(DiskVerification::Damaged);
         true
     }
 }

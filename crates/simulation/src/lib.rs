@@ -21,6 +21,7 @@ mod network;
 mod process;
 mod random;
 mod simulation;
+mod startup;
 mod store;
 mod store_history;
 mod timeline;
@@ -34,5 +35,6 @@ pub use host::{
 pub use machines::ReplacedMachine;
 pub use random::{FIRST_STORE_FAULT_SEED, SeedResults, run_seed, run_seeds};
 pub use simulation::{Simulation, SimulationSettings};
+pub use startup::StartupStep;
 pub use store::{StoreFault, WrongAnswer};
 pub use timeline::SEGMENT_BYTES;

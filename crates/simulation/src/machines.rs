@@ -1,88 +1,126 @@
 //! Replaced machines, whose supervisors keep restarting a log node that has lost its id.
 
-use walbroker_core::admission::{Applicant, DiskState, Occupant, Occupants, RegistrationHistory};
-use walbroker_core::catalog::{Change, NodeRegistration, NodeSpec};
-use walbroker_core::{Generation, NodeId};
+use std::time::Duration;
 
-use crate::{DiskLoss, Fault, Simulation};
+use walbroker_core::NodeId;
+use walbroker_core::admission::{ProbeResult, ProbeResults};
+
+use crate::disk::Disk;
+use crate::world::World;
+use crate::{DiskLoss, Fault, SEGMENT_BYTES, Shutdown, Simulation, WRITERS};
 
 /// A machine whose log node has been replaced by one at another address.
 #[derive(Clone, Debug)]
-pub struct ReplacedMachine(Applicant);
+pub struct ReplacedMachine {
+    node: NodeId,
+    disk: Box<Disk>,
+}
 
-fn build_applicant(spec: &NodeSpec, address: String, disk: DiskState) -> Applicant {
-    Applicant {
-        registration: NodeRegistration {
-            id: spec.id,
-            role: spec.role,
-            rack: spec.rack.clone(),
-            address,
-        },
-        disk,
-        replaced_generation: None,
-        checks_reachability: true,
+impl World {
+    /// Returns whether a replaced machine answers for `node` at present.
+    pub(crate) fn is_superseded(&self, node: NodeId) -> bool {
+        let registered = self.catalog.get_node(node).map(|spec| spec.generation);
+        self.disks[&node]
+            .marker
+            .is_some_and(|generation| Some(generation) < registered)
     }
 }
 
 impl Simulation {
-    /// Cuts a log node's power, and starts its id on an empty disk at another address. Returns
-    /// `None`, and does nothing, where [`Self::lose_disk`] does.
+    /// Cuts a log node off, and starts its id on an empty disk at another address. Returns `None`,
+    /// and does nothing, where [`Self::lose_disk`] does.
     pub fn replace_machine(&mut self, node: NodeId) -> Option<ReplacedMachine> {
         let spec = self.world.catalog.get_node(node)?.clone();
-        if spec.generation == Generation(0) || !self.lose_disk(node, DiskLoss::Wipe) {
+        let mut disk = Box::new(self.world.disks[&node].clone());
+        if !self.lose_disk(node, DiskLoss::Wipe) {
             return None;
         }
-        let address = format!("node-{node}:{}", spec.generation.next());
-        let replacement = build_applicant(&spec, address, DiskState::default());
-        assert!(
-            self.is_admitted(&replacement),
-            "identity: the replacement of the dead node {node} is refused"
-        );
-        assert!(self.commit_change(Change::RegisterNode(replacement.registration)));
+        // The marker would be ahead of this copy if the batch has been synced since.
+        if !std::mem::take(&mut disk.unsynced_batch).is_empty() {
+            disk.marker = None;
+        }
+        disk.address = Some(spec.address);
+        self.world.get_disk_mut(node).address =
+            Some(format!("node-{node}:{}", spec.generation.next()));
         self.start_node(node);
-        let disk = DiskState {
-            generation: spec.generation,
-            is_verified: true,
-            history: RegistrationHistory {
-                requests: vec![(spec.address.clone(), spec.generation)],
-                is_duplicate: false,
-            },
-        };
-        Some(ReplacedMachine(build_applicant(
-            &spec,
-            spec.address.clone(),
-            disk,
-        )))
+        Some(ReplacedMachine { node, disk })
     }
 
-    /// Starts the log node of `machine`, and panics if it would take the id from its successor.
+    /// Starts the log node of `machine` with the current catalog, and panics if it would take the
+    /// id from its successor.
     pub fn restart_replaced_machine(&mut self, machine: &ReplacedMachine, has_rebooted: bool) {
-        let mut applicant = machine.0.clone();
-        applicant.disk.is_verified = !has_rebooted;
-        let node = applicant.registration.id;
+        let ReplacedMachine { node, mut disk } = machine.clone();
+        // An empty disk is a replacement in its turn.
+        if disk.history.requests.is_empty() {
+            return;
+        }
+        disk.marker.take_if(|_| has_rebooted);
+        let mut request = self.world.build_registration(node, &disk);
+        let probes = ProbeResults {
+            advertised: ProbeResult::ThisProcess,
+            registered: self.probe_node(node),
+        };
+        let catalog = &self.world.catalog;
         assert!(
-            !applicant.is_registered(&self.world.catalog) && !self.is_admitted(&applicant),
+            !request.is_registered(catalog) && request.plan_commit(catalog, probes).is_err(),
             "identity: a replaced machine takes the id of node {node} back"
         );
-        let occupant = self.probe_node(node);
-        (self.world.coverage).count_variant("superseded_start", &occupant);
+        self.world
+            .coverage
+            .count_variant("superseded_start", &probes.registered);
     }
 
-    fn is_admitted(&self, applicant: &Applicant) -> bool {
-        let occupants = Occupants {
-            advertised: Occupant::ThisProcess,
-            registered: self.probe_node(applicant.registration.id),
-        };
-        (applicant.check_admission(&self.world.catalog, occupants)).is_ok()
+    /// Lets `machine` receive the traffic of its id for `duration`, while its successor is down and
+    /// the writers append. With its marker and its cached catalog, it serves until it learns of the
+    /// successor's generation.
+    pub fn run_replaced_machine(&mut self, machine: ReplacedMachine, duration: Duration) {
+        let ReplacedMachine { node, disk } = machine;
+        if !self
+            .world
+            .build_registration(node, &disk)
+            .is_registered(&disk.cached_catalog)
+        {
+            return;
+        }
+        self.stop_node(node, Shutdown::Crash);
+        let successor = std::mem::replace(self.world.get_disk_mut(node), *disk);
+        // These describe the successor.
+        let history = &mut self.world.history;
+        let lost_replicas: Vec<_> = history
+            .lost_replicas
+            .extract_if(.., |key| key.1 == node)
+            .collect();
+        history.last_grants.retain(|key, _| key.1 != node);
+        self.start_node(node);
+        for spec in self.world.catalog.clone().iter_timelines() {
+            for writer in WRITERS {
+                self.append_bytes(writer, spec.id, SEGMENT_BYTES / 8);
+            }
+        }
+        self.run_for(duration);
+        self.stop_node(node, Shutdown::Crash);
+        let world = &mut self.world;
+        *world.get_disk_mut(node) = successor;
+        world.history.last_grants.retain(|key, _| key.1 != node);
+        world
+            .history
+            .lost_replicas
+            .extend(lost_replicas.into_iter().filter(|key| {
+                world
+                    .catalog
+                    .get_timeline(key.0)
+                    .is_some_and(|spec| spec.membership.contains(node))
+            }));
+        self.start_node(node);
     }
 
-    fn probe_node(&self, node: NodeId) -> Occupant {
+    fn probe_node(&self, node: NodeId) -> ProbeResult {
         let is_silent = [Fault::Pause(node), Fault::Isolation(node)]
             .iter()
             .any(|fault| self.world.faults.contains(fault));
         match self.hosts[&node].process {
-            Some(_) if !is_silent => Occupant::Node(node),
-            _ => Occupant::Silent,
+            Some(_) if !is_silent => ProbeResult::Node(node),
+            _ => ProbeResult::Silent,
         }
     }
 }

@@ -20,15 +20,17 @@ pub struct NodeIdentity {
 }
 
 /// Whether the disk is known to hold everything that the node has promised.
-#[derive(Clone, Debug, PartialEq, Eq)]
+///
+/// If not, the node takes a new generation, and the driver must write the first batch before it
+/// treats the disk as current.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum DiskVerification {
     Verified,
-    /// The node has just taken its generation, and the catalog includes that change. The driver
-    /// must write the first batch before it treats the disk as current.
-    Unverified {
-        /// The disk is empty, corrupt or behind its marker. False if only the marker is missing.
-        is_damaged: bool,
-    },
+    /// Only the marker is missing, so the disk is intact unless it is an old copy.
+    Rebooted,
+    /// The disk is empty, corrupt or known to be old. It stays so until that batch is durable.
+    #[default]
+    Damaged,
 }
 
 /// What the driver has found at start-up.
@@ -41,7 +43,8 @@ pub struct Startup {
 }
 
 impl LogNode {
-    /// Restores the node's replicas and brings them in line with `catalog`.
+    /// Restores the node's replicas and brings them in line with `catalog`, which includes the
+    /// change that gave an unverified disk its generation.
     pub fn recover(
         now: Instant,
         settings: LogNodeSettings,
@@ -91,9 +94,8 @@ impl LogNode {
         node.handle_catalog(now, catalog);
         node.context.restore_admission(metadata.catalog_epoch);
         // A node's first disk has no predecessor whose promises it could lack.
-        if let DiskVerification::Unverified { is_damaged } = verification
-            && generation.0 > 1
-        {
+        if verification != DiskVerification::Verified && generation.0 > 1 {
+            let is_damaged = verification == DiskVerification::Damaged;
             // An old disk can refer to objects that a later generation has deleted.
             let tails = &mut node.context.tails;
             tails.set_suspects(now, tails.list_objects());

@@ -26,7 +26,7 @@ pub(crate) fn run_inputs(data: &[u8]) {
         let mut verification = DiskVerification::Verified;
         if incarnation.boot_count == 1 || input.take_value() {
             incarnation.generation = incarnation.generation.next();
-            verification = DiskVerification::Unverified { is_damaged: false };
+            verification = DiskVerification::Rebooted;
         }
         let recover_node = |stored| {
             let startup = Startup {
@@ -36,7 +36,7 @@ pub(crate) fn run_inputs(data: &[u8]) {
                     incarnation,
                 },
                 stored,
-                verification: verification.clone(),
+                verification,
                 disk_usage: disk.get_usage(),
             };
             LogNode::recover(Instant::default(), Default::default(), startup, &catalog)

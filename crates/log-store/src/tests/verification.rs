@@ -8,7 +8,7 @@ use walbroker_core::{Generation, Lsn, NodeId};
 use super::fixture::{Fixture, build_settings};
 use super::memory_file_system::{Fault, Snapshot};
 use crate::UnverifiedReason::{
-    EmptyDirectory, GenerationMismatch, MissingMarker, SequenceMismatch,
+    EmptyDirectory, GenerationMismatch, InterruptedRecovery, MissingMarker, SequenceMismatch,
 };
 use crate::Verification::Unverified;
 use crate::{Identity, LogStore, LogStoreSettings, ReadError, StoreError, read_identity};
@@ -283,4 +283,28 @@ fn reads_distinguish_trimmed_absent_and_closed() {
         reader.read_range(timeline, Lsn(10)..Lsn(20)),
         Err(ReadError::Io(_))
     ));
+}
+
+#[test]
+fn store_that_is_marked_damaged_needs_a_generation_even_after_a_reboot() {
+    for has_reboot in [false, true] {
+        let mut fixture = Fixture::with_steps(0, 10);
+        fixture.has_background_thread = true;
+        fixture.assert_verified_restart();
+        fixture.get_store().mark_damaged().unwrap();
+        if has_reboot {
+            fixture.lose_power();
+            assert_eq!(
+                fixture.open_store().unwrap().verification,
+                Unverified(InterruptedRecovery)
+            );
+        }
+        let result = fixture.get_store().write_batch([]);
+        assert!(matches!(result, Err(StoreError::GenerationRequired)));
+        fixture
+            .enable_writes(&Unverified(InterruptedRecovery))
+            .unwrap();
+        fixture.run_steps(10).unwrap();
+        fixture.assert_verified_restart();
+    }
 }

@@ -72,6 +72,8 @@ impl World {
         };
         let holders = spec.membership.members.iter().filter(|&&node| {
             self.history.lost_replicas.contains(&(timeline, node))
+                // The successor's disk is checked once it is back.
+                || self.is_superseded(node)
                 || self.has_committed_suffix(node, timeline)
         });
         assert!(
@@ -130,7 +132,9 @@ impl World {
 
     /// Checks that the segments and the node's tail objects hold everything below `lsn`.
     pub(crate) fn check_remote_prefix(&self, node: NodeId, timeline: TimelineId, lsn: Lsn) {
-        let Some(mut stored_lsn) = self.find_stored_lsn(timeline) else {
+        // A successor deletes the objects of a replaced machine.
+        let stored_lsn = self.find_stored_lsn(timeline);
+        let Some(mut stored_lsn) = stored_lsn.filter(|_| !self.is_superseded(node)) else {
             return;
         };
         let tails = self.store.tails.iter().filter(|(key, _)| key.0 == node);

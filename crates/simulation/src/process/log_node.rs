@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::RngExt;
-use walbroker_core::catalog::Change;
 use walbroker_core::log_node::{
     Action, DiskVerification, LogNode, NodeIdentity, SessionId, Startup, TICK_INTERVAL,
     read_catalog_position,
@@ -19,6 +18,7 @@ use super::replacement::ReplacementDriver;
 use super::sessions::SessionPool;
 use super::tasks::{build_completion, start_task};
 use super::{Environment, Input, Process};
+use crate::StartupStep;
 use crate::checker::{StreamEpochs, UnconfirmedReads};
 use crate::network::{Packet, Socket};
 use crate::store::{StoreReply, StoreRequest};
@@ -35,33 +35,22 @@ pub(crate) struct LogNodeProcess {
     catalog: CatalogFollower,
     stream_epochs: StreamEpochs,
     unconfirmed_reads: UnconfirmedReads,
+    has_exited: bool,
 }
 
 impl LogNodeProcess {
     pub(crate) fn recover(environment: &mut Environment<'_>) -> Self {
         let id = environment.id.node;
-        let marker = environment.world.get_disk_mut(id).marker;
-        let mut verification = DiskVerification::Verified;
-        let generation = marker.unwrap_or_else(|| {
-            assert!(
-                environment
-                    .world
-                    .commit_change(Change::AdvanceGeneration(id))
-            );
+        environment.world.disks.entry(id).or_default();
+        let verification = environment
+            .world
+            .register_log_node(id, StartupStep::WriteManifest);
+        if verification != DiskVerification::Verified {
             environment.world.get_disk_mut(id).cached_catalog = read_catalog(environment);
-            verification = DiskVerification::Unverified {
-                is_damaged: std::mem::take(&mut environment.world.get_disk_mut(id).is_damaged),
-            };
-            environment
-                .world
-                .catalog
-                .require_node(id)
-                .expect("the node is registered")
-                .generation
-        });
+        }
         let world = &mut *environment.world;
         let incarnation = Incarnation {
-            generation,
+            generation: world.disks[&id].generation,
             boot_count: environment.id.boot_count,
         };
         let startup = Startup {
@@ -88,11 +77,11 @@ impl LogNodeProcess {
         };
         let mut node =
             recover(environment.now, settings, startup, &catalog).expect("stored metadata");
-        if marker.is_none() {
+        if verification != DiskVerification::Verified {
             let disk = world.get_disk_mut(id);
             disk.unsynced_batch = node.poll_write_batch().expect("a new generation is stored");
-            disk.marker = Some(generation);
             world.sync_disk(id);
+            world.complete_recovery(id, verification);
             node.handle_write_synced(environment.now, world.get_disk_usage(id));
         }
         Self {
@@ -105,6 +94,7 @@ impl LogNodeProcess {
             catalog: CatalogFollower::new(catalog),
             stream_epochs: StreamEpochs::default(),
             unconfirmed_reads: UnconfirmedReads::default(),
+            has_exited: false,
         }
     }
 
@@ -212,6 +202,16 @@ impl LogNodeProcess {
         let reports = self.progress.take_reports(environment);
         self.node.handle_reports(environment.now, &reports);
         while let Some(action) = self.node.poll_action() {
+            if let Action::Exit(_) = action {
+                let (world, id) = (&mut *environment.world, environment.id.node);
+                assert!(
+                    world.is_superseded(id),
+                    "identity: the current process of node {id} exits"
+                );
+                world.coverage.count_path("superseded_start.exit");
+                self.has_exited = true;
+                return world.close_node_sockets(id, false);
+            }
             self.execute_action(environment, action);
         }
         // Only the reports that waited for the last batch may describe what it truncated.
@@ -256,6 +256,7 @@ impl Process for LogNodeProcess {
     fn handle_input(&mut self, environment: &mut Environment<'_>, input: Input) {
         let (now, id) = (environment.now, environment.id.node);
         match input {
+            _ if self.has_exited => return,
             Input::Tick => self.handle_tick(environment),
             Input::Packet(socket, packet) => self.handle_packet(environment, socket, packet),
             Input::Catalog(snapshot) => {
@@ -274,8 +275,9 @@ impl Process for LogNodeProcess {
                     .handle_write_synced(now, environment.world.get_disk_usage(id));
             }
             Input::Task(action) => start_task(environment, action),
-            // A node has one process at a time here, so its generation is current.
-            Input::StoreReply(StoreRequest::PutIntent(_, intent), StoreReply::Success) => {
+            Input::StoreReply(StoreRequest::PutIntent(_, intent), StoreReply::Success)
+                if !environment.world.is_superseded(id) =>
+            {
                 let request = StoreRequest::DeleteTail(id, intent.tail);
                 environment
                     .world

@@ -222,3 +222,24 @@ fn only_the_first_opening_waits_for_a_silent_member() {
     }
     simulation.check_recovery();
 }
+
+#[test]
+fn seeds_with_interrupted_starts_wrong_answers_and_two_machines_pass() {
+    // Every fourth seed checks deadlines, and draws none of these faults.
+    let seeds = (FIRST_STORE_FAULT_SEED + 200..).filter(|seed| seed % 4 != 3);
+    let results = run_seeds(&Vec::from_iter(seeds.take(200)), 2);
+    assert!(results.failures.is_empty(), "{:#?}", results.failures);
+    let steps = StartupStep::ALL.map(|step| format!("interrupted_start.{step:?}"));
+    let paths = [
+        "start.Rebooted",
+        "superseded_start.exit",
+        "wrong_answer.EmptyListing",
+        "wrong_answer.NotFound",
+    ];
+    for path in steps.iter().map(String::as_str).chain(paths) {
+        assert!(
+            results.coverage.get_count(path) > 0,
+            "no seed reached {path}"
+        );
+    }
+}
