@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use fallible_iterator::FallibleIterator;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
-use postgres_protocol::message::backend::{ErrorResponseBody, Header, Message};
+use postgres_protocol::message::backend::{ERROR_RESPONSE_TAG, ErrorResponseBody, Header, Message};
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 
@@ -63,6 +63,11 @@ impl MessageReader {
             return Ok(None);
         };
         let byte_count = header.len() as usize + 1;
+        if byte_count > MAX_MESSAGE_BYTES && header.tag() == ERROR_RESPONSE_TAG {
+            // A postmaster that cannot fork sends text in place of the length, as protocol 2 did.
+            let message = String::from_utf8_lossy(&self.buffer[1..]);
+            return Err(io::Error::other(message.trim_end_matches(['\0', '\n'])).into());
+        }
         if byte_count > MAX_MESSAGE_BYTES {
             return Err(build_protocol_error("a message of at most 2 MiB"));
         }
@@ -251,4 +256,40 @@ fn parse_error(body: &ErrorResponseBody) -> io::Result<PostgresError> {
         code: find_field(b'C')?,
         message: find_field(b'M')?,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn fork_failure_is_transient_with_and_without_tls() {
+        for (pg_root_certificate, expected) in [
+            (None, "could not fork"),
+            (Some("/dev/null".into()), "cannot start a process"),
+        ] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let settings = PrimarySettings {
+                pg_host: "127.0.0.1".into(),
+                pg_port: listener.local_addr().unwrap().port(),
+                pg_user: "postgres".into(),
+                pg_password_file: None,
+                pg_root_certificate,
+                pg_allow_plaintext: false,
+                pg_application_name: "walbroker".into(),
+            };
+            let (result, _socket) = tokio::join!(Connection::open_replication(&settings), async {
+                let (mut socket, _) = listener.accept().await.unwrap();
+                socket.write_all(b"Ecould not fork\n\0").await.unwrap();
+                socket
+            });
+            let error = result.err().unwrap();
+            assert!(
+                error.is_transient() && error.to_string().contains(expected),
+                "{error}"
+            );
+        }
+    }
 }

@@ -91,6 +91,19 @@ pub enum PostgresError {
     ReplayStalled { replay_lsn: Lsn, end_lsn: Lsn },
     #[error("the standby is still in recovery {0:?} after pg_promote: repeat the failover")]
     PromotionPending(Duration),
+    #[error("the standby lacks the WAL file at LSN {}, so it cannot be compared with the timeline: check its log and restore_command, and repeat the failover", format_lsn(*.0))]
+    StandbyLacksWal(Lsn),
+    #[error(
+        "the failover has changed nothing, because the catalog does not accept a new timeline: {0}"
+    )]
+    CatalogUnwritable(ClientError),
+    #[error(
+        "timeline {timeline} may not be linked yet, and the server's slot walbroker_{timeline} retains its WAL until you repeat the command: {cause}"
+    )]
+    LinkPending {
+        timeline: TimelineId,
+        cause: ClientError,
+    },
     #[error("invalid WAL file name {0:?}")]
     InvalidFileName(String),
     #[error("WAL file {name} precedes the timeline's start at LSN {}: take the base backup after `walbroker postgres init`", format_lsn(*start_lsn))]
@@ -109,12 +122,29 @@ impl PostgresError {
         matches!(self, Self::Server { code, .. } if code == "58P01")
     }
 
+    /// Returns whether the server's WAL can never continue the timeline through this process.
+    pub(crate) fn is_final(&self) -> bool {
+        match self {
+            Self::WrongSource { .. }
+            | Self::Diverged(_)
+            | Self::WalRemoved(_)
+            | Self::MissingSlot(_) => true,
+            // A removed segment, or an invalidated slot.
+            Self::Server { code, .. } => self.is_missing_file() || code == "55000",
+            Self::Client(ClientError::Store(_)) => false,
+            // A writer never recovers from such an error.
+            Self::Client(error) => !error.is_transient(),
+            _ => false,
+        }
+    }
+
     /// Returns whether a later attempt may succeed without an operator's action.
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Connection(_) | Self::StreamEnded | Self::Stalled(_) => true,
-            // Connection exception, insufficient resources, operator intervention, slot in use.
-            Self::Server { code, .. } => ["08", "53", "57", "55006"]
+            // Connection exception, insufficient resources, operator intervention, slot in use,
+            // I/O error, internal error.
+            Self::Server { code, .. } => ["08", "53", "57", "55006", "58030", "XX000"]
                 .iter()
                 .any(|prefix| code.starts_with(prefix)),
             Self::Client(error) => error.is_transient(),

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use walbroker_client::Client;
-use walbroker_core::catalog::TimelineSpec;
+use walbroker_core::catalog::{Catalog, Change, TimelineRequest, TimelineSpec};
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::connection::Connection;
@@ -42,11 +42,12 @@ pub async fn fail_over(
     let mut wal_reservation = Connection::open_replication(standby).await?;
     if is_in_recovery(&mut session).await? {
         wal_reservation.create_temporary_slot().await?;
-        check_standby(client, standby, &mut session, &spec).await?;
+        check_standby(client, standby, &mut session, &spec, timeout).await?;
+        check_catalog_writes(client, &spec).await?;
         let end_lsn = client.seal_timeline(timeline).await?;
         wait_for_replay(client, &mut session, &spec, end_lsn, timeout).await?;
         // A standby can replay a clone's WAL as far, which only its content shows.
-        check_standby(client, standby, &mut session, &spec).await?;
+        check_standby(client, standby, &mut session, &spec, timeout).await?;
         promote_standby(&mut session).await?;
     }
     let successor = Successor {
@@ -68,6 +69,7 @@ async fn check_standby(
     standby: &PrimarySettings,
     session: &mut Connection,
     spec: &TimelineSpec,
+    timeout: Duration,
 ) -> Result<(), PostgresError> {
     let mut lineage = Lineage::default();
     lineage.load_later(client, spec.id).await?;
@@ -77,8 +79,11 @@ async fn check_standby(
             newest: newest.id,
         });
     }
-    let mut server = Server::connect(standby).await?;
-    server.source.check_timeline(spec.id)?;
+    compare_standby_wal(client, standby, spec, timeout).await?;
+    let delay_condition = format!(
+        "extract(epoch FROM current_setting('recovery_min_apply_delay')::interval) <= {}",
+        timeout.as_secs()
+    );
     for (condition, requirement) in [
         (
             "has_function_privilege('pg_promote(boolean, integer)', 'EXECUTE')",
@@ -89,16 +94,77 @@ async fn check_standby(
             "current_setting('restore_command') <> ''",
             "restore_command must run `walbroker postgres restore-wal`",
         ),
+        (
+            &delay_condition,
+            "recovery_min_apply_delay must not exceed --timeout",
+        ),
+        (
+            "count(*) < current_setting('max_replication_slots')::int FROM pg_replication_slots",
+            "max_replication_slots must leave two slots free",
+        ),
     ] {
         if session.query_row(&format!("SELECT {condition}")).await? != ["t"] {
             return Err(PostgresError::UnfitStandby(requirement));
         }
     }
-    let commit_lsn = client.get_reader().get_commit_lsn(spec.id).await?;
-    let shared_lsn = commit_lsn.min(server.flush_lsn).max(spec.start_lsn);
-    server
-        .verify_last_segment(client, spec.id, shared_lsn)
+    Ok(())
+}
+
+/// Verifies the last segment that the standby shares with the timeline. A standby unlinks that file
+/// each time it restores a newer copy, so only an absence that lasts for `timeout` is an error.
+async fn compare_standby_wal(
+    client: &Client,
+    standby: &PrimarySettings,
+    spec: &TimelineSpec,
+    timeout: Duration,
+) -> Result<(), PostgresError> {
+    let start_time = Instant::now();
+    loop {
+        let mut server = Server::connect(standby).await?;
+        server.source.check_timeline(spec.id)?;
+        let commit_lsn = client.get_reader().get_commit_lsn(spec.id).await?;
+        let shared_lsn = commit_lsn.min(server.flush_lsn).max(spec.start_lsn);
+        match server
+            .verify_last_segment(client, spec.id, shared_lsn)
+            .await
+        {
+            Err(PostgresError::WalRemoved(lsn)) if start_time.elapsed() >= timeout => {
+                return Err(PostgresError::StandbyLacksWal(lsn));
+            }
+            Err(PostgresError::WalRemoved(_)) => drop(server),
+            result => return result,
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// A seal needs no object store, but the successor of `spec` does. One commit that creates and
+/// deletes a similar timeline tests the same permissions, placement and store.
+async fn check_catalog_writes(client: &Client, spec: &TimelineSpec) -> Result<(), PostgresError> {
+    let timeline = rand::random::<u128>().into();
+    let requests = [TimelineRequest {
+        tenant: spec.tenant,
+        consumer: Some(spec.consumer),
+        ..TimelineRequest::new(timeline)
+    }];
+    let plan_changes = |catalog: &Catalog| {
+        if catalog.is_deleted(timeline) {
+            return Ok(Vec::new());
+        }
+        let specs = catalog.place_timelines(&requests)?;
+        Ok(vec![
+            Change::CreateTimeline(specs[0]),
+            Change::DeleteTimeline(timeline),
+        ])
+    };
+    match client
+        .get_catalog_client()
+        .commit_changes(plan_changes)
         .await
+    {
+        Ok(_) => Ok(()),
+        Err(error) => Err(PostgresError::CatalogUnwritable(error.into())),
+    }
 }
 
 async fn wait_for_replay(

@@ -23,8 +23,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Streams the primary's WAL into `timeline`, and confirms only what a quorum has committed.
 ///
-/// It waits through outages of the primary and of the log nodes, and returns only on an error that
-/// needs an operator, such as being fenced.
+/// It waits through outages of the primary and of the log nodes. Once its settings have worked, it
+/// returns only if it cannot continue without loss, as after being fenced.
 pub async fn ingest_wal(
     client: Client,
     primary: PrimarySettings,
@@ -39,7 +39,8 @@ pub async fn ingest_wal(
     };
     loop {
         let Err(error) = ingester.run_connection().await;
-        if !error.is_transient() {
+        let has_wrong_settings = ingester.writer.is_none() && !error.is_transient();
+        if has_wrong_settings || error.is_final() {
             return Err(error);
         }
         tracing::warn!(%error, "WAL ingestion is paused");

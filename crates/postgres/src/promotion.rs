@@ -10,6 +10,7 @@ use walbroker_core::catalog::{
     Catalog, CatalogError, Change, ConsumerSpec, TimelineLink, TimelineRequest, TimelineSpec,
 };
 use walbroker_core::{Lsn, TenantId, TimelineId};
+use walbroker_remote_store::StoreError;
 
 use crate::lineage::{Entry, Lineage, look_up_timeline};
 use crate::records::has_complete_record;
@@ -68,6 +69,12 @@ async fn has_seal_promise(client: &Client, spec: &TimelineSpec) -> bool {
     answers
         .any(async |answer| answer.is_ok_and(|state| state.promise.term.is_sealed()))
         .await
+}
+
+/// Returns whether the catalog could not be read or written, as opposed to refusing a change.
+fn is_store_failure(error: &ClientError) -> bool {
+    matches!(error, ClientError::Store(cause)
+        if !matches!(**cause, StoreError::Catalog(_) | StoreError::CatalogRefusal(_)))
 }
 
 /// The timeline that a promoted server is to receive.
@@ -149,12 +156,18 @@ impl Successor<'_> {
                 .map_err(ClientError::from)?;
             Ok(client.find_timeline(timeline).await?)
         };
-        let result = creation.await;
-        if result.is_err() {
-            drop(server);
-            drop_unused_slot(primary, timeline).await;
+        match creation.await {
+            Ok(spec) => Ok(spec),
+            // Without the slot, a checkpoint would remove the WAL that a repetition needs.
+            Err(PostgresError::Client(cause)) if is_store_failure(&cause) => {
+                Err(PostgresError::LinkPending { timeline, cause })
+            }
+            Err(error) => {
+                drop(server);
+                drop_unused_slot(primary, timeline).await;
+                Err(error)
+            }
         }
-        result
     }
 
     async fn verify_switch(

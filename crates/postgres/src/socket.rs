@@ -95,8 +95,13 @@ async fn start_tls(
     let mut request = BytesMut::new();
     frontend::ssl_request(&mut request);
     stream.write_all(&request).await?;
-    if stream.read_u8().await? != b'S' {
-        return Err(build_tls_error("the server does not accept TLS"));
+    match stream.read_u8().await? {
+        b'S' => {}
+        // The text that follows is not authenticated.
+        b'E' => {
+            return Err(std::io::Error::other("the server cannot start a process for it").into());
+        }
+        _ => return Err(build_tls_error("the server does not accept TLS")),
     }
     let mut stream = SslStream::new(session, stream).map_err(build_tls_error)?;
     let Err(error) = Pin::new(&mut stream).connect().await else {

@@ -180,7 +180,10 @@ async fn fail_over(arguments: FailoverArguments) -> anyhow::Result<()> {
 }
 
 async fn ingest_wal(arguments: IngestArguments) -> anyhow::Result<()> {
-    let client = connect_with_retries(&arguments.client, arguments.timeline).await?;
+    let client = retry_operation(Duration::MAX, || async {
+        Ok(Client::connect_to_timeline(&arguments.client, arguments.timeline).await?)
+    })
+    .await?;
     // The main future runs only after all ready tasks. As a task, ingestion confirms a commit to the
     // primary before the writer's task announces it to three log nodes.
     let ingestion = tokio::spawn(walbroker_postgres::ingest_wal(
@@ -279,5 +282,6 @@ async fn retry_operation<T, F: Future<Output = Result<T, PostgresError>>>(
                 .without_max_times(),
         )
         .when(|error| error.is_transient() && start_time.elapsed() < timeout)
+        .notify(|error, _| eprintln!("waiting for the cluster: {error}"))
         .await
 }

@@ -3,6 +3,7 @@
 
 mod certificates;
 mod fixture;
+mod interruptions;
 mod promotions;
 
 use std::fs;
