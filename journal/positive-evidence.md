@@ -1,0 +1,54 @@
+# Recovery acts only on positive evidence
+
+## Problem
+
+Four faults lost acknowledged bytes on real clusters of three or four log nodes. The simulation found none of them, because its
+start-up was a separate, atomic copy of the real one, and its store never gave a wrong answer.
+
+| Fault | Cause |
+|---|---|
+| One empty listing of `tails/` after a power loss | Each replica discarded its log to fetch it from peers that had done the same, and then deleted the objects. |
+| A flipped bit in a log frame, then `node remove` of a peer | Replay took the frame for a torn write, so the disk counted as rebooted. |
+| A start on an empty disk, killed after its first manifest | The manifest erased the only evidence that the disk had been empty. |
+| `node remove` beside a restored disk | A timer declared the silent node's disk lost. |
+
+## Tail objects
+
+| Option | Result |
+|---|---|
+| Confirm the absence with a GET, then discard the log | Rejected on paper. A store that lists nothing can also answer 404, and the bytes on the disk never depended on the object. |
+| Keep the replica unverified until the object is replaced | Rejected. If a lifecycle rule has deleted all three copies, the next reboots stop the timeline permanently. |
+| Verify at once, and repair in the background | Rejected. A restored disk would count as a full copy while it lacks bytes. |
+| **Rewrite the extents, from the object or else from a peer, and wait up to 30 s for that** | Kept. It is the rewrite of sparse objects with another input, so the discard and the listing at start-up are gone. |
+
+A false listing now costs a copy. The generation test on deletion intents went too: any intent on a live object costs one copy.
+
+Two relatives: a node that started on an empty directory, as with an unmounted volume, deleted its predecessor's objects at once. It now waits
+until every replica is verified. And one listing could delete an intent, which now needs a confirmed absence.
+
+## Disks
+
+- A frame is synced before the next one begins, so a valid header with a later sequence number proves corruption. The last frame has
+  no successor until the empty one that an idle node writes after 200 to 400 ms. Corruption of a frame that young, together with a
+  power loss, still passes for a torn write.
+- A deleted or truncated last log file left no trace. The file at the cursor is now created and synced before anything refers to it.
+- Applying the first batch before the first manifest would have made the start atomic without a flag. That misses a disk which the marker
+  shows to be old, when the machine reboots while it waits for the store. The file `damaged` covers both.
+- A restored disk that has missed a generation is known to be old from the catalog alone. It counted as rebooted, and is now damaged. A copy
+  from within the last generation remains undecidable, which is why the declaration needs a flag.
+- btrfs needs space to overwrite allocated blocks. Writing the frame again could mix two frames in a crash, so the node reopens its store, as a
+  verified restart with a new salt, until there is space.
+
+## What the tests find
+
+Faults were put back one at a time, and 2,000 seeds from 2^32 ran on each.
+
+| Fault | Failing seeds |
+|---|---|
+| A replica discards its log when a listing lacks its object | 32 |
+| Damage is not stored across an interrupted start (in the simulated disk) | 482 |
+| A disk that missed a generation counts as rebooted | 131 |
+| A replaced machine may take its id back | 564 |
+
+The simulated disk has no frames or files. The log store's own tests cover those: 600 random corruptions of log files, and a power loss at every
+file system call of a start. The simulation's two machines with one id take turns, with packets in flight, and do not run at the same instant.
