@@ -189,7 +189,9 @@ impl Simulation {
             }
         }
         disk.is_damaged |= loss != DiskLoss::Restore || !self.disk_snapshots.contains_key(&node);
-        let is_evident = disk.is_damaged || disk.served_generation < served_generation;
+        // A copy that was taken during a start knows the generation that this start requested.
+        let mut requests = disk.history.requests.iter();
+        let is_evident = disk.is_damaged || requests.all(|request| request.1 < served_generation);
         disk.expected_verification = is_evident.then_some(DiskVerification::Damaged);
         true
     }
