@@ -102,36 +102,6 @@ impl DelayWindow {
     }
 }
 
-/// Detects a load at which a consumer's sources have queues.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct LoadMeter {
-    period_start: Instant,
-    period_cost: u64,
-    heavy_expiry: Instant,
-}
-
-impl LoadMeter {
-    /// 64 MiB a second, which is over twice a page server's load in the reference fleet.
-    const HEAVY_COST: u64 = 16 << 20;
-    const PERIOD: Duration = Duration::from_millis(250);
-    /// Most timelines have a timely arrival within this time after the load has fallen.
-    const VALIDITY: Duration = Duration::from_secs(5);
-
-    pub(crate) fn record_message(&mut self, now: Instant, byte_count: usize) {
-        if now - self.period_start >= Self::PERIOD {
-            (self.period_start, self.period_cost) = (now, 0);
-        }
-        self.period_cost += compute_cost(1, byte_count);
-        if self.period_cost >= Self::HEAVY_COST {
-            self.heavy_expiry = now + Self::VALIDITY;
-        }
-    }
-
-    pub(crate) fn is_heavy(&self, now: Instant) -> bool {
-        now < self.heavy_expiry
-    }
-}
-
 /// Decides when a consumer tells the log nodes that it is behind its input.
 #[derive(Debug, Default)]
 pub struct BacklogDetector {

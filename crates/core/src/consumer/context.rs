@@ -8,7 +8,7 @@ use super::hedge::HedgeBudget;
 use super::lease::{Arrivals, Lease, Role};
 use super::nodes::{LinkStatus, NodeTable};
 use super::{Chunk, ConsumerEvent, ConsumerSettings};
-use crate::congestion::LoadMeter;
+use crate::flow::TokenBucket;
 use crate::links::Links;
 use crate::protocol::{RequestBody, Subscribe};
 use crate::{Instant, Lsn, NodeId, StreamEpoch, Term, TimelineId};
@@ -22,44 +22,29 @@ const SUBSCRIPTION_BURST_DURATION: Duration = Duration::from_millis(100);
 /// A move for balance counts as this many subscriptions.
 const BALANCE_COST: f64 = 2.0;
 
-/// A token bucket for the subscriptions that can wait.
-#[derive(Clone, Copy, Debug)]
+/// Limits the subscriptions that can wait.
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct SubscriptionBudget {
-    tokens: f64,
-    capacity: f64,
-}
-
-impl Default for SubscriptionBudget {
-    fn default() -> Self {
-        let capacity = MIN_SUBSCRIPTION_RATE * SUBSCRIPTION_BURST_DURATION.as_secs_f64();
-        Self {
-            tokens: capacity,
-            capacity,
-        }
-    }
+    bucket: TokenBucket,
+    pub(super) stream_count: usize,
 }
 
 impl SubscriptionBudget {
-    pub(super) fn add_time(&mut self, elapsed: Duration, stream_count: usize) {
-        let rate =
-            MIN_SUBSCRIPTION_RATE.max(stream_count as f64 / MAX_REPAIR_DURATION.as_secs_f64());
-        self.capacity = rate * SUBSCRIPTION_BURST_DURATION.as_secs_f64();
-        self.tokens = (self.tokens + rate * elapsed.as_secs_f64()).min(self.capacity);
-    }
-
-    pub(super) fn take_for_repair(&mut self) -> bool {
-        self.take_tokens(1.0, 0.0)
+    pub(super) fn take_for_repair(&mut self, now: Instant) -> bool {
+        self.take_tokens(now, 1.0, SUBSCRIPTION_BURST_DURATION)
     }
 
     /// Leaves half of the bucket, so that repairs come first.
-    pub(super) fn take_for_balance(&mut self) -> bool {
-        self.take_tokens(BALANCE_COST, self.capacity / 2.0)
+    pub(super) fn take_for_balance(&mut self, now: Instant) -> bool {
+        self.take_tokens(now, BALANCE_COST, SUBSCRIPTION_BURST_DURATION / 2)
     }
 
-    fn take_tokens(&mut self, count: f64, reserve: f64) -> bool {
-        let is_available = self.tokens >= count + reserve;
+    fn take_tokens(&mut self, now: Instant, token_count: f64, burst: Duration) -> bool {
+        let rate =
+            MIN_SUBSCRIPTION_RATE.max(self.stream_count as f64 / MAX_REPAIR_DURATION.as_secs_f64());
+        let is_available = self.bucket.refill_tokens(now, rate, burst) >= token_count;
         if is_available {
-            self.tokens -= count;
+            self.bucket.take_tokens(token_count);
         }
         is_available
     }
@@ -82,7 +67,6 @@ pub(super) struct Context {
     pub(super) arrivals: Arrivals,
     pub(super) subscription_budget: SubscriptionBudget,
     pub(super) hedge_budget: HedgeBudget,
-    pub(super) load: LoadMeter,
     /// Shared by all timelines, so that a timeline that is added again never reuses an epoch.
     pub(super) epoch_counter: u64,
     /// A superfluous timer has no effect, so none is cancelled.
@@ -96,6 +80,10 @@ pub(super) struct Context {
 impl Context {
     pub(super) fn start_timer(&mut self, timer: Timer, timeline: TimelineId, delay: Duration) {
         (self.timers).push(Reverse((self.now + delay, timer, timeline)));
+    }
+
+    pub(super) fn get_lag_timeout(&self) -> Duration {
+        (self.settings.lag_timeout + self.nodes.get_jitter()).min(self.settings.stall_timeout)
     }
 
     pub(super) fn is_responsive(&self, node: NodeId) -> bool {

@@ -113,12 +113,14 @@ impl Stream {
             return;
         };
         context.needs_sweep = true;
-        if context.nodes.get_node(target.node).is_stable(context.now)
+        // With late heartbeats, all consumers would overcorrect and move the streams back and forth.
+        if context.nodes.get_jitter() < context.settings.suspicion_timeout
+            && context.nodes.get_node(target.node).is_stable(context.now)
             && target.may_retry(context.now, MAX_DOUBLINGS)
             && self.iter_requests().next().is_none()
             && self.wait.is_none()
             && self.iter_leases().all(|it| context.is_responsive(it.node))
-            && context.subscription_budget.take_for_balance()
+            && context.subscription_budget.take_for_balance(context.now)
         {
             self.send_request(context, target.node, slot, role, ChangeReason::Balance);
         }
@@ -195,7 +197,7 @@ impl Stream {
         });
         let timeout = match is_queued {
             true => context.settings.stall_timeout,
-            false => context.settings.lag_timeout,
+            false => context.get_lag_timeout(),
         };
         (self.wait).is_some_and(|(_, start_time)| context.now - start_time >= timeout)
     }
@@ -229,7 +231,7 @@ impl Stream {
             context.needs_sweep = true;
             if self.may_renew(context, lease.node)
                 && context.is_responsive(lease.node)
-                && (self.is_follower() || context.subscription_budget.take_for_repair())
+                && (self.is_follower() || context.subscription_budget.take_for_repair(context.now))
             {
                 self.send_request(context, lease.node, slot, lease.role, ChangeReason::Claim);
             }
@@ -277,8 +279,8 @@ impl Stream {
         if let Some(node) = self.select_member(context, is_acceptable)
             && (self
                 .wait
-                .is_some_and(|(_, time)| context.now - time >= context.settings.lag_timeout)
-                || context.subscription_budget.take_for_repair())
+                .is_some_and(|(_, time)| context.now - time >= context.get_lag_timeout())
+                || context.subscription_budget.take_for_repair(context.now))
         {
             let has_primary = self.leases[1 - slot].is_some_and(|it| it.role == Role::Primary);
             let role = match has_primary {
@@ -385,14 +387,12 @@ impl Stream {
 
 fn find_fault(context: &Context, lease: &Lease) -> Option<ChangeReason> {
     let node = context.nodes.get_node(lease.node);
+    let timely_delay = context.nodes.get_timely_delay();
     if node.status == LinkStatus::Failed {
         Some(ChangeReason::Silent)
     } else if node.is_draining {
         Some(ChangeReason::Draining)
-    } else if context.load.is_heavy(context.now) {
-        // The slowest replica then trails by its writers' windows, and a move only adds load.
-        (lease.is_stalled(context.now, context.settings.lag_timeout)).then_some(ChangeReason::Slow)
-    } else if node.is_slow || lease.is_slow(context.now, context.settings.lag_timeout) {
+    } else if node.is_slow || lease.is_slow(context.now, timely_delay, context.get_lag_timeout()) {
         Some(ChangeReason::Slow)
     } else {
         None

@@ -5,9 +5,6 @@ use std::time::Duration;
 use crate::protocol::StreamData;
 use crate::{Instant, Lsn, NodeId, StreamEpoch};
 
-/// A copy that arrives within this time after the first is as good as the first.
-const MAX_TIMELY_DELAY: Duration = Duration::from_millis(20);
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Role {
     /// Sends every byte.
@@ -19,6 +16,9 @@ pub(super) enum Role {
 /// The arrivals in one batch of responses.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Arrivals {
+    /// See [`super::nodes::NodeTable::get_timely_delay`].
+    pub(super) timely_delay: Duration,
+    pub(super) max_delay: Duration,
     pub(super) has_timely_arrival: bool,
     /// The sum over the late ones.
     pub(super) total_delay: Duration,
@@ -81,7 +81,8 @@ impl Lease {
     }
 
     pub(super) fn record_delay(&mut self, delay: Duration, arrivals: &mut Arrivals) {
-        if delay <= MAX_TIMELY_DELAY {
+        arrivals.max_delay = arrivals.max_delay.max(delay);
+        if delay <= arrivals.timely_delay {
             self.late_millis = 0;
             arrivals.has_timely_arrival = true;
         } else {
@@ -103,17 +104,17 @@ impl Lease {
         self.commit_lsn < self.target_lsn
     }
 
-    /// Returns whether the copy is a whole `lag_timeout` behind the other.
-    pub(super) fn is_stalled(&self, now: Instant, lag_timeout: Duration) -> bool {
-        self.is_behind() && now - self.target_time >= lag_timeout
-    }
-
     /// Returns whether the copy has been late for `lag_timeout` in all, with no timely arrival between.
     /// That covers a replica that is frozen, cut off from its writer or behind a slow link, while busy
     /// CPUs delay either copy in turn.
-    pub(super) fn is_slow(&self, now: Instant, lag_timeout: Duration) -> bool {
-        let delay = Some(now - self.target_time)
-            .filter(|&delay| self.is_behind() && delay > MAX_TIMELY_DELAY);
+    pub(super) fn is_slow(
+        &self,
+        now: Instant,
+        timely_delay: Duration,
+        lag_timeout: Duration,
+    ) -> bool {
+        let delay =
+            Some(now - self.target_time).filter(|&delay| self.is_behind() && delay > timely_delay);
         Duration::from_millis(self.late_millis.into()) + delay.unwrap_or_default() >= lag_timeout
     }
 }

@@ -212,14 +212,13 @@ impl Consumer {
     pub fn handle_tick(&mut self, now: Instant) {
         self.advance_clock(now);
         let context = &mut self.context;
-        let elapsed = context.now - self.last_step_time;
-        if elapsed >= TICK_INTERVAL {
+        if context.now - self.last_step_time >= TICK_INTERVAL {
             self.last_step_time = context.now;
             if let Some(clock) = &mut self.clock {
                 clock.handle_tick(now);
             }
             self.needs_review |= context.nodes.check_timeouts(context.now, &context.settings);
-            (context.subscription_budget).add_time(elapsed, self.streams.as_slice().len());
+            context.subscription_budget.stream_count = self.streams.as_slice().len();
             self.advance_sweep();
         }
         let context = &mut self.context;
@@ -357,6 +356,7 @@ impl Consumer {
             stream.lsn.0 ^ u64::from(stream.leases[1].is_some() ^ stream.hedge_lsn.is_some())
         }));
         let mut byte_count = 0;
+        self.context.arrivals.timely_delay = self.context.nodes.get_timely_delay();
         for (response, index) in responses.into_iter().zip(indexes) {
             match response {
                 Response::Heartbeat(heartbeat) => self.handle_heartbeat(id, &heartbeat),
@@ -365,9 +365,10 @@ impl Consumer {
             }
         }
         let context = &mut self.context;
+        let lag_timeout = context.get_lag_timeout();
         let node = context.nodes.get_node_mut(id);
         let arrivals = std::mem::take(&mut context.arrivals);
-        node.record_arrivals(now, arrivals, context.settings.lag_timeout);
+        node.record_arrivals(now, arrivals, lag_timeout);
         node.uncredited_bytes += byte_count;
         if node.uncredited_bytes >= CREDIT_UNIT_BYTES {
             let credit = RequestBody::Credit(std::mem::take(&mut node.uncredited_bytes));

@@ -23,6 +23,15 @@ const SLOW_NODE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A node that has just returned first catches up, and only then gets streams for balance.
 const MIN_STABLE_DURATION: Duration = Duration::from_secs(3);
 
+/// A copy that arrives within this time after the first is as good as the first, even without jitter.
+const MIN_TIMELY_DELAY: Duration = Duration::from_millis(20);
+/// The jitter is this multiple of the median node's peak delay.
+const JITTER_FACTOR: u32 = 3;
+/// Keeps the detection of a failed source well within the streaming promise.
+const MAX_JITTER: Duration = Duration::from_secs(2);
+/// A peak delay loses this fraction at each check of the timeouts, and so halves in about 3 s.
+const PEAK_DECAY_DIVISOR: u32 = 90;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum LinkStatus {
     /// The first session is being opened, for at most one heartbeat interval.
@@ -65,6 +74,8 @@ pub(super) struct Node {
     added_stream_count: i32,
     return_time: Instant,
     late_series: Option<LateSeries>,
+    /// The longest recent delay of a copy from this node behind the other copy.
+    peak_delay: Duration,
 }
 
 impl Node {
@@ -122,6 +133,7 @@ impl Node {
         arrivals: Arrivals,
         lag_timeout: Duration,
     ) {
+        self.peak_delay = self.peak_delay.max(arrivals.max_delay);
         if arrivals.has_timely_arrival {
             (self.late_series, self.is_slow) = (None, false);
         } else if !arrivals.total_delay.is_zero() {
@@ -137,10 +149,16 @@ impl Node {
     }
 
     /// Returns whether the status changed.
-    fn check_timeouts(&mut self, now: Instant, settings: &ConsumerSettings) -> bool {
+    fn check_timeouts(
+        &mut self,
+        now: Instant,
+        settings: &ConsumerSettings,
+        jitter: Duration,
+    ) -> bool {
         (self.late_series).take_if(|series| now - series.last_time >= SLOW_NODE_TIMEOUT);
+        self.peak_delay -= self.peak_delay / PEAK_DECAY_DIVISOR;
         self.is_slow &= self.late_series.is_some();
-        let expected_silence = MAX_HEARTBEAT_INTERVAL * u32::from(self.is_idle);
+        let expected_silence = MAX_HEARTBEAT_INTERVAL * u32::from(self.is_idle) + jitter;
         let silence = now - (self.last_event_time + expected_silence);
         self.status = match self.status {
             LinkStatus::Connecting if silence >= settings.heartbeat_interval => LinkStatus::Closed,
@@ -160,6 +178,7 @@ pub(super) struct NodeTable {
     unknown_node: Node,
     /// The streams of all consumers per stream of this one, on the nodes that it uses.
     consumer_count: f64,
+    jitter: Duration,
 }
 
 impl NodeTable {
@@ -175,11 +194,30 @@ impl NodeTable {
         self.nodes.values().any(Node::is_responsive)
     }
 
+    /// Returns the delay that any node may show under the present load. A source that is no later
+    /// than this is not measurably worse than its replacement, so every timeout is longer by it.
+    pub(super) fn get_jitter(&self) -> Duration {
+        self.jitter
+    }
+
+    /// Returns the time after the first copy within which the second one is timely.
+    pub(super) fn get_timely_delay(&self) -> Duration {
+        self.jitter.max(MIN_TIMELY_DELAY)
+    }
+
     /// Applies the timeouts, and returns whether any node's status changed.
     pub(super) fn check_timeouts(&mut self, now: Instant, settings: &ConsumerSettings) -> bool {
+        // The median ignores the delays of a failed rack.
+        let used_nodes = self.nodes.values().filter(|node| node.timeline_count > 0);
+        let mut delays: Vec<_> = used_nodes.map(|node| node.peak_delay).collect();
+        delays.sort_unstable();
+        let median_delay = delays.get(delays.len().saturating_sub(1) / 2);
+        self.jitter = median_delay.map_or(Duration::ZERO, |&delay| {
+            MAX_JITTER.min(delay * JITTER_FACTOR)
+        });
         let (mut has_changed, mut reported_count, mut own_count) = (false, 0.0, 0.0);
         for node in self.nodes.values_mut() {
-            has_changed |= node.check_timeouts(now, settings);
+            has_changed |= node.check_timeouts(now, settings, self.jitter);
             reported_count += f64::from(node.reported_stream_count);
             own_count += f64::from(node.own_stream_count);
         }

@@ -174,7 +174,7 @@ impl Stream {
         self.term = self.term.max(progress.term);
         if progress.commit_lsn > self.lsn && self.wait.is_none_or(|(lsn, _)| lsn < self.lsn) {
             self.wait = Some((self.lsn, context.now));
-            context.start_timer(Timer::Review, self.timeline, context.settings.lag_timeout);
+            context.start_timer(Timer::Review, self.timeline, context.get_lag_timeout());
         }
     }
 
@@ -200,7 +200,6 @@ impl Stream {
             self.leave_node(context, node, ChangeReason::StaleTerm);
             return self.review_sources(context);
         }
-        context.load.record_message(context.now, message.data.len());
         lease.record_message(context.now, &message, &mut context.arrivals);
         if lease.role == Role::Primary && !message.data.is_empty() {
             self.charge_duplicate(context, node, &message);

@@ -90,3 +90,34 @@ fn data_that_every_node_withholds_for_700_ms_moves_no_stream() {
     }
     assert_eq!(fixture.get_move_reasons(), []);
 }
+
+/// Gives each node another delay every second. The largest grows to 1.4 s within 3 s.
+fn run_overloaded_fleet(fixture: &mut Fixture, seconds: std::ops::Range<u64>) {
+    for second in seconds {
+        for (&id, node) in &mut fixture.nodes {
+            let hash = TimelineId::from(u128::from(second)).hash_with_node(id);
+            node.delay_millis = hash % (250 << second).min(1400);
+        }
+        for _ in 0..4 {
+            fixture.commit_bytes(1);
+            fixture.run_millis(250);
+        }
+    }
+}
+
+#[test]
+fn overloaded_fleet_moves_only_the_streams_of_a_dead_node() {
+    let mut fixture = create_fleet();
+    fixture.run_millis(15_000);
+    fixture.events.clear();
+    run_overloaded_fleet(&mut fixture, 0..10);
+    assert_eq!(fixture.get_move_reasons().len(), 0);
+    let dead_node = NodeId(0);
+    fixture.get_node(dead_node).is_silent = true;
+    run_overloaded_fleet(&mut fixture, 10..18);
+    for consumer in &fixture.consumers {
+        let timelines = consumer.iter_timelines();
+        let mut sources = timelines.flat_map(|timeline| consumer.iter_sources(timeline));
+        assert!(sources.all(|node| node != dead_node));
+    }
+}
