@@ -225,6 +225,9 @@ impl EventLoop {
     }
 
     fn handle_tick(&mut self) {
+        for session in self.sessions.close_stalled_sessions() {
+            self.node.close_session(SessionId(session));
+        }
         self.disk.publish_stall(self.node.is_writing());
         self.node
             .handle_tick(self.clock.now(), self.disk.get_usage());

@@ -272,7 +272,7 @@ async fn client_that_reads_nothing_loses_its_session() {
     let sent_count = (0..200)
         .take_while(|_| (server.sessions).send_responses(session, vec![reply.clone()]))
         .count();
-    assert!((64..200).contains(&sent_count), "{sent_count}");
+    assert!((48..200).contains(&sent_count), "{sent_count}");
     assert!(read_until_closed(&mut sockets).await.0.len() < sent_count);
 }
 
@@ -328,4 +328,53 @@ async fn silent_proxy_is_recognized() {
     let address = start_http2_proxy(server.address.clone()).await;
     let result = open_framed_session(&transport, &address, build_hello(CLIENT_ROLE));
     assert!(matches!(result.await, Err(OpenError::Unsupported)));
+}
+
+/// Runs the server until it receives requests. Returns how many stalled sessions it has closed.
+async fn send_beside_stalled_sessions(
+    server: &mut TestServer,
+    client: &mut ClientSockets,
+    request: Request,
+) -> usize {
+    let is_small = request.get_size_bound() < 1000;
+    client.send_items(0, vec![request.clone()]).unwrap();
+    let mut closed_count = 0;
+    loop {
+        client.poll_sockets(&mut Vec::new());
+        if !is_small {
+            closed_count += server.sessions.close_stalled_sessions().len();
+        }
+        let event = tokio::time::timeout(Duration::from_millis(10), server.next_event());
+        if let Ok(ServerEvent::Requests { requests, .. }) = event.await {
+            assert!(requests == [request]);
+            return closed_count;
+        }
+    }
+}
+
+#[tokio::test]
+async fn incomplete_frames_fill_one_account_and_then_end_their_sessions() {
+    let transport = Transport::default();
+    let mut server = TestServer::start(transport.clone(), true).await;
+    let account = flow::Account::Requests(CLIENT_ROLE.into());
+    let mut streams = Vec::new();
+    while transport.get_memory_budget().has_capacity(account) {
+        assert!(streams.len() < 100, "the frames are not charged");
+        let mut stream = TcpStream::connect(&server.address).await.unwrap();
+        stream.write_all(b"WALBRK1P").await.unwrap();
+        let hello = encode_frames([build_hello(CLIENT_ROLE)]);
+        stream.write_all(&hello).await.unwrap();
+        server.accept_session().await;
+        stream.write_u32_le(MAX_MESSAGE_BYTES as u32).await.unwrap();
+        streams.push(stream);
+        _ = tokio::time::timeout(Duration::from_millis(10), server.next_event()).await;
+    }
+    let appends = build_appends();
+    let (mut client, ..) = server.connect(&Transport::default(), CLIENT_ROLE).await;
+    let sending = async {
+        send_beside_stalled_sessions(&mut server, &mut client, appends[2].clone()).await;
+        send_beside_stalled_sessions(&mut server, &mut client, appends[7].clone()).await
+    };
+    let closed_count = tokio::time::timeout(Duration::from_secs(60), sending).await;
+    assert_eq!(closed_count, Ok(17));
 }

@@ -7,10 +7,8 @@ use rustc_hash::FxHashMap;
 use crate::TenantId;
 use crate::protocol::SessionRole;
 
-/// The default size of the part that all accounts share.
+/// The default size of the part that clients share.
 const SHARED_BYTES: u64 = 64 << 20;
-/// Each account of the fleet's own nodes has this fraction of the shared size to itself.
-const RESERVED_DIVISOR: u64 = 8;
 
 /// On whose behalf memory is held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -39,47 +37,50 @@ pub enum Account {
     Responses(MemoryOwner),
 }
 
+impl Account {
+    /// Returns whether the account belongs to the fleet's own nodes, and so is outside the shared part.
+    pub fn is_reserved(self) -> bool {
+        let (Self::Requests(owner) | Self::Responses(owner)) = self;
+        matches!(owner, MemoryOwner::LogNodes | MemoryOwner::PageServers)
+    }
+}
+
 #[derive(Debug)]
 struct Ledger {
     shared_bytes: u64,
-    /// The sum of what the accounts use beyond their reserved parts.
     used_shared_bytes: u64,
     used_bytes: FxHashMap<Account, u64>,
 }
 
 impl Ledger {
-    fn get_reserved_bytes(&self, account: Account) -> u64 {
-        let (Account::Requests(owner) | Account::Responses(owner)) = account;
-        match owner {
-            MemoryOwner::LogNodes | MemoryOwner::PageServers => {
-                self.shared_bytes / RESERVED_DIVISOR
-            }
-            MemoryOwner::Operator | MemoryOwner::Tenant(_) => 0,
-        }
+    fn get_used_bytes(&self, account: Account) -> u64 {
+        self.used_bytes.get(&account).copied().unwrap_or(0)
     }
 
     fn has_capacity(&self, account: Account) -> bool {
-        let free_bytes = self.shared_bytes.saturating_sub(self.used_shared_bytes);
-        let used_bytes = self.used_bytes.get(&account).copied().unwrap_or(0);
-        used_bytes < self.get_reserved_bytes(account) + free_bytes
+        let limit_bytes = match account.is_reserved() {
+            true => self.shared_bytes / 2,
+            false => self.shared_bytes.saturating_sub(self.used_shared_bytes),
+        };
+        self.get_used_bytes(account) < limit_bytes
     }
 
     fn replace_bytes(&mut self, account: Account, old_bytes: u64, new_bytes: u64) {
-        let reserved_bytes = self.get_reserved_bytes(account);
-        let old_total = self.used_bytes.remove(&account).unwrap_or(0);
-        let new_total = old_total - old_bytes + new_bytes;
-        self.used_shared_bytes -= old_total.saturating_sub(reserved_bytes);
-        self.used_shared_bytes += new_total.saturating_sub(reserved_bytes);
-        if new_total > 0 {
-            self.used_bytes.insert(account, new_total);
+        let total_bytes = self.used_bytes.remove(&account).unwrap_or(0) - old_bytes + new_bytes;
+        if total_bytes > 0 {
+            self.used_bytes.insert(account, total_bytes);
+        }
+        if !account.is_reserved() {
+            self.used_shared_bytes = self.used_shared_bytes - old_bytes + new_bytes;
         }
     }
 }
 
 /// One budget for all threads of a process. Clones share it.
 ///
-/// An account may start more work while it uses less than is free. So one account gets half of the
-/// budget, `n` busy ones get `1 / (n + 1)` each, and the rest remains for a new one.
+/// A client's account may start more work while it uses less than is free. So one account gets half
+/// of the shared part, `n` busy ones get `1 / (n + 1)` each, and the rest remains for a new one. The
+/// accounts of the fleet's own nodes have that half to themselves.
 #[derive(Clone, Debug)]
 pub struct MemoryBudget(Arc<Mutex<Ledger>>);
 
@@ -90,7 +91,7 @@ impl Default for MemoryBudget {
 }
 
 impl MemoryBudget {
-    /// Creates a budget of which all accounts share `shared_bytes`.
+    /// Creates a budget of which clients share `shared_bytes`.
     pub fn new(shared_bytes: u64) -> Self {
         Self(Arc::new(Mutex::new(Ledger {
             shared_bytes,
@@ -159,6 +160,13 @@ impl Reservation {
     pub fn has_capacity(&self) -> bool {
         self.budget.has_capacity(self.account)
     }
+
+    /// Returns whether a client's account is so far above its share that its work must be aborted.
+    pub fn is_above_hard_limit(&self) -> bool {
+        let ledger = self.budget.lock_ledger();
+        !self.account.is_reserved()
+            && ledger.get_used_bytes(self.account) > ledger.shared_bytes / 4 * 3
+    }
 }
 
 impl Drop for Reservation {
@@ -190,6 +198,6 @@ mod tests {
         let budget = MemoryBudget::new(800);
         let _reservation = budget.try_reserve(Account::Requests(MemoryOwner::Operator), 5000);
         assert!(fill_account(&budget, MemoryOwner::Operator).is_empty());
-        assert_eq!(fill_account(&budget, MemoryOwner::LogNodes).len(), 100);
+        assert_eq!(fill_account(&budget, MemoryOwner::LogNodes).len(), 400);
     }
 }

@@ -8,6 +8,7 @@ mod frame;
 mod opening;
 mod queue;
 mod server;
+mod session_memory;
 mod session_server;
 mod socket_set;
 

@@ -9,9 +9,11 @@ use futures::Stream;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tonic::Status;
+use walbroker_core::flow::Reservation;
 
 use super::BatchItem;
 use super::batch::measure_batch;
+use super::session_memory::{BufferUsage, UNCHARGED_BYTES};
 
 /// The session is closed, and the items were discarded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,6 +28,11 @@ pub(super) struct ItemQueue<T> {
     /// The largest single send since the queue was last empty. It is exempt from the limit, or a
     /// writer that resends its whole buffer on each new session could overflow every one of them.
     exempt_bytes: usize,
+    /// The last batch taken, which the connection holds until it takes the next.
+    taken_bytes: usize,
+    taken_count: u64,
+    /// Present in a server. It covers `byte_count` and `taken_bytes`.
+    pub(super) reservation: Option<Reservation>,
 }
 
 impl<T> Default for ItemQueue<T> {
@@ -34,12 +41,15 @@ impl<T> Default for ItemQueue<T> {
             items: VecDeque::new(),
             byte_count: 0,
             exempt_bytes: 0,
+            taken_bytes: 0,
+            taken_count: 0,
+            reservation: None,
         }
     }
 }
 
 impl<T: BatchItem> ItemQueue<T> {
-    /// Fails if `items` would exceed [`BatchItem::MAX_QUEUED_BYTES`].
+    /// Fails if `items` would exceed [`BatchItem::MAX_QUEUED_BYTES`], or the peer's share of memory.
     pub(super) fn push_items(&mut self, items: Vec<T>) -> Result<(), Status> {
         let byte_count: usize = items.iter().map(T::get_size_bound).sum();
         if self.items.is_empty() || byte_count > self.exempt_bytes {
@@ -51,7 +61,16 @@ impl<T: BatchItem> ItemQueue<T> {
                 T::MAX_QUEUED_BYTES
             )));
         }
+        if let Some(reservation) = &self.reservation
+            && reservation.get_size() > 0
+            && reservation.is_above_hard_limit()
+        {
+            return Err(Status::resource_exhausted(
+                "the client's unread responses exceed its share of the node's memory",
+            ));
+        }
         self.byte_count += byte_count;
+        self.update_reservation();
         if self.items.is_empty() {
             self.items = items.into();
         } else {
@@ -67,11 +86,28 @@ impl<T: BatchItem> ItemQueue<T> {
     ) -> Option<Batch> {
         let (item_count, byte_count) = measure_batch(&self.items);
         self.byte_count -= byte_count;
+        self.taken_bytes = byte_count;
+        self.taken_count += 1;
+        self.update_reservation();
         (item_count > 0).then(|| encode(self.items.drain(..item_count), byte_count))
     }
 
     pub(super) fn get_byte_count(&self) -> usize {
         self.byte_count
+    }
+
+    pub(super) fn get_usage(&self) -> BufferUsage {
+        BufferUsage {
+            byte_count: (self.byte_count + self.taken_bytes).saturating_sub(UNCHARGED_BYTES),
+            progress_count: self.taken_count,
+        }
+    }
+
+    fn update_reservation(&mut self) {
+        let byte_count = self.get_usage().byte_count;
+        if let Some(reservation) = &mut self.reservation {
+            reservation.set_size(byte_count as u64);
+        }
     }
 }
 
@@ -139,6 +175,14 @@ impl<T: BatchItem> BatchSender<T> {
     /// Returns the bytes that wait for the connection, so that the caller can defer bulk data.
     pub fn get_queued_bytes(&self) -> usize {
         self.0.lock().items.get_byte_count()
+    }
+
+    pub(super) fn get_usage(&self) -> BufferUsage {
+        self.0.lock().items.get_usage()
+    }
+
+    pub(super) fn set_reservation(&self, reservation: Reservation) {
+        self.0.lock().items.reservation = Some(reservation);
     }
 }
 

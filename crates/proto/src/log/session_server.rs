@@ -3,15 +3,18 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tonic::Status;
+use walbroker_core::flow::{Account, MemoryBudget};
 use walbroker_core::protocol::{Hello, Request, Response, SessionError, SessionRole};
 
 use super::opening::accept_framed_session;
 use super::server::{HELLO_TIMEOUT, convert_session_error};
+use super::session_memory::{STALL_TIMEOUT, SessionMemory, SessionUsage};
 use super::{
     BatchItem, ResponseSender, SessionEvent, SessionEvents, SocketSet, create_log_service,
 };
@@ -54,6 +57,7 @@ struct Session {
     grpc_responses: Option<ResponseSender>,
     /// The last iteration that read the session, and its bytes.
     usage: (u64, usize),
+    memory: SessionMemory,
 }
 
 /// The gRPC sessions of one class, which share a queue.
@@ -94,11 +98,14 @@ pub struct SessionServer {
     /// The framed sessions that this iteration has yet to read: nodes, then clients.
     ready_classes: [VecDeque<u64>; 2],
     iteration: u64,
+    memory: MemoryBudget,
+    stall_check_time: Instant,
 }
 
 impl SessionServer {
     /// Creates the server of a log node that listens on `transport`.
     pub fn new(transport: Transport) -> (Self, SessionRoutes) {
+        let memory = transport.get_memory_budget().clone();
         let service = create_log_service(transport.clone());
         let (sender, accepted) = mpsc::channel(MAX_ACCEPTED_COUNT);
         let accept_connection = move |stream| {
@@ -122,6 +129,8 @@ impl SessionServer {
             sessions: FxHashMap::default(),
             ready_classes: Default::default(),
             iteration: 0,
+            memory,
+            stall_check_time: Instant::now(),
         };
         let routes = SessionRoutes {
             grpc: service.routes,
@@ -166,6 +175,38 @@ impl SessionServer {
             nodes.extend((!is_client).then_some(id));
             is_client
         });
+    }
+
+    /// Ends the sessions that keep the memory of a full account without progress, and returns them.
+    /// The event loop calls it at each tick.
+    pub fn close_stalled_sessions(&mut self) -> Vec<u64> {
+        if self.stall_check_time.elapsed() < STALL_TIMEOUT {
+            return Vec::new();
+        }
+        self.stall_check_time = Instant::now();
+        let mut stalls = Vec::new();
+        for (&session, state) in &mut self.sessions {
+            let usage = match &state.grpc_responses {
+                Some(sender) => SessionUsage {
+                    output: sender.get_usage(),
+                    ..SessionUsage::default()
+                },
+                None => self.sockets.get_usage(session).0,
+            };
+            stalls.extend(
+                state
+                    .memory
+                    .check_stall(usage)
+                    .map(|cause| (session, cause)),
+            );
+        }
+        for &(session, cause) in &stalls {
+            let status = Status::resource_exhausted(format!(
+                "the client {cause} for {STALL_TIMEOUT:?}, and its share of the node's memory is full"
+            ));
+            self.end_session(session, status);
+        }
+        stalls.into_iter().map(|(session, _)| session).collect()
     }
 
     /// Returns the next event of this iteration. It reads the sessions of nodes before those of
@@ -240,10 +281,17 @@ impl SessionServer {
         hello: Hello,
         grpc_responses: Option<ResponseSender>,
     ) -> ServerEvent {
+        let owner = hello.role.into();
+        let reservation = self.memory.create_reservation(Account::Responses(owner));
+        match &grpc_responses {
+            Some(sender) => sender.set_reservation(reservation),
+            None => self.sockets.set_reservation(session, reservation),
+        }
         let state = Session {
             role: hello.role,
             grpc_responses,
             usage: (0, 0),
+            memory: SessionMemory::new(&self.memory, owner),
         };
         self.sessions.insert(session, state);
         ServerEvent::Opened { session, hello }
@@ -259,12 +307,17 @@ impl SessionServer {
             let Some(state) = self.sessions.get_mut(&session) else {
                 continue;
             };
-            if !may_read(state.start_read(session, self.iteration)) {
+            let (usage, missing_bytes) = self.sockets.get_usage(session);
+            let max_bytes = state.memory.admit_read(usage, missing_bytes);
+            let input = state.start_read(session, self.iteration);
+            let Some(max_bytes) = max_bytes.filter(|_| may_read(input)) else {
                 self.sockets.defer_session(session);
                 continue;
-            }
-            match self.sockets.read_items(session) {
+            };
+            match self.sockets.read_limited(session, max_bytes) {
                 Ok(received) => {
+                    let (usage, _) = self.sockets.get_usage(session);
+                    state.memory.reserve_frame(usage.input);
                     state.usage.1 += received.byte_count;
                     self.ready_classes[class].extend(received.has_more.then_some(session));
                     if !received.items.is_empty() {

@@ -11,9 +11,11 @@ use mio::{Events, Interest, Poll, Token};
 use rustc_hash::FxHashMap;
 use tokio::io::unix::AsyncFd;
 use tonic::Status;
+use walbroker_core::flow::Reservation;
 
 use super::frame::{FrameItem, FrameWriter, read_frame_size};
 use super::queue::ItemQueue;
+use super::session_memory::{BufferUsage, SessionUsage, UNCHARGED_BYTES};
 use super::{BatchItem, decode_frames};
 use crate::Socket;
 
@@ -25,6 +27,7 @@ struct Session<Output> {
     socket: Socket,
     /// An incomplete frame.
     input: Vec<u8>,
+    frame_count: u64,
     queue: ItemQueue<Output>,
     writer: FrameWriter,
     /// Set while the session is in `ready_ids`, or the caller has taken it from there.
@@ -101,6 +104,7 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
         let session = Session {
             socket,
             input: Vec::new(),
+            frame_count: 0,
             queue: ItemQueue::default(),
             writer: FrameWriter::default(),
             // The handshake may have left plaintext in the TLS layer.
@@ -150,6 +154,28 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
         (self.sessions.get(&id)).map_or(0, |session| session.queue.get_byte_count())
     }
 
+    /// Charges the session's unsent items to `reservation`.
+    pub(super) fn set_reservation(&mut self, id: u64, reservation: Reservation) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            session.queue.reservation = Some(reservation);
+        }
+    }
+
+    /// Returns the session's buffers, and the bytes that its incomplete frame lacks.
+    pub(super) fn get_usage(&self, id: u64) -> (SessionUsage, usize) {
+        let Some(session) = self.sessions.get(&id) else {
+            return Default::default();
+        };
+        let frame_bytes = read_frame_size(&session.input).ok().flatten().unwrap_or(0);
+        let input = BufferUsage {
+            byte_count: frame_bytes.saturating_sub(UNCHARGED_BYTES),
+            progress_count: session.frame_count,
+        };
+        let output = session.queue.get_usage();
+        let missing_bytes = frame_bytes.saturating_sub(session.input.len());
+        (SessionUsage { input, output }, missing_bytes)
+    }
+
     /// Continues blocked writes, and appends the sessions that have input to `ids`. The caller must
     /// pass each of them to [`Self::read_items`] or [`Self::defer_session`].
     pub fn poll_sockets(&mut self, ids: &mut impl Extend<u64>) {
@@ -167,6 +193,15 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
 
     /// Reads the session's socket once. After an error, the caller must close the session.
     pub fn read_items(&mut self, id: u64) -> Result<Received<Input>, Status> {
+        self.read_limited(id, READ_BYTES)
+    }
+
+    /// Like [`Self::read_items`], for at most `max_bytes` or the rest of the incomplete frame.
+    pub(super) fn read_limited(
+        &mut self,
+        id: u64,
+        max_bytes: usize,
+    ) -> Result<Received<Input>, Status> {
         let session = (self.sessions.get_mut(&id))
             .ok_or_else(|| Status::unavailable("the session was closed"))?;
         if let Some(status) = session.failure.take() {
@@ -175,7 +210,8 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
         let (input, mut items) = (&mut session.input, Vec::new());
         let initial_bytes = input.len();
         let missing_bytes = read_frame_size(input)?.map_or(0, |size| size - initial_bytes);
-        let read = (session.socket).read_bytes(&mut self.scratch, input, missing_bytes);
+        let scratch = &mut self.scratch[..max_bytes.min(READ_BYTES)];
+        let read = session.socket.read_bytes(scratch, input, missing_bytes);
         let byte_count = input.len() - initial_bytes;
         match decode_frames(input, &mut items).and(read.map_err(convert_read_error)) {
             // A write has failed, and the peer has sent no cause.
@@ -185,6 +221,7 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
             Ok(has_more) => session.is_ready = has_more || session.is_closing,
             Err(status) => session.failure = Some(status),
         }
+        session.frame_count += items.len() as u64;
         Ok(Received {
             items,
             byte_count,

@@ -1,0 +1,108 @@
+//! Charges the buffers of a log node's sessions to its [`MemoryBudget`].
+//!
+//! A large frame is reserved whole before its body is read, so every started frame can complete. Small
+//! frames need no reservation, so a full account never delays a small append.
+
+use std::time::Duration;
+
+use walbroker_core::flow::{Account, MemoryBudget, MemoryOwner, Reservation};
+
+/// What a session may hold in each direction outside the budget, like the buffers of its TLS layer.
+pub(super) const UNCHARGED_BYTES: usize = 16 << 10;
+
+/// While an account is full, its sessions end if they hold memory without progress for this long.
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// One direction of a session.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct BufferUsage {
+    /// The unsent responses, or the announced size of the incomplete frame, beyond [`UNCHARGED_BYTES`].
+    pub(super) byte_count: usize,
+    /// Changes with each completed frame or batch.
+    pub(super) progress_count: u64,
+}
+
+impl BufferUsage {
+    fn is_stalled_since(self, previous: Self) -> bool {
+        previous.byte_count > 0 && previous.progress_count == self.progress_count
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct SessionUsage {
+    pub(super) input: BufferUsage,
+    pub(super) output: BufferUsage,
+}
+
+#[derive(Debug)]
+pub(super) struct SessionMemory {
+    budget: MemoryBudget,
+    owner: MemoryOwner,
+    /// The incomplete frame that may be read, and its memory.
+    frame: Option<(BufferUsage, Reservation)>,
+    /// At the last call of [`Self::check_stall`].
+    checked_usage: SessionUsage,
+}
+
+impl SessionMemory {
+    pub(super) fn new(budget: &MemoryBudget, owner: MemoryOwner) -> Self {
+        Self {
+            budget: budget.clone(),
+            owner,
+            frame: None,
+            checked_usage: SessionUsage::default(),
+        }
+    }
+
+    /// Returns how many bytes the next read may take, or `None` if the session must wait.
+    /// `missing_bytes` complete its current frame.
+    pub(super) fn admit_read(
+        &mut self,
+        usage: SessionUsage,
+        missing_bytes: usize,
+    ) -> Option<usize> {
+        let (requests, responses) = (
+            Account::Requests(self.owner),
+            Account::Responses(self.owner),
+        );
+        if requests.is_reserved() {
+            return Some(usize::MAX);
+        }
+        let may_respond = self.budget.has_capacity(responses);
+        if usage.output.byte_count > 0 && !may_respond {
+            return None;
+        }
+        self.reserve_frame(usage.input);
+        if usage.input.byte_count > 0 && self.frame.is_none() {
+            return None;
+        }
+        Some(match may_respond && self.budget.has_capacity(requests) {
+            true => usize::MAX,
+            false => missing_bytes.max(UNCHARGED_BYTES),
+        })
+    }
+
+    /// Releases the memory of a completed frame, and tries to reserve that of the next.
+    pub(super) fn reserve_frame(&mut self, input: BufferUsage) {
+        self.frame.take_if(|(reserved, _)| *reserved != input);
+        if self.frame.is_none() && input.byte_count > 0 {
+            let account = Account::Requests(self.owner);
+            let reservation = self.budget.try_reserve(account, input.byte_count as u64);
+            self.frame = reservation.map(|reservation| (input, reservation));
+        }
+    }
+
+    /// Called every [`STALL_TIMEOUT`]. Returns why the session must end, if it must.
+    pub(super) fn check_stall(&mut self, mut usage: SessionUsage) -> Option<&'static str> {
+        if self.frame.is_none() {
+            usage.input = BufferUsage::default();
+        }
+        let previous = std::mem::replace(&mut self.checked_usage, usage);
+        let is_full = |account| !self.budget.has_capacity(account);
+        if usage.input.is_stalled_since(previous.input) && is_full(Account::Requests(self.owner)) {
+            return Some("has not completed its frame");
+        }
+        (usage.output.is_stalled_since(previous.output) && is_full(Account::Responses(self.owner)))
+            .then_some("has not read its responses")
+    }
+}
