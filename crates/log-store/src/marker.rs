@@ -79,7 +79,9 @@ impl Marker {
             .create(true)
             .truncate(false)
             .open(path)?;
-        file.try_lock()?;
+        // A mapping keeps the lock of its file description, and can outlive the exit of a process.
+        let locked_file = fs::File::open(path)?;
+        locked_file.try_lock()?;
         if file.metadata()?.len() < size_of::<Fields>() as u64 {
             // Unlike set_len, a write allocates the page, so a full tmpfs cannot cause SIGBUS.
             file.write_all_at(&[0; size_of::<Fields>()], 0)?;
@@ -87,7 +89,7 @@ impl Marker {
         let mut marker = Self {
             mapping: MmapRaw::map_raw(&file)?,
             seed: compute_seed(path, boot_seed)?,
-            _file: file,
+            _file: locked_file,
         };
         let position = marker.get_position();
         // A write fault may set the change time. This store causes the first one, and the lock
