@@ -142,10 +142,11 @@ impl FleetClient {
         mut report_progress: impl FnMut(&FleetProgress),
     ) -> Result<FleetProgress, FleetError> {
         let (clock, timeout) = (Clock::start(), self.limits.stall_timeout);
-        let mut lost_disks = LostDiskDetector::new(match &goal {
-            FleetGoal::Drain(nodes) => nodes,
-            _ => &[],
-        });
+        let drained_nodes = match &goal {
+            FleetGoal::Drain(nodes) => nodes.clone(),
+            _ => Vec::new(),
+        };
+        let mut lost_disks = LostDiskDetector::new(&drained_nodes);
         let mut blocking_nodes = BTreeSet::new();
         let mut coordinator = Coordinator::new(clock.now(), goal, self.limits);
         let mut commit_time = clock.now();
@@ -182,10 +183,11 @@ impl FleetClient {
                 FleetStatus::Complete => return Ok(progress.clone()),
                 FleetStatus::Stalled => {
                     let mut cause = describe_stall(progress, &results);
-                    blocking_nodes.retain(|&node| !catalog.is_disk_declared_lost(node));
-                    for node in blocking_nodes {
-                        let risk = self.describe_risk(node, policy).await;
-                        cause.extend(risk.map(|risk| format!("\n{risk}")));
+                    for &node in &progress.unreachable_nodes {
+                        if policy == SilentNodePolicy::Wait && drained_nodes.contains(&node) {
+                            let risk = self.describe_risk(node, policy).await;
+                            cause.extend(risk.map(|risk| format!("\n{risk}")));
+                        }
                     }
                     return Err(FleetError::Stalled { timeout, cause });
                 }

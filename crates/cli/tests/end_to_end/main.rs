@@ -20,6 +20,7 @@ mod health;
 mod log_bench;
 mod main_job;
 mod node_identity;
+mod recovery;
 mod repair;
 mod scenarios;
 mod store_history;
