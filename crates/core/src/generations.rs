@@ -8,8 +8,8 @@ use crate::{Generation, NodeId};
 const EPOCH_SHIFT: u32 = 32;
 
 /// On a session, the upper half of a generation is the node's *exclusion epoch*. It increases when
-/// the node is excluded, which makes it odd, and again when the node returns. Every client, also of
-/// version 0.2.0, thus discards the replies of an excluded node like those of a lost disk.
+/// the node is excluded, which makes it odd, and again when the node returns. Every client thus
+/// discards the replies of an excluded node like those of a lost disk.
 impl Generation {
     /// Returns the generation without its exclusion epoch.
     #[must_use]
@@ -39,14 +39,13 @@ impl Generation {
         Self((self.0).saturating_add(u64::from(self.is_excluded()) << EPOCH_SHIFT))
     }
 
-    /// Returns the node's generation once its disk has `disk_generation`. A new disk generation
-    /// ends an exclusion.
+    /// Returns the higher exclusion epoch with the higher disk generation. They rise independently:
+    /// a node can return without the catalog, and then take a disk generation from it.
     #[must_use]
-    pub fn follow_disk(self, disk_generation: Self) -> Self {
-        match self.get_disk_generation() {
-            current if current == disk_generation => self,
-            current => Self(self.to_admitted().0 - current.0 + disk_generation.0),
-        }
+    pub fn merge(self, other: Self) -> Self {
+        let epoch = self.max(other).get_exclusion_epoch();
+        let disk_generation = self.get_disk_generation().max(other.get_disk_generation());
+        Self(u64::from(epoch) << EPOCH_SHIFT | disk_generation.0)
     }
 }
 
@@ -69,13 +68,16 @@ impl GenerationTable {
             .collect()
     }
 
-    /// Returns whether `generation` is higher than the known one.
-    pub(crate) fn raise_generation(&mut self, node: NodeId, generation: Generation) -> bool {
-        let is_higher = generation > self.get_generation(node);
-        if is_higher {
-            self.known.insert(node, generation);
-        }
-        is_higher
+    /// Merges `generation` into the known one, and returns the result if it has changed.
+    pub(crate) fn raise_generation(
+        &mut self,
+        node: NodeId,
+        generation: Generation,
+    ) -> Option<Generation> {
+        let known = self.get_generation(node);
+        let merged = Some(known.merge(generation)).filter(|&merged| merged > known)?;
+        self.known.insert(node, merged);
+        Some(merged)
     }
 
     /// Records the generation that `node` states for itself in the first table of a session.

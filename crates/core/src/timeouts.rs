@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use crate::peer_table::PeerTimeouts;
+
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
 }
@@ -53,13 +55,19 @@ pub const RECOVERY_ELECTION_TIMEOUT: Duration = millis(3000);
 
 // Exclusions
 
-/// How often a log node tells its peers which nodes it hears.
+/// How often a log node tells its peers which nodes are alive and dead.
 pub const PEER_STATUS_INTERVAL: Duration = millis(1000);
-/// A log node reports a peer that is silent for this long.
+/// A log node considers a peer dead, and reports that, after this much silence.
 pub const PEER_SILENCE_TIMEOUT: Duration = millis(3000);
+/// A peer that has missed a heartbeat is suspect.
+pub const LOG_NODE_PEER_TIMEOUTS: PeerTimeouts = PeerTimeouts {
+    suspect: MAX_HEARTBEAT_INTERVAL.saturating_mul(2),
+    dead: PEER_SILENCE_TIMEOUT,
+    max_tick_gap: MAX_TICK_GAP,
+};
 /// A log node proposes to exclude a peer that is silent for this long.
 pub const EXCLUSION_TIMEOUT: Duration = millis(4000);
-/// Each witness waits this long for every one with a lower id, so that usually one commits.
+/// Each reporter waits this long for every one with a lower id, so that usually one commits.
 pub const EXCLUSION_STAGGER: Duration = millis(500);
 /// How often a log node reviews the silence of all its peers.
 pub const EXCLUSION_REVIEW_INTERVAL: Duration = millis(250);
@@ -116,8 +124,8 @@ assert_relations! {
     CONFIRMATION_TIMEOUT * 2 <= ADOPTION_TIMEOUT: "a writer outlasts a repeated confirmation";
     ADOPTION_TIMEOUT <= RECOVERY_ELECTION_TIMEOUT: "a replica's election outlasts its adoption";
     PEER_SILENCE_TIMEOUT + PEER_STATUS_INTERVAL <= EXCLUSION_TIMEOUT:
-        "every witness reports a silence before the exclusion";
-    EXCLUSION_REVIEW_INTERVAL * 2 <= EXCLUSION_STAGGER: "two witnesses propose in separate reviews";
+        "every peer reports a silence before the exclusion";
+    EXCLUSION_REVIEW_INTERVAL * 2 <= EXCLUSION_STAGGER: "two reporters propose in separate reviews";
     EXCLUSION_TIMEOUT + EXCLUSION_STAGGER * 3 + RECOVERY_ELECTION_TIMEOUT <= LOST_DISK_DELAY:
         "an exclusion is tried before a disk is declared lost";
     HANDOVER_CHECKPOINT_TIMEOUT + STREAMING_PROMISE <= HANDOVER_TIMEOUT:

@@ -104,16 +104,6 @@ async fn dead_node_is_replaced_once_a_node_can_take_its_replicas() {
         writer.append(spec.id.to_string()).await.unwrap();
     }
     let (dead, spare) = (NodeId(3), NodeId(4));
-    wait_until(
-        "the node has announced that it can be excluded",
-        async || {
-            client
-                .get_catalog_client()
-                .get_catalog()
-                .is_excludable(dead)
-        },
-    )
-    .await;
     let dead_node = cluster.get_node_mut(NodeName::LogNode(dead));
     dead_node.kill_process().unwrap();
     wait_until("the alert's metric is set", async || {

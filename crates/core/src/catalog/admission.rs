@@ -9,14 +9,13 @@ use crate::{Generation, NodeId};
 /// A change to the admission of one log node. It is refused unless its `generation` is current.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum AdmissionChange {
-    /// Supersedes `generation`, under which the node has been silent. `unix_seconds` is the
-    /// author's wall clock.
+    /// Supersedes `generation`, under which the node has been silent, and the disk generations of
+    /// its starts since. `unix_seconds` is the author's wall clock.
     Exclude {
         generation: Generation,
         unix_seconds: u64,
     },
-    /// The node itself ends its exclusion and any declaration of its loss. Its first admission
-    /// shows that its release can be excluded.
+    /// The node itself ends its exclusion and any declaration of its loss.
     Admit { generation: Generation },
     /// The operator accepts that the disk of a draining node will never answer. Peers whose own
     /// disks show no damage then become verified without it. Only `node remove` may commit this.
@@ -38,7 +37,13 @@ impl Catalog {
         let disk_generation = disk_generation.unwrap_or_default();
         match self.extension.admissions.get(&node) {
             None => disk_generation,
-            Some(admission) => admission.generation.follow_disk(disk_generation),
+            Some(Admission { generation, .. })
+                if generation.get_disk_generation() == disk_generation =>
+            {
+                *generation
+            }
+            // Version 0.3.0 ends an exclusion by taking a disk generation.
+            Some(Admission { generation, .. }) => generation.to_admitted().merge(disk_generation),
         }
     }
 
@@ -49,17 +54,26 @@ impl Catalog {
             .then_some(admission.exclusion_unix_seconds)
     }
 
-    /// Returns false for a node of version 0.2.0, which would mistake its exclusion for a successor.
-    pub fn is_excludable(&self, node: NodeId) -> bool {
-        self.extension.admissions.contains_key(&node) && self.require_node(node).is_ok()
-    }
-
     /// Returns whether the operator has declared the current disk of `node` lost.
     pub fn is_disk_declared_lost(&self, node: NodeId) -> bool {
         let declared = self.extension.lost_disks.get(&node);
         (self.get_node(node)).is_some_and(|spec| {
             spec.state == NodeState::Draining && declared == Some(&spec.generation)
         })
+    }
+
+    /// A start proves nothing, so the node's exclusion and a declaration of its loss continue.
+    pub(super) fn advance_generation(&mut self, node: NodeId) -> Result<(), CatalogError> {
+        let generation = self.require_node(node)?.generation.next();
+        if self.get_quorum_generation(node).is_excluded() {
+            let admission = &mut self.extension.admissions[&node];
+            admission.generation = admission.generation.merge(generation);
+        }
+        if self.is_disk_declared_lost(node) {
+            self.extension.lost_disks.insert(node, generation);
+        }
+        self.nodes[&node].generation = generation;
+        Ok(())
     }
 
     pub(super) fn change_admission(
@@ -75,8 +89,8 @@ impl Catalog {
             AdmissionChange::Exclude {
                 generation,
                 unix_seconds,
-            } if generation == admitted && self.is_excludable(node) => {
-                (generation.to_excluded(), unix_seconds)
+            } if generation.get_exclusion_epoch() == admitted.get_exclusion_epoch() => {
+                (admitted.to_excluded(), unix_seconds)
             }
             AdmissionChange::Admit { generation } if generation == admitted => {
                 self.extension.lost_disks.remove(&node);
@@ -112,6 +126,12 @@ mod tests {
         catalog.apply_changes([change]).is_ok()
     }
 
+    fn start_node(catalog: &mut Catalog) {
+        catalog
+            .apply_changes([Change::AdvanceGeneration(NODE)])
+            .unwrap();
+    }
+
     fn exclude_node(catalog: &mut Catalog, generation: Generation) -> bool {
         let change = AdmissionChange::Exclude {
             generation,
@@ -121,14 +141,10 @@ mod tests {
     }
 
     #[test]
-    fn only_the_current_generation_of_an_admitted_node_is_excluded() {
+    fn exclusion_outlasts_starts_and_ends_with_the_admission_of_the_last_disk() {
         let mut catalog = build_catalog(3, 3, 0, 0);
         let generation = catalog.get_quorum_generation(NODE);
-        assert!(!exclude_node(&mut catalog, generation));
-        assert!(apply_change(
-            &mut catalog,
-            AdmissionChange::Admit { generation }
-        ));
+        start_node(&mut catalog);
         assert!(exclude_node(&mut catalog, generation));
         assert!(!exclude_node(&mut catalog, generation));
         assert!(!apply_change(
@@ -138,16 +154,20 @@ mod tests {
         assert_eq!(catalog.get_exclusion_unix_seconds(NODE), Some(7));
 
         let excluded = catalog.get_quorum_generation(NODE);
-        catalog
-            .apply_changes([Change::AdvanceGeneration(NODE)])
-            .unwrap();
+        start_node(&mut catalog);
+        assert_eq!(catalog.get_exclusion_unix_seconds(NODE), Some(7));
+        assert_eq!(catalog.get_quorum_generation(NODE), excluded.next());
+        for (generation, is_current) in [(excluded, false), (excluded.next(), true)] {
+            let generation = generation.to_admitted();
+            let change = AdmissionChange::Admit { generation };
+            assert_eq!(apply_change(&mut catalog, change), is_current);
+        }
         assert_eq!(catalog.get_exclusion_unix_seconds(NODE), None);
-        assert!(catalog.get_quorum_generation(NODE) > excluded.to_admitted());
-        assert!(!exclude_node(&mut catalog, excluded.to_admitted()));
+        assert!(!exclude_node(&mut catalog, generation));
     }
 
     #[test]
-    fn any_sign_of_life_or_an_activation_ends_a_declaration() {
+    fn only_an_admission_or_an_activation_ends_a_declaration() {
         let mut catalog = build_catalog(3, 3, 0, 0);
         let generation = catalog.get_quorum_generation(NODE);
         let declaration = AdmissionChange::DeclareDiskLost { generation };
@@ -157,9 +177,10 @@ mod tests {
             .apply_changes([set_state(NodeState::Draining)])
             .unwrap();
         assert!(apply_change(&mut catalog, declaration));
+        start_node(&mut catalog);
         assert!(catalog.is_disk_declared_lost(NODE));
+        let generation = generation.next();
         for changes in [
-            vec![Change::AdvanceGeneration(NODE)],
             vec![Change::ChangeAdmission {
                 node: NODE,
                 change: AdmissionChange::Admit { generation },

@@ -130,10 +130,7 @@ impl Catalog {
             Change::RequireNode { node, expected } => (self.get_node(node) == expected.as_ref())
                 .then_some(())
                 .ok_or(CatalogError::NodeChanged(node)),
-            Change::AdvanceGeneration(node) => {
-                self.nodes[&node].generation = self.require_node(node)?.generation.next();
-                Ok(())
-            }
+            Change::AdvanceGeneration(node) => self.advance_generation(node),
             Change::SetNodeState { node, state } => self.set_node_state(node, state),
             Change::ChangeAdmission { node, change } => self.change_admission(node, change),
             Change::AssignShard { shard, owner } => {
@@ -309,7 +306,11 @@ impl Catalog {
         if spec.membership.replacement.is_some() {
             return Err(CatalogError::MoveInProgress(timeline));
         }
-        if !spec.membership.contains(leaving) || spec.membership.contains(joining) {
+        // An excluded node must not rejoin: takeovers from its earlier membership would still count.
+        if !spec.membership.contains(leaving)
+            || spec.membership.contains(joining)
+            || self.get_quorum_generation(joining).is_excluded()
+        {
             return Err(CatalogError::InvalidMove {
                 timeline,
                 leaving,

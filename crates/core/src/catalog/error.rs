@@ -89,7 +89,7 @@ pub enum CatalogError {
     #[error("timeline {0} already has a replica move in progress")]
     MoveInProgress(TimelineId),
     #[error(
-        "cannot move a replica of timeline {timeline}: node {leaving} must be a member and node {joining} must not"
+        "cannot move a replica of timeline {timeline}: node {leaving} must be a member, and node {joining} neither a member nor excluded"
     )]
     InvalidMove {
         timeline: TimelineId,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::replacement::compute_free_bytes;
+use super::replacement::{compute_free_bytes, is_excluded};
 use super::{FleetGoal, FleetProgress, FleetStatus, MoveLimits, iter_log_nodes};
 use crate::catalog::{Catalog, CatalogError, Change, NodeState, PlannedMove};
 use crate::progress::{NodeLoad, Progress};
@@ -155,7 +155,9 @@ impl Coordinator {
         let answers = Answers::from_iter(answers);
         let unreachable_nodes: Vec<_> = iter_log_nodes(catalog)
             .map(|node| node.id)
-            .filter(|&node| !answers.contains_key(&(node, LIVENESS_TIMELINE)))
+            .filter(|&node| {
+                is_excluded(catalog, node) || !answers.contains_key(&(node, LIVENESS_TIMELINE))
+            })
             .collect();
         if unreachable_nodes != self.progress.unreachable_nodes {
             self.progress.unreachable_nodes = unreachable_nodes;
@@ -223,7 +225,10 @@ impl Coordinator {
         let mut changes = Vec::new();
         for (&timeline, active) in &mut self.active_moves {
             let version = active.version;
-            let answer = answers.get(&(active.joining, timeline));
+            // An excluded node may answer and copy, but cannot replace a member in quorums.
+            let answer = answers
+                .get(&(active.joining, timeline))
+                .filter(|_| !is_excluded(catalog, active.joining));
             if answer.is_some() {
                 active.answer_time = now;
             }

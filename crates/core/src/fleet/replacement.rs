@@ -12,7 +12,7 @@ use serde::Serialize;
 use super::{Coordinator, FleetGoal, MoveLimits, Probe, ProbeAnswer, iter_log_nodes};
 use crate::catalog::{Catalog, Change};
 use crate::progress::NodeLoad;
-use crate::{CatalogVersion, Generation, Instant, NodeId, RackKey, Replacement, TimelineId};
+use crate::{CatalogVersion, Instant, NodeId, RackKey, Replacement, TimelineId};
 
 const MIN_TAKEOVER_DELAY: Duration = Duration::from_secs(2);
 /// Longer than the pause that the default byte rate puts after the largest replica.
@@ -21,7 +21,7 @@ const MAX_TAKEOVER_DELAY: Duration = Duration::from_secs(30);
 /// The parameters of a [`Replacer`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplacementSettings {
-    /// How long a node must be excluded without a sign of life.
+    /// How long a node must be excluded without interruption.
     pub timeout: Duration,
     pub limits: MoveLimits,
 }
@@ -157,8 +157,8 @@ struct Turn {
 pub struct Replacer {
     node: NodeId,
     settings: ReplacementSettings,
-    /// When this process first saw each current exclusion. No wall clock is trusted.
-    exclusions: BTreeMap<NodeId, (Generation, Instant)>,
+    /// The epoch of each current exclusion, and when this process first saw it. No wall clock is trusted.
+    exclusions: BTreeMap<NodeId, (u32, Instant)>,
     catalog_version: CatalogVersion,
     moves: BTreeMap<TimelineId, Replacement>,
     /// When an operator's command or another node last began a move.
@@ -231,8 +231,6 @@ impl Replacer {
         let Some(turn) = &mut self.turn else {
             return Vec::new();
         };
-        // An excluded node that answers has returned, and is about to be admitted.
-        self.status.dead_nodes.retain(|it| !loads.contains_key(it));
         let mut nodes = self.status.dead_nodes.clone();
         if is_too_much_missing(catalog, loads) {
             nodes.clear();
@@ -268,9 +266,12 @@ impl Replacer {
     fn follow_exclusions(&mut self, now: Instant, catalog: &Catalog) {
         let excluded = iter_log_nodes(catalog).filter(|node| is_excluded(catalog, node.id));
         let entries = excluded.map(|node| {
-            let generation = catalog.get_quorum_generation(node.id);
-            let known = (self.exclusions.get(&node.id)).filter(|entry| entry.0 == generation);
-            (node.id, known.copied().unwrap_or((generation, now)))
+            let epoch = catalog.get_quorum_generation(node.id).get_exclusion_epoch();
+            let known = self
+                .exclusions
+                .get(&node.id)
+                .filter(|entry| entry.0 == epoch);
+            (node.id, known.copied().unwrap_or((epoch, now)))
         });
         self.exclusions = entries.collect();
     }
@@ -297,7 +298,7 @@ impl Replacer {
     fn find_rank(&self, catalog: &Catalog) -> Option<u32> {
         let mut racks = BTreeSet::new();
         iter_log_nodes(catalog)
-            .filter(|node| catalog.is_excludable(node.id) && !is_excluded(catalog, node.id))
+            .filter(|node| !is_excluded(catalog, node.id))
             .filter(|node| racks.insert(RackKey::new(&node.rack)))
             .position(|node| node.id == self.node)
             .map(|index| index as u32)
@@ -324,6 +325,6 @@ impl Replacer {
     }
 }
 
-fn is_excluded(catalog: &Catalog, node: NodeId) -> bool {
+pub(super) fn is_excluded(catalog: &Catalog, node: NodeId) -> bool {
     catalog.get_exclusion_unix_seconds(node).is_some()
 }

@@ -1,176 +1,202 @@
-//! Decides which silent peers this node proposes to exclude.
+//! Decides when a node proposes to exclude a peer, and when it ends its own exclusion.
 //!
-//! A wrong exclusion is safe, but makes a working node reopen its sessions. So the node needs a
-//! second witness and no contradiction, and must not be in the smaller part of a partition.
+//! Either is safe at any time. A wrong exclusion makes a working node reopen its sessions, and a
+//! premature return voids the takeovers that let its peers reboot.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use crate::protocol::PeerStatus;
-use crate::timeouts::{EXCLUSION_STAGGER, EXCLUSION_TIMEOUT, PEER_SILENCE_TIMEOUT};
+use super::health::PeerProcess;
+use crate::peer_table::{PeerState, PeerTable};
+use crate::timeouts::{EXCLUSION_STAGGER, EXCLUSION_TIMEOUT};
 use crate::{Generation, Instant, NodeId, RackKey};
 
 const MAX_STAGGER_COUNT: usize = 3;
-/// The timeout doubles up to this many times for a node that keeps returning through the catalog
-/// without reaching this one.
 const MAX_DOUBLING_COUNT: u32 = 7;
 
-/// A log node with which this one has requested a session.
+/// A log node with which this one shares a timeline.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Peer<'a> {
     pub(super) node: NodeId,
     pub(super) rack: &'a RackKey,
     pub(super) generation: Generation,
-    pub(super) is_excludable: bool,
-    pub(super) is_connected: bool,
-    /// It counts from the first request for a session.
-    pub(super) silence: Duration,
+    pub(super) state: PeerState,
 }
 
-impl Peer<'_> {
-    pub(super) fn is_responsive(&self) -> bool {
-        self.is_connected && !self.is_silent()
-    }
-
-    pub(super) fn is_silent(&self) -> bool {
-        self.silence >= PEER_SILENCE_TIMEOUT
-    }
+/// What `node` in `rack` knows about its peers at `now`.
+pub(super) struct PeerView<'a> {
+    pub(super) now: Instant,
+    pub(super) node: NodeId,
+    pub(super) rack: &'a RackKey,
+    pub(super) peers: &'a [Peer<'a>],
+    pub(super) table: &'a PeerTable<PeerProcess>,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct GenerationRecord {
-    generation: Generation,
-    change_time: Instant,
-    /// The peer's exclusion epoch when it was last responsive.
-    responsive_epoch: u32,
+impl PeerView<'_> {
+    /// Each reporter waits for those with a lower id, so that usually one commits.
+    fn is_absent(&self, peer: &Peer<'_>) -> bool {
+        let reporters = self.table.confirm_failure(self.now, peer.node);
+        let rank = reporters.iter().filter(|&&node| node < self.node).count();
+        !reporters.is_empty()
+            && self.table.get_silence(self.now, peer.node)
+                >= EXCLUSION_TIMEOUT + EXCLUSION_STAGGER * rank.min(MAX_STAGGER_COUNT) as u32
+    }
+
+    /// Returns whether the node reaches at least half of the racks that have a peer which still counts.
+    fn has_half_of_racks(&self) -> bool {
+        let count_racks = |is_included: fn(&&Peer<'_>) -> bool| {
+            let racks = self.peers.iter().filter(is_included).map(|peer| peer.rack);
+            racks.chain([self.rack]).collect::<BTreeSet<_>>().len()
+        };
+        2 * count_racks(|peer| peer.state == PeerState::Alive)
+            >= count_racks(|peer| peer.state == PeerState::Alive || !peer.generation.is_excluded())
+    }
+
+    /// Returns whether every peer has sessions with the node in both directions. One such peer
+    /// suffices if another has failed, because a quorum then needs the node.
+    fn is_serving(&self) -> bool {
+        let is_connected =
+            |peer: &Peer<'_>| self.table.is_reported_alive(self.now, peer.node, self.node);
+        let has_failed = |peer: &Peer<'_>| {
+            peer.generation.is_excluded()
+                || !self.table.confirm_failure(self.now, peer.node).is_empty()
+        };
+        self.peers.iter().all(is_connected)
+            || (self.peers.iter().any(is_connected) && self.peers.iter().any(has_failed))
+    }
 }
 
 #[derive(Debug, Default)]
-pub(super) struct AbsenceDetector {
-    statuses: BTreeMap<NodeId, (Instant, PeerStatus)>,
-    records: BTreeMap<NodeId, GenerationRecord>,
+pub(super) struct ExclusionPolicy {
+    /// Each peer's exclusion epoch, and when this node first saw it.
+    epochs: BTreeMap<NodeId, (u32, Instant)>,
+    /// This node's consecutive returns in the smaller part of a partition.
+    minority_return_count: u32,
+    next_minority_return_time: Instant,
 }
 
-impl AbsenceDetector {
-    pub(super) fn record_status(&mut self, now: Instant, peer: NodeId, status: PeerStatus) {
-        self.statuses.insert(peer, (now, status));
-    }
-
-    /// Returns the peers that `node` in `rack` should exclude now, each with its generation.
-    pub(super) fn find_absent_peers(
-        &mut self,
-        now: Instant,
-        (node, rack): (NodeId, &RackKey),
-        peers: &[Peer<'_>],
-    ) -> Vec<(NodeId, Generation)> {
+impl ExclusionPolicy {
+    /// Returns the peers to exclude now, each with its generation.
+    pub(super) fn find_absent_peers(&mut self, view: &PeerView<'_>) -> Vec<(NodeId, Generation)> {
         let mut absent = Vec::new();
-        for peer in peers {
-            if self.is_past_holdoff(now, peer) && self.is_absent(now, node, peer) {
+        for peer in view.peers {
+            if !self.has_recently_returned(view.now, peer)
+                && !peer.generation.is_excluded()
+                && view.is_absent(peer)
+            {
                 absent.push((peer.node, peer.generation));
             }
         }
-        if !absent.is_empty() && !has_half_of_racks(rack, peers) {
+        if !absent.is_empty() && !view.has_half_of_racks() {
             absent.clear();
         }
         absent
     }
 
-    /// A new generation shows that the peer runs, even if it has not reached this node.
-    fn is_past_holdoff(&mut self, now: Instant, peer: &Peer<'_>) -> bool {
-        let epoch = peer.generation.get_exclusion_epoch();
-        let record = self.records.entry(peer.node).or_insert(GenerationRecord {
-            generation: peer.generation,
-            change_time: now,
-            responsive_epoch: epoch,
-        });
-        if record.generation != peer.generation {
-            (record.generation, record.change_time) = (peer.generation, now);
-        }
-        if peer.is_responsive() {
-            record.responsive_epoch = epoch;
-        }
-        let return_count = (epoch - record.responsive_epoch) / 2;
-        now - record.change_time >= EXCLUSION_TIMEOUT * (1 << return_count.min(MAX_DOUBLING_COUNT))
-    }
-
-    fn is_absent(&self, now: Instant, node: NodeId, peer: &Peer<'_>) -> bool {
-        if !peer.is_excludable || peer.generation.is_excluded() || peer.silence < EXCLUSION_TIMEOUT
-        {
+    /// Returns whether the excluded node returns now. In the smaller part of a partition it would be
+    /// excluded again, so it waits twice as long each time.
+    pub(super) fn try_return(&mut self, view: &PeerView<'_>) -> bool {
+        if !view.is_serving() {
             return false;
         }
-        let mut statuses = (self.statuses.iter())
-            .filter(|(_, (time, _))| now - *time < PEER_SILENCE_TIMEOUT)
-            .map(|(&sender, (_, status))| (sender, status));
-        let witnesses: Vec<_> = (statuses.clone())
-            .filter(|(_, status)| status.silent_nodes.contains(&peer.node))
-            .collect();
-        let rank = witnesses.iter().filter(|witness| witness.0 < node).count();
-        !witnesses.is_empty()
-            && !statuses.any(|(_, status)| status.responsive_nodes.contains(&peer.node))
-            && peer.silence
-                >= EXCLUSION_TIMEOUT + EXCLUSION_STAGGER * rank.min(MAX_STAGGER_COUNT) as u32
+        if view.has_half_of_racks() {
+            self.minority_return_count = 0;
+        } else if view.now < self.next_minority_return_time {
+            return false;
+        } else {
+            self.minority_return_count = MAX_DOUBLING_COUNT.min(self.minority_return_count + 1);
+        }
+        self.next_minority_return_time =
+            view.now + EXCLUSION_TIMEOUT * (1 << self.minority_return_count);
+        true
     }
-}
 
-/// Returns whether the node reaches at least half of the racks that have a peer which still counts.
-fn has_half_of_racks(own_rack: &RackKey, peers: &[Peer<'_>]) -> bool {
-    let count_racks = |is_included: fn(&&Peer<'_>) -> bool| {
-        let racks = peers.iter().filter(is_included).map(|peer| peer.rack);
-        racks.chain([own_rack]).collect::<BTreeSet<_>>().len()
-    };
-    2 * count_racks(|peer| peer.is_responsive())
-        >= count_racks(|peer| peer.is_responsive() || !peer.generation.is_excluded())
+    /// A return shows that the peer served, although it may not have reached this node yet. A new
+    /// disk generation shows only that a process started.
+    fn has_recently_returned(&mut self, now: Instant, peer: &Peer<'_>) -> bool {
+        let epoch = peer.generation.get_exclusion_epoch();
+        let known = self.epochs.entry(peer.node).or_insert((epoch, now));
+        if known.0 != epoch {
+            *known = (epoch, now);
+        }
+        now - known.1 < EXCLUSION_TIMEOUT
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::time::Duration;
 
-    /// Returns the seconds at which node 0 proposes to exclude node 1, which returns through the
-    /// catalog each time. Node 0 hears `responsive_count` of nodes 2 to 5, which all send `status`.
-    fn list_proposal_seconds(responsive_count: u32, status: &PeerStatus) -> Vec<u64> {
-        let (mut detector, mut generation) = (AbsenceDetector::default(), Generation(1));
+    use super::*;
+    use crate::timeouts::LOG_NODE_PEER_TIMEOUTS;
+
+    const NODE: NodeId = NodeId(0);
+    const SILENT_PEER: NodeId = NodeId(1);
+
+    /// Returns the seconds at which `decide` is true for [`NODE`]. It may change the generation of
+    /// [`SILENT_PEER`]. The first `reporter_count` of nodes 2 to 5 report `alive` and `dead`.
+    fn list_seconds(
+        reporter_count: u32,
+        [alive, dead]: [&[NodeId]; 2],
+        mut decide: impl FnMut(&mut ExclusionPolicy, &PeerView<'_>, &mut Generation) -> bool,
+    ) -> Vec<u64> {
+        let (mut policy, mut generations) = (ExclusionPolicy::default(), [Generation(1); 6]);
+        let mut table = PeerTable::new(Instant::ZERO, LOG_NODE_PEER_TIMEOUTS);
         let racks = ["a", "b", "c", "d", "e", "f"].map(RackKey::new);
-        let is_proposed = |&second: &u64| {
-            let silence = Duration::from_secs(second);
-            let now = Instant::ZERO + silence;
-            let build_peer = |id: u32| {
-                let is_responsive = (2..2 + responsive_count).contains(&id);
-                if is_responsive {
-                    detector.record_status(now, NodeId(id), status.clone());
-                }
-                Peer {
-                    node: NodeId(id),
-                    rack: &racks[id as usize],
-                    generation: if id == 1 { generation } else { Generation(1) },
-                    is_excludable: true,
-                    is_connected: is_responsive,
-                    silence: if is_responsive {
-                        Duration::ZERO
-                    } else {
-                        silence
-                    },
-                }
-            };
-            let peers: Vec<_> = (1..6).map(build_peer).collect();
-            let absent = detector.find_absent_peers(now, (NodeId(0), &racks[0]), &peers);
-            let is_proposed = absent.contains(&(NodeId(1), generation));
-            if is_proposed {
-                generation = generation.to_excluded().to_admitted();
+        let is_decided = |&tick: &u64| {
+            let now = Instant::ZERO + Duration::from_millis(500 * tick);
+            table.handle_tick(now);
+            for reporter in (2..2 + reporter_count).map(NodeId) {
+                table.set_connected(reporter, true);
+                table.record_response(now, reporter);
+                table.record_report(now, reporter, alive.to_vec(), dead.to_vec());
             }
-            is_proposed
+            let peers = [1, 2, 3, 4, 5].map(|id| Peer {
+                node: NodeId(id),
+                rack: &racks[id as usize],
+                generation: generations[id as usize],
+                state: table.get_state(now, NodeId(id)),
+            });
+            let view = PeerView {
+                now,
+                node: NODE,
+                rack: &racks[0],
+                peers: &peers,
+                table: &table,
+            };
+            tick % 2 == 0 && decide(&mut policy, &view, &mut generations[1])
         };
-        (0..40).filter(is_proposed).collect()
+        (0..80).filter(is_decided).map(|tick| tick / 2).collect()
     }
 
     #[test]
-    fn exclusion_needs_a_witness_and_half_of_the_racks_and_backs_off() {
-        let mut status = PeerStatus::default();
-        assert_eq!(list_proposal_seconds(4, &status), [0; 0]);
-        status.silent_nodes.push(NodeId(1));
-        assert_eq!(list_proposal_seconds(2, &status), [4, 13, 30]);
-        assert_eq!(list_proposal_seconds(1, &status), [0; 0]);
-        status.responsive_nodes.push(NodeId(1));
-        assert_eq!(list_proposal_seconds(4, &status), [0; 0]);
+    fn exclusion_needs_a_reporter_and_half_of_the_racks_and_ignores_failed_starts() {
+        let list_proposals = |reporter_count, report| {
+            list_seconds(reporter_count, report, |policy, view, generation| {
+                let is_proposed = !policy.find_absent_peers(view).is_empty();
+                *generation = match is_proposed {
+                    true => generation.to_excluded().to_admitted(),
+                    false => generation.next(),
+                };
+                is_proposed
+            })
+        };
+        let expected_seconds = [4, 9, 14, 19, 24, 29, 34, 39];
+        assert_eq!(list_proposals(2, [&[], &[SILENT_PEER]]), expected_seconds);
+        assert_eq!(list_proposals(1, [&[], &[SILENT_PEER]]), [0; 0]);
+        assert_eq!(list_proposals(4, [&[], &[]]), [0; 0]);
+        assert_eq!(list_proposals(4, [&[SILENT_PEER]; 2]), [0; 0]);
+    }
+
+    #[test]
+    fn return_needs_every_live_peer_and_backs_off_in_a_minority() {
+        let list_returns = |reporter_count, report| {
+            list_seconds(reporter_count, report, |policy, view, _| {
+                policy.try_return(view)
+            })
+        };
+        assert_eq!(list_returns(2, [&[NODE], &[SILENT_PEER]]).len(), 40);
+        assert_eq!(list_returns(1, [&[NODE], &[SILENT_PEER]]), [0, 8, 24]);
+        assert_eq!(list_returns(4, [&[], &[SILENT_PEER]]), [0; 0]);
+        assert_eq!(list_returns(4, [&[NODE, SILENT_PEER], &[]]), [0; 0]);
     }
 }

@@ -97,7 +97,7 @@ impl CatchUp {
 
     /// Returns whether the fetch in flight has timed out or lost its donor.
     pub(super) fn has_fetch_failed(&self, context: &Context) -> bool {
-        matches!(self.step, Step::Fetching { donor, deadline } if context.now >= deadline || !context.is_peer_reachable(donor))
+        matches!(self.step, Step::Fetching { donor, deadline } if context.now >= deadline || !context.is_peer_alive(donor))
     }
 
     /// Queues an urgent fetch, unless one is queued or in flight.

@@ -62,8 +62,12 @@ impl LogNode {
                 context.raise_generations([(node, generation)]);
                 context.exclusion.expire_status();
                 // A restarted peer keeps its leases while this node's own session is reconnecting.
-                context.detector.record_response(now, node);
-                context.peers.get_state_mut(node).is_draining = false;
+                context.peers.record_response(now, node);
+                context.peers.get_details_mut(node).is_draining = false;
+                // Its return waits for this session, even if their last shared timeline has moved.
+                if generation.is_excluded() {
+                    context.writer.links_mut().connect_node(node);
+                }
             }
             _ => {}
         }
@@ -209,25 +213,30 @@ impl LogNode {
     pub fn handle_link_event(&mut self, now: Instant, peer: NodeId, event: LinkEvent) {
         self.context.now = now;
         let is_opened = event == LinkEvent::Opened;
+        if !matches!(event, LinkEvent::Responses(_)) {
+            self.context.peers.set_connected(peer, is_opened);
+        }
         let mut responses = Vec::new();
         self.context
             .writer
             .route_link_event(now, peer, event, |response| responses.push(response));
         if is_opened {
+            // A returning peer waits for the report that it is alive.
+            self.context.exclusion.expire_status();
             let indexes = self.replicas.list_unsettled(Slice::WHOLE);
             (self.replicas).update_each(&indexes, |replica| {
                 replica.maintain_election(&mut self.context)
             });
         }
         if !responses.is_empty() {
-            self.context.detector.record_response(now, peer);
+            self.context.peers.record_response(now, peer);
         }
         for response in responses {
             match response {
                 Response::Generations(raised) => self.context.announce_generations(raised),
                 Response::PeerStatus(status) => self.context.handle_peer_status(peer, *status),
                 Response::Heartbeat(heartbeat) => {
-                    let state = self.context.peers.get_state_mut(peer);
+                    let state = self.context.peers.get_details_mut(peer);
                     state.record_process(now, heartbeat.incarnation, heartbeat.is_draining);
                     state.upload_limit = heartbeat.upload_limit;
                 }

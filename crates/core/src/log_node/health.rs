@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-
+use crate::Instant;
 use crate::progress::Incarnation;
 use crate::protocol::UploadLimit;
-use crate::{Instant, NodeId};
 
 const STORE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Successes further apart than this say nothing about the time between them.
@@ -16,10 +14,9 @@ const OFFLOAD_PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 /// Limits the rest of that time after a failed offload.
 const OFFLOAD_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// What a peer says about its process.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct PeerState {
-    /// When the confirmation of an election last gave up on the peer's answer.
-    pub(super) missed_answer_time: Option<Instant>,
+pub(super) struct PeerProcess {
     pub(super) is_draining: bool,
     pub(super) upload_limit: Option<UploadLimit>,
     /// The newest process that has sent a heartbeat or a lease request.
@@ -29,7 +26,7 @@ pub(super) struct PeerState {
     pub(super) interruption_time: Instant,
 }
 
-impl PeerState {
+impl PeerProcess {
     /// Ignores a late message of an earlier process, whose draining would otherwise release the
     /// leases of its successor. Processes of version 0.1.0 send no `incarnation`, so among them the
     /// latest message counts.
@@ -45,21 +42,6 @@ impl PeerState {
         }
         (self.incarnation, self.is_draining) =
             (self.incarnation, self.is_draining).max((incarnation, is_draining));
-    }
-}
-
-#[derive(Debug, Default)]
-pub(super) struct PeerHealth {
-    peers: FxHashMap<NodeId, PeerState>,
-}
-
-impl PeerHealth {
-    pub(super) fn get_state_mut(&mut self, peer: NodeId) -> &mut PeerState {
-        self.peers.entry(peer).or_default()
-    }
-
-    pub(super) fn get_state(&self, peer: NodeId) -> PeerState {
-        self.peers.get(&peer).copied().unwrap_or_default()
     }
 }
 
@@ -144,7 +126,7 @@ mod tests {
 
     #[test]
     fn peer_without_an_incarnation_stops_draining_at_its_next_message() {
-        let mut peer = PeerState::default();
+        let mut peer = PeerProcess::default();
         peer.record_process(Instant::ZERO, None, true);
         assert!(peer.is_draining);
         peer.record_process(Instant::ZERO, None, false);

@@ -26,6 +26,8 @@ mod stored_history;
 mod streams;
 mod sweep;
 mod tail_table;
+#[cfg(test)]
+mod tests;
 mod transfers;
 mod upload_queue;
 mod uploader;

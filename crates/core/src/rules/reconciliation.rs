@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Acceptor, Exclusion};
 use crate::protocol::ReplicaState;
-use crate::{LogPosition, Lsn, Membership, NodeId, Term};
+use crate::{Generation, LogPosition, Lsn, Membership, NodeId, Term};
 
 /// Why a replica may not vote, acknowledge or serve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -71,13 +71,39 @@ impl Reconciliation {
     /// The partner need not be verified. At most one disk is lost: if it is the partner's, this
     /// replica lacks nothing.
     pub fn record_takeover(&mut self, exclusion: Exclusion, peer: NodeId, state: &ReplicaState) {
-        if self.excused != Some(exclusion.node)
-            && peer == exclusion.partner
-            && state.takeover == Some(exclusion.to_partner_view(self.node))
+        if peer == exclusion.partner && state.takeover == Some(exclusion.to_partner_view(self.node))
+        {
+            self.skip_member(exclusion.node, peer, state);
+        }
+    }
+
+    /// Does without the partner of `peer` if this replica was the excluded one, and the takeover in
+    /// `state` extends to its `disk_generation`. No earlier disk has then returned, so `peer` has
+    /// everything that they did with that partner.
+    pub fn record_own_exclusion(
+        &mut self,
+        disk_generation: Generation,
+        peer: NodeId,
+        state: &ReplicaState,
+    ) {
+        if let Some(takeover) = state.takeover
+            && takeover.node == self.node
+            && takeover.generation.get_disk_generation() == disk_generation
+            && self.excused.is_none()
+            && [self.node, peer]
+                .iter()
+                .all(|node| self.membership.members.contains(node))
+        {
+            self.skip_member(takeover.partner, peer, state);
+        }
+    }
+
+    fn skip_member(&mut self, skipped: NodeId, peer: NodeId, state: &ReplicaState) {
+        if self.excused != Some(skipped)
             && state.membership_version >= self.membership.version
             && let Some(index) = self.membership.find_index(peer)
         {
-            self.excused = Some(exclusion.node);
+            self.excused = Some(skipped);
             // An earlier answer may predate the takeover.
             if let Some(answer) = &mut self.answers[index] {
                 answer.position = state.get_position();

@@ -351,7 +351,7 @@ impl Writer {
         let (mut raised, mut replaced_nodes) = (Vec::new(), Vec::new());
         for (node, generation) in entries {
             let had_generation = self.generations.get_generation(node) > Generation(0);
-            if self.generations.raise_generation(node, generation) {
+            if let Some(generation) = self.generations.raise_generation(node, generation) {
                 raised.push((node, generation));
                 replaced_nodes.extend(had_generation.then_some(node));
             }
@@ -362,11 +362,6 @@ impl Writer {
             }
         }
         raised
-    }
-
-    /// Returns whether `generation` is new.
-    pub(crate) fn raise_generation(&mut self, node: NodeId, generation: Generation) -> bool {
-        !self.raise_generations([(node, generation)]).is_empty()
     }
 
     fn release_appends(&mut self) {

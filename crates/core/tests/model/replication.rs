@@ -47,6 +47,9 @@ enum Defect {
     KeepLostConfirmation,
     TrustDamagedDisk,
     CountStateAfterPromise,
+    TrustTakeoverOfEarlierDisk,
+    ExtendTakeoverAcrossEpochs,
+    OrderGenerationsAsNumbers,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -78,6 +81,8 @@ struct Replica {
     version: u32,
     reconciliation: Option<Box<Reconciliation>>,
     readmission: Readmission,
+    /// The last generation under which it has seen the excluded node, if that can restart.
+    last_exclusion: Generation,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -373,13 +378,16 @@ impl Replication {
                 .all(|&peer| get_membership(version).contains(NodeId(peer as u32)))
         };
         (are_peers(replica.version) && are_peers(source.version)).then_some(())?;
-        source.generations[node] = source.generations[node].max(replica.generations[node]);
+        (replica.reconciliation.is_none() || !replica.generations[node].is_excluded())
+            .then_some(())?;
+        source.generations[node] =
+            self.merge_generations(source.generations[node], replica.generations[node]);
         let mut answer = source.build_state();
         self.describe_exclusion(source, donor, &mut answer);
         if let Some(settings) = self.exclusion {
             // The donor's generations precede its answer, which is dropped if it is excluded.
-            if node != settings.node {
-                replica.raise_generations(node, source.generations);
+            if node != settings.node || settings.has_restarts {
+                self.raise_generations(replica, node, source.generations);
             }
             (replica.generations[donor] <= source.generations[donor]).then_some(())?;
         }
@@ -415,8 +423,7 @@ impl Replication {
 
     fn lose_disk(&self, state: &mut State, node: usize) {
         state.loss_count += 1;
-        let generation = &mut state.generations[node];
-        *generation = generation.follow_disk(generation.get_disk_generation().next());
+        self.advance_generation(state, node);
         let mut disk = state
             .snapshot
             .take_if(|_| node == 0)
@@ -436,6 +443,7 @@ impl Replication {
             version: state.version,
             reconciliation: None,
             readmission: Readmission::default(),
+            last_exclusion: Generation(0),
         };
         self.read_catalog(state, node);
         if self.defect != Some(Defect::TrustLostDisk) {
@@ -494,6 +502,7 @@ impl Model for Replication {
             version: 1,
             reconciliation: None,
             readmission: Readmission::default(),
+            last_exclusion: Generation(0),
         };
         let writer = Writer {
             version: 1,
@@ -525,6 +534,12 @@ impl Model for Replication {
             (state.version, state.writers[0].version) = (2, 2);
             (state.replicas.iter_mut()).for_each(|replica| replica.version = 2);
             state.replicas[JOINING].start_reconciliation(JOINING, UnverifiedCause::Joining);
+        }
+        for &step in self
+            .exclusion
+            .map_or(&[][..], |settings| settings.first_steps)
+        {
+            state = self.next_state(&state, step).unwrap();
         }
         vec![state]
     }
@@ -576,7 +591,7 @@ impl Model for Replication {
             let is_distinct = match (self.has_move, self.exclusion) {
                 (false, None) => node <= loss_count.into(),
                 // The other losses would take too long.
-                (true, Some(_)) => node == 0,
+                (true, Some(settings)) => node == settings.lost_node,
                 _ => true,
             };
             let is_member = get_membership(state.version).contains(NodeId(node as u32));

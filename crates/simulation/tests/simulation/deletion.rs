@@ -50,6 +50,10 @@ fn late_removal_spares_a_replica_that_has_joined_again() {
     simulation.begin_move(node);
     simulation.run_seconds(5);
     simulation.commit_bytes(100);
+    // The stall has caused an exclusion, during which no replica joins the node.
+    let generation = simulation.get_quorum_generation(node).to_admitted();
+    let change = walbroker_core::catalog::AdmissionChange::Admit { generation };
+    assert!(simulation.commit_change(Change::ChangeAdmission { node, change }));
     let replacement = Replacement {
         leaving: SPARE_NODE,
         joining: node,

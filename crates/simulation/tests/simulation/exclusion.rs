@@ -92,6 +92,13 @@ impl AbsenceRun {
         Some(fault)
     }
 
+    fn fail_start(&mut self) {
+        assert!(
+            self.simulation
+                .commit_change(Change::AdvanceGeneration(self.absent))
+        );
+    }
+
     fn restore_member(&mut self, fault: Option<Fault>) {
         fault
             .into_iter()
@@ -281,6 +288,77 @@ fn run_declaration_after_a_power_loss(seed: u64) {
     run.simulation.check_recovery();
 }
 
+/// Every start of the member fails after it has taken a disk generation.
+fn run_reboots_beside_a_crash_loop(seed: u64) {
+    let mut run = AbsenceRun::start(seed);
+    run.simulation.stop_node(run.absent, Shutdown::PowerLoss);
+    let interval_seconds = run.draw_item(&[1, 2, 5]);
+    for _ in 0..ABSENCE_SECONDS / interval_seconds * run.rng.random_range(1..=3) {
+        run.simulation.run_seconds(interval_seconds);
+        run.fail_start();
+    }
+    run.reboot_peers();
+    run.fail_start();
+    run.commit_everywhere(COMMIT_TIMEOUT);
+    run.simulation.check_recovery();
+}
+
+/// The member boots after a peer has died too, and only the survivor's takeover can verify it.
+fn run_boot_beside_a_dead_peer(seed: u64) {
+    let mut run = AbsenceRun::start(seed);
+    run.simulation.stop_node(run.absent, Shutdown::PowerLoss);
+    if run.rng.random() {
+        let loss = run.draw_item(&LOSSES);
+        assert!(run.simulation.lose_disk(run.absent, loss));
+    }
+    run.simulation.run_seconds(ABSENCE_SECONDS);
+    let dead = run.draw_item(&run.peers.clone());
+    run.simulation.stop_node(dead, Shutdown::PowerLoss);
+    for _ in 0..run.rng.random_range(0..3) {
+        run.fail_start();
+        run.run_for_up_to(8000);
+    }
+    run.simulation.start_node(run.absent);
+    run.commit_everywhere(COMMIT_TIMEOUT);
+    run.check_uploads();
+    run.simulation.check_recovery();
+}
+
+/// The member returns without the catalog, commits with one peer, and then loses its disk. The
+/// catalog shows one unbroken exclusion, but the other peer's takeover lacks that commit.
+fn run_disk_loss_after_a_return_without_the_store(seed: u64) {
+    let mut run = AbsenceRun::start(seed);
+    let [partner, bystander] = run.peers;
+    run.simulation.stop_node(run.absent, Shutdown::Crash);
+    run.simulation.run_seconds(ABSENCE_SECONDS);
+    run.timelines.truncate(1);
+    let store_fault = Fault::Store(run.absent, StoreFault::Refusal);
+    run.simulation.add_fault(store_fault);
+    run.simulation.start_node(run.absent);
+    run.simulation.run_seconds(6);
+    run.simulation.add_fault(Fault::Isolation(bystander));
+    run.commit_everywhere(COMMIT_TIMEOUT);
+    run.simulation.stop_node(WRITER, Shutdown::PowerLoss);
+    run.simulation.stop_node(partner, Shutdown::PowerLoss);
+    assert!(run.simulation.lose_disk(run.absent, DiskLoss::Wipe));
+    assert!(
+        run.simulation
+            .get_quorum_generation(run.absent)
+            .is_excluded()
+    );
+    run.simulation.remove_fault(store_fault);
+    run.simulation.remove_fault(Fault::Isolation(bystander));
+    run.simulation.start_node(run.absent);
+    run.simulation.run_seconds(15);
+    assert!(
+        !run.simulation
+            .get_quorum_generation(run.absent)
+            .is_excluded()
+    );
+    assert!(!run.is_verified(run.absent));
+    run.simulation.check_recovery();
+}
+
 fn check_seeds(seed_count: u64, run_seed: fn(u64)) {
     let has_failed = |&seed: &u64| std::panic::catch_unwind(|| run_seed(seed)).is_err();
     assert_eq!(
@@ -306,6 +384,44 @@ fn declared_loss_frees_only_undamaged_disks() {
 }
 
 #[test]
+fn failed_starts_neither_delay_an_exclusion_nor_void_its_takeovers() {
+    check_seeds(30, run_reboots_beside_a_crash_loop);
+}
+
+#[test]
+fn excluded_member_commits_within_5_seconds_of_booting_beside_a_dead_peer() {
+    check_seeds(30, run_boot_beside_a_dead_peer);
+}
+
+#[test]
+fn takeover_does_not_verify_a_member_whose_lost_disk_had_returned() {
+    check_seeds(10, run_disk_loss_after_a_return_without_the_store);
+}
+
+#[test]
+fn member_that_misses_a_live_peer_returns_only_once_a_quorum_needs_it() {
+    let mut run = AbsenceRun::start(0);
+    let (node, [unreachable, _]) = (run.absent, run.peers);
+    run.simulation.stop_node(node, Shutdown::PowerLoss);
+    run.simulation.run_seconds(ABSENCE_SECONDS);
+    run.simulation.add_fault(Fault::Cut {
+        from: unreachable,
+        to: node,
+    });
+    run.simulation.start_node(node);
+    run.simulation.run_seconds(30);
+    assert_eq!(
+        run.simulation
+            .get_quorum_generation(node)
+            .get_exclusion_epoch(),
+        1
+    );
+    run.simulation.stop_node(unreachable, Shutdown::PowerLoss);
+    run.commit_everywhere(Duration::from_secs(10));
+    run.simulation.check_recovery();
+}
+
+#[test]
 #[ignore = "takes several minutes"]
 fn thousands_of_absence_seeds_pass() {
     std::thread::scope(|scope| {
@@ -313,6 +429,9 @@ fn thousands_of_absence_seeds_pass() {
             run_reboots_beside_an_absent_member,
             run_return_before_a_peer_dies,
             run_declaration_after_a_power_loss,
+            run_reboots_beside_a_crash_loop,
+            run_boot_beside_a_dead_peer,
+            run_disk_loss_after_a_return_without_the_store,
         ] {
             scope.spawn(move || check_seeds(3000, run_seed));
         }

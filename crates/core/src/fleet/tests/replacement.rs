@@ -31,9 +31,6 @@ impl DegradedFleet {
             },
             begun_counts: [0; 6],
         };
-        for node in (0..6).map(NodeId) {
-            outage.change_admission(node, |generation| AdmissionChange::Admit { generation });
-        }
         outage.kill_node(DRAINED);
         outage
     }
@@ -103,6 +100,35 @@ fn one_node_at_a_time_replaces_within_the_byte_rate() {
     assert!((45..=52).contains(&outage.begun_counts[1]));
     assert_eq!(outage.get_begun_count(), outage.begun_counts[1]);
     outage.assert_completion();
+}
+
+#[test]
+fn failed_starts_do_not_delay_a_replacement() {
+    let mut outage = DegradedFleet::new(5 * RETAINED_BYTES);
+    for _ in 0..REPLACEMENT_TIMEOUT.as_secs() + 2 {
+        let start = Change::AdvanceGeneration(DRAINED);
+        outage.fleet.catalog.apply_changes([start]).unwrap();
+        outage.run_seconds(1);
+    }
+    assert!(outage.get_begun_count() > 0);
+}
+
+#[test]
+fn drain_moves_no_replica_to_an_excluded_node_that_answers() {
+    let (mut outage, excluded) = (DegradedFleet::new(u64::MAX), NodeId(3));
+    outage.kill_node(excluded);
+    outage.fleet.dead_nodes.clear();
+    let replica_count = outage.fleet.catalog.get_replica_count(excluded);
+    let mut coordinator = outage.fleet.start_drain(MoveLimits::default());
+    outage.fleet.run_rounds(&mut coordinator, 50);
+    assert_eq!(
+        coordinator.get_progress().unreachable_nodes,
+        [DRAINED, excluded]
+    );
+    assert_eq!(
+        outage.fleet.catalog.get_replica_count(excluded),
+        replica_count
+    );
 }
 
 #[test]
@@ -185,6 +211,8 @@ fn no_replica_moves_to_another_excluded_node() {
         // It is excluded too briefly to be replaced itself when the first moves begin.
         outage.run_seconds(REPLACEMENT_TIMEOUT.as_secs() - 1);
         outage.kill_node(node);
+        // It answers probes, like a node that does not reach all of its peers.
+        outage.fleet.dead_nodes.remove(&node);
         for _ in 0..30 {
             outage.run_seconds(1);
             let mut moves = (outage.fleet.catalog.iter_timelines())

@@ -46,7 +46,7 @@ impl Replica {
 
     /// Starts the fetch that has waited in the queue of `priority`, or moves it to the other queue.
     pub(in crate::log_node) fn admit_fetch(&mut self, context: &mut Context, priority: Priority) {
-        let peers: Vec<_> = self.iter_reachable_peers(context).collect();
+        let peers: Vec<_> = self.iter_donors(context).collect();
         let (is_deferrable, fetch) = (self.is_deferrable(context), self.build_fetch(context));
         if let Some(catch_up) = &mut self.catch_up
             && let Some(donor) = catch_up.select_donor(context, priority, &peers)
@@ -66,7 +66,7 @@ impl Replica {
             self.is_verified()
                 && !self.uploader.has_backlog()
                 && self.acceptor.end_lsn < self.get_claimed_commit_lsn()
-                && self.iter_reachable_peers(context).count() >= 2
+                && self.iter_donors(context).count() >= 2
         };
         self.get_lag_bytes() < MAX_DEFERRED_LAG_BYTES
             && (!self.is_log_unsettled(context) || is_spare())
@@ -79,9 +79,12 @@ impl Replica {
         known_lsn.max(donor_end_lsn) - self.acceptor.end_lsn
     }
 
-    fn iter_reachable_peers(&self, context: &Context) -> impl Iterator<Item = NodeId> {
-        (self.spec.membership.iter_peers(context.node))
-            .filter(|&peer| context.is_peer_reachable(peer))
+    /// An excluded node reconciles only once it has returned: until then its generation may be lower
+    /// than one under which its previous disk returned, and would not supersede that for clients.
+    fn iter_donors(&self, context: &Context) -> impl Iterator<Item = NodeId> {
+        let may_fetch = self.is_verified() || !context.is_excluded();
+        let peers = self.spec.membership.iter_peers(context.node);
+        peers.filter(move |&peer| may_fetch && context.is_peer_alive(peer))
     }
 
     fn build_fetch(&self, context: &Context) -> Fetch {

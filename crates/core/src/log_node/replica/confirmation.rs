@@ -17,8 +17,6 @@ use crate::{Instant, NodeId, Term};
 const LAST_ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 /// The same for a member that responds, and may be holding its vote behind a rival's announcement.
 const RESPONSIVE_ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
-/// A peer that has been silent for this long has missed a heartbeat by more than that timeout.
-const OVERDUE_HEARTBEAT_SILENCE: Duration = Duration::from_millis(1200);
 /// The states that were requested with a vote serve an announcement that arrives within this time.
 const EARLY_ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Further votes supersede the announcement at once.
@@ -114,18 +112,21 @@ impl Replica {
             append_bytes: 0,
             rival_votes: Vec::new(),
         });
-        match self.take_election(context) {
-            Some(previous) if previous.elected == pending.elected => {
+        if let Some(previous) = self.take_election(context) {
+            let (tag, is_repeated) = (
+                RequestTag::Write(previous.get_term()),
+                previous.elected == pending.elected,
+            );
+            if is_repeated {
                 pending.start_time = previous.start_time;
                 pending.answers = previous.answers;
                 pending.rival_votes = previous.rival_votes;
-            }
-            Some(previous) => {
+            } else {
                 self.resume_votes(context, previous.rival_votes);
-                let tag = RequestTag::Write(previous.elected.history.get_term());
+            }
+            if !is_repeated || previous.session != session {
                 context.send_refusal(previous.session, self.spec.id, tag, Refusal::NotElected);
             }
-            None => {}
         }
         // If the term is promised to another candidate, the peers can still form a quorum.
         self.update_acceptor(context, |acceptor| {
@@ -289,9 +290,9 @@ impl Replica {
         let has_quorum = membership.has_quorum(|node| states.iter().any(|entry| entry.0 == node));
         if age >= LAST_ANSWER_TIMEOUT {
             for peer in membership.iter_peers(context.node) {
-                if context.detector.get_response_time(context.now, peer) < pending.start_time {
-                    context.peers.get_state_mut(peer).missed_answer_time = Some(context.now);
-                }
+                context
+                    .peers
+                    .record_timeout(context.now, peer, pending.start_time);
             }
         }
         let Some(pending) = self.take_election(context) else {
@@ -335,13 +336,12 @@ impl Replica {
 
 /// Returns whether a confirmation that began at `start_time` still waits for `peer`.
 fn is_answer_expected(context: &Context, peer: NodeId, start_time: Instant) -> bool {
-    let response_time = context.detector.get_response_time(context.now, peer);
-    let timeout = match response_time > start_time {
+    let timeout = match context
+        .peers
+        .has_responded_since(context.now, peer, start_time)
+    {
         true => RESPONSIVE_ANSWER_TIMEOUT,
         false => LAST_ANSWER_TIMEOUT,
     };
-    context.now - start_time < timeout
-        && context.is_peer_reachable(peer)
-        && context.now - response_time < OVERDUE_HEARTBEAT_SILENCE
-        && context.peers.get_state(peer).missed_answer_time <= Some(response_time)
+    context.now - start_time < timeout && context.is_peer_alive(peer)
 }

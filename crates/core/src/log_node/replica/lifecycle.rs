@@ -215,7 +215,7 @@ impl Replica {
     fn connect_peers(&self, context: &mut Context) {
         for peer in self.spec.membership.iter_nodes() {
             context.writer.links_mut().connect_node(peer);
-            context.detector.track_node(context.now, peer);
+            context.peers.track_peer(context.now, peer);
         }
     }
 }

@@ -42,7 +42,7 @@ impl Replica {
             is_writer_active: self.get_writer_absence(context).is_none(),
             alarm: self.alarm,
             exclusion: context.find_exclusion(&self.spec.membership),
-            takeover: self.get_completed_takeover(),
+            takeover: self.get_extended_takeover(context),
             grant_remaining_millis: self
                 .uploader
                 .get_grant_millis(context.now)

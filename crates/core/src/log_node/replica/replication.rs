@@ -88,6 +88,11 @@ impl Replica {
     ) -> Result<(), Refusal> {
         self.admit_election(context, elected)?;
         self.update_acceptor(context, |acceptor| acceptor.accept_election(elected))?;
+        // Either session may be one that the writer has abandoned. If the displaced one is in use,
+        // this makes the writer announce the term on it again.
+        if self.writer_session != Some(session) {
+            self.refuse_writer(context, elected.history.get_term(), Refusal::NotElected);
+        }
         self.writer_session = Some(session);
         self.record_election_activity(context, elected.candidacy);
         let history = &self.acceptor.history;

@@ -54,7 +54,7 @@ impl Uploader {
         candidate: NodeId,
         request: LeaseRequest,
     ) {
-        let peer = context.peers.get_state_mut(candidate);
+        let peer = context.peers.get_details_mut(candidate);
         peer.record_process(context.now, request.incarnation, false);
         let is_granted = self.decide_lease(context, replica, candidate, request);
         if is_granted && request.is_probe {
@@ -271,9 +271,9 @@ impl Uploader {
         else {
             return HolderStatus::Absent;
         };
-        let peer = context.peers.get_state(holder);
+        let peer = context.peers.get_details(holder);
         if holder != context.node
-            && context.detector.get_silence(context.now, holder)
+            && context.peers.get_silence(context.now, holder)
                 >= context.settings.lease_duration + delay
         {
             HolderStatus::Absent
@@ -291,7 +291,7 @@ impl Uploader {
     /// mostly fails, stores a segment often enough never to look stalled.
     fn find_holder_interruption(&self, context: &Context, delay: Duration) -> Option<Instant> {
         let holder = (self.grantor.promise.holder).filter(|&holder| holder != context.node)?;
-        let time = context.peers.get_state(holder).interruption_time;
+        let time = context.peers.get_details(holder).interruption_time;
         let stall_timeout = context.settings.upload_stall_timeout;
         // The result outlasts the expiry of the holder's grants, so that a takeover completes.
         (self.get_upload_wait(context.now) >= stall_timeout + delay

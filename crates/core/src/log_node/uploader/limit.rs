@@ -64,6 +64,6 @@ impl Uploader {
             return context.uploads.get_limit();
         }
         // The limit of a silent holder applies until its lease has moved.
-        context.peers.get_state(holder).upload_limit
+        context.peers.get_details(holder).upload_limit
     }
 }

@@ -1,14 +1,16 @@
 //! Excluding a replica, its return with and without the catalog, and reboots beside it.
 //!
-//! Any node may be excluded while it works, and may learn of it arbitrarily late. The writers are
-//! those of version 0.2.0: they know only that a higher generation supersedes a lower one.
+//! Any node may be excluded while it works, and may learn of it arbitrarily late. The writers know
+//! only that a higher generation supersedes a lower one.
 
 use stateright::Checker;
 use walbroker_core::protocol::ReplicaState;
 use walbroker_core::rules::{Exclusion, Reconciliation, Takeover, UnverifiedCause};
 use walbroker_core::{Generation, Lsn, NodeId};
 
-use super::{BASE, Defect, Generations, LEAVING, Replica, Replication, State, get_membership};
+use super::{
+    BASE, Defect, Generations, LEAVING, Replica, Replication, State, Step, get_membership,
+};
 use crate::{check_model, has_violation};
 
 #[derive(Clone, Copy, Debug)]
@@ -23,8 +25,12 @@ pub(super) struct ExclusionSettings {
     pub(super) has_corruption: bool,
     /// The operator may declare the disk of `node` lost, although it works.
     pub(super) has_declaration: bool,
-    /// A node of version 0.2.0, which passes generations on and knows nothing else of exclusions.
-    pub(super) legacy_node: Option<usize>,
+    /// `node` reboots too, and stays excluded when it starts. Otherwise it runs version 0.3.0.
+    pub(super) has_restarts: bool,
+    /// The only node that loses its disk during a move.
+    pub(super) lost_node: usize,
+    /// They lead to the initial state.
+    pub(super) first_steps: &'static [Step],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -53,29 +59,61 @@ impl Replica {
             self.generations[peer.0 as usize]
         })
     }
-
-    /// Merges `generations`. A node that learns of its own exclusion returns at once.
-    pub(super) fn raise_generations(&mut self, node: usize, generations: Generations) {
-        for (known, generation) in self.generations.iter_mut().zip(generations) {
-            *known = generation.max(*known);
-        }
-        self.generations[node] = self.generations[node].to_admitted();
-    }
 }
 
 impl Replication {
-    fn is_legacy(&self, node: usize) -> bool {
-        (self.exclusion).is_some_and(|settings| settings.legacy_node == Some(node))
+    fn has_restarts(&self) -> bool {
+        self.exclusion.is_some_and(|settings| settings.has_restarts)
+    }
+
+    pub(super) fn merge_generations(&self, known: Generation, received: Generation) -> Generation {
+        match self.defect {
+            Some(Defect::OrderGenerationsAsNumbers) => known.max(received),
+            _ => known.merge(received),
+        }
+    }
+
+    /// Merges `generations`. A node that learns of its own exclusion returns at once, which covers
+    /// every delay: the others may learn of that arbitrarily late.
+    pub(super) fn raise_generations(
+        &self,
+        replica: &mut Replica,
+        node: usize,
+        generations: Generations,
+    ) {
+        for (known, generation) in replica.generations.iter_mut().zip(generations) {
+            *known = self.merge_generations(*known, generation);
+        }
+        replica.generations[node] = replica.generations[node].to_admitted();
+        let mut known = replica.generations.into_iter();
+        if let Some(generation) = known.find(|known| known.is_excluded() && self.has_restarts()) {
+            replica.last_exclusion = generation;
+        }
+    }
+
+    pub(super) fn advance_generation(&self, state: &mut State, node: usize) {
+        let generation = state.generations[node].next();
+        state.generations[node] = match self.has_restarts() {
+            true => generation,
+            false => generation.to_admitted(),
+        };
     }
 
     pub(super) fn read_catalog(&self, state: &mut State, node: usize) {
         let (replica, generations) = (&mut state.replicas[node], state.generations);
-        if self.is_legacy(node) {
-            replica.raise_generations(node, generations.map(Generation::get_disk_generation));
-        } else {
-            replica.raise_generations(node, generations);
-            replica.readmission.catalog_epoch = generations[node].get_exclusion_epoch();
-        }
+        self.raise_generations(replica, node, generations);
+        replica.readmission.catalog_epoch = generations[node].get_exclusion_epoch();
+    }
+
+    fn get_extended_takeover(&self, replica: &Replica) -> Option<Exclusion> {
+        let (takeover, generation) = (replica.disk.takeover.completed?, replica.last_exclusion);
+        Some(match self.defect {
+            Some(Defect::ExtendTakeoverAcrossEpochs) => Exclusion {
+                generation,
+                ..takeover
+            },
+            _ => takeover.extend_to(generation),
+        })
     }
 
     pub(super) fn is_admitted(&self, replica: &Replica, node: usize) -> bool {
@@ -97,10 +135,8 @@ impl Replication {
         donor: usize,
         answer: &mut ReplicaState,
     ) {
-        if !self.is_legacy(donor) {
-            answer.exclusion = source.find_exclusion(donor);
-            answer.takeover = source.disk.takeover.completed;
-        }
+        answer.exclusion = source.find_exclusion(donor);
+        answer.takeover = self.get_extended_takeover(source);
     }
 
     /// Lets the unverified `replica` do without the excluded member, if `answer` permits that.
@@ -110,12 +146,16 @@ impl Replication {
         [node, donor]: [usize; 2],
         answer: &ReplicaState,
     ) {
-        let Some(settings) = self.exclusion.filter(|_| !self.is_legacy(node)) else {
+        let Some(settings) = self.exclusion else {
             return;
         };
         let mut exclusion = replica.find_exclusion(node);
         let mut answer = answer.clone();
+        let mut generation = replica.generations[node];
         match self.defect {
+            Some(Defect::TrustTakeoverOfEarlierDisk) => {
+                generation = answer.takeover.map_or(generation, |known| known.generation)
+            }
             Some(Defect::SkipTakeover) => answer.takeover = answer.exclusion,
             Some(Defect::TrustEndedExclusion) => {
                 let takeover = answer.takeover.filter(|known| known.partner == to_id(node));
@@ -129,6 +169,11 @@ impl Replication {
         if let Some(exclusion) = exclusion {
             reconciliation.record_takeover(exclusion, to_id(donor), &answer);
         }
+        reconciliation.record_own_exclusion(
+            generation.get_disk_generation(),
+            to_id(donor),
+            &answer,
+        );
         if settings.has_declaration && node != settings.node {
             if self.defect == Some(Defect::TrustDamagedDisk) {
                 reconciliation.cause = UnverifiedCause::Rebooted;
@@ -140,7 +185,7 @@ impl Replication {
     /// Returns whether the verified `replica` on `node` fetches from its partner.
     pub(super) fn needs_takeover(&self, replica: &Replica, node: usize) -> bool {
         let exclusion = replica.find_exclusion(node);
-        !self.is_legacy(node) && exclusion.is_some() && exclusion != replica.disk.takeover.completed
+        exclusion.is_some() && exclusion != self.get_extended_takeover(replica)
     }
 
     pub(super) fn start_takeover(
@@ -151,7 +196,7 @@ impl Replication {
     ) {
         let Some(exclusion) = replica
             .find_exclusion(node)
-            .filter(|_| !self.is_legacy(node))
+            .filter(|_| self.needs_takeover(replica, node))
         else {
             return;
         };
@@ -190,15 +235,15 @@ impl Replication {
         for node in 0..state.replicas.len() {
             let is_member = get_membership(state.version).contains(to_id(node));
             // During a move the others read it with each membership, or hear of it from node 0.
-            let may_read =
-                (node != settings.node || settings.max_epoch > 1) && (node == 0 || !self.has_move);
+            let may_read = (node != settings.node || settings.max_epoch > 1)
+                && (node == 0 || !self.has_move || settings.has_restarts);
             steps.extend(may_read.then_some(ExclusionStep::ReadCatalog { node }));
-            if node != settings.node && is_member {
-                let may_confirm = is_returning && !self.is_legacy(node);
-                steps.extend(may_confirm.then_some(ExclusionStep::Confirm { peer: node }));
-                let may_reboot = state.reboot_count < settings.max_reboot_count;
-                steps.extend(may_reboot.then_some(ExclusionStep::Reboot { node }));
-            }
+            let is_peer = node != settings.node && is_member;
+            steps
+                .extend((is_peer && is_returning).then_some(ExclusionStep::Confirm { peer: node }));
+            let may_reboot = state.reboot_count < settings.max_reboot_count
+                && (is_peer || (is_member && settings.has_restarts));
+            steps.extend(may_reboot.then_some(ExclusionStep::Reboot { node }));
         }
         steps
     }
@@ -216,13 +261,13 @@ impl Replication {
             ExclusionStep::ReadCatalog { node } => self.read_catalog(state, node),
             ExclusionStep::Confirm { peer } => {
                 let [replica, source] = state.replicas.get_disjoint_mut([excluded, peer]).ok()?;
-                source.generations[excluded] =
-                    source.generations[excluded].max(replica.generations[excluded]);
+                source.generations[excluded] = self
+                    .merge_generations(source.generations[excluded], replica.generations[excluded]);
                 let mut generations = source.generations;
                 if self.defect == Some(Defect::KeepLostConfirmation) {
                     generations[..2].copy_from_slice(&replica.generations[..2]);
                 }
-                replica.raise_generations(excluded, generations);
+                self.raise_generations(replica, excluded, generations);
                 let (own, stored) = (generations[peer], generations[excluded]);
                 replica
                     .readmission
@@ -230,8 +275,9 @@ impl Replication {
             }
             ExclusionStep::Reboot { node } => {
                 state.reboot_count += 1;
-                state.generations[node] = state.generations[node].next();
+                self.advance_generation(state, node);
                 let replica = &mut state.replicas[node];
+                (replica.readmission, replica.last_exclusion) = Default::default();
                 let previous = replica.reconciliation.as_deref();
                 let cause = Reconciliation::select_boot_cause(previous, false);
                 replica.version = state.version;
@@ -250,7 +296,9 @@ const ABSENT: ExclusionSettings = ExclusionSettings {
     max_reboot_count: 0,
     has_corruption: false,
     has_declaration: false,
-    legacy_node: None,
+    has_restarts: false,
+    lost_node: 0,
+    first_steps: &[],
 };
 
 const fn build_model(
@@ -322,6 +370,45 @@ const TWO_WIPES: Replication = Replication {
     ..RETURN
 };
 
+const RESTARTING: ExclusionSettings = ExclusionSettings {
+    has_restarts: true,
+    ..RETURNING
+};
+const RESTART: Replication = build_model(&[1], false, RESTARTING);
+
+/// The writer leads, and the catalog has an exclusion that no node has read.
+const ELECTION_AND_EXCLUSION: &[Step] = &[
+    Step::Vote { writer: 0, node: 0 },
+    Step::Vote { writer: 0, node: 2 },
+    Step::CountQuorum {
+        writer: 0,
+        mask: 0b101,
+    },
+    Step::Announce { writer: 0, node: 0 },
+    Step::Announce { writer: 0, node: 1 },
+    Step::Announce { writer: 0, node: 2 },
+    Step::Exclusion(ExclusionStep::Exclude),
+];
+
+const RESTART_AND_REBOOT: Replication = build_model(
+    &[1],
+    false,
+    ExclusionSettings {
+        max_reboot_count: 1,
+        first_steps: ELECTION_AND_EXCLUSION,
+        ..RESTARTING
+    },
+);
+const RESTART_AND_SECOND_EXCLUSION: Replication = build_model(
+    &[1],
+    false,
+    ExclusionSettings {
+        max_epoch: 3,
+        first_steps: ELECTION_AND_EXCLUSION,
+        ..RESTARTING
+    },
+);
+
 fn add_move(model: Replication, node: usize) -> Replication {
     Replication {
         has_move: true,
@@ -345,13 +432,28 @@ fn return_is_safe_with_and_without_the_catalog() {
 }
 
 #[test]
-fn exclusion_is_safe_beside_a_node_of_the_last_release() {
-    for node in 0..2 {
+fn excluded_node_may_start_on_any_disk() {
+    check_model(RESTART).assert_properties();
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn start_of_an_excluded_node_is_safe_across_a_reboot_and_a_second_exclusion() {
+    for model in [RESTART_AND_SECOND_EXCLUSION, RESTART_AND_REBOOT] {
+        check_model(model).assert_properties();
+    }
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn start_and_return_of_an_excluded_node_are_safe_during_a_move() {
+    for node in [LEAVING, 1] {
         let settings = ExclusionSettings {
-            legacy_node: Some(node),
-            ..RETURNING
+            lost_node: node,
+            first_steps: &[Step::Exclusion(ExclusionStep::Exclude)],
+            ..RESTARTING
         };
-        check_model(build_model(&[1], false, settings)).assert_properties();
+        check_model(add_move(build_model(&[1], false, settings), node)).assert_properties();
     }
 }
 
@@ -400,6 +502,12 @@ fn each_removed_rule_causes_a_violation() {
         (RETURN_AND_REBOOT, Defect::ReturnAfterOnePeer),
         (TWO_WIPES, Defect::KeepLostConfirmation),
         (DECLARATION, Defect::TrustDamagedDisk),
+        (RESTART, Defect::TrustTakeoverOfEarlierDisk),
+        (RESTART, Defect::OrderGenerationsAsNumbers),
+        (
+            RESTART_AND_SECOND_EXCLUSION,
+            Defect::ExtendTakeoverAcrossEpochs,
+        ),
     ] {
         let checker = check_model(Replication {
             defect: Some(defect),

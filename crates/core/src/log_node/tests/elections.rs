@@ -1,0 +1,52 @@
+use super::fixture::*;
+use crate::Lsn;
+use crate::log_node::SessionId;
+use crate::protocol::ReplyBody;
+
+/// Announces term 2 like a correct writer, which repeats that only after a refusal. Returns the last
+/// acknowledged LSN.
+fn complete_announcement(cluster: &mut Cluster, session: SessionId) -> Option<Lsn> {
+    cluster.isolate_nodes(&[]);
+    cluster.run_millis(250);
+    let mut replies = cluster.take_replies(session);
+    if replies
+        .iter()
+        .any(|reply| matches!(reply, ReplyBody::Refused(_)))
+    {
+        cluster.send_request(session, build_announcement(2, 100));
+        replies = cluster.take_replies(session);
+    }
+    match replies.pop()? {
+        ReplyBody::Flushed(flushed) => Some(flushed.flush_lsn),
+        _ => None,
+    }
+}
+
+/// The copy arrives while the replica confirms the election, or while it fetches the adopted log.
+#[test]
+fn late_announcement_on_an_abandoned_session_does_not_block_the_opening() {
+    for is_confirmed in [false, true] {
+        let mut cluster = Cluster::start();
+        let sessions = cluster.open_writer();
+        cluster.send_request(sessions[1], build_append());
+        for session in sessions.into_iter().rev() {
+            cluster.send_request(session, build_vote(2));
+        }
+        cluster.isolate_nodes(&NODES[..1]);
+        if !is_confirmed {
+            // The states that the replica requested with its vote expire.
+            cluster.run_millis(500);
+        }
+        let new_session = cluster.open_client(NODES[0]);
+        cluster.send_request(new_session, build_announcement(2, 100));
+        assert_eq!(
+            cluster.take_replies(new_session).len(),
+            usize::from(is_confirmed)
+        );
+        cluster.send_request(sessions[0], build_announcement(2, 100));
+        assert_eq!(
+            complete_announcement(&mut cluster, new_session),
+            Some(Lsn(100))
+        );
+    }
+}

@@ -1,0 +1,149 @@
+use super::fixture::*;
+use crate::catalog::{Change, TimelineRequest};
+use crate::protocol::{LeaseRequest, ReplyBody, RequestBody, Response, SessionRole};
+use crate::{Generation, LeaseEpoch, Lsn, MembershipVersion, NodeId, Term};
+
+const FIRST: NodeId = NODES[0];
+const SECOND: NodeId = NODES[1];
+const ABSENT: NodeId = NODES[2];
+
+#[test]
+fn takeover_includes_the_term_and_lease_promises_of_the_partner() {
+    let mut cluster = Cluster::start();
+    cluster.isolate_nodes(&NODES);
+    let session = cluster.open_client(FIRST);
+    cluster.send_request(session, build_vote(5));
+    for (grantor, node) in [(FIRST, ABSENT), (SECOND, FIRST)] {
+        let generation = Generation(1);
+        let session = cluster.open_session(grantor, SessionRole::Peer { node, generation });
+        let request = LeaseRequest {
+            request_id: 0,
+            membership_version: MembershipVersion(1),
+            epoch: LeaseEpoch(2),
+            is_probe: false,
+            incarnation: None,
+        };
+        cluster.send_request(session, RequestBody::Lease(request));
+    }
+    cluster.isolate_nodes(&[ABSENT]);
+    cluster.exclude_node(ABSENT);
+    cluster.deliver_catalog(&[FIRST, SECOND]);
+    cluster.run_millis(500);
+    let state = cluster.fetch_state(SECOND, TIMELINE);
+    assert!(state.takeover.is_some());
+    assert_eq!(
+        [state.promise.term, state.writer_promise.term],
+        [Term(5); 2]
+    );
+    let lease = state.progress.lease;
+    assert_eq!((lease.epoch, lease.holder), (LeaseEpoch(2), None));
+}
+
+/// Returns the responses to a peer with a new `generation`, before and after the sync that stores it.
+fn collect_responses_around_sync(generation: Generation) -> [Vec<Response>; 2] {
+    let (mut cluster, node) = (Cluster::start(), ABSENT);
+    cluster.isolate_nodes(&NODES);
+    cluster.held_syncs.insert(FIRST);
+    let session = cluster.open_session(FIRST, SessionRole::Peer { node, generation });
+    cluster.send_request(session, RequestBody::GetState);
+    [(); 2].map(|()| {
+        cluster.run_millis(500);
+        cluster.held_syncs.clear();
+        cluster.take_responses(session)
+    })
+}
+
+#[test]
+fn reply_to_a_new_disk_waits_until_its_generation_is_durable() {
+    let is_reply = |response: &Response| matches!(response, Response::Reply { .. });
+    let responses = collect_responses_around_sync(Generation(2));
+    assert_eq!(
+        responses.map(|list| list.iter().any(is_reply)),
+        [false, true]
+    );
+}
+
+#[test]
+fn status_confirms_a_return_only_once_its_generation_is_durable() {
+    let generation = Generation(1).to_excluded().to_admitted();
+    let is_confirmation = |response: &Response| match response {
+        Response::PeerStatus(status) => status.stored_generation == generation,
+        _ => false,
+    };
+    let responses = collect_responses_around_sync(generation);
+    assert_eq!(
+        responses.map(|list| list.iter().any(is_confirmation)),
+        [false, true]
+    );
+}
+
+#[test]
+fn client_learns_of_an_exclusion_before_the_next_acknowledgement() {
+    let mut cluster = Cluster::start();
+    let [session, ..] = cluster.open_writer();
+    cluster.isolate_nodes(&[ABSENT]);
+    let generation = cluster.exclude_node(ABSENT);
+    cluster.deliver_catalog(&[FIRST]);
+    cluster.send_request(session, build_append());
+    let responses = cluster.take_responses(session);
+    assert_eq!(
+        responses[0],
+        Response::Generations(vec![(ABSENT, generation)])
+    );
+    assert!(responses.iter().any(|response| matches!(
+        response,
+        Response::Reply {
+            body: ReplyBody::Flushed(_),
+            ..
+        }
+    )));
+}
+
+#[test]
+fn log_of_an_excluded_node_proves_no_commit() {
+    for (is_excluded, expected_lsn) in [(false, Lsn(100)), (true, Lsn(0))] {
+        let mut cluster = Cluster::start();
+        let [first_session, _, absent_session] = cluster.open_writer();
+        cluster.isolate_nodes(&[SECOND]);
+        cluster.send_request(absent_session, build_append());
+        if is_excluded {
+            cluster.exclude_node(ABSENT);
+            cluster.deliver_catalog(&NODES);
+        }
+        cluster.send_request(first_session, build_append());
+        cluster.run_millis(500);
+        for node in [FIRST, ABSENT] {
+            let progress = cluster.fetch_state(node, TIMELINE).progress;
+            assert_eq!(
+                (progress.flush_lsn, progress.commit_lsn),
+                (Lsn(100), expected_lsn)
+            );
+        }
+    }
+}
+
+/// A timeline that was created first may have committed without the node that reads both changes late.
+#[test]
+fn only_a_timeline_created_during_an_exclusion_starts_with_its_takeover() {
+    for is_created_first in [false, true] {
+        let (mut cluster, timeline) = (Cluster::start(), 2.into());
+        cluster.isolate_nodes(&NODES);
+        if !is_created_first {
+            cluster.exclude_node(ABSENT);
+            cluster.deliver_catalog(&[FIRST]);
+        }
+        let specs = cluster
+            .catalog
+            .place_timelines(&[TimelineRequest::new(timeline)]);
+        let creation = Change::CreateTimeline(specs.unwrap()[0]);
+        cluster.catalog.apply_changes([creation]).unwrap();
+        if is_created_first {
+            cluster.exclude_node(ABSENT);
+        }
+        cluster.deliver_catalog(&[FIRST]);
+        assert_eq!(
+            cluster.fetch_state(FIRST, timeline).takeover.is_none(),
+            is_created_first
+        );
+    }
+}

@@ -1,0 +1,5 @@
+//! Scripted schedules for orders of events that the simulation reaches rarely or never.
+
+mod elections;
+mod exclusion;
+mod fixture;

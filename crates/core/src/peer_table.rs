@@ -1,0 +1,229 @@
+//! The state of each peer of a process, for all of its users.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::failure_detector::RunningClock;
+use crate::{Instant, NodeId};
+
+/// What a process expects of a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerState {
+    /// It is connected and responds.
+    Alive,
+    /// It is disconnected or overdue. Nothing waits for it, but it keeps its roles.
+    Suspect,
+    /// It has been silent for [`PeerTimeouts::dead`]. Only [`PeerTable::confirm_failure`] tells that
+    /// from a cut link.
+    Dead,
+}
+
+/// The silences after which a peer changes its state.
+#[derive(Clone, Copy, Debug)]
+pub struct PeerTimeouts {
+    pub suspect: Duration,
+    /// Also the lifetime of a report.
+    pub dead: Duration,
+    /// The rest of a longer interval between two ticks is a pause, which counts toward no timeout.
+    pub max_tick_gap: Duration,
+}
+
+/// What a peer, the *reporter*, has said about its own peers.
+#[derive(Clone, Debug)]
+struct Report {
+    time: Instant,
+    alive_nodes: Vec<NodeId>,
+    dead_nodes: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Entry<T> {
+    response_time: Instant,
+    is_connected: bool,
+    has_timed_out: bool,
+    report: Option<Report>,
+    details: T,
+}
+
+/// The failure detector of one process. `T` is whatever else its owner knows about a peer.
+#[derive(Clone, Debug)]
+pub struct PeerTable<T = ()> {
+    timeouts: PeerTimeouts,
+    clock: RunningClock,
+    entries: FxHashMap<NodeId, Entry<T>>,
+}
+
+impl<T: Copy + Default> PeerTable<T> {
+    /// Creates a table in which every node has been silent since `now`.
+    pub fn new(now: Instant, timeouts: PeerTimeouts) -> Self {
+        Self {
+            timeouts,
+            clock: RunningClock::new(now, timeouts.max_tick_gap),
+            entries: FxHashMap::default(),
+        }
+    }
+
+    /// See [`RunningClock::handle_tick`].
+    pub fn handle_tick(&mut self, now: Instant) -> bool {
+        self.clock.handle_tick(now)
+    }
+
+    /// Counts the silence of `peer` from `now`, unless it is tracked already.
+    pub fn track_peer(&mut self, now: Instant, peer: NodeId) {
+        if !self.entries.contains_key(&peer) {
+            self.record_response(now, peer);
+        }
+    }
+
+    /// Records that this process's connection to `peer` has opened or closed, which ends its report.
+    pub fn set_connected(&mut self, peer: NodeId, is_connected: bool) {
+        let entry = self.entries.entry(peer).or_default();
+        (entry.is_connected, entry.report) = (is_connected, None);
+    }
+
+    /// Ends the silence of `peer`.
+    pub fn record_response(&mut self, now: Instant, peer: NodeId) {
+        let entry = self.entries.entry(peer).or_default();
+        (entry.response_time, entry.has_timed_out) = (self.clock.get_time(now), false);
+    }
+
+    /// Records that a request of `start_time` has timed out. If `peer` has sent nothing since then,
+    /// it is suspect until its next response.
+    pub fn record_timeout(&mut self, now: Instant, peer: NodeId, start_time: Instant) {
+        if !self.has_responded_since(now, peer, start_time) {
+            self.entries.entry(peer).or_default().has_timed_out = true;
+        }
+    }
+
+    /// Records which nodes are alive and dead in the table of `reporter`.
+    pub fn record_report(
+        &mut self,
+        now: Instant,
+        reporter: NodeId,
+        alive_nodes: Vec<NodeId>,
+        dead_nodes: Vec<NodeId>,
+    ) {
+        self.entries.entry(reporter).or_default().report = Some(Report {
+            time: self.clock.get_time(now),
+            alive_nodes,
+            dead_nodes,
+        });
+    }
+
+    /// Returns the state of `peer` as this process alone observes it.
+    pub fn get_state(&self, now: Instant, peer: NodeId) -> PeerState {
+        let silence = self.get_silence(now, peer);
+        let is_usable = |entry: &Entry<T>| entry.is_connected && !entry.has_timed_out;
+        if silence >= self.timeouts.dead {
+            PeerState::Dead
+        } else if silence < self.timeouts.suspect && self.entries.get(&peer).is_some_and(is_usable)
+        {
+            PeerState::Alive
+        } else {
+            PeerState::Suspect
+        }
+    }
+
+    /// Returns the time since the last response of `peer`, without this process's own pauses.
+    pub fn get_silence(&self, now: Instant, peer: NodeId) -> Duration {
+        let entry = self.entries.get(&peer);
+        self.clock.get_time(now) - entry.map_or(Instant::ZERO, |entry| entry.response_time)
+    }
+
+    /// Returns whether `peer` has responded after `time`, or may have done so during a pause.
+    pub fn has_responded_since(&self, now: Instant, peer: NodeId, time: Instant) -> bool {
+        self.get_silence(now, peer) < now - time
+    }
+
+    /// Returns whether `reporter` currently reports `node` alive.
+    pub fn is_reported_alive(&self, now: Instant, reporter: NodeId, node: NodeId) -> bool {
+        self.find_report(now, reporter)
+            .is_some_and(|report| report.alive_nodes.contains(&node))
+    }
+
+    /// If `peer` is alive neither here nor for any reporter, returns those for which it is dead.
+    /// Without any, its failure is unconfirmed.
+    pub fn confirm_failure(&self, now: Instant, peer: NodeId) -> Vec<NodeId> {
+        let reporters = self.entries.keys().copied();
+        if self.get_state(now, peer) == PeerState::Alive
+            || reporters
+                .clone()
+                .any(|reporter| self.is_reported_alive(now, reporter, peer))
+        {
+            return Vec::new();
+        }
+        let reports_failure = |&reporter: &NodeId| {
+            self.find_report(now, reporter)
+                .is_some_and(|report| report.dead_nodes.contains(&peer))
+        };
+        reporters.filter(reports_failure).collect()
+    }
+
+    /// Returns the owner's details of `peer`, or their default.
+    pub fn get_details(&self, peer: NodeId) -> T {
+        let entry = self.entries.get(&peer);
+        entry.map(|entry| entry.details).unwrap_or_default()
+    }
+
+    /// Returns the owner's details of `peer`, to change them.
+    pub fn get_details_mut(&mut self, peer: NodeId) -> &mut T {
+        &mut self.entries.entry(peer).or_default().details
+    }
+
+    fn find_report(&self, now: Instant, reporter: NodeId) -> Option<&Report> {
+        let report = self.entries.get(&reporter)?.report.as_ref()?;
+        (self.clock.get_time(now) - report.time < self.timeouts.dead).then_some(report)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::PeerState::*;
+    use super::*;
+
+    const PEER: NodeId = NodeId(1);
+
+    fn to_time(seconds: u64) -> Instant {
+        Instant::ZERO + Duration::from_secs(seconds)
+    }
+
+    fn create_table() -> PeerTable {
+        let [suspect, dead, max_tick_gap] = [2, 3, 60].map(Duration::from_secs);
+        let timeouts = PeerTimeouts {
+            suspect,
+            dead,
+            max_tick_gap,
+        };
+        let mut table = PeerTable::new(Instant::ZERO, timeouts);
+        table.set_connected(PEER, true);
+        table
+    }
+
+    #[test]
+    fn state_follows_silence_timeouts_and_the_connection() {
+        let mut table = create_table();
+        let states = [1, 2, 3].map(|seconds| table.get_state(to_time(seconds), PEER));
+        assert_eq!(states, [Alive, Suspect, Dead]);
+        table.record_response(to_time(5), PEER);
+        table.record_timeout(to_time(6), PEER, to_time(4));
+        assert_eq!(table.get_state(to_time(6), PEER), Alive);
+        table.record_timeout(to_time(6), PEER, to_time(5));
+        assert_eq!(table.get_state(to_time(6), PEER), Suspect);
+        table.record_response(to_time(6), PEER);
+        assert_eq!(table.get_state(to_time(6), PEER), Alive);
+        table.set_connected(PEER, false);
+        assert_eq!(table.get_state(to_time(6), PEER), Suspect);
+    }
+
+    #[test]
+    fn failure_needs_a_current_report_and_no_contradiction() {
+        let (mut table, [reporter, objector]) = (create_table(), [2, 3].map(NodeId));
+        table.record_report(to_time(1), reporter, vec![], vec![PEER]);
+        assert_eq!(table.confirm_failure(to_time(1), PEER), []);
+        assert_eq!(table.confirm_failure(to_time(3), PEER), [reporter]);
+        assert_eq!(table.confirm_failure(to_time(4), PEER), []);
+        table.record_report(to_time(3), objector, vec![PEER], vec![]);
+        assert_eq!(table.confirm_failure(to_time(3), PEER), []);
+    }
+}
