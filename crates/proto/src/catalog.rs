@@ -1,5 +1,7 @@
 //! Conversions for `catalog.proto`.
 
+mod request_filter;
+
 use std::fmt::Display;
 use std::str::FromStr;
 
@@ -12,6 +14,7 @@ use walbroker_core::{
     BatchId, CatalogVersion, ClusterId, Lsn, NodeId, SegmentSize, ShardId, TenantId,
 };
 
+pub use self::request_filter::{RequestFilter, grow_reservation};
 use crate::v1;
 
 /// The limit on a message that any client may send.

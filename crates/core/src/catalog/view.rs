@@ -1,5 +1,7 @@
 //! The part of the catalog that one client has asked for and may see.
 
+use std::collections::BTreeSet;
+
 use rustc_hash::FxHashSet;
 
 use super::{Batch, Catalog};
@@ -13,9 +15,12 @@ pub struct CatalogView {
     /// `None` selects every timeline.
     selection: Option<FxHashSet<TimelineId>>,
     source: Catalog,
+    /// It has timelines only if it can share all of them with `source`.
     visible: Catalog,
-    /// What the batches taken so far add up to.
+    /// The value of `visible` at the last batch.
     sent: Catalog,
+    /// The timelines whose entry or absence the next batch reports beyond `visible`.
+    unsent: BTreeSet<TimelineId>,
 }
 
 impl CatalogView {
@@ -27,6 +32,7 @@ impl CatalogView {
             source: source.clone(),
             visible: Catalog::new(source.cluster),
             sent: Catalog::default(),
+            unsent: BTreeSet::new(),
         };
         view.advance_source(source);
         view
@@ -39,7 +45,13 @@ impl CatalogView {
 
     /// Returns a lower bound on the timelines of the next batch.
     pub fn count_unsent_timelines(&self) -> usize {
-        (self.visible.get_timeline_count()).abs_diff(self.sent.get_timeline_count())
+        self.unsent.len() + estimate_changes(&self.visible, &self.sent)
+    }
+
+    /// Returns about how many timelines [`Self::advance_source`] visits.
+    pub fn estimate_work(&self, source: &Catalog) -> usize {
+        let selected_count = self.selection.as_ref().map_or(usize::MAX, FxHashSet::len);
+        estimate_changes(source, &self.source).min(selected_count)
     }
 
     /// Selects `timeline`, and returns whether the view shows it or its tombstone.
@@ -47,14 +59,13 @@ impl CatalogView {
         if let Some(selection) = &mut self.selection {
             selection.insert(timeline);
         }
-        self.copy_timeline(timeline);
-        self.visible.get_timeline(timeline).is_some() || self.visible.is_deleted(timeline)
+        self.report_timeline(timeline, false)
     }
 
     /// Stops waiting for `timeline`, unless it has appeared.
     pub fn deselect_absent_timeline(&mut self, timeline: TimelineId) {
-        if let Some(selection) = &mut self.selection
-            && self.visible.get_timeline(timeline).is_none()
+        if !self.is_visible(&self.source, timeline)
+            && let Some(selection) = &mut self.selection
         {
             selection.remove(&timeline);
         }
@@ -67,10 +78,14 @@ impl CatalogView {
         }
         let source = self.source.clone();
         match self.tenant {
-            None => self.visible = source,
+            None => {
+                self.unsent
+                    .retain(|&timeline| source.get_timeline(timeline).is_none());
+                self.visible = source;
+            }
             Some(tenant) => {
                 for spec in source.iter_timelines().filter(|spec| spec.tenant == tenant) {
-                    self.copy_timeline(spec.id);
+                    self.report_timeline(spec.id, false);
                 }
             }
         }
@@ -92,19 +107,26 @@ impl CatalogView {
         (visible.version, visible.batch_id) = (source.version, source.batch_id);
         (visible.nodes, visible.shards) = (source.nodes.clone(), source.shards.clone());
         visible.extension.copy_fleet(&source.extension);
-        let changed = source.iter_timeline_changes(&previous).map(|(id, _)| id);
-        for timeline in changed.chain(source.extension.list_changed_timelines(&previous.extension))
-        {
+        let mut changed = source.extension.list_changed_timelines(&previous.extension);
+        match &self.selection {
+            Some(selection) if selection.len() <= estimate_changes(source, &previous) => {
+                changed.extend(
+                    selection
+                        .iter()
+                        .filter(|&&id| source.get_timeline(id) != previous.get_timeline(id)),
+                );
+            }
+            _ => changed.extend(source.iter_timeline_changes(&previous).map(|(id, _)| id)),
+        }
+        for timeline in changed {
+            let was_visible = self.is_visible(&previous, timeline);
             let is_selected = match &self.selection {
                 Some(selection) => selection.contains(&timeline),
                 // A tombstone has no tenant, so only the deletion of a visible timeline is shown.
-                None => {
-                    source.get_timeline(timeline).is_some()
-                        || self.visible.get_timeline(timeline).is_some()
-                }
+                None => was_visible || self.is_visible(source, timeline),
             };
             if is_selected {
-                self.copy_timeline(timeline);
+                self.report_timeline(timeline, was_visible);
             }
         }
     }
@@ -112,28 +134,46 @@ impl CatalogView {
     /// Returns the difference from the batches taken before. Without `is_required`, it returns
     /// `None` if only the version has changed.
     pub fn take_batch(&mut self, is_required: bool) -> Option<Batch> {
-        let batch = self.visible.compute_batch(&self.sent);
+        let mut batch = self.visible.compute_batch(&self.sent);
+        for timeline in std::mem::take(&mut self.unsent) {
+            match self.source.get_timeline(timeline) {
+                Some(spec) => batch.timelines.push(*spec),
+                None => batch.removed_timelines.push(timeline),
+            }
+        }
         (is_required || !batch.is_empty()).then(|| {
             self.sent = self.visible.clone();
             batch
         })
     }
 
-    fn copy_timeline(&mut self, timeline: TimelineId) {
-        match self.source.get_timeline(timeline) {
-            Some(spec) if self.tenant.is_none_or(|tenant| tenant == spec.tenant) => {
-                self.visible.put_timeline(*spec);
-                (self.visible.extension).copy_timeline(&self.source.extension, timeline);
-            }
-            // The tombstone of a visible timeline may already be archived.
-            None if self.source.is_deleted(timeline)
-                || self.source.is_lineage_gap(timeline)
-                || self.visible.get_timeline(timeline).is_some() =>
-            {
-                self.visible.put_tombstone(timeline);
-                self.deselect_absent_timeline(timeline);
-            }
-            _ => {}
-        }
+    fn is_visible(&self, catalog: &Catalog, timeline: TimelineId) -> bool {
+        let spec = catalog.get_timeline(timeline);
+        spec.is_some_and(|spec| self.tenant.is_none_or(|tenant| tenant == spec.tenant))
     }
+
+    /// Adds `timeline` or its tombstone to the next batch, and returns false if it has neither.
+    fn report_timeline(&mut self, timeline: TimelineId, was_visible: bool) -> bool {
+        let source = &self.source;
+        // The tombstone of a timeline that was visible may already be archived.
+        let is_known = self.is_visible(source, timeline)
+            || was_visible
+            || source.is_deleted(timeline)
+            || source.is_lineage_gap(timeline);
+        if is_known {
+            self.unsent.insert(timeline);
+            self.visible
+                .extension
+                .copy_timeline(&source.extension, timeline);
+            self.deselect_absent_timeline(timeline);
+        }
+        is_known
+    }
+}
+
+/// Returns a lower bound on the timelines in which two catalogs differ.
+fn estimate_changes(catalog: &Catalog, other: &Catalog) -> usize {
+    catalog
+        .get_timeline_count()
+        .abs_diff(other.get_timeline_count())
 }

@@ -30,17 +30,19 @@ impl From<SessionRole> for MemoryOwner {
     }
 }
 
-/// An owner has two accounts, so that its unread responses do not stop its appends.
+/// An owner has several accounts, so that its unread responses do not stop its appends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Account {
     Requests(MemoryOwner),
     Responses(MemoryOwner),
+    /// The catalog service, whose watches hold memory for as long as they are open.
+    Catalog(MemoryOwner),
 }
 
 impl Account {
     /// Returns whether the account belongs to the fleet's own nodes, and so is outside the shared part.
     pub fn is_reserved(self) -> bool {
-        let (Self::Requests(owner) | Self::Responses(owner)) = self;
+        let (Self::Requests(owner) | Self::Responses(owner) | Self::Catalog(owner)) = self;
         matches!(owner, MemoryOwner::LogNodes | MemoryOwner::PageServers)
     }
 }

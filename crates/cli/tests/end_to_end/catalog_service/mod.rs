@@ -347,3 +347,49 @@ async fn commit_counts_only_once_a_second_node_has_read_it() {
     creation.await;
     assert_eq!(catalog.get_catalog().get_timeline_count(), 2);
 }
+
+#[tokio::test]
+async fn tenant_cannot_make_a_node_decode_or_hold_much() {
+    let fixture = Fixture::start(|settings| settings.use_tls = true).await;
+    let address = &fixture.cluster.get_log_node_addresses()[0];
+    let open_watch = async |identity, timelines: Vec<String>| {
+        let request = WatchCatalogRequest {
+            sequence: 1,
+            timelines,
+            ..Default::default()
+        };
+        let requests = stream::iter([request]).chain(stream::pending());
+        let mut client = create_grpc_client(&fixture, identity, address);
+        let mut updates = client.watch_catalog(requests).await?.into_inner();
+        updates.message().await.map(|_| updates)
+    };
+    // Reading this body would fail with another code.
+    let oversized = ChangeCatalogRequest {
+        cluster: "0".repeat(11 << 20),
+        ..Default::default()
+    };
+    let status = send_change(create_grpc_client(&fixture, TENANT, address), oversized).await;
+    assert_eq!(status.unwrap_err().code(), Code::PermissionDenied);
+    let status = open_watch(TENANT, vec![String::new(); 1000])
+        .await
+        .unwrap_err();
+    assert!(status.message().contains("cannot be valid"), "{status}");
+
+    let timelines = vec![TimelineId::from(1).to_string(); 200_000];
+    let mut watches = Vec::new();
+    let status = loop {
+        match open_watch(TENANT, timelines.clone()).await {
+            Ok(watch) => watches.push(watch),
+            Err(status) => break status,
+        }
+        assert!(watches.len() < 8);
+    };
+    assert!(
+        status.code() == Code::ResourceExhausted && !watches.is_empty(),
+        "{status}"
+    );
+    open_watch(TENANT, timelines[..1].to_vec()).await.unwrap();
+    open_watch(Identity::Writer(TenantId(8)), timelines)
+        .await
+        .unwrap();
+}

@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
+use walbroker_core::flow::{Account, Reservation};
 use walbroker_core::{NodeId, TenantId};
-use walbroker_proto::catalog::{MAX_BULK_BYTES, MAX_REQUEST_BYTES};
+use walbroker_proto::catalog::{MAX_BULK_BYTES, MAX_REQUEST_BYTES, RequestFilter};
 use walbroker_proto::v1::catalog_relay_server::{CatalogRelay, CatalogRelayServer};
 use walbroker_proto::v1::catalog_server::{Catalog, CatalogServer};
 use walbroker_proto::v1::{
@@ -52,6 +53,17 @@ pub fn add_catalog_services(
     });
     let public =
         CatalogServer::from_arc(service.clone()).max_decoding_message_size(MAX_REQUEST_BYTES);
+    let filtered = service.clone();
+    let public = RequestFilter {
+        service: public,
+        authorize: move |method: &str, request: &Request<()>| {
+            let identity = match method {
+                "WatchCatalog" => filtered.transport.get_identity(request)?,
+                _ => filtered.require_operator(request)?,
+            };
+            Ok(filtered.create_reservation(identity))
+        },
+    };
     let relay =
         CatalogRelayServer::from_arc(service.clone()).max_decoding_message_size(MAX_BULK_BYTES);
     // A tenant must not make use of the higher size limit.
@@ -82,6 +94,12 @@ impl CatalogService {
             }
             identity => Ok(identity),
         }
+    }
+
+    fn create_reservation(&self, identity: Identity) -> Reservation {
+        self.transport
+            .get_memory_budget()
+            .create_reservation(Account::Catalog(identity.into()))
     }
 
     /// Refuses a caller that expects another node at this address. An empty value is not compared.
@@ -119,7 +137,6 @@ impl Catalog for CatalogService {
         &self,
         request: Request<ChangeCatalogRequest>,
     ) -> Result<Response<Self::ChangeCatalogStream>, Status> {
-        self.require_operator(&request)?;
         self.start_change(request.into_inner(), ChangeRoute::Public)
             .map(Response::new)
     }

@@ -4,20 +4,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture};
+use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, stream};
 use rustc_hash::FxHashSet;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::{Status, Streaming};
 use walbroker_core::catalog::chain::CatalogChain;
 use walbroker_core::catalog::{Catalog, CatalogView};
+use walbroker_core::flow::Reservation;
 use walbroker_core::{CatalogVersion, TimelineId};
 use walbroker_proto::Identity;
-use walbroker_proto::catalog::{MAX_WATCHED_TIMELINES, parse_id};
+use walbroker_proto::catalog::{MAX_WATCHED_TIMELINES, grow_reservation, parse_id};
 use walbroker_proto::v1::{CatalogUpdate, WatchCatalogRequest};
 use walbroker_remote_store::{CatalogFollower, StoreError, encode_batch};
 
-use super::super::run_work;
+use super::super::{MAX_INLINE_TIMELINES, run_work};
 use super::{CatalogService, ResponseStream};
 
 /// The limits on the watches of one node, in all and for one tenant.
@@ -28,6 +30,12 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a listing waits for the store, unless the node knows that it lacks a version.
 const LISTING_STORE_TIMEOUT: Duration = Duration::from_secs(1);
+/// What a timeline costs while it is selected by id, and while it is part of an unsent update.
+const SELECTED_TIMELINE_BYTES: usize = 32;
+const UNSENT_TIMELINE_BYTES: usize = 128;
+/// A larger update counts as this size, so that it does not take the budget of other accounts.
+const MAX_UPDATE_RESERVATION_BYTES: usize = 8 << 20;
+const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 impl CatalogService {
     pub(super) fn start_watch(
@@ -61,7 +69,13 @@ impl CatalogService {
                 acquire_permit(self.total_watch_permits.clone(), MAX_WATCH_COUNT)?,
             ],
             follower: self.follower.clone(),
-            requests,
+            // The end of the requests frees their buffer, whose reservation ends then.
+            requests: stream::try_unfold(requests, |mut requests| async {
+                Ok(requests.message().await?.map(|request| (request, requests)))
+            })
+            .boxed(),
+            selection_memory: self.create_reservation(identity),
+            update_memory: self.create_reservation(identity),
             view: Some(CatalogView::new(&head, tenant)),
             heads,
             head,
@@ -94,7 +108,10 @@ type Confirmation = (Progress, BoxFuture<'static, Result<(), StoreError>>);
 struct Watch {
     _permits: [OwnedSemaphorePermit; 2],
     follower: Arc<CatalogFollower>,
-    requests: Streaming<WatchCatalogRequest>,
+    requests: BoxStream<'static, Result<WatchCatalogRequest, Status>>,
+    selection_memory: Reservation,
+    /// Held until the transport asks for the next update.
+    update_memory: Reservation,
     heads: watch::Receiver<Arc<Catalog>>,
     /// The source of `view`.
     head: Arc<Catalog>,
@@ -112,17 +129,14 @@ struct Watch {
 
 impl Watch {
     async fn wait_for_update(&mut self) -> Result<CatalogUpdate, Status> {
+        self.update_memory.set_size(0);
         if self.use_stored_format.is_none() {
-            let request = timeout(FIRST_REQUEST_TIMEOUT, self.requests.message()).await;
-            let request = (request.ok().transpose()?.flatten())
+            let request = timeout(FIRST_REQUEST_TIMEOUT, self.requests.next()).await;
+            let request = request
+                .ok()
+                .flatten()
+                .transpose()?
                 .ok_or_else(|| Status::deadline_exceeded("the watch has no request"))?;
-            self.use_stored_format = Some(request.use_stored_format);
-            // The first update replaces the client's catalog, which must not go back.
-            let min_version = CatalogVersion(request.min_version);
-            self.follower
-                .wait_for_version(min_version)
-                .await
-                .map_err(to_status)?;
             self.handle_request(request).await?;
         }
         loop {
@@ -132,6 +146,7 @@ impl Watch {
                 self.heartbeat_time = Instant::now() + HEARTBEAT_INTERVAL;
                 return Ok(update);
             }
+            self.update_memory.set_size(0);
             let confirmation = self.confirmation.as_mut().map(|(_, result)| result);
             tokio::select! {
                 _ = self.heads.changed() => {}
@@ -151,10 +166,22 @@ impl Watch {
         work_size: usize,
         operation: impl FnOnce(&mut CatalogView) -> T + Send + 'static,
     ) -> T {
+        if work_size > MAX_INLINE_TIMELINES && self.update_memory.get_size() == 0 {
+            while !self.update_memory.has_capacity() {
+                sleep(MEMORY_RETRY_DELAY).await;
+            }
+            self.reserve_update(work_size);
+        }
         let mut view = self.view.take().expect("one operation runs at a time");
         let (result, view) = run_work(work_size, move || (operation(&mut view), view)).await;
         self.view = Some(view);
         result
+    }
+
+    fn reserve_update(&mut self, timeline_count: usize) {
+        let byte_count = timeline_count.saturating_mul(UNSENT_TIMELINE_BYTES);
+        self.update_memory
+            .set_size(byte_count.min(MAX_UPDATE_RESERVATION_BYTES) as u64);
     }
 
     /// Returns an estimate of the number of changed timelines.
@@ -164,16 +191,34 @@ impl Watch {
         if Arc::ptr_eq(&head, &previous) {
             return 0;
         }
-        let work_size = (head.get_timeline_count()).abs_diff(previous.get_timeline_count());
+        let work_size = self
+            .view
+            .as_ref()
+            .map_or(0, |view| view.estimate_work(&head));
         self.access_view(work_size, move |view| view.advance_source(&head))
             .await;
         work_size
     }
 
     async fn handle_request(&mut self, request: WatchCatalogRequest) -> Result<(), Status> {
-        let mut timelines: Vec<TimelineId> = (request.timelines.iter())
-            .map(|text| parse_id("timeline", text))
+        let mut timelines: Vec<TimelineId> = request
+            .timelines
+            .into_iter()
+            .map(|text| parse_id("timeline", &text))
             .collect::<Result<_, _>>()?;
+        grow_reservation(
+            &mut self.selection_memory,
+            timelines.len() * SELECTED_TIMELINE_BYTES,
+        )?;
+        if self.use_stored_format.is_none() {
+            self.use_stored_format = Some(request.use_stored_format);
+            // The first update replaces the client's catalog, which must not go back.
+            let min_version = CatalogVersion(request.min_version);
+            self.follower
+                .wait_for_version(min_version)
+                .await
+                .map_err(to_status)?;
+        }
         let has_all = request.all_timelines;
         if has_all
             && !self
@@ -202,6 +247,11 @@ impl Watch {
                 "a watch names at most {MAX_WATCHED_TIMELINES} timelines"
             )));
         }
+        let selected_count = selection_size + received.absent_timelines.len();
+        grow_reservation(
+            &mut self.selection_memory,
+            selected_count * SELECTED_TIMELINE_BYTES,
+        )?;
         received.sequence = received.sequence.max(request.sequence);
         received.min_version = received
             .min_version
@@ -267,7 +317,8 @@ impl Watch {
     async fn take_update(&mut self, work_size: usize) -> Option<CatalogUpdate> {
         let is_due = std::mem::take(&mut self.is_update_due);
         let use_stored_format = self.use_stored_format == Some(true);
-        let work_size = work_size.max(self.view.as_ref()?.count_unsent_timelines());
+        let unsent_count = self.view.as_ref()?.count_unsent_timelines();
+        let work_size = work_size.max(unsent_count);
         let encode_changes = move |view: &mut CatalogView| {
             let batch = view.take_batch(is_due)?;
             Some(match use_stored_format {
@@ -279,6 +330,7 @@ impl Watch {
             })
         };
         let changes = self.access_view(work_size, encode_changes).await?;
+        self.reserve_update(unsent_count);
         let template = &mut self.template;
         Some(CatalogUpdate {
             cluster: self.head.get_cluster_id().to_string(),
