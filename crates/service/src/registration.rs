@@ -42,7 +42,7 @@ impl NodeServer {
             current.plan_batch([registration])?;
         } else {
             loop {
-                current = retry_transient(|| catalog.refresh_catalog()).await?;
+                current = retry_transient(|| catalog.refresh_for_registration()).await?;
                 current.plan_batch([registration.clone()])?;
                 let probes = self.probe_addresses(&current).await;
                 let plan = request.plan_commit(&current, probes);
@@ -56,7 +56,7 @@ impl NodeServer {
                         tokio::time::sleep(RETRY_DELAY).await;
                     }
                     Err(error) => {
-                        let latest = retry_transient(|| catalog.refresh_catalog()).await?;
+                        let latest = retry_transient(|| catalog.refresh_for_registration()).await?;
                         let result = latest.plan_batch(changes);
                         if !matches!(result, Err(CatalogError::NodeChanged(_))) {
                             return Err(error.into());

@@ -144,6 +144,15 @@ impl CatalogClient {
         .await
     }
 
+    /// Like [`Self::refresh_catalog`], for a node that is about to register. It does not wait for
+    /// another node to verify this node's last commit.
+    pub async fn refresh_for_registration(&self) -> Result<Arc<Catalog>, StoreError> {
+        let follower = self.find_follower().expect("a node has the store");
+        follower.start_confirmation(true).await?;
+        follower.publish_head().await?;
+        Ok(self.get_catalog())
+    }
+
     /// Returns a catalog that holds, now and later, each of `timelines` that exists at the call.
     pub async fn look_up_timelines(
         &self,

@@ -37,7 +37,12 @@ pub(super) struct ChainDriver {
 impl ChainDriver {
     pub(super) fn new(follower: Arc<CatalogFollower>) -> Self {
         Self {
-            chain: CatalogChain::new(Instant::ZERO, follower.get_head(), rand::random()),
+            chain: CatalogChain::new(
+                Instant::ZERO,
+                follower.get_head(),
+                rand::random(),
+                follower.log_node,
+            ),
             links: HashMap::default(),
             confirmations: HashMap::default(),
             proposals: HashMap::default(),

@@ -37,7 +37,7 @@ const RELAY_DELAY: Duration = Duration::from_millis(20);
 pub struct CatalogFollower {
     pub(super) store: RemoteStore,
     /// Restricts the sweeps to the timelines of this log node.
-    log_node: Option<NodeId>,
+    pub(super) log_node: Option<NodeId>,
     /// The sender of each input waits for its result, or sends one at a time.
     inputs: mpsc::UnboundedSender<Input>,
     request_count: AtomicU64,
@@ -205,9 +205,16 @@ impl CatalogFollower {
     /// Completes once the head includes every change committed before the call. Concurrent callers
     /// share the reads of the store, so any client may cause it.
     pub fn confirm_head(&self) -> impl Future<Output = Result<(), StoreError>> + Send + use<> {
-        self.send_request(|driver, request, reply| {
+        self.start_confirmation(false)
+    }
+
+    pub(super) fn start_confirmation(
+        &self,
+        is_registering: bool,
+    ) -> impl Future<Output = Result<(), StoreError>> + Send + use<> {
+        self.send_request(move |driver, request, reply| {
             driver.confirmations.insert(request, reply);
-            driver.chain.confirm_head(request);
+            driver.chain.confirm_head(request, is_registering);
         })
     }
 

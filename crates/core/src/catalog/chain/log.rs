@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::{ChainAction, StoredBatch};
 use crate::catalog::{Batch, BatchError, Catalog};
 use crate::{BatchId, CatalogVersion, Instant, NodeId};
@@ -23,8 +25,8 @@ pub(super) struct ChainLog {
     /// `None` for a client.
     pub(super) node: Option<NodeId>,
     pub(super) actions: Vec<ChainAction>,
-    /// The upper half of the id of each batch that this process writes. It also identifies a batch
-    /// whose PUT has landed after its failure.
+    /// The log node whose earlier processes may have left an unverified batch in the store.
+    restarted_node: Option<NodeId>,
     nonce: u64,
     planned_count: u64,
     head: Arc<Catalog>,
@@ -39,8 +41,9 @@ pub(super) struct ChainLog {
 }
 
 impl ChainLog {
-    pub(super) fn new(head: Arc<Catalog>, nonce: u64) -> Self {
+    pub(super) fn new(head: Arc<Catalog>, nonce: u64, restarted_node: Option<NodeId>) -> Self {
         Self {
+            restarted_node,
             node: None,
             actions: Vec::new(),
             nonce,
@@ -101,15 +104,20 @@ impl ChainLog {
         }
     }
 
+    /// The upper half of an id identifies its author, who then recognizes the batch after a restart
+    /// or a PUT that has landed late.
     pub(super) fn generate_batch_id(&mut self) -> BatchId {
         self.planned_count += 1;
-        BatchId::from(u128::from(self.nonce) << 64 | u128::from(self.planned_count))
+        let author = self.node.map_or(self.nonce, hash_node);
+        BatchId::from(
+            u128::from(author) << 64 | u128::from(self.nonce.wrapping_add(self.planned_count)),
+        )
     }
 
-    fn is_own(&self, batch: &Batch) -> bool {
-        batch
-            .id
-            .is_some_and(|id| u128::from(id) >> 64 == u128::from(self.nonce))
+    fn is_from_own_node(&self, batch: &Batch) -> bool {
+        self.node
+            .or(self.restarted_node)
+            .is_some_and(|node| has_author(batch, hash_node(node)))
     }
 
     /// Accepts a batch from this process's store. It ignores a version that it already has.
@@ -121,10 +129,17 @@ impl ChainLog {
         if stored.batch.version <= self.get_last_version() {
             return Ok(());
         }
-        // The author of a successor has read the pending batch.
+        let predecessor = stored.batch.extension.predecessor;
+        if let Some(pending) = self
+            .pending
+            .take_if(|pending| predecessor.is_some() && predecessor != pending.batch.id)
+        {
+            return Err(BatchError::Fork(pending.batch.version));
+        }
+        // The author of a successor has accepted the pending batch.
         self.apply_pending_batch();
         self.stored_time = now;
-        if self.node.is_none() || !self.is_own(&stored.batch) {
+        if !self.is_from_own_node(&stored.batch) {
             return self.apply_batch(now, stored);
         }
         self.head.check_continuity(&stored.batch)?;
@@ -169,7 +184,7 @@ impl ChainLog {
         self.actions.push(ChainAction::Applied {
             previous,
             batch: stored.batch.clone(),
-            is_own: self.is_own(&stored.batch),
+            is_own: self.is_from_own_node(&stored.batch) || has_author(&stored.batch, self.nonce),
         });
         self.recent_byte_count += stored.encoded.len();
         self.recent.push_back((stored, now));
@@ -189,4 +204,14 @@ impl ChainLog {
             self.recent.pop_front();
         }
     }
+}
+
+fn hash_node(node: NodeId) -> u64 {
+    xxh3_64(&node.0.to_le_bytes())
+}
+
+fn has_author(batch: &Batch, author: u64) -> bool {
+    batch
+        .id
+        .is_some_and(|id| u128::from(id) >> 64 == u128::from(author))
 }

@@ -124,10 +124,11 @@ pub struct CatalogChain {
 }
 
 impl CatalogChain {
-    /// Starts at `head`, which comes from the store or a cache. `nonce` is random.
-    pub fn new(now: Instant, head: Arc<Catalog>, nonce: u64) -> Self {
+    /// Starts at `head`, which comes from the store or a cache. `nonce` is random. A log node
+    /// passes its id, so that it does not trust the batches of its earlier processes.
+    pub fn new(now: Instant, head: Arc<Catalog>, nonce: u64, log_node: Option<NodeId>) -> Self {
         Self {
-            log: ChainLog::new(head, nonce),
+            log: ChainLog::new(head, nonce, log_node),
             reader: StoreReader::new(now, nonce),
             relay: Relay::default(),
             committer: Committer::default(),
@@ -175,10 +176,11 @@ impl CatalogChain {
         self.reader.request_refresh();
     }
 
-    /// Answers once the head includes every change that was committed before the call.
-    pub fn confirm_head(&mut self, request: RequestNumber) {
+    /// Answers once the head includes every change that was committed before the call. With
+    /// `is_registering`, the node trusts its own store, because it may have no peer yet.
+    pub fn confirm_head(&mut self, request: RequestNumber, is_registering: bool) {
         self.reader
-            .confirm_head(request, self.relay.get_verified_version());
+            .confirm_head(request, self.relay.get_verified_version(), is_registering);
     }
 
     /// Completes [`ChainAction::Read`], with `None` after a failure.

@@ -51,6 +51,7 @@ struct Confirmation {
     /// The reads up to this number have started before the request.
     earlier_read_count: u64,
     absence_count: u32,
+    is_registering: bool,
     /// What the head must reach.
     version: CatalogVersion,
     /// Set once the end of the chain is established.
@@ -130,11 +131,17 @@ impl StoreReader {
         self.announced_version = self.announced_version.max(version);
     }
 
-    pub(super) fn confirm_head(&mut self, request: RequestNumber, version: CatalogVersion) {
+    pub(super) fn confirm_head(
+        &mut self,
+        request: RequestNumber,
+        version: CatalogVersion,
+        is_registering: bool,
+    ) {
         self.confirmations.push(Confirmation {
             request,
             earlier_read_count: self.read_count,
             absence_count: 0,
+            is_registering,
             version,
             deadline: None,
         });
@@ -283,6 +290,9 @@ impl StoreReader {
 
     pub(super) fn answer_confirmations(&mut self, now: Instant, log: &mut ChainLog) {
         self.confirmations.retain(|confirmation| {
+            if confirmation.is_registering && confirmation.deadline.is_some() {
+                log.apply_pending_batch();
+            }
             let version = confirmation.version;
             let result = match confirmation.deadline {
                 Some(_) if log.get_head().get_version() >= version => Ok(()),
