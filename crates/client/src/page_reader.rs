@@ -14,7 +14,7 @@ use tonic::transport::Channel;
 use tonic::{Code, Status};
 use walbroker_core::catalog::{Catalog, ConsumerSpec};
 use walbroker_core::page::{ReadHedging, ReadPositions};
-use walbroker_core::{Lsn, NodeId, ShardId, TimelineId};
+use walbroker_core::{Backoff, Lsn, NodeId, ShardId, TimelineId};
 use walbroker_proto::v1::GetPageRequest;
 use walbroker_proto::v1::pages_client::PagesClient;
 use walbroker_proto::{Identity, Transport, TransportError, format_error_chain};
@@ -23,8 +23,10 @@ use walbroker_remote_store::{CatalogClient, StoreError};
 use crate::Clock;
 use crate::catalog::wait_for_catalog;
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(200));
+
+/// How long one server fetches a page before another does too: above the p99 latency of an object store.
+const FETCH_HEDGE_DELAY: Duration = Duration::from_millis(250);
 
 /// How long the reader waits beyond its timeout for the server's error, which names the cause.
 const RESPONSE_MARGIN: Duration = Duration::from_millis(100);
@@ -34,8 +36,10 @@ struct Read {
     request: GetPageRequest,
     timeout: Duration,
     deadline: Instant,
-    /// Set when a request fails, so that the other servers are asked without the hedge delay.
+    /// Set when a server answers without the page, so that the others are asked without the hedge delay.
     has_failure: watch::Sender<bool>,
+    /// Held while a server fetches the page from the object store.
+    fetch_lock: tokio::sync::Mutex<()>,
 }
 
 /// The content of a page at one LSN.
@@ -158,11 +162,12 @@ impl PageReader {
                 timeline: timeline.to_string(),
                 page_number,
                 min_lsn: min_lsn.0,
-                timeout_ms: 0,
+                ..GetPageRequest::default()
             },
             timeout,
             deadline,
             has_failure: watch::Sender::new(false),
+            fetch_lock: tokio::sync::Mutex::new(()),
         };
         let mut updates = self.catalog.clone();
         loop {
@@ -241,13 +246,9 @@ impl PageReader {
         read: &Read,
         is_owner: bool,
     ) -> Result<Page, PageReadError> {
-        let (node, mut retry_delay) = (route.node, MIN_RETRY_DELAY);
+        let (node, mut backoff) = (route.node, RETRY_BACKOFF);
         loop {
-            let request = GetPageRequest {
-                timeout_ms: (read.deadline - Instant::now()).as_millis().max(1) as u32,
-                ..read.request.clone()
-            };
-            let response = send_request(self.get_channel(&route)?, request);
+            let response = read.request_page(self.get_channel(&route)?);
             let status = match timeout_at(read.deadline + RESPONSE_MARGIN, response).await {
                 Ok(Ok(page)) => return Ok(page),
                 Ok(Err(status)) if is_permanent(&status) => {
@@ -264,6 +265,7 @@ impl PageReader {
             if is_owner {
                 (self.request_refresh)();
             }
+            let retry_delay = backoff.next_delay();
             if Instant::now() + retry_delay >= read.deadline {
                 let cause = std::error::Error::source(&status)
                     .map_or_else(|| status.message().to_owned(), format_error_chain);
@@ -276,7 +278,6 @@ impl PageReader {
                 });
             }
             sleep(retry_delay).await;
-            retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
         }
     }
 
@@ -294,16 +295,36 @@ impl PageReader {
     }
 }
 
-async fn send_request(channel: Channel, request: GetPageRequest) -> Result<Page, Status> {
-    let response = PagesClient::new(channel)
-        .get_page(request)
-        .await?
-        .into_inner();
-    Ok(Page {
-        data: response.data,
-        lsn: Lsn(response.lsn),
-        page_durable_lsn: Lsn(response.page_durable_lsn),
-    })
+impl Read {
+    /// Asks one server's cache, and lets it fetch the page unless another server is doing so.
+    async fn request_page(&self, channel: Channel) -> Result<Page, Status> {
+        let mut client = PagesClient::new(channel);
+        let mut response = client
+            .get_page(self.build_request(true))
+            .await?
+            .into_inner();
+        if response.is_uncached {
+            self.has_failure.send_replace(true);
+            let _guard = timeout(FETCH_HEDGE_DELAY, self.fetch_lock.lock()).await;
+            response = client
+                .get_page(self.build_request(false))
+                .await?
+                .into_inner();
+        }
+        Ok(Page {
+            data: response.data,
+            lsn: Lsn(response.lsn),
+            page_durable_lsn: Lsn(response.page_durable_lsn),
+        })
+    }
+
+    fn build_request(&self, is_cache_only: bool) -> GetPageRequest {
+        GetPageRequest {
+            timeout_ms: (self.deadline - Instant::now()).as_millis().max(1) as u32,
+            is_cache_only,
+            ..self.request.clone()
+        }
+    }
 }
 
 fn find_shard(

@@ -105,6 +105,12 @@ impl PageService {
             })
             .await?;
         let is_cached = self.shared.block_cache.has_blocks(&snapshot.blocks);
+        if request.is_cache_only && !is_cached {
+            return Ok(v1::GetPageResponse {
+                is_uncached: true,
+                ..Default::default()
+            });
+        }
         let result = timeout_at(deadline, self.loader.load_page(&snapshot)).await;
         if !is_cached {
             (self.shared.metrics.uncached_read_duration_seconds)
@@ -121,6 +127,7 @@ impl PageService {
             data,
             lsn: snapshot.recent.lsn.0,
             page_durable_lsn: snapshot.recent.durable_lsn.0,
+            is_uncached: false,
         })
     }
 

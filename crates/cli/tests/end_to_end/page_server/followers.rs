@@ -6,8 +6,8 @@ use walbroker_harness::faults::{LinkConditions, Network};
 use walbroker_harness::store_service::{FaultRule, StoreFault};
 use walbroker_remote_store::keys::CATALOG_PREFIX;
 
-use super::fixture::{FIRST_SERVER_ID, Fixture, create_cluster};
-use super::shard_moves::wait_for_shard_counts;
+use super::fixture::{FIRST_SERVER_ID, Fixture, PAGE_COUNT, create_cluster};
+use super::shard_moves::{read_first_server, wait_for_shard_counts};
 use crate::support::{TIMEOUT, wait_until};
 
 fn get_server(index: u32) -> NodeName {
@@ -103,6 +103,42 @@ async fn reader_returns_no_older_page_than_before_from_a_lagging_follower() {
     assert_eq!(
         read_page(TIMEOUT).await.unwrap().lsn,
         timeline.get_commit_lsn()
+    );
+}
+
+#[tokio::test]
+async fn only_one_server_fetches_an_uncached_page() {
+    let mut fixture = Fixture::start(|settings| {
+        settings.page_server_count = 2;
+        settings
+            .page_server_arguments
+            .push("--cache-size=0B".to_owned());
+    })
+    .await;
+    fixture.append_updates().await;
+    wait_for_followers(&fixture, 0..2).await;
+    fixture
+        .store
+        .add_fault(FaultRule::new(StoreFault::Latency(Duration::from_millis(
+            25,
+        ))));
+    for timeline in &fixture.timelines {
+        fixture.verify_timeline(timeline).await;
+    }
+    let read_count = (fixture.timelines.len() * PAGE_COUNT) as f64;
+    let miss_count = sum_metric(&fixture, 0..2, "cache_misses_total").await;
+    for timeline in &fixture.timelines {
+        for page_number in 0..PAGE_COUNT as u32 {
+            read_first_server(&fixture, timeline, page_number, 0)
+                .await
+                .unwrap();
+        }
+    }
+    let single_miss_count = sum_metric(&fixture, 0..2, "cache_misses_total").await - miss_count;
+    assert!(single_miss_count > read_count / 2.0);
+    assert!(
+        miss_count < 1.5 * single_miss_count,
+        "{miss_count} misses, and {single_miss_count} with one server"
     );
 }
 

@@ -43,10 +43,11 @@ async fn start_owner_and_successor(owner_name: &str) -> Fixture {
     fixture
 }
 
-/// Reads page 0 from the first server, whoever owns the shard.
-async fn read_first_server(
+/// Reads a page from the first server, whoever owns the shard.
+pub(super) async fn read_first_server(
     fixture: &Fixture,
     timeline: &ModelTimeline,
+    page_number: u32,
     timeout_ms: u32,
 ) -> Result<bytes::Bytes, tonic::Status> {
     let address = fixture.cluster.get_node(FIRST_SERVER).address.to_string();
@@ -56,9 +57,10 @@ async fn read_first_server(
         .create_lazy_channel(&address, Identity::PageServer(FIRST_SERVER_ID));
     let request = v1::GetPageRequest {
         timeline: timeline.spec.id.to_string(),
-        page_number: 0,
+        page_number,
         min_lsn: timeline.get_commit_lsn().0,
         timeout_ms,
+        is_cache_only: false,
     };
     let response = PagesClient::new(channel.unwrap()).get_page(request).await?;
     Ok(response.into_inner().data)
@@ -159,7 +161,7 @@ async fn paused_owner_with_a_stale_catalog_neither_checkpoints_nor_trims_nor_ser
 
     wait_until("the old owner has released its timelines", async || {
         for timeline in &fixture.timelines {
-            if let Ok(data) = read_first_server(&fixture, timeline, 100).await {
+            if let Ok(data) = read_first_server(&fixture, timeline, 0, 100).await {
                 assert!(data == timeline.pages[0]);
             }
         }
@@ -256,7 +258,7 @@ async fn terminated_owner_changes_sources_while_its_successor_cannot_claim() {
     .await;
     fixture.append_updates().await;
     for timeline in &fixture.timelines {
-        assert!(read_first_server(&fixture, timeline, 0).await.unwrap() == timeline.pages[0]);
+        assert!(read_first_server(&fixture, timeline, 0, 0).await.unwrap() == timeline.pages[0]);
     }
     fixture.store.remove_fault(fault);
     fixture.verify_pages().await;
