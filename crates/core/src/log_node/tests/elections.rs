@@ -33,6 +33,7 @@ fn late_announcement_on_an_abandoned_session_does_not_block_the_opening() {
             cluster.send_request(session, build_vote(2));
         }
         cluster.isolate_nodes(&NODES[..1]);
+        cluster.send_request(sessions[1], build_announcement(2, 100));
         if !is_confirmed {
             // The states that the replica requested with its vote expire.
             cluster.run_millis(500);
