@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-pub use self::hedging::Hedging;
+pub use self::hedging::{HedgePolicy, HedgeSettings};
 use crate::protocol::{Request, RequestBody, Response, SessionRole};
 use crate::timeouts::{CLIENT_HEARTBEAT_INTERVAL, CLIENT_SESSION_TIMEOUT};
 use crate::{NodeId, TimelineId};

@@ -10,10 +10,10 @@ use walbroker_core::{
     Generation, Lsn, Membership, NodeId, SegmentIndex, ShardId, TenantId, TimelineId,
 };
 
-use crate::process::{Input, LogNodeProcess, PageServerProcess, WriterProcess};
+use crate::process::{Input, LogNodeProcess, OperatorProcess, PageServerProcess, WriterProcess};
 use crate::store::Manifest;
 use crate::world::World;
-use crate::{FAULTY_WRITER, LOG_NODES, PAGE_SERVERS, SEGMENT_BYTES, Simulation};
+use crate::{FAULTY_WRITER, LOG_NODES, OPERATOR, PAGE_SERVERS, SEGMENT_BYTES, Simulation};
 
 impl World {
     /// Returns whether the catalog accepted `change`.
@@ -193,6 +193,12 @@ impl Simulation {
     /// Returns the position of the page server that owns the timeline.
     pub fn get_applied_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
         self.find_page_server(timeline)?.get_applied_lsn(timeline)
+    }
+
+    /// Returns the end of the reader's last complete read.
+    pub fn get_read_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
+        self.find_process::<OperatorProcess>(OPERATOR)?
+            .get_read_lsn(timeline)
     }
 
     /// Returns the source of the page server that owns the timeline.

@@ -7,11 +7,12 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::Channel;
 use tonic::{Code, Status};
 use walbroker_core::catalog::{Batch, NodeSpec, Proposal};
+use walbroker_core::links::{HedgePolicy, HedgeSettings};
 use walbroker_core::{CatalogVersion, ClusterId};
 use walbroker_proto::catalog::MAX_BULK_BYTES;
 use walbroker_proto::v1::catalog_relay_client::CatalogRelayClient;
@@ -20,9 +21,16 @@ use walbroker_proto::{Identity, Transport, TransportError, format_error_chain};
 use walbroker_remote_store::{CommitOutcome, decode_batch};
 
 use super::{ENCODED_TIMELINE_BYTES, run_work};
+use crate::Clock;
 
 /// After this long without response headers, the next node is called too.
 const HEDGE_DELAY: Duration = Duration::from_millis(150);
+/// A node that was silent last time is still called, so it needs no other test.
+const HEDGE_SETTINGS: HedgeSettings = HedgeSettings {
+    min_delay: HEDGE_DELAY,
+    max_delay: HEDGE_DELAY,
+    silence_duration: Duration::MAX,
+};
 /// How long the calls continue after the last one has started.
 const ACCEPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// What each change adds to the timeouts of a proposal.
@@ -85,8 +93,8 @@ pub(super) fn is_refusal(status: &Status) -> bool {
 pub(super) struct NodeCaller {
     pub(super) transport: Transport,
     channels: Mutex<FxHashMap<Target, Weak<Channel>>>,
-    /// The nodes that were silent last time. They are called, but not waited for.
-    suspects: Mutex<FxHashSet<Target>>,
+    hedging: Mutex<HedgePolicy<Target>>,
+    clock: Clock,
 }
 
 impl NodeCaller {
@@ -94,7 +102,8 @@ impl NodeCaller {
         Self {
             transport,
             channels: Mutex::default(),
-            suspects: Mutex::default(),
+            hedging: Mutex::new(HedgePolicy::new(HEDGE_SETTINGS)),
+            clock: Clock::start(),
         }
     }
 
@@ -124,6 +133,7 @@ impl NodeCaller {
     ) -> Result<(usize, T), Status> {
         let (mut calls, mut causes) = (FuturesUnordered::new(), Vec::new());
         let (mut started_count, mut deadline) = (0, Instant::now());
+        let start_time = self.clock.now();
         let mut awaited_index: Option<usize> = None;
         while started_count < targets.len() || !calls.is_empty() {
             let is_due = async {
@@ -136,7 +146,7 @@ impl NodeCaller {
                 biased;
                 Some((index, result)) = calls.next() => {
                     let target: &Target = &targets[index];
-                    self.suspects.lock().remove(target);
+                    self.hedging.lock().record_response(self.clock.now(), target.clone());
                     let status = match result {
                         Ok(value) => return Ok((index, value)),
                         Err(status) => target.describe_failure(&status),
@@ -150,8 +160,9 @@ impl NodeCaller {
                     }
                 }
                 () = is_due => {
+                    let now = self.clock.now();
                     if let Some(index) = awaited_index.take() {
-                        self.suspects.lock().insert(targets[index].clone());
+                        self.hedging.lock().record_silence(now, start_time, targets[index].clone());
                     }
                     let Some(target) = targets.get(started_count) else {
                         causes.push(format!("{} nodes did not answer", calls.len()));
@@ -161,11 +172,11 @@ impl NodeCaller {
                     let index = started_count;
                     calls.push(async move { (index, async { call?.await }.await) });
                     (started_count, awaited_index) = (index + 1, Some(index));
-                    let was_silent = self.suspects.lock().contains(target);
-                    deadline = Instant::now() + match (started_count == targets.len(), was_silent) {
+                    let hedging = self.hedging.lock();
+                    deadline = Instant::now() + match (started_count == targets.len(), hedging.is_silent(now, target)) {
                         (true, _) => ACCEPT_TIMEOUT + transfer_duration,
                         (false, true) => Duration::ZERO,
-                        (false, false) => HEDGE_DELAY + transfer_duration,
+                        (false, false) => hedging.get_hedge_delay() + transfer_duration,
                     };
                 }
             }

@@ -1,38 +1,25 @@
 //! Reads committed bytes and replica states without a lease.
 
-mod commit;
 mod ranges;
 mod task;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{Stream, StreamExt, stream};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use walbroker_core::catalog::{CatalogError, TimelineSpec};
 use walbroker_core::commit_bound::StateSample;
-use walbroker_core::links::Hedging;
 use walbroker_core::progress::NodeLoad;
-use walbroker_core::protocol::{
-    MAX_CHUNK_BYTES, Read, ReadReply, Refusal, ReplicaState, ReplyBody, Request, RequestBody,
-    SessionRole,
-};
+use walbroker_core::protocol::{ReadReply, ReplicaState, SessionRole};
+use walbroker_core::reader::{Answer, Operation, Outcome, Query, ReadError};
 use walbroker_core::{Lsn, NodeId, TimelineId};
 use walbroker_proto::{Identity, Transport};
 use walbroker_remote_store::CatalogClient;
 
-use self::task::{Answer, Call, NodeLoads, ReaderTask};
-use crate::{ClientError, Clock, LinkError, ReplicaError, SessionOptions, SessionPool};
-
-/// The limit on the replies outstanding from one log node, well below that of its send queue.
-const MAX_OUTSTANDING_BYTES: usize = 16 << 20;
-
-/// What a small reply counts toward [`MAX_OUTSTANDING_BYTES`], which allows 1,024 of them.
-const MIN_REPLY_BYTES: u32 = 16 << 10;
+use self::task::{Command, NodeLoads, OperationResult, ReaderTask};
+use crate::{ClientError, LinkError, ReplicaError, ReplicaErrors, SessionOptions, SessionPool};
 
 /// The timelines that [`LogReader::get_replica_states`] queries concurrently.
 const STATE_CONCURRENCY: usize = 4096;
@@ -64,12 +51,8 @@ struct Shared {
     identity: Identity,
     loads: NodeLoads,
     timeout: Duration,
-    /// Bounded by `windows`.
-    calls: mpsc::UnboundedSender<Call>,
-    windows: Mutex<FxHashMap<NodeId, Arc<Semaphore>>>,
-    next_request_id: AtomicU64,
-    clock: Clock,
-    hedging: Mutex<Hedging>,
+    /// Holds one command per waiting call.
+    commands: mpsc::UnboundedSender<Command>,
 }
 
 impl LogReader {
@@ -98,24 +81,41 @@ impl LogReader {
             catalog.subscribe(),
             SessionOptions::for_client(role),
         );
-        let (calls, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(ReaderTask::new(pool, loads.clone()).run_calls(receiver));
+        let (commands, receiver) = mpsc::unbounded_channel();
+        let task = ReaderTask::new(pool, catalog.clone(), loads.clone(), timeout);
+        tokio::spawn(task.run_commands(receiver));
         Self(Arc::new(Shared {
             catalog,
             identity,
             loads,
             timeout,
-            calls,
-            windows: Mutex::default(),
-            next_request_id: AtomicU64::new(0),
-            clock: Clock::start(),
-            hedging: Mutex::default(),
+            commands,
         }))
     }
 
     /// Returns the load in the last heartbeat of a log node that this reader has used.
     pub fn get_node_load(&self, node: NodeId) -> Option<NodeLoad> {
         self.0.loads.lock().get(&node).copied()
+    }
+
+    /// Returns a committed LSN at or above every append that was acknowledged before the call.
+    ///
+    /// It needs a quorum of verified replicas, so an outage is an error and never a shorter log.
+    /// After a writer's crash it waits for tail recovery. It does not fence the writer.
+    pub async fn get_commit_lsn(&self, timeline: TimelineId) -> Result<Lsn, ClientError> {
+        let timeout = self.0.timeout;
+        let build_error = |causes| ClientError::NoQuorum {
+            timeline,
+            timeout,
+            causes,
+        };
+        match self
+            .run_on_members(timeline, Operation::FindCommit, build_error)
+            .await?
+        {
+            Outcome::CommitLsn(commit_lsn) => Ok(commit_lsn),
+            outcome => unreachable!("a search yields {outcome:?}"),
+        }
     }
 
     /// Asks one replica for its state, without retrying.
@@ -135,11 +135,8 @@ impl LogReader {
         timeline: TimelineId,
         end_lsn: Lsn,
     ) -> Result<ReplicaState, ReplicaError> {
-        let body = RequestBody::ResetWitness(end_lsn);
-        Ok(self
-            .call_for_state(node, Request { timeline, body })
-            .await?
-            .state)
+        let query = Query::ResetWitness(end_lsn);
+        Ok(self.query_state(node, timeline, query).await?.state)
     }
 
     /// Asks every replica of each of `specs` for its state, and yields the timelines in order.
@@ -166,23 +163,12 @@ impl LogReader {
         lsn: Lsn,
         max_bytes: u64,
     ) -> Result<ReadReply, ReplicaError> {
-        let request_id = self.0.next_request_id.fetch_add(1, Ordering::Relaxed);
-        let max_bytes = max_bytes.min(MAX_CHUNK_BYTES as u64) as u32;
-        let body = RequestBody::Read(Read {
-            request_id,
-            lsn,
-            max_bytes,
-        });
         match self
-            .send_call(node, Request { timeline, body }, max_bytes)
+            .send_query(node, timeline, Query::Read { lsn, max_bytes })
             .await?
-            .body
         {
-            ReplyBody::Read(mut reply) => {
-                reply.data.truncate(max_bytes as usize);
-                Ok(reply)
-            }
-            _ => unreachable!("replies are matched by request tag"),
+            Outcome::Answer(Answer::Read(reply)) => Ok(reply),
+            outcome => unreachable!("a read yields {outcome:?}"),
         }
     }
 
@@ -204,87 +190,66 @@ impl LogReader {
         node: NodeId,
         timeline: TimelineId,
     ) -> Result<StateSample, ReplicaError> {
-        let request = Request {
-            timeline,
-            body: RequestBody::GetState,
-        };
-        self.call_for_state(node, request).await
+        self.query_state(node, timeline, Query::GetState).await
     }
 
-    async fn call_for_state(
+    async fn query_state(
         &self,
         node: NodeId,
-        request: Request,
+        timeline: TimelineId,
+        query: Query,
     ) -> Result<StateSample, ReplicaError> {
-        let Answer { body, generations } = self.send_call(node, request, 0).await?;
-        match body {
-            ReplyBody::State(state) => Ok(StateSample {
-                node,
-                state: *state,
-                generations,
-            }),
-            _ => unreachable!("replies are matched by request tag"),
+        match self.send_query(node, timeline, query).await? {
+            Outcome::Answer(Answer::State(sample)) => Ok(*sample),
+            outcome => unreachable!("{query:?} yields {outcome:?}"),
         }
     }
 
-    async fn send_call(
+    async fn send_query(
         &self,
         node: NodeId,
-        request: Request,
-        reply_bytes: u32,
-    ) -> Result<Answer, ReplicaError> {
-        let create_window = || Arc::new(Semaphore::new(MAX_OUTSTANDING_BYTES));
-        let window = self
-            .0
-            .windows
-            .lock()
-            .entry(node)
-            .or_insert_with(create_window)
-            .clone();
-        let _permit = window.acquire_many(reply_bytes.max(MIN_REPLY_BYTES)).await;
-        let (answer, receiver) = oneshot::channel();
-        _ = self.0.calls.send(Call {
-            node,
-            request,
-            answer,
-        });
-        match tokio::time::timeout(self.0.timeout, receiver).await {
-            Ok(Ok(result)) => result,
-            Ok(Err(_)) | Err(_) => Err(LinkError::Timeout(self.0.timeout).into()),
-        }
+        timeline: TimelineId,
+        query: Query,
+    ) -> Result<Outcome, ReplicaError> {
+        let result = self
+            .run_operation(timeline, Operation::Query(node, query))
+            .await;
+        result.map_err(|error| match error {
+            ReadError::Replica(_, cause) => cause,
+            _ => LinkError::Timeout(self.0.timeout).into(),
+        })
     }
 
-    /// Fails if no other replica or later attempt can succeed after `error`.
-    fn check_retryable(
+    /// Runs an operation that needs the timeline's membership.
+    async fn run_on_members(
         &self,
         timeline: TimelineId,
-        error: &ReplicaError,
-    ) -> Result<(), ClientError> {
-        match error {
-            ReplicaError::Refused(
-                refusal @ (Refusal::PermissionDenied | Refusal::BeforeStart { .. }),
-            ) => Err(ClientError::from_refusal(
-                timeline,
-                self.0.identity,
-                refusal.clone(),
-            )),
-            ReplicaError::Link(LinkError::Ended {
-                code: tonic::Code::PermissionDenied,
-                ..
-            }) => Err(ClientError::PermissionDenied {
-                timeline,
-                identity: self.0.identity,
-            }),
-            ReplicaError::Refused(Refusal::UnknownTimeline) => {
-                self.0.catalog.request_refresh();
-                Ok(())
+        operation: Operation,
+        build_timeout_error: impl FnOnce(ReplicaErrors) -> ClientError,
+    ) -> Result<Outcome, ClientError> {
+        self.find_timeline(timeline).await?;
+        let identity = self.0.identity;
+        let result = self.run_operation(timeline, operation).await;
+        result.map_err(|error| match error {
+            ReadError::Catalog(error) => error.into(),
+            ReadError::Replica(_, ReplicaError::Refused(refusal)) => {
+                ClientError::from_refusal(timeline, identity, refusal)
             }
-            _ => Ok(()),
-        }
+            ReadError::Replica(..) => ClientError::PermissionDenied { timeline, identity },
+            ReadError::Timeout(causes) => build_timeout_error(ReplicaErrors(causes)),
+        })
     }
-}
 
-/// Returns the delay before the next poll of an operation that has waited for `elapsed`.
-fn get_poll_delay(elapsed: Duration) -> Duration {
-    (elapsed / 4).clamp(Duration::from_millis(1), Duration::from_millis(100))
+    async fn run_operation(&self, timeline: TimelineId, operation: Operation) -> OperationResult {
+        let (sender, receiver) = oneshot::channel();
+        _ = self.0.commands.send(Command {
+            timeline,
+            operation,
+            sender,
+        });
+        // The task ends early only with its runtime.
+        receiver
+            .await
+            .unwrap_or(Err(ReadError::Timeout(Default::default())))
+    }
 }

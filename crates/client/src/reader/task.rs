@@ -1,173 +1,174 @@
-//! The task that matches a reader's requests with their replies.
+//! The task that connects a [`Reader`] to sessions, the catalog and a timer.
 
-use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::MissedTickBehavior;
-use walbroker_core::links::{LinkEvent, Links};
+use tonic::Code;
+use walbroker_core::links::LinkEvent;
 use walbroker_core::progress::NodeLoad;
-use walbroker_core::protocol::{ReplyBody, Request, RequestTag, Response};
-use walbroker_core::{Generation, NodeId, TimelineId};
+use walbroker_core::protocol::Response;
+use walbroker_core::reader::{Operation, OperationId, Outcome, ReadError, Reader, ReplicaFailure};
+use walbroker_core::{Instant, NodeId, TimelineId};
+use walbroker_remote_store::CatalogClient;
 
-use crate::{LinkError, ReplicaError, SessionPool};
+use crate::clock::reset_timer;
+use crate::{Clock, LinkError, ReplicaError, SessionPool};
 
-/// How often calls that wait for a session check whether connecting has failed.
+/// How often requests that wait for a session check whether connecting has failed.
 const CONNECT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-pub(super) struct Answer {
-    pub(super) body: ReplyBody,
-    pub(super) generations: Arc<BTreeMap<NodeId, Generation>>,
-}
+/// How often operations whose caller has left are cancelled.
+const CANCELLATION_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) type NodeLoads = Arc<Mutex<FxHashMap<NodeId, NodeLoad>>>;
 
-type AnswerSender = oneshot::Sender<Result<Answer, ReplicaError>>;
+pub(super) type OperationResult = Result<Outcome, ReadError<ReplicaError>>;
 
-/// A `GetState` or `Read` request.
-pub(super) struct Call {
-    pub(super) node: NodeId,
-    pub(super) request: Request,
-    pub(super) answer: AnswerSender,
-}
-
-#[derive(Default)]
-struct Session {
-    /// Equal requests are matched in order, so no call gets a reply that predates it.
-    calls: FxHashMap<(TimelineId, RequestTag), VecDeque<AnswerSender>>,
-    generations: Arc<BTreeMap<NodeId, Generation>>,
-}
-
-impl Session {
-    fn handle_response(&mut self, node: NodeId, response: Response) {
-        match response {
-            Response::Generations(entries) => {
-                let generations = Arc::make_mut(&mut self.generations);
-                // The session belongs to the disk generation that the node stated first.
-                let own_entry = generations.get(&node).map(|&generation| (node, generation));
-                generations.extend(entries.into_iter().chain(own_entry));
-            }
-            Response::Heartbeat(_) | Response::PeerStatus(_) => {}
-            Response::Reply { timeline, body } => self.handle_reply(timeline, body),
-        }
-    }
-
-    fn handle_reply(&mut self, timeline: TimelineId, body: ReplyBody) {
-        let (tag, result) = match body {
-            ReplyBody::State(_) => (RequestTag::GetState, Ok(body)),
-            ReplyBody::Read(ref read) => (RequestTag::Read(read.request_id), Ok(body)),
-            ReplyBody::Refused(refused) => (refused.tag, Err(refused.refusal.into())),
-            _ => return,
-        };
-        let Entry::Occupied(mut entry) = self.calls.entry((timeline, tag)) else {
-            return;
-        };
-        if let Some(answer) = entry.get_mut().pop_front() {
-            let generations = self.generations.clone();
-            _ = answer.send(result.map(|body| Answer { body, generations }));
-        }
-        if entry.get().is_empty() {
-            entry.remove();
-        }
-    }
+pub(super) struct Command {
+    pub(super) timeline: TimelineId,
+    pub(super) operation: Operation,
+    pub(super) sender: oneshot::Sender<OperationResult>,
 }
 
 pub(super) struct ReaderTask {
+    reader: Reader,
     pool: SessionPool,
-    links: Links,
+    catalog: CatalogClient,
     loads: NodeLoads,
-    sessions: FxHashMap<NodeId, Session>,
-    /// Calls to nodes whose first connection attempt is in progress.
-    waiting_calls: Vec<Call>,
+    timeout: Duration,
+    senders: FxHashMap<OperationId, oneshot::Sender<OperationResult>>,
+    cancellation_time: Instant,
 }
 
 impl ReaderTask {
-    pub(super) fn new(pool: SessionPool, loads: NodeLoads) -> Self {
+    pub(super) fn new(
+        pool: SessionPool,
+        catalog: CatalogClient,
+        loads: NodeLoads,
+        timeout: Duration,
+    ) -> Self {
         Self {
+            reader: Reader::new(timeout),
             pool,
-            links: Links::default(),
+            catalog,
             loads,
-            sessions: FxHashMap::default(),
-            waiting_calls: Vec::new(),
+            timeout,
+            senders: FxHashMap::default(),
+            cancellation_time: Instant::ZERO,
         }
     }
 
-    pub(super) async fn run_calls(mut self, mut receiver: mpsc::UnboundedReceiver<Call>) {
-        let mut poll_timer = tokio::time::interval(CONNECT_POLL_INTERVAL);
-        poll_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut calls = Vec::new();
+    pub(super) async fn run_commands(mut self, mut receiver: mpsc::UnboundedReceiver<Command>) {
+        let (clock, mut timer, mut commands) = (Clock::start(), None, Vec::new());
         loop {
+            let deadline = self.advance_operations(clock.now());
+            let timeout = async {
+                reset_timer(&mut timer, clock.to_deadline(deadline?)).await;
+                Some(())
+            };
             tokio::select! {
-                call_count = receiver.recv_many(&mut calls, usize::MAX) => {
-                    if call_count == 0 {
+                command_count = receiver.recv_many(&mut commands, usize::MAX) => {
+                    if command_count == 0 {
                         return;
                     }
                 }
-                (node, event) = self.pool.next_event() => {
-                    if event == LinkEvent::Opened {
-                        calls.extend(self.waiting_calls.extract_if(.., |call| call.node == node));
-                    }
-                    self.handle_link_event(node, event);
-                }
-                _ = poll_timer.tick(), if !self.waiting_calls.is_empty() => {
-                    calls.append(&mut self.waiting_calls);
-                }
+                (node, event) = self.pool.next_event() => self.handle_link_event(node, event),
+                Some(()) = timeout => {}
             }
-            for call in calls.drain(..).filter(|call| !call.answer.is_closed()) {
-                self.send_call(call);
+            let now = clock.now();
+            for Command {
+                timeline,
+                operation,
+                sender,
+            } in commands.drain(..)
+            {
+                let id = self.reader.start_operation(now, timeline, operation);
+                self.senders.insert(id, sender);
             }
-            self.pool.execute_commands(&mut self.links);
-        }
-    }
-
-    fn send_call(&mut self, call: Call) {
-        if let Some(session) = self.sessions.get_mut(&call.node) {
-            let Request { timeline, body } = call.request;
-            session
-                .calls
-                .entry((timeline, body.get_tag()))
-                .or_default()
-                .push_back(call.answer);
-            self.links.send_request(call.node, timeline, body);
-            return;
-        }
-        self.links.connect_node(call.node);
-        match self.pool.get_last_error(call.node) {
-            None | Some(LinkError::Connecting) => self.waiting_calls.push(call),
-            Some(error) => _ = call.answer.send(Err(error.into())),
         }
     }
 
     fn handle_link_event(&mut self, node: NodeId, event: LinkEvent) {
-        match event {
-            LinkEvent::Opened => {
-                self.links.set_open(node, true);
-                self.sessions.insert(node, Session::default());
-            }
-            LinkEvent::Responses(responses) => {
-                let session = self.sessions.entry(node).or_default();
-                for response in responses {
-                    if let Response::Heartbeat(heartbeat) = response {
-                        self.loads.lock().insert(node, heartbeat.load);
-                    }
-                    session.handle_response(node, response);
+        if let LinkEvent::Responses(responses) = &event {
+            for response in responses {
+                if let Response::Heartbeat(heartbeat) = response {
+                    self.loads.lock().insert(node, heartbeat.load);
                 }
             }
-            LinkEvent::Closed => {
-                self.links.set_open(node, false);
-                let error = self
-                    .pool
-                    .get_last_error(node)
-                    .unwrap_or(LinkError::Connecting);
-                let session = self.sessions.remove(&node).unwrap_or_default();
-                for answer in session.calls.into_values().flatten() {
-                    _ = answer.send(Err(error.clone().into()));
-                }
+        }
+        self.reader.handle_link_event(node, event);
+    }
+
+    /// Returns when it must be called again.
+    fn advance_operations(&mut self, now: Instant) -> Option<Instant> {
+        if now >= self.cancellation_time {
+            self.cancellation_time = now + CANCELLATION_INTERVAL;
+            for (id, _) in self.senders.extract_if(|_, sender| sender.is_closed()) {
+                self.reader.cancel_operation(id);
             }
+        }
+        let catalog = self.catalog.get_catalog();
+        self.reader.advance_operations(now, &catalog);
+        while self.report_connect_failures() {
+            self.reader.advance_operations(now, &catalog);
+        }
+        self.pool.execute_commands(self.reader.links_mut());
+        if self.reader.take_catalog_request() {
+            self.catalog.request_refresh();
+        }
+        while let Some((id, result)) = self.reader.poll_result() {
+            let result = result.map_err(|error| {
+                error.map_failures(|node, failure| self.describe_failure(node, failure))
+            });
+            if let Some(sender) = self.senders.remove(&id) {
+                _ = sender.send(result);
+            }
+        }
+        let is_connecting = self.reader.iter_awaited_nodes().next().is_some();
+        let poll_time = is_connecting.then_some(now + CONNECT_POLL_INTERVAL);
+        self.reader
+            .get_deadline()
+            .into_iter()
+            .chain(poll_time)
+            .min()
+    }
+
+    /// Returns whether there was any.
+    fn report_connect_failures(&mut self) -> bool {
+        let find_failure = |node| match self.pool.get_last_error(node)? {
+            LinkError::Connecting => None,
+            LinkError::Ended {
+                code: Code::PermissionDenied,
+                ..
+            } => Some((node, ReplicaFailure::SessionDenied)),
+            _ => Some((node, ReplicaFailure::Disconnected)),
+        };
+        let failures: Vec<_> = self
+            .reader
+            .iter_awaited_nodes()
+            .filter_map(find_failure)
+            .collect();
+        for (node, failure) in &failures {
+            self.reader.handle_connect_failure(*node, failure);
+        }
+        !failures.is_empty()
+    }
+
+    fn describe_failure(&self, node: NodeId, failure: ReplicaFailure) -> ReplicaError {
+        match failure {
+            ReplicaFailure::Disconnected
+            | ReplicaFailure::SessionDenied
+            | ReplicaFailure::Silent => {
+                let error = self.pool.get_last_error(node);
+                let error = error.filter(|error| *error != LinkError::Connecting);
+                error.unwrap_or(LinkError::Timeout(self.timeout)).into()
+            }
+            ReplicaFailure::Refused(refusal) => refusal.into(),
+            ReplicaFailure::Alarm(alarm) => alarm.into(),
+            ReplicaFailure::Uncommitted { commit_lsn } => ReplicaError::Uncommitted { commit_lsn },
         }
     }
 }

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::catalog::Catalog;
-use crate::links::Hedging;
+use crate::links::HedgePolicy;
 use crate::{Instant, NodeId, ShardId};
 
 /// How long readers ask a previous owner. It serves until a successor has claimed the shard, which takes
@@ -22,7 +22,7 @@ pub struct ReadHedging {
     followers: BTreeMap<ShardId, NodeId>,
     /// Each serves until its successor streams, so it is asked until the given time.
     previous_owners: FxHashMap<ShardId, Vec<(NodeId, Instant)>>,
-    hedging: Hedging,
+    hedging: HedgePolicy,
 }
 
 impl ReadHedging {
@@ -48,16 +48,16 @@ impl ReadHedging {
                 servers.push(node);
             }
         }
-        servers.sort_by_key(|&node| self.hedging.is_silent(now, node));
+        servers.sort_by_key(|node| self.hedging.is_silent(now, node));
         servers
     }
 
-    /// See [`Hedging::get_hedge_delay`].
+    /// See [`HedgePolicy::get_hedge_delay`].
     pub fn get_hedge_delay(&self) -> Duration {
         self.hedging.get_hedge_delay()
     }
 
-    /// See [`Hedging::record_answer`].
+    /// See [`HedgePolicy::record_answer`].
     pub fn record_answer(
         &mut self,
         now: Instant,

@@ -101,6 +101,8 @@ impl Simulation {
             Some("a segment is missing")
         } else if self.get_checkpoint_lsn(spec.id) != end_lsn {
             Some("the checkpoint is behind")
+        } else if self.get_read_lsn(spec.id) != Some(end_lsn) {
+            Some("no read has reached the end of the log")
         } else {
             None
         }

@@ -7,6 +7,7 @@ mod log_node;
 mod operator;
 mod page_server;
 mod progress;
+mod reader;
 mod replacement;
 mod sessions;
 mod tasks;

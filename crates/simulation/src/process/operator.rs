@@ -1,4 +1,4 @@
-//! A client that finishes replica moves and reads random ranges back from every replica.
+//! A client that finishes replica moves, reads random ranges back from every replica, and runs a reader.
 
 use std::time::Duration;
 
@@ -7,8 +7,9 @@ use rand::seq::IteratorRandom;
 use walbroker_core::catalog::Change;
 use walbroker_core::links::Links;
 use walbroker_core::protocol::{Read, ReplyBody, RequestBody, Response};
-use walbroker_core::{Lsn, NodeId};
+use walbroker_core::{Lsn, NodeId, TimelineId};
 
+use super::reader::ReaderDriver;
 use super::sessions::SessionPool;
 use super::{Environment, Input, Process};
 use crate::world::World;
@@ -17,6 +18,7 @@ use crate::{LOG_NODES, SEGMENT_BYTES};
 pub(crate) struct OperatorProcess {
     links: Links,
     sessions: SessionPool,
+    reader: ReaderDriver,
 }
 
 impl OperatorProcess {
@@ -28,7 +30,13 @@ impl OperatorProcess {
         Self {
             links,
             sessions: SessionPool::for_client(),
+            reader: ReaderDriver::new(),
         }
+    }
+
+    /// Returns the end of the reader's last complete read of `timeline`.
+    pub(crate) fn get_read_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
+        self.reader.read_lsns.get(&timeline).copied()
     }
 
     fn send_requests(&mut self, world: &mut World) {
@@ -90,9 +98,15 @@ impl Process for OperatorProcess {
     }
 
     fn handle_input(&mut self, environment: &mut Environment<'_>, input: Input) {
+        if matches!(input, Input::Packet(socket, _) if self.reader.sessions.has_socket(socket)) {
+            return self.reader.handle_input(environment, input);
+        }
         let is_tick = !matches!(input, Input::Packet(..));
-        let responses = (self.sessions).collect_responses(environment, input, &mut self.links);
+        let responses = self
+            .sessions
+            .collect_responses(environment, input, &mut self.links);
         if is_tick {
+            self.reader.handle_input(environment, Input::Tick);
             self.send_requests(environment.world);
         }
         for (node, response) in responses {

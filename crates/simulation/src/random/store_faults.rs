@@ -1,20 +1,27 @@
 //! The operations that seeds from [`FIRST_STORE_FAULT_SEED`] on add to the others.
 
+use std::time::Duration;
+
 use rand::RngExt;
+use rand::seq::SliceRandom;
 
 use super::RandomRun;
 use super::operations::Repair;
-use crate::{BROKERS, DiskLoss, Fault, LOG_NODES, PAGE_SERVERS, StartupStep, WrongAnswer};
+use crate::{
+    BROKERS, DiskLoss, Fault, LOG_NODES, PAGE_SERVERS, Shutdown, StartupStep, StoreFault, WRITERS,
+    WrongAnswer,
+};
 
 /// Lower seeds draw no copied or restored store, so that each keeps its schedule of faults.
 pub const FIRST_STORE_FAULT_SEED: u64 = 1 << 32;
 
-pub(super) const STORE_OPERATIONS: [fn(&mut RandomRun); 5] = [
+pub(super) const STORE_OPERATIONS: [fn(&mut RandomRun); 6] = [
     RandomRun::use_copied_store,
     RandomRun::restore_store,
     RandomRun::answer_wrongly,
     RandomRun::interrupt_start,
     RandomRun::run_two_machines,
+    RandomRun::partition_stale_nodes,
 ];
 
 impl RandomRun {
@@ -37,6 +44,49 @@ impl RandomRun {
         if let Some(machine) = self.simulation.replace_machine(node) {
             self.simulation.run_for(delay);
             self.simulation.run_replaced_machine(machine, duration);
+        }
+    }
+
+    /// A replaced machine returns beside a node that has missed the replacement, and neither reaches
+    /// the store, the brokers or the third member.
+    fn partition_stale_nodes(&mut self) {
+        if !self.rng.random_ratio(1, 4) {
+            return;
+        }
+        let timeline = self.draw_timeline();
+        let mut members = self.simulation.get_spec(timeline).membership.members;
+        members.shuffle(&mut self.rng);
+        let [replaced, absent, current] = members;
+        let [absence, delay, duration] =
+            [6, 2, 2].map(|seconds| Duration::from_secs(seconds) + self.draw_millis(3000));
+        self.apply_repairs(Duration::MAX);
+        let simulation = &mut self.simulation;
+        simulation.run_for(delay);
+        simulation.stop_node(absent, Shutdown::Crash);
+        simulation.run_for(absence);
+        let Some(machine) = simulation.replace_machine(replaced) else {
+            return self.schedule_repair(Repair::Start(absent));
+        };
+        for writer in WRITERS {
+            simulation.append_bytes(writer, timeline, 100);
+        }
+        simulation.run_for(delay);
+        let mut faults =
+            Vec::from([replaced, absent].map(|node| Fault::Store(node, StoreFault::Refusal)));
+        faults.extend(
+            [current]
+                .into_iter()
+                .chain(BROKERS)
+                .chain(WRITERS)
+                .map(Fault::Isolation),
+        );
+        for &fault in &faults {
+            simulation.add_fault(fault);
+        }
+        simulation.start_node(absent);
+        simulation.run_replaced_machine(machine, duration);
+        for fault in faults {
+            self.schedule_repair(Repair::Remove(fault));
         }
     }
 

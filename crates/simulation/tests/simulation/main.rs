@@ -4,6 +4,7 @@ mod deletion;
 mod disk_pressure;
 mod exclusion;
 mod faulty_clients;
+mod reads;
 mod recovery;
 mod replacement;
 mod scenario;

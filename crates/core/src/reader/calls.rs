@@ -1,0 +1,212 @@
+//! Limits a reader's outstanding requests, and matches them with their replies.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+
+use super::{OperationId, ReplicaFailure};
+use crate::commit_bound::StateSample;
+use crate::links::{LinkEvent, Links};
+use crate::protocol::{
+    MAX_CHUNK_BYTES, Read, ReadReply, ReplyBody, RequestBody, RequestTag, Response,
+};
+use crate::{Generation, Lsn, NodeId, TimelineId};
+
+/// The limit on the replies of one kind that are outstanding from one log node.
+const WINDOW_BYTES: u32 = 16 << 20;
+
+/// What a small reply counts toward [`WINDOW_BYTES`], which allows 1,024 of them.
+const MIN_REPLY_BYTES: u32 = 16 << 10;
+
+/// A request to one replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Query {
+    GetState,
+    /// See [`RequestBody::ResetWitness`].
+    ResetWitness(Lsn),
+    /// Reads at most [`MAX_CHUNK_BYTES`], whatever `max_bytes` is.
+    Read {
+        lsn: Lsn,
+        max_bytes: u64,
+    },
+}
+
+impl Query {
+    fn get_data_limit(self) -> u32 {
+        match self {
+            Self::Read { max_bytes, .. } => max_bytes.min(MAX_CHUNK_BYTES as u64) as u32,
+            _ => 0,
+        }
+    }
+
+    fn get_cost(self) -> u32 {
+        self.get_data_limit().max(MIN_REPLY_BYTES)
+    }
+}
+
+/// A replica's answer to a [`Query`].
+#[derive(Clone, Debug)]
+pub enum Answer {
+    State(Box<StateSample>),
+    Read(ReadReply),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Call {
+    pub(super) operation: OperationId,
+    pub(super) timeline: TimelineId,
+    pub(super) query: Query,
+}
+
+#[derive(Debug)]
+pub(super) struct Reply {
+    pub(super) node: NodeId,
+    pub(super) call: Call,
+    pub(super) result: Result<Answer, ReplicaFailure>,
+}
+
+#[derive(Debug, Default)]
+struct Window {
+    waiting: VecDeque<Call>,
+    outstanding_bytes: u32,
+}
+
+/// The open session with a node, or the next one.
+#[derive(Debug, Default)]
+struct Session {
+    /// One for states and one for reads, so that a probe does not wait for the reads that it tests.
+    windows: [Window; 2],
+    /// Equal requests are matched in order, so no call gets a reply that predates it.
+    sent: FxHashMap<(TimelineId, RequestTag), VecDeque<Call>>,
+    generations: Arc<BTreeMap<NodeId, Generation>>,
+    last_request_id: u64,
+}
+
+impl Session {
+    fn get_window_mut(&mut self, query: Query) -> &mut Window {
+        &mut self.windows[usize::from(matches!(query, Query::Read { .. }))]
+    }
+
+    fn handle_response(&mut self, node: NodeId, response: Response) -> Option<Reply> {
+        let (timeline, body) = match response {
+            Response::Reply { timeline, body } => (timeline, body),
+            Response::Generations(entries) => {
+                let generations = Arc::make_mut(&mut self.generations);
+                // The session belongs to the generation that the node stated first.
+                let own_entry = generations.get(&node).map(|&generation| (node, generation));
+                generations.extend(entries.into_iter().chain(own_entry));
+                return None;
+            }
+            _ => return None,
+        };
+        let (tag, mut result) = match body {
+            ReplyBody::State(state) => {
+                let sample = StateSample {
+                    node,
+                    state: *state,
+                    generations: self.generations.clone(),
+                };
+                (RequestTag::GetState, Ok(Answer::State(Box::new(sample))))
+            }
+            ReplyBody::Read(read) => (RequestTag::Read(read.request_id), Ok(Answer::Read(read))),
+            ReplyBody::Refused(refused) => {
+                (refused.tag, Err(ReplicaFailure::Refused(refused.refusal)))
+            }
+            _ => return None,
+        };
+        let Entry::Occupied(mut entry) = self.sent.entry((timeline, tag)) else {
+            return None;
+        };
+        let call = entry.get_mut().pop_front()?;
+        if entry.get().is_empty() {
+            entry.remove();
+        }
+        self.get_window_mut(call.query).outstanding_bytes -= call.query.get_cost();
+        if let Ok(Answer::Read(read)) = &mut result {
+            read.data.truncate(call.query.get_data_limit() as usize);
+        }
+        Some(Reply { node, call, result })
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Calls {
+    pub(super) links: Links,
+    sessions: BTreeMap<NodeId, Session>,
+    replies: VecDeque<Reply>,
+}
+
+impl Calls {
+    pub(super) fn queue_call(&mut self, node: NodeId, call: Call) {
+        self.links.connect_node(node);
+        let session = self.sessions.entry(node).or_default();
+        session.get_window_mut(call.query).waiting.push_back(call);
+    }
+
+    /// Sends the waiting calls that fit their windows, unless their operation has ended.
+    pub(super) fn send_calls(&mut self, is_running: impl Fn(OperationId) -> bool) {
+        for (&node, session) in &mut self.sessions {
+            for window in &mut session.windows {
+                while window.outstanding_bytes < WINDOW_BYTES
+                    && let Some(call) = window.waiting.pop_front_if(|_| self.links.is_open(node))
+                {
+                    if !is_running(call.operation) {
+                        continue;
+                    }
+                    session.last_request_id += 1;
+                    let body = match call.query {
+                        Query::GetState => RequestBody::GetState,
+                        Query::ResetWitness(end_lsn) => RequestBody::ResetWitness(end_lsn),
+                        Query::Read { lsn, .. } => RequestBody::Read(Read {
+                            request_id: session.last_request_id,
+                            lsn,
+                            max_bytes: call.query.get_data_limit(),
+                        }),
+                    };
+                    window.outstanding_bytes += call.query.get_cost();
+                    let key = (call.timeline, body.get_tag());
+                    session.sent.entry(key).or_default().push_back(call);
+                    self.links.send_request(node, call.timeline, body);
+                }
+            }
+        }
+    }
+
+    pub(super) fn handle_link_event(&mut self, node: NodeId, event: LinkEvent) {
+        match event {
+            LinkEvent::Opened => self.links.set_open(node, true),
+            LinkEvent::Responses(responses) => {
+                let session = self.sessions.entry(node).or_default();
+                for response in responses {
+                    self.replies.extend(session.handle_response(node, response));
+                }
+            }
+            LinkEvent::Closed => {
+                self.links.set_open(node, false);
+                self.fail_calls(node, &ReplicaFailure::Disconnected);
+            }
+        }
+    }
+
+    /// Fails every call to `node`, with which no session is open.
+    pub(super) fn fail_calls(&mut self, node: NodeId, failure: &ReplicaFailure) {
+        debug_assert!(!self.links.is_open(node));
+        let session = self.sessions.remove(&node).unwrap_or_default();
+        let waiting = session.windows.map(|window| window.waiting);
+        for call in session.sent.into_values().chain(waiting).flatten() {
+            let result = Err(failure.clone());
+            self.replies.push_back(Reply { node, call, result });
+        }
+    }
+
+    pub(super) fn iter_awaited_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let nodes = self.sessions.keys().copied();
+        nodes.filter(|&node| !self.links.is_open(node))
+    }
+
+    pub(super) fn poll_reply(&mut self) -> Option<Reply> {
+        self.replies.pop_front()
+    }
+}

@@ -1,0 +1,183 @@
+use super::*;
+use crate::catalog::tests::build_catalog;
+use crate::links::LinkCommand;
+use crate::protocol::{ReadReply, Refused, ReplicaState, ReplyBody, RequestBody, Response};
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+type SentRequest = (NodeId, RequestBody);
+
+/// A reader with open sessions, whose replicas the test plays.
+struct Fixture {
+    reader: Reader,
+    catalog: Catalog,
+    timeline: TimelineId,
+    now: Instant,
+}
+
+impl Fixture {
+    fn new(operation: Operation) -> Self {
+        let catalog = build_catalog(3, 3, 1, 1);
+        let spec = *catalog.iter_timelines().next().unwrap();
+        let mut reader = Reader::new(TIMEOUT);
+        for node in spec.membership.iter_nodes() {
+            reader.handle_link_event(node, LinkEvent::Opened);
+        }
+        reader.start_operation(Instant::ZERO, spec.id, operation);
+        Self {
+            reader,
+            catalog,
+            timeline: spec.id,
+            now: Instant::ZERO,
+        }
+    }
+
+    /// Advances the time, and returns the requests that were sent meanwhile.
+    fn run_millis(&mut self, millis: u64) -> Vec<SentRequest> {
+        let mut sent = Vec::new();
+        for _ in 0..millis {
+            self.reader.advance_operations(self.now, &self.catalog);
+            self.now = self.now + Duration::from_millis(1);
+            while let Some((node, command)) = self.reader.links_mut().poll_command() {
+                if let LinkCommand::Send(requests) = command {
+                    sent.extend(requests.into_iter().map(|request| (node, request.body)));
+                }
+            }
+        }
+        sent
+    }
+
+    #[track_caller]
+    fn expect_requests<const COUNT: usize>(&mut self, millis: u64) -> [SentRequest; COUNT] {
+        self.run_millis(millis).try_into().unwrap()
+    }
+
+    fn send_reply(&mut self, node: NodeId, body: ReplyBody) {
+        let timeline = self.timeline;
+        let event = LinkEvent::Responses(vec![Response::Reply { timeline, body }]);
+        self.reader.handle_link_event(node, event);
+    }
+
+    fn send_data(&mut self, (node, body): SentRequest, data: &'static str) {
+        let RequestBody::Read(read) = body else {
+            panic!("{body:?} is no read");
+        };
+        let reply = ReadReply {
+            request_id: read.request_id,
+            commit_lsn: Lsn(0),
+            data: data.into(),
+        };
+        self.send_reply(node, ReplyBody::Read(reply));
+    }
+
+    fn send_state(&mut self, node: NodeId, lsn: u64) {
+        let mut state = ReplicaState {
+            membership_version: crate::MembershipVersion(1),
+            ..ReplicaState::default()
+        };
+        state.progress.is_verified = true;
+        (state.progress.flush_lsn, state.progress.commit_lsn) = (Lsn(lsn), Lsn(lsn));
+        self.send_reply(node, ReplyBody::State(Box::new(state)));
+    }
+
+    fn take_result(&mut self) -> Option<Result<Outcome, ReadError>> {
+        self.reader.advance_operations(self.now, &self.catalog);
+        self.reader.poll_result().map(|(_, result)| result)
+    }
+}
+
+#[test]
+fn late_reply_of_a_hedged_read_is_not_appended_twice() {
+    let mut fixture = Fixture::new(Operation::ReadRange(Lsn(0)..Lsn(4)));
+    let [first, probe, hedge] = fixture.expect_requests(8);
+    assert_eq!(probe, (first.0, RequestBody::GetState));
+    fixture.send_data(hedge.clone(), "ab");
+    let [rest] = fixture.expect_requests(1);
+    assert_eq!(rest.0, hedge.0, "the silent replica is asked last");
+    fixture.send_data(first, "abcd");
+    fixture.send_data(rest, "cdef");
+    assert!(matches!(fixture.take_result(), Some(Ok(Outcome::Data(data))) if data == "abcd"));
+}
+
+#[test]
+fn read_of_a_responsive_replica_is_hedged_only_when_it_is_slow() {
+    let mut fixture = Fixture::new(Operation::ReadRange(Lsn(0)..Lsn(4)));
+    let [(node, _), _] = fixture.expect_requests(3);
+    fixture.send_state(node, 4);
+    assert_eq!(fixture.run_millis(500), []);
+    let [hedge] = fixture.expect_requests(1);
+    assert_ne!(hedge.0, node);
+}
+
+#[test]
+fn silent_replica_does_not_keep_the_others_from_being_asked_again() {
+    let mut fixture = Fixture::new(Operation::ReadRange(Lsn(0)..Lsn(1)));
+    let [_, _, second] = fixture.expect_requests(8);
+    fixture.send_data(second, "");
+    let [third] = fixture.expect_requests(1);
+    fixture.send_data(third, "");
+    let [repeated] = fixture.expect_requests(4);
+    fixture.send_data(repeated, "a");
+    assert!(matches!(fixture.take_result(), Some(Ok(Outcome::Data(_)))));
+}
+
+#[test]
+fn search_uses_no_state_that_was_requested_before_it() {
+    let mut fixture = Fixture::new(Operation::FindCommit);
+    let [(first, _), (second, _), _] = fixture.expect_requests(1);
+    fixture.reader.cancel_operation(OperationId(1));
+    fixture
+        .reader
+        .start_operation(fixture.now, fixture.timeline, Operation::FindCommit);
+    fixture.expect_requests::<3>(1);
+    for (node, lsn) in [(first, 10), (second, 10), (first, 20)] {
+        fixture.send_state(node, lsn);
+        assert!(fixture.take_result().is_none());
+    }
+    fixture.send_state(second, 10);
+    assert!(matches!(
+        fixture.take_result(),
+        Some(Ok(Outcome::CommitLsn(Lsn(20))))
+    ));
+}
+
+#[test]
+fn timeout_names_the_failure_of_each_replica() {
+    let mut fixture = Fixture::new(Operation::FindCommit);
+    let [(first, body), (second, _), (third, _)] = fixture.expect_requests(1);
+    let refused = Refused {
+        tag: body.get_tag(),
+        refusal: Refusal::UnknownTimeline,
+    };
+    fixture.send_reply(first, ReplyBody::Refused(Box::new(refused)));
+    fixture.reader.handle_link_event(second, LinkEvent::Closed);
+    fixture.run_millis(TIMEOUT.as_millis() as u64);
+    let expected = ReadError::Timeout(BTreeMap::from([
+        (first, ReplicaFailure::Refused(Refusal::UnknownTimeline)),
+        (second, ReplicaFailure::Disconnected),
+        (third, ReplicaFailure::Silent),
+    ]));
+    assert_eq!(fixture.take_result().unwrap().unwrap_err(), expected);
+    assert!(fixture.reader.take_catalog_request());
+    assert_eq!(fixture.reader.get_deadline(), None);
+}
+
+#[test]
+fn each_reply_admits_another_read_to_the_window() {
+    let operation = Operation::Query(
+        NodeId(0),
+        Query::Read {
+            lsn: Lsn(0),
+            max_bytes: u64::MAX,
+        },
+    );
+    let mut fixture = Fixture::new(operation.clone());
+    for _ in 0..20 {
+        fixture
+            .reader
+            .start_operation(fixture.now, fixture.timeline, operation.clone());
+    }
+    let [first, ..] = fixture.expect_requests::<16>(1);
+    fixture.send_data(first, "a");
+    fixture.expect_requests::<1>(1);
+}
