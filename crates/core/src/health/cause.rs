@@ -31,7 +31,7 @@ define_causes! {
     "Start or reconnect the log nodes that are down. A commit needs two verified replicas.";
     AwaitingVerification, "awaiting_verification", Critical,
     "no quorum until an unverified replica has reconciled, so appends cannot commit",
-    "Start the log nodes that are down: an unverified replica waits for its peers. If a peer's disk is lost, run `walbroker node remove` on that peer.";
+    "Start the log nodes that are down: an unverified replica waits for its peers. If a peer's disk is lost, run `walbroker node remove --declare-disk-lost` on that peer.";
     SegmentMismatch, "segment_mismatch", Critical,
     "alarm: a stored segment differs from the committed log, so trimming is stopped",
     "The replicas have the right bytes. Find what wrote the segment that starts at the uploaded LSN, then delete that object.";

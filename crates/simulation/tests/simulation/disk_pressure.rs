@@ -410,7 +410,11 @@ fn restored_replica_fetches_a_deleted_extent_before_it_is_verified() {
         assert!(simulation.lose_disk(node, loss));
         simulation.start_node(node);
     }
-    simulation.wait_until(10, |simulation| is_verified(simulation, node));
+    simulation.add_fault(Fault::Store(
+        node,
+        StoreFault::Latency(Duration::from_secs(3)),
+    ));
+    simulation.wait_until(20, |simulation| is_verified(simulation, node));
     assert_eq!(simulation.get_count("tail.fetched"), 1);
     assert_eq!(simulation.get_count("event.ExtentRelocated"), 1);
 }

@@ -5,6 +5,7 @@ use super::takeover::excuse_absent_member;
 use crate::log_node::Event;
 use crate::log_node::catch_up::{CatchUp, Priority};
 use crate::log_node::context::Context;
+use crate::log_node::tail_table::TailState;
 use crate::protocol::{Alarm, Fetch, Fetched, MAX_CHUNK_BYTES, Refused, ReplicaState, RequestTag};
 use crate::rules::Reconciliation;
 use crate::{Lsn, NodeId};
@@ -247,7 +248,8 @@ impl Replica {
         let Some(reconciliation) = &self.reconciliation else {
             return;
         };
-        if reconciliation.is_complete(&self.acceptor) {
+        if reconciliation.is_complete(&self.acceptor) && !self.has_tail(context, TailState::Suspect)
+        {
             self.reconciliation = None;
             self.request_review();
             self.clear_alarm(Alarm::LogLost);
