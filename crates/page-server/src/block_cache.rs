@@ -1,12 +1,9 @@
-//! The checkpoint blocks in memory and on a local disk: those that were recently written, followed or read.
+//! The checkpoint blocks in memory: those that were recently written, followed or read.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 
-use foyer::{
-    BlockEngineConfig, DeviceBuilder, FsDeviceBuilder, HybridCache, HybridCacheBuilder,
-    HybridCachePolicy, RecoverMode,
-};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
 use walbroker_remote_store::StoreError;
 use walbroker_remote_store::checkpoints::{Block, BlockAddress, ShardView};
 
@@ -14,53 +11,48 @@ use walbroker_remote_store::checkpoints::{Block, BlockAddress, ShardView};
 /// not displace the blocks of all others.
 const RUN_SHARE_DIVISOR: u64 = 16;
 
-const DISK_BYTES: usize = 2 << 30;
+#[derive(Clone)]
+struct BlockWeighter;
 
-/// Blocks are immutable, so no entry needs invalidation. The second field is the capacity.
-pub(crate) struct BlockCache(HybridCache<BlockAddress, Arc<Block>>, u64);
+impl Weighter<BlockAddress, Arc<Block>> for BlockWeighter {
+    fn weight(&self, _: &BlockAddress, block: &Arc<Block>) -> u64 {
+        (size_of::<(BlockAddress, Block)>() + block.get_memory_bytes()) as u64
+    }
+}
+
+/// Blocks are immutable, so no entry needs invalidation.
+pub(crate) struct BlockCache(Cache<BlockAddress, Arc<Block>, BlockWeighter>);
 
 impl BlockCache {
-    pub(crate) async fn open(byte_count: u64, directory: Option<PathBuf>) -> anyhow::Result<Self> {
-        let mut builder = HybridCacheBuilder::new()
-            .with_policy(HybridCachePolicy::WriteOnEviction)
-            .memory(byte_count as usize)
-            .with_weighter(|_, block: &Arc<Block>| block.get_memory_bytes())
-            .storage()
-            .with_recover_mode(RecoverMode::None);
-        let mut capacity = byte_count;
-        if let Some(directory) = directory {
-            std::fs::create_dir_all(&directory)?;
-            let device = FsDeviceBuilder::new(directory).with_capacity(DISK_BYTES);
-            builder = builder.with_engine_config(BlockEngineConfig::new(device.build()?));
-            capacity += DISK_BYTES as u64;
-        }
-        Ok(Self(builder.build().await?, capacity))
+    pub(crate) fn new(byte_count: u64) -> Self {
+        let estimated_block_count = (byte_count >> 15).clamp(1, 1 << 16) as usize;
+        Self(Cache::with_weighter(
+            estimated_block_count,
+            byte_count,
+            BlockWeighter,
+        ))
     }
 
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        self.0.memory().usage()
+        self.0.weight() as usize
     }
 
     /// Returns how much of a new run is cached before any read needs it.
     pub(crate) fn get_max_run_bytes(&self) -> u64 {
-        self.1 / RUN_SHARE_DIVISOR
+        self.0.capacity() / RUN_SHARE_DIVISOR
     }
 
     pub(crate) fn has_blocks(&self, addresses: &[BlockAddress]) -> bool {
-        addresses.iter().all(|address| self.0.contains(address))
+        addresses.iter().all(|address| self.0.contains_key(address))
     }
 
+    /// Concurrent misses of one block share one `fetch`.
     pub(crate) async fn get_or_fetch(
         &self,
         address: &BlockAddress,
         fetch: impl Future<Output = Result<Arc<Block>, StoreError>>,
     ) -> Result<Arc<Block>, StoreError> {
-        if let Ok(Some(entry)) = self.0.get(address).await {
-            return Ok(entry.value().clone());
-        }
-        let block = fetch.await?;
-        self.0.insert(address.clone(), block.clone());
-        Ok(block)
+        self.0.get_or_insert_async(address, fetch).await
     }
 
     pub(crate) fn insert_block(&self, address: BlockAddress, block: Block) {

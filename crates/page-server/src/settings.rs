@@ -36,9 +36,6 @@ pub struct PageServerSettings {
     /// leaves of the machine or cgroup, and at least 128MiB]
     #[arg(long, value_name = "SIZE")]
     pub cache_size: Option<ByteSize>,
-    /// Directory for a further 2 GiB of cached blocks
-    #[arg(long, value_name = "DIRECTORY")]
-    pub cache_directory: Option<PathBuf>,
     // It halves a page server's streams and replay, and makes the loss of a peer stall reads for up
     // to a second. Use it where that is acceptable: see journal/followers.md.
     /// Follow another page server's shards only while it is silent, instead of all the time

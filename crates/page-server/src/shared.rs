@@ -48,7 +48,7 @@ impl Shared {
         generation: Generation,
         context: ServiceContext,
         catalog: CatalogClient,
-        block_cache: BlockCache,
+        cache_bytes: u64,
         background: Handle,
     ) -> Self {
         let metrics = Metrics::new(&mut context.metrics.lock());
@@ -58,7 +58,7 @@ impl Shared {
             context,
             catalog,
             metrics,
-            block_cache,
+            block_cache: BlockCache::new(cache_bytes),
             is_stalled: AtomicBool::new(false),
             lacks_sources: AtomicBool::new(false),
             is_isolated: AtomicBool::new(false),

@@ -133,17 +133,12 @@ pub async fn run_page_server(
     )?;
     // Its reads follow the log nodes' writes, so only wake-ups are saved by waiting longer.
     consumer.set_batch_interval(settings.fleet.batch_interval / 2);
-    let directory = settings
-        .cache_directory
-        .map(|path| path.join(node.to_string()));
-    let block_cache = crate::block_cache::BlockCache::open(cache_bytes, directory);
-    let block_cache = background.spawn(block_cache).await??;
     let shared = Arc::new(Shared::new(
         node,
         generation,
         context.clone(),
         catalog.clone(),
-        block_cache,
+        cache_bytes,
         background,
     ));
     let shard_settings = ShardSettings {

@@ -24,7 +24,7 @@ pub struct PageKey {
 }
 
 /// Where a block is stored. The content at an address never changes.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct BlockAddress {
     pub(super) shard: ShardId,
     pub(super) run: RunId,
@@ -33,7 +33,7 @@ pub struct BlockAddress {
 }
 
 /// The encoded deltas of consecutive pages of a run.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Block {
     pub(super) entries: Vec<(PageKey, Bytes)>,
 }
