@@ -93,10 +93,8 @@ impl AbsenceRun {
     }
 
     fn fail_start(&mut self) {
-        assert!(
-            self.simulation
-                .commit_change(Change::AdvanceGeneration(self.absent))
-        );
+        self.simulation
+            .interrupt_start(self.absent, StartupStep::CommitGeneration);
     }
 
     fn restore_member(&mut self, fault: Option<Fault>) {
