@@ -4,7 +4,6 @@ mod catalog;
 mod client;
 mod clock;
 mod consumer;
-mod cpu_usage;
 mod error;
 pub mod fleet;
 mod pacer;

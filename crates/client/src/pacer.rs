@@ -1,132 +1,98 @@
-//! Decides from the measured load how long an event loop lets its input accumulate.
+//! Lets an event loop's input accumulate while its thread is short of processor time.
 
+use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
+use procfs::FromRead;
+use procfs::process::Schedstat;
 use rustc_hash::FxBuildHasher;
 use tokio::time::Instant;
 use walbroker_core::TimelineId;
 
-use crate::cpu_usage::CpuMeter;
-
 const WINDOW: Duration = Duration::from_millis(250);
 
-/// The interval grows from zero to its maximum over this range of processor utilization. Below it,
-/// a wake-up takes a core that nothing else needs.
-const MIN_UTILIZATION: f64 = 0.08;
-const FULL_UTILIZATION: f64 = 0.2;
+/// The tolerated ratio of a thread's time in the run queue to its time on a processor. Waking an
+/// idle virtual core accounts for up to 0.55: see `journal/contention-pacing.md`.
+const TARGET_WAIT_RATIO: f64 = 0.75;
 
-/// The limit on the interval, as a share of the mean time between two messages of one timeline. A
-/// writer that waits for each commit shortens that time whenever the interval shrinks, so the
-/// interval of such writers falls to zero.
-const MAX_GAP_SHARE: f64 = 0.25;
+/// The limit on the change of the contention in one window, so that one stall has little effect.
+const MAX_STEP: f64 = 0.25;
 
-/// With fewer messages per interval, polling saves no wake-up.
-const MIN_MESSAGE_COUNT: f64 = 3.0;
-
-/// The resolution of the runtime's timers.
-const MIN_INTERVAL: Duration = Duration::from_millis(1);
+/// A pause follows only an iteration with messages of this many timelines. Fewer ones leave little
+/// to merge, and their writers may be waiting for each commit.
+const MIN_TIMELINE_COUNT: u32 = 4;
 
 /// After an iteration of this size, wake-ups are negligible and a pause would fill the sockets.
 const BULK_BYTES: usize = 512 << 10;
 
-/// From this rate too, the bytes cost far more than the wake-ups. Bulk writers then keep the machine
-/// busy, and a pause would only delay the small appends beside them.
-const BULK_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
-
-/// An iteration costs a system call or two per session, so few sessions afford short intervals.
-const MAX_INTERVAL_PER_SESSION: Duration = Duration::from_micros(500);
-
-/// The size of the bitmap that counts distinct timelines. It is accurate up to about 50,000.
-const BIT_COUNT: usize = 8192;
+/// The resolution of the runtime's timers.
+const MIN_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Spaces the iterations of an event loop.
 ///
-/// A wake-up or a system call costs as much as dozens of small messages. While
-/// [`Self::get_deadline`] returns a time, the loop therefore ignores its sockets until then, and
-/// handles everything that has arrived in one iteration. Otherwise it answers each packet at once.
-/// That is the case on a machine with idle cores, at a low message rate, and for writers that wait
-/// for each commit.
+/// A loop batches by itself, because input accumulates during the previous iteration. Loops that
+/// share processors do not: each takes its share in wake-ups that cost as much as dozens of
+/// messages. While [`Self::get_deadline`] returns a time, the loop therefore ignores its sockets
+/// until then.
 #[derive(Debug)]
 pub struct Pacer {
     max_interval: Duration,
     interval: Duration,
     iteration_time: Instant,
     iteration_bytes: usize,
-    window_time: Instant,
-    message_count: u64,
-    window_bytes: u64,
-    session_count: u32,
-    /// A bit for the hash of each timeline of the window.
-    timelines: Box<[u64; BIT_COUNT / 64]>,
-    /// Exists while the traffic would permit an interval.
-    cpu: Option<CpuMeter>,
+    /// A bit for the hash of each timeline of the iteration.
+    timeline_bits: u64,
 }
 
 impl Pacer {
     /// Creates a pacer that delays no input by more than `max_interval`.
     pub fn new(max_interval: Duration) -> Self {
-        let now = Instant::now();
         Self {
             max_interval,
             interval: Duration::ZERO,
-            iteration_time: now,
+            iteration_time: Instant::now(),
             iteration_bytes: 0,
-            window_time: now,
-            message_count: 0,
-            window_bytes: 0,
-            session_count: u32::MAX,
-            timelines: Box::new([0; _]),
-            cpu: None,
+            timeline_bits: 0,
         }
     }
 
-    /// Limits the interval to what is worthwhile for `session_count` sessions.
-    pub fn set_session_count(&mut self, session_count: usize) {
-        self.session_count = session_count.try_into().unwrap_or(u32::MAX);
+    /// Starts an iteration, on the loop's thread.
+    pub fn start_iteration(&mut self, now: Instant) {
+        thread_local!(static METER: RefCell<ContentionMeter> = RefCell::default());
+        let contention = METER.with_borrow_mut(|meter| meter.measure_contention(now));
+        self.start_iteration_with(now, contention);
     }
 
-    /// Starts an iteration.
-    pub fn start_iteration(&mut self, now: Instant) {
+    fn start_iteration_with(&mut self, now: Instant, contention: f64) {
         // A late timer does not postpone the following iterations.
         let deadline = self.iteration_time + self.interval;
         let is_on_time = (deadline..deadline + self.interval / 2).contains(&now);
         self.iteration_time = if is_on_time { deadline } else { now };
-        self.iteration_bytes = 0;
-        if now - self.window_time >= WINDOW {
-            let limit = self.finish_window(now);
-            let utilization = self.cpu.as_mut().map_or(0.0, CpuMeter::measure_utilization);
-            self.cpu = (!limit.is_zero()).then(|| self.cpu.take().unwrap_or_else(CpuMeter::new));
-            self.update_interval(limit, utilization);
-        }
+        self.interval = self.max_interval.mul_f64(contention);
+        (self.iteration_bytes, self.timeline_bits) = (0, 0);
     }
 
     /// Counts received messages, by their timelines, and their total size.
     pub fn record_messages(
         &mut self,
-        timelines: impl Iterator<Item = TimelineId>,
+        mut timelines: impl Iterator<Item = TimelineId>,
         byte_count: usize,
     ) {
         self.iteration_bytes += byte_count;
-        self.window_bytes += byte_count as u64;
-        for timeline in timelines {
-            let bit = FxBuildHasher.hash_one(timeline) as usize % BIT_COUNT;
-            self.timelines[bit / 64] |= 1 << (bit % 64);
-            self.message_count += 1;
+        while self.interval >= MIN_INTERVAL
+            && self.timeline_bits.count_ones() < MIN_TIMELINE_COUNT
+            && let Some(timeline) = timelines.next()
+        {
+            self.timeline_bits |= 1 << (FxBuildHasher.hash_one(timeline) % 64);
         }
     }
 
     /// Returns when the next iteration is due, or `None` if it is due whenever input arrives.
     pub fn get_deadline(&self) -> Option<Instant> {
-        let is_bulk = self.iteration_bytes >= BULK_BYTES;
-        (self.interval >= MIN_INTERVAL).then(|| {
-            self.iteration_time
-                + if is_bulk {
-                    Duration::ZERO
-                } else {
-                    self.interval
-                }
-        })
+        let is_useful = self.timeline_bits.count_ones() >= MIN_TIMELINE_COUNT
+            && self.iteration_bytes < BULK_BYTES;
+        is_useful.then(|| self.iteration_time + self.interval)
     }
 
     /// Returns the current time between two iterations.
@@ -134,36 +100,35 @@ impl Pacer {
         self.get_deadline()
             .map_or(Duration::ZERO, |_| self.interval)
     }
+}
 
-    /// Returns the longest interval that suits the traffic of the window.
-    fn finish_window(&mut self, now: Instant) -> Duration {
-        let duration = now - std::mem::replace(&mut self.window_time, now);
-        let message_count = std::mem::take(&mut self.message_count) as f64;
-        let zero_count: u32 = self.timelines.iter().map(|word| word.count_zeros()).sum();
-        self.timelines.fill(0);
-        // Linear counting: the expected share of zero bits is exp(-timeline_count / BIT_COUNT).
-        let bit_count = BIT_COUNT as f64;
-        let timeline_count = bit_count * (bit_count / f64::from(zero_count.max(1))).ln();
-        let gap = duration.mul_f64(timeline_count / message_count.max(1.0));
-        let limit = gap
-            .mul_f64(MAX_GAP_SHARE)
-            .min(self.max_interval)
-            .min(MAX_INTERVAL_PER_SESSION * self.session_count);
-        let byte_rate = std::mem::take(&mut self.window_bytes) as f64 / duration.as_secs_f64();
-        let is_useful = message_count * limit.div_duration_f64(duration) >= MIN_MESSAGE_COUNT;
-        if is_useful && limit >= MIN_INTERVAL && byte_rate < BULK_BYTES_PER_SECOND {
-            limit
-        } else {
-            Duration::ZERO
+/// An integral controller that holds one thread's wait ratio at [`TARGET_WAIT_RATIO`].
+#[derive(Default)]
+struct ContentionMeter {
+    sample_time: Option<Instant>,
+    run_nanos: u64,
+    wait_nanos: u64,
+    /// The share of its longest interval that a loop on this thread uses.
+    contention: f64,
+}
+
+impl ContentionMeter {
+    fn measure_contention(&mut self, now: Instant) -> f64 {
+        if self.sample_time.is_none_or(|time| now >= time + WINDOW) {
+            self.sample_time = Some(now);
+            if let Ok(times) = Schedstat::from_file("/proc/thread-self/schedstat") {
+                self.record_times(times.sum_exec_runtime, times.run_delay);
+            }
         }
+        self.contention
     }
 
-    fn update_interval(&mut self, limit: Duration, utilization: f64) {
-        let scarcity = (utilization - MIN_UTILIZATION) / (FULL_UTILIZATION - MIN_UTILIZATION);
-        let target = self.max_interval.mul_f64(scarcity.clamp(0.0, 1.0));
-        // The interval changes the utilization, so a full step in each window would oscillate.
-        let weight = if target > self.interval { 0.5 } else { 0.125 };
-        self.interval = (self.interval.mul_f64(1.0 - weight) + target.mul_f64(weight)).min(limit);
+    fn record_times(&mut self, run_nanos: u64, wait_nanos: u64) {
+        let run_delta = run_nanos.saturating_sub(self.run_nanos).max(1);
+        let ratio = wait_nanos.saturating_sub(self.wait_nanos) as f64 / run_delta as f64;
+        (self.run_nanos, self.wait_nanos) = (run_nanos, wait_nanos);
+        let step = (ratio / TARGET_WAIT_RATIO - 1.0).min(1.0) * MAX_STEP;
+        self.contention = (self.contention + step).clamp(0.0, 1.0);
     }
 }
 
@@ -173,57 +138,50 @@ mod tests {
 
     const MAX_INTERVAL: Duration = Duration::from_millis(8);
 
-    /// Runs 40 windows. `get_rate` maps the current interval to messages a second.
-    fn settle_pacer(
-        pacer: &mut Pacer,
-        timeline_count: u64,
-        utilization: f64,
-        get_rate: impl Fn(Duration) -> f64,
-    ) -> Duration {
-        for _ in 0..40 {
-            let message_count = get_rate(pacer.get_interval()) * WINDOW.as_secs_f64();
-            let timelines = (0..message_count as u64)
-                .map(|index| TimelineId::from(u128::from(index % timeline_count)));
-            pacer.record_messages(timelines, 0);
-            let limit = pacer.finish_window(pacer.window_time + WINDOW);
-            pacer.update_interval(limit, utilization);
-        }
-        pacer.get_interval()
+    fn iter_timelines(count: u128) -> impl Iterator<Item = TimelineId> {
+        (0..1000).map(move |index| TimelineId::from(index % count))
     }
 
     #[test]
-    fn only_many_timelines_on_a_busy_machine_are_delayed() {
-        let mut pacer = Pacer::new(MAX_INTERVAL);
-        for (timeline_count, utilization, rate, expected_millis) in [
-            (6000, 0.6, 20_000.0, 8),
-            (6000, 0.05, 20_000.0, 0),
-            (6000, 0.14, 20_000.0, 4),
-            (6000, 0.6, 800.0, 8),
-            (6000, 0.6, 100.0, 0),
-            (4, 1.0, 20_000.0, 0),
+    fn contention_follows_the_wait_in_the_run_queue() {
+        let mut meter = ContentionMeter::default();
+        for (wait_nanos, window_count, expected) in [
+            (500, 20, 0.0),
+            (90_000, 1, 0.25),
+            (0, 1, 0.0),
+            (1500, 4, 1.0),
+            (150, 6, 0.0),
         ] {
-            let interval = settle_pacer(&mut pacer, timeline_count, utilization, |_| rate);
-            let millis = (interval.as_secs_f64() * 1e3).round();
-            assert_eq!(millis, f64::from(expected_millis), "{utilization} {rate}");
+            for _ in 0..window_count {
+                meter.record_times(meter.run_nanos + 1000, meter.wait_nanos + wait_nanos);
+            }
+            assert_eq!(meter.contention, expected, "{wait_nanos}");
         }
     }
 
     #[test]
-    fn writers_that_wait_for_each_commit_end_the_delay() {
+    fn only_small_iterations_of_many_timelines_under_contention_are_delayed() {
         let mut pacer = Pacer::new(MAX_INTERVAL);
-        assert!(!settle_pacer(&mut pacer, 6000, 1.0, |_| 20_000.0).is_zero());
-        let get_rate = |interval: Duration| 100.0 / (0.001 + interval.as_secs_f64());
-        assert!(settle_pacer(&mut pacer, 100, 1.0, get_rate).is_zero());
+        for (contention, timeline_count, byte_count, expected_millis) in [
+            (1.0, 100, 1000, 8),
+            (0.5, 100, 1000, 4),
+            (0.1, 100, 1000, 0),
+            (1.0, 3, 1000, 0),
+            (1.0, 100, BULK_BYTES, 0),
+        ] {
+            pacer.start_iteration_with(Instant::now(), contention);
+            pacer.record_messages(iter_timelines(timeline_count), byte_count);
+            assert_eq!(pacer.get_interval().as_millis(), expected_millis);
+        }
     }
 
     #[test]
-    fn deadlines_keep_their_period_unless_an_iteration_was_large() {
-        let mut pacer = Pacer::new(MAX_INTERVAL);
-        pacer.interval = MAX_INTERVAL;
-        let deadline = pacer.get_deadline().unwrap();
-        pacer.start_iteration(deadline + Duration::from_millis(1));
-        assert_eq!(pacer.get_deadline(), Some(deadline + MAX_INTERVAL));
-        pacer.record_messages(std::iter::empty(), BULK_BYTES);
-        assert_eq!(pacer.get_deadline(), Some(deadline));
+    fn late_timer_keeps_the_period() {
+        let (mut pacer, start_time) = (Pacer::new(MAX_INTERVAL), Instant::now());
+        for delay in [Duration::ZERO, MAX_INTERVAL + MIN_INTERVAL] {
+            pacer.start_iteration_with(start_time + delay, 1.0);
+            pacer.record_messages(iter_timelines(100), 0);
+        }
+        assert_eq!(pacer.get_deadline(), Some(start_time + MAX_INTERVAL * 2));
     }
 }

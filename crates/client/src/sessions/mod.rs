@@ -209,7 +209,6 @@ impl SessionPool {
             }
         }
         self.has_flushed = false;
-        self.pacer.set_session_count(self.sessions.len());
         self.pacer.start_iteration(Instant::now());
         self.receive_events();
     }
