@@ -378,3 +378,14 @@ async fn incomplete_frames_fill_one_account_and_then_end_their_sessions() {
     let closed_count = tokio::time::timeout(Duration::from_secs(60), sending).await;
     assert_eq!(closed_count, Ok(17));
 }
+
+#[tokio::test]
+async fn first_request_wakes_the_server() {
+    let transport = Transport::default();
+    let mut server = TestServer::start(transport.clone(), true).await;
+    let (mut client, ..) = server.connect(&transport, CLIENT_ROLE).await;
+    assert!(server.sessions.next_event(|_| true).is_none());
+    client.send_items(0, build_appends()[..1].to_vec()).unwrap();
+    let wait = tokio::time::timeout(Duration::from_secs(60), server.sessions.wait_for_input());
+    wait.await.unwrap();
+}

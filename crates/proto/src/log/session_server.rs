@@ -167,6 +167,10 @@ impl SessionServer {
     /// Finds the sessions that have input, and continues blocked writes.
     pub fn start_iteration(&mut self) {
         self.iteration += 1;
+        self.poll_sockets();
+    }
+
+    fn poll_sockets(&mut self) {
         let [nodes, clients] = &mut self.ready_classes;
         self.sockets.poll_sockets(clients);
         clients.retain(|id| {
@@ -229,7 +233,10 @@ impl SessionServer {
         let (session, socket, hello) =
             (self.next_accepted.take()).or_else(|| self.accepted.try_recv().ok())?;
         self.sockets.insert_session(session, socket);
-        Some(self.insert_session(session, hello, None))
+        let event = self.insert_session(session, hello, None);
+        // A session wakes the loop only after its first read.
+        self.poll_sockets();
+        Some(event)
     }
 
     /// Sends without waiting. Returns false, and closes the session, if its peer reads too slowly.
