@@ -17,8 +17,14 @@ const WRITE_BYTES: usize = 16 << 20;
 const ALIGNMENT: usize = 4096;
 
 /// Random bytes that repeat, from a different offset on each timeline.
-#[derive(Clone)]
 pub(super) struct Content(Bytes);
+
+/// Copies the bytes, because writer threads would contend for a shared reference count.
+impl Clone for Content {
+    fn clone(&self) -> Self {
+        Self(Bytes::copy_from_slice(&self.0))
+    }
+}
 
 impl Content {
     pub(super) fn new() -> Self {
