@@ -11,7 +11,7 @@ use crate::StoreError;
 use crate::append_buffer::AppendBuffer;
 use crate::block::{BLOCK_SIZE, FileId, FileKey, PAYLOAD_SIZE};
 use crate::frame::{FrameHeader, get_appended_data};
-use crate::timeline::{Extent, FileState, FileTable, Location, Timeline};
+use crate::timeline::{Copier, Extent, FileState, FileTable, Location, Timeline};
 
 /// From this length, a timeline's appends in one batch are read from the log instead of a buffer.
 const MIN_IN_PLACE_LENGTH: u64 = 4096;
@@ -139,7 +139,7 @@ impl Capture {
             timeline.snapshot_number = self.snapshot_number;
             // Later appends must not extend an extent in the snapshot's part of the buffer.
             timeline.seal_tail();
-            timeline.begin_relocation();
+            timeline.begin_relocation(Copier::Checkpoint);
             self.timelines.push((id, timeline.clone()));
         }
     }
@@ -148,6 +148,7 @@ impl Capture {
 /// Durable run files, and the copies that they contain.
 #[derive(Default)]
 pub(crate) struct Relocation {
+    pub(crate) copier: Copier,
     pub(crate) files: Vec<(FileId, FileState)>,
     pub(crate) extents: Vec<(TimelineId, Extent)>,
 }
@@ -215,6 +216,9 @@ impl Index {
             data_position += length as u64;
         }
         self.cursor.skip_frame(header);
+        if self.timelines.capacity() > 4 * self.timelines.len() + 64 {
+            self.timelines.shrink_to_fit();
+        }
     }
 
     /// Applies one operation, or consecutive appends whose bytes are at `log_range`.
@@ -313,13 +317,13 @@ impl Index {
     pub(crate) fn apply_relocation(&mut self, relocation: &Relocation) {
         self.files.extend(relocation.files.iter().copied());
         for &(id, extent) in &relocation.extents {
-            self.relocate_extent(id, extent);
+            self.relocate_extent(relocation.copier, id, extent);
         }
     }
 
-    pub(crate) fn relocate_extent(&mut self, id: TimelineId, copy: Extent) {
+    pub(crate) fn relocate_extent(&mut self, copier: Copier, id: TimelineId, copy: Extent) {
         if let Some(timeline) = self.timelines.get_mut(&id) {
-            timeline.relocate_extent(copy, &mut self.files);
+            timeline.relocate_extent(copier, copy, &mut self.files);
         }
     }
 

@@ -3,9 +3,9 @@
 //!
 //! A batch costs one synchronous write to the shared *log*. Large appends are then read from the
 //! log in place. Small ones are also buffered in memory until a *checkpoint* writes them to a
-//! *run*, sorted by timeline and LSN, and records the index in the *manifest*. A background thread
-//! takes checkpoints, merges runs in tiers and reclaims space. `docs/storage-formats.md` describes
-//! the files.
+//! *run*, sorted by timeline and LSN, and records the index in the *manifest*. One background thread
+//! takes checkpoints and reclaims space, and another merges runs in tiers.
+//! `docs/storage-formats.md` describes the files.
 //!
 //! ```
 //! use std::sync::Arc;
@@ -37,6 +37,7 @@ mod append_buffer;
 mod batch;
 mod block;
 mod compactor;
+mod debt;
 mod directory;
 mod error;
 mod file_system;
@@ -45,6 +46,7 @@ mod index;
 mod log_writer;
 mod manifest;
 mod marker;
+mod merger;
 mod policy;
 mod reader;
 mod recovery;

@@ -138,17 +138,15 @@ pub(crate) fn plan_reclamation(index: &Index, limits: &Limits, activity: Activit
 }
 
 /// Returns whether a merge would shorten the index by copying the file.
-pub(crate) fn is_fragmented(file: &FileState) -> bool {
+fn is_fragmented(file: &FileState) -> bool {
     file.live_bytes < file.extent_count * LARGE_EXTENT_LENGTH
 }
 
-pub(crate) struct MergePlan {
-    pub(crate) inputs: FxHashSet<FileId>,
-    pub(crate) output_tier: u8,
-}
-
-/// Selects runs of the lowest full tier below `tier_limit`.
-pub(crate) fn plan_merge(index: &Index, limits: &Limits, tier_limit: u8) -> Option<MergePlan> {
+/// Returns the files of each run in each tier below `tier_limit`.
+fn group_fragmented_files(
+    index: &Index,
+    tier_limit: u8,
+) -> BTreeMap<u8, BTreeMap<FileId, Vec<FileId>>> {
     let mut tiers: BTreeMap<u8, BTreeMap<FileId, Vec<FileId>>> = BTreeMap::new();
     for (id, file) in &index.files {
         if is_fragmented(file) && file.tier < tier_limit && index.cursor.is_sealed(*id) {
@@ -161,6 +159,34 @@ pub(crate) fn plan_merge(index: &Index, limits: &Limits, tier_limit: u8) -> Opti
                 .push(*id);
         }
     }
+    tiers
+}
+
+/// Returns the extents that each tier has beyond those that make it full. Merging can always reduce
+/// this to zero, whatever the number of timelines.
+pub(crate) fn count_overdue_extents(index: &Index, limits: &Limits) -> u64 {
+    let tiers = group_fragmented_files(index, u8::MAX)
+        .into_values()
+        .map(|runs| {
+            let extent_count: u64 = runs
+                .values()
+                .flatten()
+                .map(|id| index.files[id].extent_count)
+                .sum();
+            let full_count = extent_count * limits.merge_run_count as u64 / runs.len() as u64;
+            extent_count.saturating_sub(full_count.max(limits.merge_extent_count))
+        });
+    tiers.sum()
+}
+
+pub(crate) struct MergePlan {
+    pub(crate) inputs: FxHashSet<FileId>,
+    pub(crate) output_tier: u8,
+}
+
+/// Selects runs of the lowest full tier below `tier_limit`.
+pub(crate) fn plan_merge(index: &Index, limits: &Limits, tier_limit: u8) -> Option<MergePlan> {
+    let tiers = group_fragmented_files(index, tier_limit);
     let count_extents =
         |run: &[FileId]| -> u64 { run.iter().map(|id| index.files[id].extent_count).sum() };
     let (tier, runs) = tiers.into_iter().find(|(_, runs)| {

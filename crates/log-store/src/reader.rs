@@ -22,7 +22,7 @@ const MIN_DIRECT_LENGTH: u32 = 64 << 10;
 const PREFETCH_SIZE: u64 = 256 << 10;
 
 /// The space and the traffic of a store.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Usage {
     /// The total size of the store's files.
     pub used_bytes: u64,
@@ -34,6 +34,9 @@ pub struct Usage {
     pub written_bytes: u64,
     /// The bytes appended to timelines since the store was opened.
     pub appended_bytes: u64,
+    /// 0 while compaction keeps up. The caller admits less as it rises, because at 1 every batch is
+    /// delayed.
+    pub compaction_debt: f32,
 }
 
 enum Part {
@@ -80,6 +83,7 @@ impl LogReader {
             available_bytes: shared.available_bytes.load(Relaxed),
             written_bytes: shared.directory.written_bytes.load(Relaxed),
             appended_bytes: shared.appended_bytes.load(Relaxed),
+            compaction_debt: shared.get_debt(),
         }
     }
 

@@ -1,7 +1,6 @@
 //! Copies extents into new run files.
 
 use std::cell::Cell;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -14,7 +13,7 @@ use crate::directory::{OutputFile, ReadRequest, ReadWindow};
 use crate::index::{Relocation, Selection};
 use crate::policy::{LARGE_EXTENT_LENGTH, MAX_MERGE_RUN_COUNT};
 use crate::shared::Shared;
-use crate::timeline::{Extent, FileState, FileTable, Location};
+use crate::timeline::{Copier, Extent, FileState, FileTable, Location};
 use crate::{DamagedRange, OpenMode, StoreError};
 
 /// The size of one write. A commit may wait behind it in the device's queue.
@@ -25,11 +24,11 @@ const MAX_WINDOW_COUNT: usize = MAX_MERGE_RUN_COUNT + 16;
 /// Compaction that is not urgent sleeps this many times as long as it works.
 const SLEEP_FACTOR: u32 = 3;
 const MAX_SLEEP_DURATION: Duration = Duration::from_millis(20);
-const URGENT_BACKLOG_PERCENT: u64 = 140;
 
 /// Identifies the run that [`write_run`] creates or extends.
 #[derive(Clone, Copy)]
 pub(crate) struct RunTarget {
+    pub(crate) copier: Copier,
     pub(crate) run: u64,
     pub(crate) tier: u8,
     /// Whether to leave most of the disk's time to commits.
@@ -40,7 +39,6 @@ struct RunSink<'a> {
     shared: &'a Shared,
     target: RunTarget,
     salt: u64,
-    next_file_number: &'a Cell<u64>,
     current_file: Option<OutputFile>,
     finished_files: Vec<(FileId, FileState)>,
     work_start: &'a Cell<Instant>,
@@ -61,18 +59,17 @@ impl RunSink<'_> {
         }
         Ok(())
     }
+}
 
-    fn is_urgent(&self) -> bool {
-        let Shared {
-            limits,
-            directory,
-            state,
-            is_closing,
-            ..
-        } = self.shared;
-        is_closing.load(Relaxed)
-            || directory.file_bytes.load(Relaxed) > 2 * limits.pressure_bytes
-            || state.lock().get_backlog_percent(limits) >= URGENT_BACKLOG_PERCENT
+/// Leaves no output file behind if the disk is full or an input is corrupt.
+impl Drop for RunSink<'_> {
+    fn drop(&mut self) {
+        let finished = self.finished_files.iter().map(|(id, _)| *id);
+        for id in finished.chain(self.current_file.take().map(|file| file.key.id)) {
+            if let Err(error) = self.shared.directory.remove_file(id) {
+                self.shared.record_failure(&error);
+            }
+        }
     }
 }
 
@@ -81,8 +78,7 @@ impl BlockSink for RunSink<'_> {
         let file = match &mut self.current_file {
             Some(file) => file,
             empty => {
-                let id = FileId::Run(self.next_file_number.get());
-                self.next_file_number.update(|number| number + 1);
+                let id = FileId::Run(self.shared.allocate_number());
                 let key = FileKey {
                     id,
                     salt: self.salt,
@@ -99,7 +95,7 @@ impl BlockSink for RunSink<'_> {
         if file.get_free_size() == 0 {
             self.finish_file()?;
         }
-        if self.target.is_paced && !self.is_urgent() {
+        if self.target.is_paced && !self.shared.is_urgent(self.target.copier) {
             std::thread::sleep(
                 (self.work_start.get().elapsed() * SLEEP_FACTOR).min(MAX_SLEEP_DURATION),
             );
@@ -116,17 +112,11 @@ struct Output<'a> {
 }
 
 impl<'a> Output<'a> {
-    fn new(
-        shared: &'a Shared,
-        target: RunTarget,
-        next_file_number: &'a Cell<u64>,
-        work_start: &'a Cell<Instant>,
-    ) -> Self {
+    fn new(shared: &'a Shared, target: RunTarget, work_start: &'a Cell<Instant>) -> Self {
         let sink = RunSink {
             shared,
             target,
             salt: shared.state.lock().index.cursor.salt,
-            next_file_number,
             current_file: None,
             finished_files: Vec::new(),
             work_start,
@@ -159,7 +149,7 @@ impl<'a> Output<'a> {
                 position += length;
             }
         }
-        relocation.files.extend(sink.finished_files);
+        relocation.files.append(&mut sink.finished_files);
         Ok(())
     }
 }
@@ -168,7 +158,7 @@ impl<'a> Output<'a> {
 struct Input<'a> {
     shared: &'a Shared,
     files: FileTable,
-    buffer: AppendBuffer,
+    buffer: &'a AppendBuffer,
     windows: FxHashMap<FileId, ReadWindow>,
     data: Vec<u8>,
 }
@@ -218,13 +208,10 @@ impl Input<'_> {
 pub(crate) fn write_run(
     shared: &Shared,
     selections: &[Selection],
+    buffer: &AppendBuffer,
     target: RunTarget,
-    next_file_number: &Cell<u64>,
 ) -> Result<Relocation, StoreError> {
-    let (files, buffer) = {
-        let index = &shared.state.lock().index;
-        (index.files.clone(), index.buffer.clone())
-    };
+    let files = shared.state.lock().index.files.clone();
     let mut input = Input {
         shared,
         files,
@@ -233,7 +220,7 @@ pub(crate) fn write_run(
         data: Vec::new(),
     };
     let work_start = &Cell::new(Instant::now());
-    let mut outputs = [(); 2].map(|()| Output::new(shared, target, next_file_number, work_start));
+    let mut outputs = [(); 2].map(|()| Output::new(shared, target, work_start));
     for selection in selections {
         for extents in selection
             .extents
@@ -247,7 +234,10 @@ pub(crate) fn write_run(
             }
         }
     }
-    let mut relocation = Relocation::default();
+    let mut relocation = Relocation {
+        copier: target.copier,
+        ..Relocation::default()
+    };
     for output in outputs {
         output.finish_files(&mut relocation)?;
     }
@@ -258,16 +248,15 @@ pub(crate) fn write_run(
 pub(crate) fn write_replacements(
     shared: &Shared,
     replacements: impl Iterator<Item = (DamagedRange, Bytes)>,
-    run: u64,
-    next_file_number: &Cell<u64>,
 ) -> Result<Relocation, StoreError> {
     let target = RunTarget {
-        run,
+        copier: Copier::Checkpoint,
+        run: shared.allocate_number(),
         tier: 0,
         is_paced: false,
     };
     let work_start = &Cell::new(Instant::now());
-    let mut output = Output::new(shared, target, next_file_number, work_start);
+    let mut output = Output::new(shared, target, work_start);
     for (damaged, data) in replacements {
         output.ranges.push((damaged.timeline, damaged.range));
         output.writer.write_payload(&data)?;

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::block::FileId;
 use crate::directory::{Directory, OutputFile};
@@ -27,6 +27,12 @@ pub(crate) struct Shared {
     pub(crate) spare_files: Mutex<Vec<FileId>>,
     /// The log files that follow the writer's, created early during bulk appends.
     pub(crate) prepared_files: Mutex<VecDeque<OutputFile>>,
+    /// Keeps a merge from pointing timelines at files that the snapshot in progress lacks.
+    pub(crate) snapshot_lock: Mutex<()>,
+    /// Numbers both run files and runs.
+    next_number: AtomicU64,
+    pub(crate) backlog_percent: AtomicU64,
+    pub(crate) overdue_extent_count: AtomicU64,
     pub(crate) is_closing: AtomicBool,
     /// `None` while an earlier process may have left a reserve.
     pub(crate) has_reserve: Mutex<Option<bool>>,
@@ -44,6 +50,8 @@ pub(crate) struct State {
     pub(crate) marker: Option<Marker>,
     /// The files that await a [`crate::LogRepairer`]. `None` if there is none, so corruption is fatal.
     pub(crate) damaged_files: Option<FxHashMap<FileId, Corruption>>,
+    /// The files that the merge step in progress may read, which a checkpoint therefore keeps.
+    pub(crate) merge_inputs: FxHashSet<FileId>,
     failure: Option<StoreError>,
 }
 
@@ -55,6 +63,14 @@ impl Shared {
         index: Index,
         marker: Marker,
     ) -> Self {
+        let files = directory
+            .list_files()
+            .into_iter()
+            .chain(index.files.keys().copied());
+        let next_number = match files.max() {
+            Some(FileId::Run(number)) => number + 1,
+            _ => 0,
+        };
         Self {
             identity,
             limits,
@@ -65,16 +81,33 @@ impl Shared {
                 index,
                 marker: Some(marker),
                 damaged_files: None,
+                merge_inputs: FxHashSet::default(),
                 failure: None,
             }),
             read_barrier: RwLock::default(),
             spare_files: Mutex::default(),
             prepared_files: Mutex::default(),
+            snapshot_lock: Mutex::default(),
+            next_number: AtomicU64::new(next_number),
+            backlog_percent: AtomicU64::default(),
+            overdue_extent_count: AtomicU64::default(),
             is_closing: AtomicBool::default(),
             has_reserve: Mutex::default(),
             appended_bytes: AtomicU64::default(),
             available_bytes: AtomicU64::default(),
             manifest_bytes: AtomicU64::default(),
+        }
+    }
+
+    pub(crate) fn allocate_number(&self) -> u64 {
+        self.next_number.fetch_add(1, Relaxed)
+    }
+
+    /// Records the failure of a compaction step, unless a repairer will handle it.
+    pub(crate) fn finish_step(&self, result: Result<bool, StoreError>) -> Result<bool, StoreError> {
+        match result {
+            Err(error) if self.state.lock().defer_corruption(&error) => Ok(true),
+            result => result.inspect_err(|error| self.record_failure(error)),
         }
     }
 
@@ -102,8 +135,7 @@ impl Shared {
         let byte_count = file_system
             .get_available_bytes(path)
             .map_err(|error| StoreError::from_io("get the free space of", path, error))?;
-        self.available_bytes
-            .store(byte_count, std::sync::atomic::Ordering::Relaxed);
+        self.available_bytes.store(byte_count, Relaxed);
         Ok(())
     }
 }

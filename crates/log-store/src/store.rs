@@ -14,13 +14,15 @@ use walbroker_core::{ClusterId, Generation, NodeId};
 
 use crate::batch::group_by_timeline;
 use crate::block::FileId;
-use crate::compactor::{Compactor, run_compaction};
+use crate::compactor::{Compactor, repeat_step, run_checkpoints};
+use crate::debt::BACKLOG_PERCENT_RANGE;
 use crate::directory::Directory;
 use crate::frame::{MAX_BATCH_BYTES, encode_prefix};
 use crate::index::LogCursor;
 use crate::log_writer::LogWriter;
 use crate::manifest::{Boot, IDENTITY_NAME, encode_envelope};
 use crate::marker::Marker;
+use crate::merger::Merger;
 use crate::policy::{Activity, Limits};
 use crate::recovery::recover_index;
 use crate::scrubber::Scrubber;
@@ -30,8 +32,6 @@ use crate::{
     Verification,
 };
 
-/// From this backlog, a batch waits for a checkpoint.
-const MAX_BACKLOG_PERCENT: u64 = 200;
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The parameters of [`LogStore::open`].
@@ -59,7 +59,8 @@ pub struct LogStore {
     incarnation: Incarnation,
     /// False in tests that need a deterministic order of I/O calls.
     has_background_thread: bool,
-    compaction_thread: Option<JoinHandle<()>>,
+    /// The checkpoint thread and the merge thread.
+    threads: Option<[JoinHandle<()>; 2]>,
     /// The bytes written or discarded since the compaction thread was last woken.
     changed_bytes: u64,
     /// When the last frame was written, unless it is empty.
@@ -121,7 +122,7 @@ impl LogStore {
             log_writer: None,
             incarnation: boot.incarnation,
             has_background_thread,
-            compaction_thread: None,
+            threads: None,
             changed_bytes: 0,
             unterminated_time: None,
             _directory_lock: directory_lock,
@@ -260,13 +261,16 @@ impl LogStore {
             .as_mut()
             .ok_or(StoreError::GenerationRequired)?;
         let Shared { limits, state, .. } = &*self.shared;
-        while state.lock().get_backlog_percent(limits) >= MAX_BACKLOG_PERCENT {
-            // The background thread keeps the lock for a merge step after its checkpoint.
+        while state.lock().get_backlog_percent(limits) >= BACKLOG_PERCENT_RANGE.end {
+            // The background thread frees the buffer before it writes the manifest.
             if let Some(mut compactor) = self.compactor.try_lock_for(BACKLOG_POLL_INTERVAL)
-                && state.lock().get_backlog_percent(limits) >= MAX_BACKLOG_PERCENT
+                && state.lock().get_backlog_percent(limits) >= BACKLOG_PERCENT_RANGE.end
             {
                 compactor.run_step(Activity::Busy)?;
             }
+        }
+        if let Some(delay) = self.shared.get_batch_delay(operations.len()) {
+            std::thread::sleep(delay);
         }
         let operations = group_by_timeline(operations);
         let sequence = {
@@ -299,10 +303,10 @@ impl LogStore {
             .fetch_add(appended_bytes, Relaxed);
         let discarded_bytes = live_bytes + appended_bytes - state.index.live_bytes;
         self.changed_bytes += discarded_bytes + state.index.cursor.position - position;
-        let has_work =
-            self.changed_bytes >= limits.file_size / 2 || state.get_backlog_percent(limits) >= 100;
+        let has_work = self.shared.update_checkpoint_backlog(&state) >= 100
+            || self.changed_bytes >= limits.file_size / 2;
         drop(state);
-        if has_work && let Some(handle) = &self.compaction_thread {
+        if has_work && let Some([handle, _]) = &self.threads {
             self.changed_bytes = 0;
             handle.thread().unpark();
         }
@@ -371,7 +375,7 @@ impl LogStore {
 
     fn stop_compaction(&mut self) {
         self.shared.is_closing.store(true, Relaxed);
-        if let Some(handle) = self.compaction_thread.take() {
+        for handle in self.threads.take().into_iter().flatten() {
             handle.thread().unpark();
             let has_panicked = handle.join().is_err();
             assert!(
@@ -382,21 +386,32 @@ impl LogStore {
     }
 
     fn start_compaction(&mut self, scrubber: Scrubber) -> Result<(), StoreError> {
-        if self.has_background_thread {
-            let (shared, compactor) = (self.shared.clone(), self.compactor.clone());
-            let handle = std::thread::Builder::new()
-                .name("log-compaction".into())
-                .spawn(move || run_compaction(&shared, &compactor, scrubber))
-                .map_err(|error| {
-                    StoreError::from_fatal(
-                        "start compaction of",
-                        &self.shared.directory.path,
-                        error,
-                    )
-                })?;
-            self.compaction_thread = Some(handle);
+        if !self.has_background_thread {
+            return Ok(());
         }
+        let shared = self.shared.clone();
+        let merge_handle = self.spawn_thread("log-merge", move || {
+            let mut merger = Merger::new(shared.clone(), true);
+            repeat_step(&shared, || merger.run_step());
+        })?;
+        let (shared, compactor) = (self.shared.clone(), self.compactor.clone());
+        let merge_thread = merge_handle.thread().clone();
+        let checkpoint_handle = self.spawn_thread("log-checkpoint", move || {
+            run_checkpoints(&shared, &compactor, scrubber, &merge_thread);
+        })?;
+        self.threads = Some([checkpoint_handle, merge_handle]);
         Ok(())
+    }
+
+    fn spawn_thread(
+        &self,
+        name: &str,
+        body: impl FnOnce() + Send + 'static,
+    ) -> Result<JoinHandle<()>, StoreError> {
+        let result = std::thread::Builder::new().name(name.into()).spawn(body);
+        result.map_err(|error| {
+            StoreError::from_fatal("start compaction of", &self.shared.directory.path, error)
+        })
     }
 }
 

@@ -36,6 +36,23 @@ pub(crate) enum Location {
     File(FileId),
 }
 
+impl Location {
+    pub(crate) fn to_file(self) -> Option<FileId> {
+        match self {
+            Self::File(id) => Some(id),
+            Self::Buffer(_) => None,
+        }
+    }
+}
+
+/// The two activities that copy extents, which run concurrently.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) enum Copier {
+    #[default]
+    Checkpoint,
+    Merge,
+}
+
 /// A non-empty range of a timeline that is contiguous in one location.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Extent {
@@ -96,9 +113,9 @@ impl Extent {
 pub(crate) struct Timeline {
     pub(crate) start_lsn: Lsn,
     pub(crate) end_lsn: Lsn,
-    /// The bytes below it have not changed since the compactor selected its input, so the
-    /// compactor's copy of them is current.
-    pub(crate) stable_lsn: Lsn,
+    /// For each [`Copier`], the bytes below it have not changed since that selected its input, so
+    /// its copy of them is current.
+    pub(crate) stable_lsns: [Lsn; 2],
     /// The last snapshot of the index that contains this timeline or precedes its creation.
     pub(crate) snapshot_number: u32,
     /// The length of the *tail*: the last extent while it grows in the append buffer. It is stored
@@ -138,8 +155,8 @@ impl Timeline {
     }
 
     /// Starts to track which bytes change before the next [`Self::relocate_extent`].
-    pub(crate) fn begin_relocation(&mut self) {
-        self.stable_lsn = self.end_lsn;
+    pub(crate) fn begin_relocation(&mut self, copier: Copier) {
+        self.stable_lsns[copier as usize] = self.end_lsn;
     }
 
     pub(crate) fn append_extent(
@@ -172,7 +189,7 @@ impl Timeline {
     pub(crate) fn truncate_suffix(&mut self, lsn: Lsn, files: &mut FileTable) {
         self.replace_range(lsn..self.end_lsn, None, files);
         self.end_lsn = lsn;
-        self.stable_lsn = self.stable_lsn.min(lsn);
+        self.stable_lsns = self.stable_lsns.map(|stable_lsn| stable_lsn.min(lsn));
     }
 
     pub(crate) fn trim_prefix(&mut self, lsn: Lsn, files: &mut FileTable) {
@@ -182,12 +199,13 @@ impl Timeline {
 
     pub(crate) fn reset_range(&mut self, lsn: Lsn, files: &mut FileTable) {
         self.trim_prefix(self.end_lsn, files);
-        (self.start_lsn, self.end_lsn, self.stable_lsn) = (lsn, lsn, Lsn(0));
+        (self.start_lsn, self.end_lsn, self.stable_lsns) = (lsn, lsn, [Lsn(0); 2]);
     }
 
-    /// Points the index at the part of the compactor's `copy` that is still current.
-    pub(crate) fn relocate_extent(&mut self, copy: Extent, files: &mut FileTable) {
-        if let Some(copy) = copy.intersect_range(self.start_lsn..self.stable_lsn) {
+    /// Points the index at the part of `copy` that is still current.
+    pub(crate) fn relocate_extent(&mut self, copier: Copier, copy: Extent, files: &mut FileTable) {
+        if let Some(copy) = copy.intersect_range(self.start_lsn..self.stable_lsns[copier as usize])
+        {
             self.replace_range(copy.lsn..copy.get_end_lsn(), Some(copy), files);
         }
     }

@@ -29,6 +29,7 @@ impl Shared {
 
     /// Returns the index as of one batch, and begins a relocation of every timeline at that batch.
     pub(crate) fn take_snapshot(&self) -> Index {
+        let _guard = self.snapshot_lock.lock();
         let (mut snapshot, ids) = {
             let index = &mut self.state.lock().index;
             (index.begin_snapshot(), index.list_timelines())
@@ -44,9 +45,14 @@ impl Shared {
 
     /// A copy has the same bytes as its source, so readers may see any prefix of the changes.
     pub(crate) fn apply_relocation(&self, relocation: &Relocation) {
-        (self.state.lock().index.files).extend(relocation.files.iter().copied());
+        let _guard = self.snapshot_lock.lock();
+        self.state
+            .lock()
+            .index
+            .files
+            .extend(relocation.files.iter().copied());
         self.visit_in_steps(&relocation.extents, |index, &(id, extent)| {
-            index.relocate_extent(id, extent);
+            index.relocate_extent(relocation.copier, id, extent);
             ControlFlow::Continue(())
         });
     }

@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use walbroker_core::Lsn;
 use walbroker_core::storage::WriteOperation;
+use walbroker_core::{Lsn, NodeId};
 
 use super::fixture::Fixture;
 use crate::OsFileSystem;
-use crate::policy::Activity;
+use crate::merger::Merger;
+use crate::policy::{Activity, Limits};
 
 /// Returns a store on the real file system, with its background thread.
 fn create_threaded_fixture() -> Fixture {
@@ -46,6 +47,60 @@ fn batches_between_the_calls_of_a_compaction_step_are_kept() {
         }
         fixture.lock().assert_power_loss_recovery();
     }
+}
+
+#[test]
+fn batches_and_checkpoints_complete_during_a_merge_step_and_are_kept() {
+    let mut step_count = 0;
+    for seed in 0..60 {
+        println!("seed {seed}");
+        let mut fixture = Fixture::with_steps(seed, 0);
+        let mut merger = Merger::new(fixture.get_store().create_reader().shared, false);
+        let file_system = fixture.file_system.clone();
+        let fixture = Arc::new(Mutex::new(fixture));
+        let hook_fixture = fixture.clone();
+        let write_and_checkpoint = move || {
+            let mut fixture = hook_fixture.lock();
+            fixture.write_random_batch().unwrap();
+            let mut compactor = fixture.get_store().compactor.lock();
+            compactor.write_checkpoint(&Default::default()).unwrap();
+            compactor.run_step(Activity::Idle).unwrap();
+        };
+        for _ in 0..30 {
+            write_and_checkpoint();
+            file_system.set_hook(Some(Box::new(write_and_checkpoint.clone())));
+            step_count += u32::from(merger.run_step().unwrap());
+            file_system.set_hook(None);
+            fixture.lock().assert_content();
+        }
+        fixture.lock().assert_power_loss_recovery();
+    }
+    assert!(step_count > 500, "only {step_count} merge steps ran");
+}
+
+#[test]
+fn debt_rises_without_compaction_and_ends_with_it() {
+    let mut fixture = Fixture::new(0);
+    fixture.limits = Limits::new(1 << 30, NodeId(1));
+    fixture.restart_store().unwrap();
+    let mut debts = Vec::new();
+    for _ in 0..36 {
+        fixture.append_bytes(0..30_000, 1);
+        let store = fixture.get_store();
+        store
+            .compactor
+            .lock()
+            .write_checkpoint(&Default::default())
+            .unwrap();
+        debts.push(store.get_usage().compaction_debt);
+    }
+    assert!(
+        debts.is_sorted() && (0.1..0.9).contains(&debts[28]),
+        "{debts:?}"
+    );
+    assert_eq!((debts[20], debts[35]), (0.0, 1.0));
+    fixture.finish_compaction(Activity::Busy);
+    assert_eq!(fixture.get_store().get_usage().compaction_debt, 0.0);
 }
 
 #[test]

@@ -11,6 +11,7 @@ use walbroker_core::{Generation, NodeId};
 
 use super::memory_file_system::{Fault, MemoryFileSystem};
 use super::model::{Model, generate_bytes};
+use crate::merger::Merger;
 use crate::policy::{Activity, Limits};
 use crate::{
     LogStore, LogStoreSettings, OsFileSystem, Recovery, StoreError, UnverifiedReason, Verification,
@@ -39,6 +40,7 @@ pub(super) struct Fixture {
     pub(super) model: Model,
     /// The state after the last batch, confirmed or not.
     pub(super) attempted_model: Model,
+    merger: Option<Merger>,
     generation: Generation,
     _directory: TempDir,
 }
@@ -65,6 +67,7 @@ impl Fixture {
             random: StdRng::seed_from_u64(seed),
             model: Model::default(),
             attempted_model: Model::default(),
+            merger: None,
             generation: Generation(0),
             _directory: directory,
         }
@@ -89,6 +92,7 @@ impl Fixture {
             self.limits,
             self.has_background_thread,
         )?;
+        self.merger = Some(Merger::new(store.create_reader().shared, false));
         self.store = Some(store);
         Ok(recovery)
     }
@@ -195,7 +199,10 @@ impl Fixture {
     }
 
     pub(super) fn run_compaction_step(&mut self, activity: Activity) -> Result<bool, StoreError> {
-        self.get_store().compactor.lock().run_step(activity)
+        let has_checkpoint = self.get_store().compactor.lock().run_step(activity)?;
+        // A store has one merger.
+        let has_merged = !self.has_background_thread && self.merger.as_mut().unwrap().run_step()?;
+        Ok(has_checkpoint || has_merged)
     }
 
     pub(super) fn finish_compaction(&mut self, activity: Activity) {

@@ -163,7 +163,7 @@ impl std::fmt::Debug for MemoryFileSystem {
 }
 
 impl MemoryFileSystem {
-    /// Runs `hook` before each sync and prefetch, unless it is already running.
+    /// Runs `hook` before each sync, prefetch and direct read, unless it is already running.
     pub(super) fn set_hook(&self, hook: Option<Hook>) {
         *self.hook.lock() = hook;
     }
@@ -280,6 +280,9 @@ struct MemoryFile {
 
 impl File for MemoryFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if self.mode == OpenMode::ReadDirect {
+            self.file_system.run_hook();
+        }
         let _disk = self.file_system.begin_call()?;
         let content = self.inode.lock();
         let data = content
