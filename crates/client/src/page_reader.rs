@@ -173,12 +173,19 @@ impl PageReader {
         loop {
             let catalog = updates.borrow_and_update().clone();
             let shard = find_shard(&catalog, timeline, self.transport.get_own_identity())?;
+            let routes = self.list_routes(&catalog, shard);
             // A paused server never answers, so the catalog has to end its request.
             let has_changed = |current: &Catalog| {
-                !current.has_same_fleet(&catalog) || current.get_timeline(timeline).is_none()
+                current.get_version() != catalog.get_version()
+                    && (current.get_timeline(timeline).is_none()
+                        || self
+                            .list_routes(current, shard)
+                            .iter()
+                            .any(|route| !routes.contains(route)))
             };
+            let owner = catalog.get_consumer_node(ConsumerSpec::Shard(shard));
             tokio::select! {
-                result = self.read_shard(&catalog, shard, &read) => {
+                result = self.read_shard(&routes, owner, &read) => {
                     return result.inspect(|page| {
                         self.read_positions.lock().record_lsn(&catalog, timeline, page.lsn);
                     });
@@ -188,41 +195,47 @@ impl PageReader {
         }
     }
 
-    /// Returns the first page that a server of `shard` sends, or the owner's error.
+    /// Returns the servers of `shard`, in the order in which they are asked.
+    fn list_routes(&self, catalog: &Catalog, shard: ShardId) -> Vec<Route> {
+        let servers = self
+            .hedging
+            .lock()
+            .list_servers(self.clock.now(), catalog, shard);
+        let build_route = |node| {
+            let spec = catalog
+                .get_node(node)
+                .expect("a shard's servers are registered");
+            Route {
+                node,
+                address: spec.address.clone(),
+            }
+        };
+        servers.into_iter().map(build_route).collect()
+    }
+
+    /// Returns the first page that one of `routes` sends, or the owner's error.
     async fn read_shard(
         &self,
-        catalog: &Catalog,
-        shard: ShardId,
+        routes: &[Route],
+        owner: Option<NodeId>,
         read: &Read,
     ) -> Result<Page, PageReadError> {
-        let owner = catalog.get_consumer_node(ConsumerSpec::Shard(shard));
-        let start_time = self.clock.now();
-        let (servers, hedge_delay) = {
-            let mut hedging = self.hedging.lock();
-            (
-                hedging.list_servers(start_time, catalog, shard),
-                hedging.get_hedge_delay(),
-            )
-        };
-        let first = servers[0];
-        let mut attempts: FuturesUnordered<_> = (servers.into_iter())
-            .map(async |node| {
+        let (start_time, hedge_delay) = (self.clock.now(), self.hedging.lock().get_hedge_delay());
+        let first = routes[0].node;
+        let mut attempts = FuturesUnordered::new();
+        for route in routes {
+            attempts.push(async move {
+                let node = route.node;
                 if node != first {
                     let mut has_failure = read.has_failure.subscribe();
                     let _ = timeout(hedge_delay, has_failure.wait_for(|is_set| *is_set)).await;
                 }
-                let address = catalog
-                    .get_node(node)
-                    .expect("a shard's servers are registered")
-                    .address
-                    .clone();
                 (
                     node,
-                    self.read_server(Route { node, address }, read, Some(node) == owner)
-                        .await,
+                    self.read_server(route, read, Some(node) == owner).await,
                 )
-            })
-            .collect();
+            });
+        }
         loop {
             match attempts
                 .next()
@@ -242,13 +255,13 @@ impl PageReader {
     /// Asks one server until it answers, refuses permanently, or the deadline passes.
     async fn read_server(
         &self,
-        route: Route,
+        route: &Route,
         read: &Read,
         is_owner: bool,
     ) -> Result<Page, PageReadError> {
         let (node, mut backoff) = (route.node, RETRY_BACKOFF);
         loop {
-            let response = read.request_page(self.get_channel(&route)?);
+            let response = read.request_page(self.get_channel(route)?);
             let status = match timeout_at(read.deadline + RESPONSE_MARGIN, response).await {
                 Ok(Ok(page)) => return Ok(page),
                 Ok(Err(status)) if is_permanent(&status) => {
@@ -260,7 +273,7 @@ impl PageReader {
             read.has_failure.send_replace(true);
             if status.code() == Code::Unavailable {
                 // A new connection does not inherit the retransmission backoff of a cut one.
-                self.channels.lock().remove(&route);
+                self.channels.lock().remove(route);
             }
             if is_owner {
                 (self.request_refresh)();

@@ -78,10 +78,10 @@ pub const LOST_DISK_DELAY: Duration = millis(10_000);
 
 /// How long a server that starts to replay a shard waits for the checkpoint that it has requested.
 pub const HANDOVER_CHECKPOINT_TIMEOUT: Duration = millis(2000);
-/// How long a replaced owner serves on while it waits for its successor's claim.
+/// How long a log node accepts a replaced owner, which in version 0.3.0 keeps its claim until its successor has one.
 pub const HANDOVER_TIMEOUT: Duration = millis(15_000);
 /// The limit on a graceful shutdown, within the 30 s that Kubernetes allows by default.
-pub const PAGE_SERVER_DRAIN_TIMEOUT: Duration = millis(20_000);
+pub const PAGE_SERVER_DRAIN_TIMEOUT: Duration = millis(25_000);
 
 // Sessions with brokers
 
@@ -128,9 +128,6 @@ assert_relations! {
     EXCLUSION_REVIEW_INTERVAL * 2 <= EXCLUSION_STAGGER: "two reporters propose in separate reviews";
     EXCLUSION_TIMEOUT + EXCLUSION_STAGGER * 3 + RECOVERY_ELECTION_TIMEOUT <= LOST_DISK_DELAY:
         "an exclusion is tried before a disk is declared lost";
-    HANDOVER_CHECKPOINT_TIMEOUT + STREAMING_PROMISE <= HANDOVER_TIMEOUT:
-        "an owner serves until its successor streams";
-    HANDOVER_TIMEOUT <= PAGE_SERVER_DRAIN_TIMEOUT: "a shutdown includes a whole handover";
     BROKER_HEARTBEAT_INTERVAL * 6 <= BROKER_SILENCE_TIMEOUT: "a broker may miss five heartbeats";
     BROKER_HEARTBEAT_INTERVAL * 6 <= REPORT_STALE_TIMEOUT: "a node may miss five heartbeats";
     BROKER_ACKNOWLEDGEMENT_TIMEOUT <= CLIENT_SILENCE_TIMEOUT: "the client ends a stuck session";

@@ -6,16 +6,17 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::sync::{mpsc, watch};
-use tokio::time::{MissedTickBehavior, timeout};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{MissedTickBehavior, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Channel;
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_client::HealthClient;
 use walbroker_core::catalog::{Catalog, Change, NodeSpec};
-use walbroker_core::page::{PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, StoreProbe};
-use walbroker_core::progress::NodeRole;
-use walbroker_core::{NodeId, ShardId};
+use walbroker_core::page::{
+    EXIT_PERMIT_TIMEOUT, PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, StoreProbe,
+};
+use walbroker_core::{Generation, NodeId, ShardId};
 use walbroker_proto::Identity;
 use walbroker_proto::v1::ProbeServerRequest;
 use walbroker_proto::v1::pages_client::PagesClient;
@@ -33,14 +34,6 @@ const OWNER_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// A connection is kept only while it answers, so a probe never waits for TCP's backoff.
 type Channels = HashMap<NodeId, Channel>;
 
-#[derive(PartialEq)]
-enum MoveOutcome {
-    Unneeded,
-    /// Includes moves that another commit has made obsolete.
-    Committed,
-    Failed,
-}
-
 struct Prober {
     shared: Arc<Shared>,
     commands: mpsc::Sender<Command>,
@@ -51,9 +44,13 @@ struct Prober {
     store_probe: Option<AbortOnDropHandle<StoreProbe>>,
 }
 
-/// Moves shards until the shutdown signal, then gives this server's shards to its live peers.
+/// Moves shards. After the shutdown signal it asks for the permission to exit too, and returns if it
+/// cannot wait for that any longer.
 pub(crate) async fn monitor_peers(shared: Arc<Shared>, commands: mpsc::Sender<Command>) {
-    let shutdown = shared.context.shutdown.clone();
+    let (shutdown, interrupt) = (
+        shared.context.shutdown.clone(),
+        shared.context.interrupt.clone(),
+    );
     let mut prober = Prober {
         monitor: PeerMonitor::new(shared.node),
         shared,
@@ -68,22 +65,26 @@ pub(crate) async fn monitor_peers(shared: Arc<Shared>, commands: mpsc::Sender<Co
         loop {
             ticker.tick().await;
             prober.run_round().await;
-            if prober.commit_moves(PeerMonitor::plan_moves).await == MoveOutcome::Committed {
-                // The next probes tell the new owners the catalog version.
-                ticker.reset_immediately();
-            }
+            prober.commit_moves(PeerMonitor::plan_moves).await;
         }
     };
     shutdown.run_until_cancelled(monitoring).await;
-
-    // A peer that stops at the same time may still assign shards to this server, hence the loop.
-    loop {
-        prober.run_round().await;
-        match prober.commit_moves(PeerMonitor::plan_handover).await {
-            MoveOutcome::Unneeded => return,
-            MoveOutcome::Committed => {}
-            MoveOutcome::Failed => _ = ticker.tick().await,
+    ticker.reset();
+    let exiting = async {
+        loop {
+            prober.run_round().await;
+            prober.commit_moves(PeerMonitor::plan_exit).await;
+            if !prober.monitor.has_live_peer() {
+                return;
+            }
+            prober.commit_moves(PeerMonitor::plan_moves).await;
+            ticker.tick().await;
         }
+    };
+    tokio::select! {
+        () = interrupt.cancelled() => {}
+        () = exiting => {}
+        () = sleep(EXIT_PERMIT_TIMEOUT) => tracing::warn!("exiting although a shard may have no other server that has caught up"),
     }
 }
 
@@ -116,10 +117,7 @@ impl Prober {
         let shared = &self.shared;
         let catalog = shared.catalog.get_catalog();
         let peers = self.monitor.list_peers(&catalog);
-        let log_nodes = match self.monitor.needs_log_node_probes() {
-            true => catalog.iter_active_nodes(NodeRole::LogNode).collect(),
-            false => Vec::new(),
-        };
+        let log_nodes = self.monitor.list_log_nodes(&catalog);
         let (replies, log_node_replies) = tokio::join!(
             probe_peers(
                 shared,
@@ -144,10 +142,20 @@ impl Prober {
             Some(task) => task.await.ok(),
             None => None,
         };
+        let (reply, lags) = oneshot::channel();
+        let _ = self.commands.send(Command::ListLags(reply)).await;
+        let Ok(Ok(lags)) = lags.await else {
+            return;
+        };
         let round = ProbeRound {
             replies,
             reachable_log_node_count: log_node_replies.len(),
-            accepts_shards: shared.accepts_shards(),
+            own_reply: ProbeReply {
+                generation: shared.generation,
+                lags,
+                accepts_shards: shared.accepts_shards(),
+                ..ProbeReply::default()
+            },
             lacks_sources: shared.lacks_sources.load(Ordering::Relaxed),
             has_store_error: shared.has_store_error.swap(false, Ordering::Relaxed),
             store_probe,
@@ -166,23 +174,19 @@ impl Prober {
         }
     }
 
-    async fn commit_moves(
-        &self,
-        plan_changes: fn(&PeerMonitor, &Catalog) -> Vec<Change>,
-    ) -> MoveOutcome {
+    async fn commit_moves(&self, plan_changes: fn(&PeerMonitor, &Catalog) -> Vec<Change>) {
         let client = &self.shared.catalog;
         let changes = plan_changes(&self.monitor, &client.get_catalog());
         if changes.is_empty() {
-            return MoveOutcome::Unneeded;
+            return;
         }
-        tracing::info!(shard_count = changes.len(), "moving shards");
+        tracing::info!(change_count = changes.len(), "moving shards");
         let commit = client.commit_changes(|catalog| Ok(plan_changes(&self.monitor, catalog)));
         match timeout(COMMIT_TIMEOUT, commit).await {
-            Ok(Ok(_)) => return MoveOutcome::Committed,
+            Ok(Ok(_)) => {}
             Ok(Err(error)) => tracing::warn!(%error, "cannot move shards"),
             Err(error) => tracing::warn!(%error, "cannot move shards"),
         }
-        MoveOutcome::Failed
     }
 }
 
@@ -207,7 +211,9 @@ async fn probe_peers(
         replies.insert(peer, reply);
         manifests.extend(peer_manifests);
     }
-    let silent_peers = peers.into_iter().filter(|peer| !replies.contains_key(peer));
+    let silent_peers = peers
+        .into_iter()
+        .filter(|peer| !replies.get(peer).is_some_and(|reply| reply.accepts_shards));
     for command in std::iter::once(Command::ReportManifests(manifests))
         .chain(silent_peers.map(Command::ReportSilentPeer))
     {
@@ -268,7 +274,26 @@ async fn probe_peer(
     let is_expected_node =
         response.node == node.0 && response.cluster.parse() == Ok(catalog.get_cluster_id());
     let manifests = (response.shards.into_iter().map(ShardId)).zip(response.manifest_numbers);
+    let (generation, lags) = match response.generation {
+        Some(generation) => {
+            let lags = response.shard_lags.into_iter();
+            (
+                Generation(generation),
+                lags.map(|(shard, lag)| (ShardId(shard), lag)).collect(),
+            )
+        }
+        // A server of version 0.3.0 reports no lag, so it counts as caught up unless it shuts down.
+        None => {
+            let shards = catalog.iter_shards().filter(|_| response.accepts_shards);
+            (
+                catalog.get_node(node)?.generation,
+                shards.map(|shard| (shard.id, 0)).collect(),
+            )
+        }
+    };
     let reply = ProbeReply {
+        generation,
+        lags,
         accepts_shards: response.accepts_shards,
         has_store_failure: response.has_store_failure,
         reachable_peers: response.reachable_peers.into_iter().map(NodeId).collect(),

@@ -186,6 +186,7 @@ impl Pages for PageService {
             self.shared.catalog.request_refresh();
         }
         let shards = self.send_command(Command::ListShards).await?;
+        let lags = self.send_command(Command::ListLags).await?;
         let reachable_peers = self.shared.reachable_peers.borrow();
         Ok(Response::new(v1::ProbeServerResponse {
             cluster: catalog.get_cluster_id().to_string(),
@@ -195,6 +196,11 @@ impl Pages for PageService {
             reachable_peers: reachable_peers.iter().map(|peer| peer.0).collect(),
             shards: shards.iter().map(|(shard, _)| shard.0).collect(),
             manifest_numbers: shards.iter().map(|(_, number)| *number).collect(),
+            generation: Some(self.shared.generation.0),
+            shard_lags: lags
+                .into_iter()
+                .map(|(shard, lag)| (shard.0, lag))
+                .collect(),
         }))
     }
 }

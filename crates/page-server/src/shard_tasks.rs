@@ -40,7 +40,6 @@ type CheckpointJob = (Arc<Checkpoint>, CatalogVersion);
 pub(crate) struct ShardTask {
     _handle: AbortOnDropHandle<()>,
     jobs: mpsc::Sender<CheckpointJob>,
-    fence_check: Arc<Notify>,
 }
 
 impl ShardTask {
@@ -52,17 +51,14 @@ impl ShardTask {
     ) -> Self {
         // A shard has at most one pending checkpoint.
         let (jobs, job_receiver) = mpsc::channel(1);
-        let fence_check = Arc::new(Notify::new());
         let worker = Worker {
             shared: shared.clone(),
             id,
             commands,
-            fence_check: fence_check.clone(),
         };
         Self {
             _handle: shared.spawn_task(worker.run_task(task, job_receiver)),
             jobs,
-            fence_check,
         }
     }
 
@@ -74,10 +70,6 @@ impl ShardTask {
         // It fails only if the shard is fenced, and then the task's last event follows.
         let _ = self.jobs.try_send((checkpoint, catalog_version));
     }
-
-    pub(crate) fn check_fence(&self) {
-        self.fence_check.notify_one();
-    }
 }
 
 #[derive(Clone)]
@@ -85,7 +77,6 @@ struct Worker {
     shared: Arc<Shared>,
     id: TaskId,
     commands: mpsc::Sender<Command>,
-    fence_check: Arc<Notify>,
 }
 
 impl Worker {
@@ -182,7 +173,6 @@ impl Worker {
                 tracing::info!(shard = %self.id.shard, %error, "checkpoint abandoned");
             }
             () = self.maintain_runs(&writer, &run_added) => {}
-            () = self.wait_for_fence(&writer) => {}
         }
         Ok(())
     }
@@ -245,15 +235,6 @@ impl Worker {
             writer.delete_unused_objects().await?;
             if result?.is_none() {
                 return Ok(());
-            }
-        }
-    }
-
-    async fn wait_for_fence(&self, writer: &ShardWriter) {
-        loop {
-            self.fence_check.notified().await;
-            if let Ok(true) = writer.check_fenced().await {
-                return;
             }
         }
     }

@@ -43,6 +43,8 @@ pub struct ServiceContext {
     pub readiness: Readiness,
     /// Cancelled by SIGTERM or Ctrl-C. The node then drains and returns.
     pub shutdown: CancellationToken,
+    /// Cancelled by Ctrl-C. The node's drain then waits for no other node.
+    pub interrupt: CancellationToken,
     pub event_log: EventLog,
     pub health: crate::ProcessHealth,
     node_routes: Arc<Mutex<Router>>,
@@ -58,6 +60,7 @@ impl ServiceContext {
             metrics: Arc::new(Mutex::new(registry)),
             readiness: Readiness::default(),
             shutdown: CancellationToken::new(),
+            interrupt: CancellationToken::new(),
             event_log: EventLog::default(),
             node_routes: Arc::default(),
         }
@@ -69,6 +72,7 @@ impl ServiceContext {
         crate::check_file_limit(0)?;
         let mut context = Self::new(Transport::new(&settings.transport)?);
         context.shutdown = listen_for_shutdown()?;
+        context.interrupt = crate::shutdown::listen_for_interrupt()?;
         if let Some(path) = &settings.event_log {
             context.event_log = walbroker_remote_store::make_path_private(path)
                 .and_then(|()| EventLog::open(path))

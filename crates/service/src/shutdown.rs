@@ -19,3 +19,15 @@ pub fn listen_for_shutdown() -> std::io::Result<CancellationToken> {
     });
     Ok(shutdown)
 }
+
+/// Returns a token that only SIGINT cancels.
+pub(crate) fn listen_for_interrupt() -> std::io::Result<CancellationToken> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let token = CancellationToken::new();
+    let trigger = token.clone();
+    tokio::spawn(async move {
+        interrupt.recv().await;
+        trigger.cancel();
+    });
+    Ok(token)
+}

@@ -164,6 +164,11 @@ impl LogConsumer {
         self.consumer.get_source(timeline)
     }
 
+    /// Returns the highest commit LSN that the timeline's sources have sent, or `None` if all have failed.
+    pub fn get_commit_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
+        self.consumer.get_commit_lsn(timeline)
+    }
+
     /// Returns how many timelines lack a source: see [`Consumer::get_missing_sources`].
     pub fn get_missing_sources(&self) -> MissingSources {
         self.consumer.get_missing_sources()

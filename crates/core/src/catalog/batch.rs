@@ -1,10 +1,15 @@
 //! The difference between two catalog versions.
 
+use std::sync::Arc;
+
 use imbl::{ordmap, ordset};
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use super::{Archival, Catalog, CatalogScope, ExtensionChanges, NodeSpec, ShardSpec, TimelineSpec};
+use super::{
+    Archival, Catalog, CatalogScope, ExtensionChanges, FollowerTable, NodeSpec, ShardSpec,
+    TimelineSpec,
+};
 use crate::{BatchId, CatalogVersion, ClusterId, ShardId, TimelineId};
 
 /// The entries that changed from `base_version` to `version`. A snapshot is a batch whose
@@ -50,6 +55,8 @@ pub struct BatchExtension {
 pub struct BatchTrailer {
     /// The commit requests that were answered without an effect, so that no late copy has one.
     pub rejected_request_ids: Vec<u128>,
+    /// The whole table, if it has changed.
+    pub followers: Option<FollowerTable>,
 }
 
 impl Batch {
@@ -62,6 +69,7 @@ impl Batch {
     pub fn is_empty(&self) -> bool {
         self.nodes.is_empty()
             && self.shards.is_empty()
+            && self.trailer.followers.is_none()
             && self.timelines.is_empty()
             && self.removed_timelines.is_empty()
             && self.extension.archival.is_none()
@@ -111,6 +119,9 @@ impl Catalog {
             },
             ..Batch::default()
         };
+        if self.followers != previous.followers {
+            batch.trailer.followers = Some(FollowerTable::clone(&self.followers));
+        }
         for (timeline, spec) in self.iter_timeline_changes(previous) {
             match spec {
                 Some(spec) => batch.timelines.push(*spec),
@@ -147,6 +158,9 @@ impl Catalog {
                 .extend(batch.nodes.iter().map(|node| (node.id, node.clone())));
             next.shards
                 .extend(batch.shards.iter().map(|shard| (shard.id, *shard)));
+            if let Some(followers) = &batch.trailer.followers {
+                next.followers = Arc::new(followers.clone());
+            }
         }
         next.follow_shard_moves(self)?;
         for batch in batches {

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AdmissionChange, Batch, Catalog, CatalogError, CatalogScope, ConsumerSpec, NodeRegistration,
-    NodeSpec, NodeState, ShardSpec, TimelineLink, TimelineSpec,
+    AdmissionChange, Batch, Catalog, CatalogError, CatalogScope, ConsumerSpec, FollowerChange,
+    NodeRegistration, NodeSpec, NodeState, ShardSpec, TimelineLink, TimelineSpec,
 };
 use crate::progress::NodeRole;
 use crate::{
@@ -42,6 +42,8 @@ pub enum Change {
     },
     /// Gives a shard to an active page server.
     AssignShard { shard: ShardId, owner: NodeId },
+    /// A committer of version 0.3.0 refuses it, and its author then commits by itself.
+    ChangeFollowers(FollowerChange),
     /// Adds a timeline, usually one from [`Catalog::place_timelines`].
     CreateTimeline(TimelineSpec),
     /// Replaces a timeline that has no successor with a tombstone. Repeating it changes nothing.
@@ -133,14 +135,8 @@ impl Catalog {
             Change::AdvanceGeneration(node) => self.advance_generation(node),
             Change::SetNodeState { node, state } => self.set_node_state(node, state),
             Change::ChangeAdmission { node, change } => self.change_admission(node, change),
-            Change::AssignShard { shard, owner } => {
-                self.require_active_node(owner, NodeRole::PageServer)?;
-                self.shards
-                    .get_mut(&shard)
-                    .ok_or(CatalogError::UnknownShard(shard))?
-                    .owner = owner;
-                Ok(())
-            }
+            Change::AssignShard { shard, owner } => self.assign_shard(shard, owner),
+            Change::ChangeFollowers(change) => self.change_followers(change),
             Change::CreateTimeline(spec) => self.create_timeline(spec),
             Change::LinkTimeline { timeline, link } => self.link_timeline(timeline, link),
             Change::DeleteTimeline(timeline) => {
@@ -179,6 +175,9 @@ impl Catalog {
         } = registration;
         check_name("rack", &rack)?;
         check_name("address", &address)?;
+        if role == NodeRole::PageServer && self.get_node(id).is_none_or(|spec| spec.rack != rack) {
+            self.pin_followers();
+        }
         if !self.nodes.contains_key(&id) {
             let (generation, state) = (Generation(0), NodeState::Active);
             self.nodes.insert(
@@ -238,7 +237,9 @@ impl Catalog {
         if self.get_node(node).is_some_and(|spec| spec.state == state) {
             return Ok(());
         }
-        self.require_node(node)?;
+        if self.require_node(node)?.role == NodeRole::PageServer {
+            self.pin_followers();
+        }
         if state == NodeState::Removed {
             self.require_full_scope()?;
             let replica_count = self.get_replica_count(node);
@@ -394,7 +395,11 @@ impl Catalog {
         Ok(spec)
     }
 
-    fn require_active_node(&self, node: NodeId, role: NodeRole) -> Result<(), CatalogError> {
+    pub(super) fn require_active_node(
+        &self,
+        node: NodeId,
+        role: NodeRole,
+    ) -> Result<(), CatalogError> {
         match self.require_role(node, role)?.state {
             NodeState::Active => Ok(()),
             state => Err(CatalogError::InactiveNode { node, state }),

@@ -1,155 +1,235 @@
-//! Names the follower of each shard: a second page server that replays it and answers reads.
+//! The page servers that replay each shard beside its owner, and their permissions to exit.
 //!
-//! Each shard ranks the page servers by their distance in id order from its first owner, because
-//! adjacent ids stream from almost the same log nodes. The follower is the first one outside the
-//! owner's rack. The ranking does not depend on the owner, so a shard that passes to its follower and
-//! back always keeps one server that has replayed it, and a new server affects only its neighbours.
+//! A follower changes only by a commit, which its author plans once the replacement has caught up.
+//! No answer and no trim depends on these records: a process that has missed one asks or replays more
+//! or less than necessary.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use super::{Catalog, NodeState, ShardSpec};
+use serde::{Deserialize, Serialize};
+
+use super::follower_ranking::FollowerRanking;
+use super::{Catalog, CatalogError, NodeState, ShardSpec};
 use crate::progress::NodeRole;
-use crate::{NodeId, RackKey, ShardId};
+use crate::{Generation, NodeId, ShardId};
 
-struct Server {
-    id: NodeId,
-    rack: RackKey,
-    /// A failed or stopped server has lost its shards, which is all that the catalog says about it.
-    is_eligible: bool,
+/// The page servers that replay one shard. Readers may ask each of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ShardServers {
+    pub owner: NodeId,
+    pub follower: Option<NodeId>,
+    /// A third server, which replaces the follower once it has caught up, or the owner if it is `successor`.
+    pub joining: Option<NodeId>,
+    /// The one of `follower` and `joining` that becomes the owner once it has caught up.
+    pub successor: Option<NodeId>,
+}
+
+impl ShardServers {
+    /// Iterates over the owner, the follower and the joining server, which are distinct.
+    pub fn iter_nodes(self) -> impl Iterator<Item = NodeId> {
+        [Some(self.owner), self.follower, self.joining]
+            .into_iter()
+            .flatten()
+    }
+
+    /// Returns whether `node` replays the shard.
+    pub fn contains(self, node: NodeId) -> bool {
+        self.iter_nodes().any(|other| other == node)
+    }
+}
+
+/// A change to the [`FollowerTable`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FollowerChange {
+    /// Replaces the shard's follower.
+    SetFollower { shard: ShardId, node: NodeId },
+    /// Names the shard's next owner. The present owner cancels a move.
+    SetSuccessor { shard: ShardId, node: NodeId },
+    /// Removes a server as follower and successor of all shards.
+    Evict(NodeId),
+    /// Permits the process with `generation` to exit, so that no later commit relies on it.
+    PermitExit {
+        node: NodeId,
+        generation: Generation,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Entry {
+    /// The entry is void under another owner, as after a move by a process of version 0.3.0.
+    owner: NodeId,
+    /// `None` selects the server that ranks first.
+    follower: Option<NodeId>,
+    successor: Option<NodeId>,
+}
+
+/// A batch that changes the table holds all of it, because version 0.3.0 drops it from the batches
+/// that it relays and from its snapshots.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FollowerTable {
+    /// Gives every change an effect, so that an author with an outdated table receives the current one.
+    revision: u64,
+    entries: BTreeMap<ShardId, Entry>,
+    exit_permits: BTreeMap<NodeId, Generation>,
+}
+
+impl FollowerTable {
+    fn get_entry(&self, shard: &ShardSpec) -> Entry {
+        let entry = self.entries.get(&shard.id).copied();
+        entry
+            .filter(|entry| entry.owner == shard.owner)
+            .unwrap_or(Entry {
+                owner: shard.owner,
+                follower: None,
+                successor: None,
+            })
+    }
 }
 
 impl Catalog {
-    /// Returns whether both versions have equal nodes and shards, and therefore equal followers. It
-    /// skips the memory that they share.
+    /// Returns whether both versions have equal nodes, shards and followers. It skips the memory that
+    /// they share.
     pub fn has_same_fleet(&self, other: &Self) -> bool {
-        self.nodes == other.nodes && self.shards == other.shards
+        self.nodes == other.nodes
+            && self.shards == other.shards
+            && self.followers == other.followers
     }
 
-    /// Returns the follower of every shard that has one. The result depends only on the nodes and
-    /// shards, which every scope holds. It takes time linear in their number, so callers keep it.
-    ///
-    /// A follower is active, owns a shard itself, and is outside the owner's rack if any such server is.
-    pub fn compute_followers(&self) -> BTreeMap<ShardId, NodeId> {
-        let owners: BTreeSet<_> = self.iter_shards().map(|shard| shard.owner).collect();
-        // Drained servers keep their position, so that a drain changes no other follower.
-        let ring: Vec<_> = (self
-            .iter_nodes()
-            .filter(|node| node.role == NodeRole::PageServer))
-        .map(|node| Server {
-            id: node.id,
-            rack: RackKey::new(&node.rack),
-            is_eligible: node.state == NodeState::Active && owners.contains(&node.id),
-        })
-        .collect();
-        let find_follower = |shard: &ShardSpec| {
-            let owner_rack = RackKey::new(&self.get_node(shard.owner)?.rack);
-            let mut candidates = rank_servers(&ring, shard)
-                .filter(|server| server.is_eligible && server.id != shard.owner);
-            let follower = (candidates.clone().find(|server| server.rack != owner_rack))
-                .or_else(|| candidates.next())?;
-            Some((shard.id, follower.id))
+    /// Returns the servers of every shard. It takes time linear in the number of nodes and shards, so
+    /// callers keep the result.
+    pub fn compute_shard_servers(&self) -> BTreeMap<ShardId, ShardServers> {
+        let get_state = |node| self.get_node(node).map(|spec| spec.state);
+        // An evicted server is in no entry, which is all that the catalog says about its failure.
+        let named_servers: BTreeSet<_> = self
+            .iter_shards()
+            .map(|shard| self.followers.get_entry(shard))
+            .flat_map(|entry| [Some(entry.owner), entry.follower, entry.successor])
+            .flatten()
+            .collect();
+        let ranking = FollowerRanking::new(self, &named_servers);
+        let compute_servers = |shard: &ShardSpec| {
+            let (entry, preferred) = (
+                self.followers.get_entry(shard),
+                ranking.find_follower(shard),
+            );
+            let follower = entry
+                .follower
+                .filter(|&node| get_state(node) != Some(NodeState::Removed))
+                .or(preferred);
+            let successor = entry
+                .successor
+                .filter(|&node| get_state(node) == Some(NodeState::Active));
+            let joining = successor
+                .or(preferred)
+                .filter(|&node| Some(node) != follower);
+            (
+                shard.id,
+                ShardServers {
+                    owner: shard.owner,
+                    follower,
+                    joining,
+                    successor,
+                },
+            )
         };
-        self.iter_shards().filter_map(find_follower).collect()
-    }
-}
-
-/// Iterates over every server at least once: the first owner, and then both sides alternately.
-fn rank_servers<'a>(
-    ring: &'a [Server],
-    shard: &ShardSpec,
-) -> impl Iterator<Item = &'a Server> + Clone {
-    let count = ring.len() as isize;
-    let origin = ring.partition_point(|server| server.id < shard.first_owner) as isize;
-    let get_server = move |offset: isize| &ring[(origin + offset).rem_euclid(count) as usize];
-    let count_same_rack = |side: isize| {
-        (1..count)
-            .take_while(|distance| get_server(side * distance).rack == get_server(0).rack)
-            .count() as isize
-    };
-    // If ids are assigned rack by rack, the two servers next to a rack would follow all of it.
-    let min_distance = (1 + count_same_rack(1) + count_same_rack(-1)).min(count);
-    let side = if shard.id.0.is_multiple_of(2) { 1 } else { -1 };
-    let offsets = (min_distance..min_distance + count)
-        .flat_map(move |distance| [side * distance, -side * distance]);
-    (0..count.min(1)).chain(offsets).map(get_server)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::catalog::{Change, NodeRegistration, SHARDS_PER_PAGE_SERVER};
-
-    fn register_server(id: u32, rack: u32) -> Change {
-        Change::RegisterNode(NodeRegistration {
-            id: NodeId(id),
-            role: NodeRole::PageServer,
-            rack: format!("rack-{rack}"),
-            address: format!("node-{id}:7000"),
-        })
+        self.iter_shards().map(compute_servers).collect()
     }
 
-    fn create_fleet(count: u32, get_rack: fn(u32) -> u32) -> Catalog {
-        let mut catalog = Catalog::new(1.into());
-        let changes = (1..=count).map(|id| register_server(id, get_rack(id)));
-        catalog.apply_changes(changes).unwrap();
-        catalog
+    /// Returns whether the latest process of page server `node` has the permission to exit.
+    pub fn has_exit_permit(&self, node: NodeId) -> bool {
+        self.get_node(node)
+            .is_some_and(|spec| self.followers.exit_permits.get(&node) == Some(&spec.generation))
     }
 
-    fn assert_other_racks(catalog: &Catalog) {
-        let followers = catalog.compute_followers();
-        let get_rack = |node| &catalog.get_node(node).unwrap().rack;
-        for shard in catalog.iter_shards() {
-            assert_ne!(get_rack(shard.owner), get_rack(followers[&shard.id]));
-        }
+    /// The previous owner becomes the follower, so it answers reads until the new one can.
+    pub(super) fn assign_shard(
+        &mut self,
+        shard: ShardId,
+        owner: NodeId,
+    ) -> Result<(), CatalogError> {
+        self.update_entry(shard, owner, |entry| {
+            if entry.owner != owner {
+                entry.follower = Some(std::mem::replace(&mut entry.owner, owner));
+            }
+        })?;
+        self.shards[&shard].owner = owner;
+        Ok(())
     }
 
-    #[test]
-    fn followers_are_balanced_and_in_other_racks() {
-        for get_rack in [|id| id % 6, |id| (id - 1) / 8] {
-            let catalog = create_fleet(48, get_rack);
-            assert_other_racks(&catalog);
-            let followers = catalog.compute_followers();
-            for node in catalog.iter_nodes() {
-                let count = followers.values().filter(|id| **id == node.id).count();
-                assert_eq!(count, SHARDS_PER_PAGE_SERVER);
+    pub(super) fn change_followers(&mut self, change: FollowerChange) -> Result<(), CatalogError> {
+        match change {
+            FollowerChange::SetFollower { shard, node } => {
+                self.update_entry(shard, node, |entry| entry.follower = Some(node))?;
+            }
+            FollowerChange::SetSuccessor { shard, node } => {
+                self.update_entry(shard, node, |entry| entry.successor = Some(node))?;
+            }
+            FollowerChange::Evict(node) => {
+                for entry in self.revise_followers().entries.values_mut() {
+                    entry.remove_server(node);
+                }
+            }
+            FollowerChange::PermitExit { node, generation } => {
+                self.require_role(node, NodeRole::PageServer)?;
+                self.revise_followers()
+                    .exit_permits
+                    .insert(node, generation);
             }
         }
+        Ok(())
     }
 
-    #[test]
-    fn single_rack_has_followers_and_single_server_has_none() {
-        assert_eq!(create_fleet(2, |_| 0).compute_followers().len(), 32);
-        assert!(create_fleet(1, |_| 0).compute_followers().is_empty());
-        assert!(create_fleet(0, |_| 0).compute_followers().is_empty());
-    }
-
-    #[test]
-    fn lost_rack_follows_nothing_and_other_followers_stay() {
-        let mut catalog = create_fleet(50, |id| id % 6);
-        let before = catalog.compute_followers();
-        let is_lost = |node: NodeId| node.0.is_multiple_of(6);
-        let takeovers: Vec<_> = (catalog.iter_shards().filter(|shard| is_lost(shard.owner)))
-            .map(|shard| Change::AssignShard {
-                shard: shard.id,
-                owner: before[&shard.id],
-            })
-            .collect();
-        catalog.apply_changes(takeovers).unwrap();
-        assert_other_racks(&catalog);
-        for (shard, follower) in catalog.compute_followers() {
-            let first_owner = catalog.get_shard(shard).unwrap().first_owner;
-            assert!(!is_lost(follower));
-            assert!(follower == before[&shard] || is_lost(before[&shard]) || is_lost(first_owner));
+    /// Stores the followers that only the ranking names, before a change that can alter the ranking.
+    /// A shard without timelines has no state to keep.
+    pub(super) fn pin_followers(&mut self) {
+        let is_unpinned = |shard: &&ShardSpec| {
+            self.get_shard_timeline_count(shard.id) > 0
+                && self.followers.get_entry(shard).follower.is_none()
+        };
+        let shards = Vec::from_iter(self.iter_shards().filter(is_unpinned).copied());
+        if shards.is_empty() {
+            return;
+        }
+        let servers = self.compute_shard_servers();
+        for shard in shards {
+            let entry = Entry {
+                follower: servers[&shard.id].follower,
+                ..self.followers.get_entry(&shard)
+            };
+            self.revise_followers().entries.insert(shard.id, entry);
         }
     }
 
-    #[test]
-    fn new_server_changes_only_the_followers_of_its_neighbours() {
-        let mut catalog = create_fleet(50, |id| id % 6);
-        let before = catalog.compute_followers();
-        catalog.apply_changes([register_server(51, 3)]).unwrap();
-        let after = catalog.compute_followers();
-        let changed = before.iter().filter(|(shard, node)| after[shard] != **node);
-        assert_eq!(changed.count(), SHARDS_PER_PAGE_SERVER);
+    /// `update` gives `node` a role in the entry of `shard`.
+    fn update_entry(
+        &mut self,
+        shard: ShardId,
+        node: NodeId,
+        update: impl FnOnce(&mut Entry),
+    ) -> Result<(), CatalogError> {
+        self.require_active_node(node, NodeRole::PageServer)?;
+        let spec = *self
+            .get_shard(shard)
+            .ok_or(CatalogError::UnknownShard(shard))?;
+        self.pin_followers();
+        let mut entry = self.followers.get_entry(&spec);
+        update(&mut entry);
+        entry.remove_server(entry.owner);
+        self.revise_followers().entries.insert(shard, entry);
+        Ok(())
+    }
+
+    fn revise_followers(&mut self) -> &mut FollowerTable {
+        let table = Arc::make_mut(&mut self.followers);
+        table.revision = table.revision.wrapping_add(1);
+        table
+    }
+}
+
+impl Entry {
+    fn remove_server(&mut self, node: NodeId) {
+        self.follower.take_if(|follower| *follower == node);
+        self.successor.take_if(|successor| *successor == node);
     }
 }

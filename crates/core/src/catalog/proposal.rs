@@ -72,6 +72,7 @@ impl Footprint {
         self.timelines.extend(iter_timelines(batch));
         self.has_fleet_change |= !(batch.nodes.is_empty()
             && batch.shards.is_empty()
+            && batch.trailer.followers.is_none()
             && batch.extension.changes == Default::default());
     }
 

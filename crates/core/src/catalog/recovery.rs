@@ -49,6 +49,7 @@ impl Catalog {
         }
         if is_later {
             next.extension = known.extension.clone();
+            next.followers = known.followers.clone();
         }
         next.extension.admissions = (self.extension.admissions.clone())
             .union_with(known.extension.admissions.clone(), Ord::max);

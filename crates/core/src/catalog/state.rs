@@ -8,7 +8,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::extension::ExtensionState;
-use super::{ConsumerSpec, NodeSpec, NodeState, ShardSpec, TimelineSpec, TombstoneArchive};
+use super::{
+    ConsumerSpec, FollowerTable, NodeSpec, NodeState, ShardSpec, TimelineSpec, TombstoneArchive,
+};
 use crate::progress::NodeRole;
 use crate::{BatchId, CatalogVersion, ClusterId, NodeId, ShardId, TimelineId};
 
@@ -60,6 +62,7 @@ pub struct Catalog {
     pub(super) extension: ExtensionState,
     pub(super) nodes: OrdMap<NodeId, NodeSpec>,
     pub(super) shards: OrdMap<ShardId, ShardSpec>,
+    pub(super) followers: Arc<FollowerTable>,
     pub(super) tombstones: OrdSet<TimelineId>,
     /// A version, and its [`super::BatchExtension::content_version`].
     pub(super) last_recovery: Option<(CatalogVersion, CatalogVersion)>,

@@ -106,6 +106,7 @@ impl CatalogView {
         let visible = &mut self.visible;
         (visible.version, visible.batch_id) = (source.version, source.batch_id);
         (visible.nodes, visible.shards) = (source.nodes.clone(), source.shards.clone());
+        visible.followers = source.followers.clone();
         visible.extension.copy_fleet(&source.extension);
         let mut changed = source.extension.list_changed_timelines(&previous.extension);
         match &self.selection {

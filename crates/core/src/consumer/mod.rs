@@ -277,6 +277,15 @@ impl Consumer {
         leases.map(|lease| lease.node)
     }
 
+    /// Returns the highest commit LSN that the timeline's sources have sent, or `None` if all have failed.
+    pub fn get_commit_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
+        let leases = self.streams.get_stream(timeline)?.iter_leases();
+        leases
+            .filter(|lease| self.context.nodes.get_node(lease.node).status != LinkStatus::Failed)
+            .map(|lease| lease.commit_lsn)
+            .max()
+    }
+
     /// Returns how many timelines lack a source, at most two report intervals ago.
     pub fn get_missing_sources(&self) -> MissingSources {
         self.missing_sources

@@ -3,25 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, ShardServers};
 use crate::links::HedgePolicy;
 use crate::{Instant, NodeId, ShardId};
-
-/// How long readers ask a previous owner. It serves until a successor has claimed the shard, which takes
-/// longest if the shard moves on meanwhile, as in a fast rolling restart.
-pub const PREVIOUS_OWNER_DURATION: Duration = Duration::from_secs(6);
 
 /// The page servers of each shard, and one reader's experience with them.
 #[derive(Clone, Debug, Default)]
 pub struct ReadHedging {
     /// The nodes and shards of the last catalog.
     fleet: Catalog,
-    followers: BTreeMap<ShardId, NodeId>,
-    /// Each serves until its successor streams, so it is asked until the given time.
-    previous_owners: FxHashMap<ShardId, Vec<(NodeId, Instant)>>,
+    shards: BTreeMap<ShardId, ShardServers>,
     hedging: HedgePolicy,
 }
 
@@ -34,20 +27,13 @@ impl ReadHedging {
         catalog: &Catalog,
         shard: ShardId,
     ) -> SmallVec<[NodeId; 3]> {
-        if catalog.get_version() > self.fleet.get_version() {
-            self.update_fleet(now, catalog);
-        }
-        let owner = catalog.get_shard(shard).map(|spec| spec.owner);
-        let previous_owners = (self.previous_owners.get(&shard).into_iter().flatten())
-            .filter_map(|&(node, end_time)| (now < end_time).then_some(node));
-        let mut servers = SmallVec::<[NodeId; 3]>::new();
-        for node in
-            (owner.into_iter().chain(self.followers.get(&shard).copied())).chain(previous_owners)
-        {
-            if !servers.contains(&node) {
-                servers.push(node);
+        if catalog.get_version() != self.fleet.get_version() {
+            if !catalog.has_same_fleet(&self.fleet) {
+                self.shards = catalog.compute_shard_servers();
             }
+            self.fleet = catalog.clone();
         }
+        let mut servers = SmallVec::from_iter(self.shards[&shard].iter_nodes());
         servers.sort_by_key(|node| self.hedging.is_silent(now, node));
         servers
     }
@@ -67,26 +53,11 @@ impl ReadHedging {
     ) {
         self.hedging.record_answer(now, start_time, first, winner);
     }
-
-    fn update_fleet(&mut self, now: Instant, catalog: &Catalog) {
-        if !catalog.has_same_fleet(&self.fleet) {
-            self.followers = catalog.compute_followers();
-            for previous in self.fleet.iter_shards() {
-                if catalog.get_shard(previous.id) != Some(previous) {
-                    let owners = self.previous_owners.entry(previous.id).or_default();
-                    owners.retain(|&(node, end_time)| now < end_time && node != previous.owner);
-                    owners.push((previous.owner, now + PREVIOUS_OWNER_DURATION));
-                }
-            }
-        }
-        self.fleet = catalog.clone();
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::catalog::Change;
     use crate::catalog::tests::{PAGE_SERVER, build_catalog};
 
     const SHARD: ShardId = ShardId(0);
@@ -121,24 +92,5 @@ mod tests {
             }
             assert_eq!(hedging.get_hedge_delay().as_millis(), expected);
         }
-    }
-
-    #[test]
-    fn previous_owner_is_asked_during_the_overlap() {
-        let (mut hedging, mut catalog) = (ReadHedging::default(), build_catalog(3, 3, 3, 0));
-        hedging.list_servers(Instant::ZERO, &catalog, SHARD);
-        let handover = Vec::from_iter(catalog.iter_owned_shards(PAGE_SERVER).map(|shard| {
-            Change::AssignShard {
-                shard,
-                owner: FOLLOWER,
-            }
-        }));
-        catalog.apply_changes(handover).unwrap();
-        let mut is_asked = |millis| {
-            hedging
-                .list_servers(get_time(millis), &catalog, SHARD)
-                .contains(&PAGE_SERVER)
-        };
-        assert!(is_asked(100) && is_asked(6000) && !is_asked(6100));
     }
 }

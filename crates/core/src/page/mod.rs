@@ -20,15 +20,16 @@ pub use checkpoint::{Checkpoint, ReplayPosition, TimelineCheckpoint};
 pub use compaction::{RunSize, plan_compaction};
 pub use delta::{DeltaMerger, PageDelta, apply_delta, is_valid_delta};
 pub use event::PageServerEvent;
-pub use handover::DrainState;
-pub use hedging::{PREVIOUS_OWNER_DURATION, ReadHedging};
-pub use ownership::{PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, StoreProbe};
+pub use hedging::ReadHedging;
+pub use ownership::{
+    EXIT_PERMIT_TIMEOUT, PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, StoreProbe,
+};
 pub use read_positions::ReadPositions;
 pub use record::{MAX_RECORD_BYTES, RECORD_OVERHEAD_BYTES, Record, RecordDecoder, RecordError};
 pub use replay::{ApplyOutcome, RecentPage, Replay, ReplaySettings};
 pub use shards::{
-    CheckpointRequest, CheckpointStatus, CheckpointView, PageLookup, ShardCommand, ShardSettings,
-    ShardTable, StoreTask, TaskEvent, TaskId,
+    CheckpointRequest, CheckpointStatus, CheckpointView, PageLookup, ShardCommand, ShardLags,
+    ShardSettings, ShardTable, StoreTask, TaskEvent, TaskId,
 };
 
 /// The size of a page in bytes. A page that no record has changed is all zeros.

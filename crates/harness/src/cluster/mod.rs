@@ -309,35 +309,40 @@ impl LocalCluster {
 
     /// Sends SIGTERM to `name`, and waits until it has drained and exited successfully.
     pub async fn stop_node(&mut self, name: NodeName) -> anyhow::Result<()> {
-        self.stop_matching_nodes(|candidate| candidate == name)
+        self.stop_matching_nodes(|candidate| candidate == name, LocalNode::terminate_process)
             .await
     }
 
     /// Stops the page servers, so that they can checkpoint, and then all other nodes.
     pub async fn stop_nodes(&mut self) -> anyhow::Result<()> {
-        self.stop_matching_nodes(|name| matches!(name, NodeName::PageServer(_)))
-            .await?;
-        self.stop_matching_nodes(|_| true).await
+        self.stop_matching_nodes(
+            |name| matches!(name, NodeName::PageServer(_)),
+            LocalNode::interrupt_process,
+        )
+        .await?;
+        self.stop_matching_nodes(|_| true, LocalNode::terminate_process)
+            .await
     }
 
     async fn stop_matching_nodes(
         &mut self,
         is_selected: impl Fn(NodeName) -> bool,
+        send_signal: fn(&mut LocalNode) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let deadline = Instant::now() + TRANSITION_TIMEOUT;
         let mut nodes: Vec<_> = self
             .iter_nodes_mut()
             .filter(|node| is_selected(node.name))
             .collect();
-        nodes
-            .iter_mut()
-            .try_for_each(|node| node.terminate_process())?;
+        nodes.iter_mut().try_for_each(|node| send_signal(node))?;
         for node in nodes {
             let name = node.name;
             timeout_at(deadline, node.wait_for_exit())
                 .await
                 .with_context(|| {
-                    format!("{name} is still running {TRANSITION_TIMEOUT:?} after SIGTERM")
+                    format!(
+                        "{name} is still running {TRANSITION_TIMEOUT:?} after the shutdown signal"
+                    )
                 })??;
         }
         Ok(())

@@ -178,7 +178,16 @@ impl LocalNode {
 
     /// Sends SIGTERM, also to a paused process, without waiting for its exit.
     pub fn terminate_process(&mut self) -> anyhow::Result<()> {
-        self.send_signal(Signal::TERM)?;
+        self.start_shutdown(Signal::TERM)
+    }
+
+    /// Like [`Self::terminate_process`] with SIGINT, after which a page server waits for no peer.
+    pub fn interrupt_process(&mut self) -> anyhow::Result<()> {
+        self.start_shutdown(Signal::INT)
+    }
+
+    fn start_shutdown(&mut self, signal: Signal) -> anyhow::Result<()> {
+        self.send_signal(signal)?;
         self.is_terminating = true;
         self.resume_process()
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tokio::time::sleep;
 use walbroker_core::TenantId;
-use walbroker_core::catalog::{Catalog, TimelineRequest, TimelineSpec};
+use walbroker_core::catalog::{Catalog, ShardServers, TimelineRequest, TimelineSpec};
 
 use super::coordinator::Coordinator;
 use crate::history::{Placement, RunEvent, get_time};
@@ -170,11 +170,12 @@ impl Coordinator {
     pub(super) async fn record_placements(&self) -> Result<()> {
         let mut updates = self.client.get_catalog_client().subscribe();
         let mut previous = std::sync::Arc::new(Catalog::default());
-        let mut followers = BTreeMap::new();
-        let find_follower = |followers: &BTreeMap<_, _>, spec: &TimelineSpec| match spec.consumer {
-            walbroker_core::catalog::ConsumerSpec::Shard(shard) => followers.get(&shard).copied(),
-            walbroker_core::catalog::ConsumerSpec::External(_) => None,
-        };
+        let mut shards = BTreeMap::new();
+        let find_servers =
+            |shards: &BTreeMap<_, ShardServers>, spec: &TimelineSpec| match spec.consumer {
+                walbroker_core::catalog::ConsumerSpec::Shard(shard) => shards.get(&shard).copied(),
+                walbroker_core::catalog::ConsumerSpec::External(_) => None,
+            };
         loop {
             let catalog = updates.borrow_and_update().clone();
             let mut specs: Vec<_> = catalog
@@ -182,21 +183,22 @@ impl Coordinator {
                 .filter_map(|(_, spec)| spec)
                 .collect();
             if !catalog.has_same_fleet(&previous) {
-                let previous_followers =
-                    std::mem::replace(&mut followers, catalog.compute_followers());
-                specs.extend(catalog.iter_timelines().filter(|spec| {
-                    catalog.get_consumer_node(spec.consumer)
-                        != previous.get_consumer_node(spec.consumer)
-                        || find_follower(&followers, spec)
-                            != find_follower(&previous_followers, spec)
-                }));
+                let previous_shards =
+                    std::mem::replace(&mut shards, catalog.compute_shard_servers());
+                let mut changed_shards = shards.clone();
+                changed_shards.retain(|shard, servers| previous_shards.get(shard) != Some(servers));
+                specs.extend(
+                    catalog
+                        .iter_timelines()
+                        .filter(|spec| find_servers(&changed_shards, spec).is_some()),
+                );
             }
             let placements = specs.into_iter().filter_map(|spec| {
                 Some(Placement {
                     timeline: self.plan.find_timeline(spec.id)?.index,
                     replicas: spec.membership.iter_nodes().collect(),
                     page_server: catalog.get_consumer_node(spec.consumer),
-                    follower: find_follower(&followers, spec),
+                    follower: find_servers(&shards, spec).and_then(|servers| servers.follower),
                 })
             });
             let placements: Vec<_> = placements.collect();

@@ -15,8 +15,9 @@ use tonic::Status;
 use walbroker_client::internal::Clock;
 use walbroker_client::{ConsumerBatch, LogConsumer};
 use walbroker_core::consumer::ConsumerEvent;
-use walbroker_core::page::{DrainState, ShardSettings, ShardTable, TaskEvent, TaskId};
+use walbroker_core::page::{ShardLags, ShardSettings, ShardTable, TaskEvent, TaskId};
 use walbroker_core::progress::NodeLoad;
+use walbroker_core::timeouts::PAGE_SERVER_DRAIN_TIMEOUT;
 use walbroker_core::{Instant, NodeId, ShardId};
 use walbroker_remote_store::checkpoints::ShardView;
 use walbroker_service::Inspection;
@@ -40,6 +41,7 @@ pub(crate) enum Command {
     CheckpointShard(ShardId, Reply<()>),
     /// Returns the claimed shards and their latest manifests.
     ListShards(Reply<Vec<(ShardId, u64)>>),
+    ListLags(Reply<ShardLags>),
     ReportTask(TaskId, TaskEvent<ShardView>),
     /// A peer's answer to [`Self::ListShards`].
     ReportManifests(Vec<(ShardId, u64)>),
@@ -179,6 +181,7 @@ impl Server {
             Command::ListShards(reply) => {
                 _ = reply.send(Ok(self.shards.iter_served_shards(true).collect()))
             }
+            Command::ListLags(reply) => _ = reply.send(Ok(self.shards.list_lags())),
             Command::ReportTask(task, event) => self.handle_task_event(task, event),
             Command::ReportManifests(manifests) => {
                 for (shard, number) in manifests {
@@ -194,6 +197,8 @@ impl Server {
         self.applied_log.flush_ranges();
         self.expire_reads();
         (self.shards).handle_tick(self.clock.now(), self.consumer.get_checkpoint_requesters());
+        self.shards
+            .measure_lags(|timeline| self.consumer.get_commit_lsn(timeline));
         self.answer_checkpoint_waiters();
         self.publish_status();
     }
@@ -252,7 +257,8 @@ impl Server {
             .lacks_sources
             .store(self.consumer.is_isolated(), Ordering::Relaxed);
         // Later moves do not make a running server unready.
-        let has_started = context.readiness.is_ready() || unclaimed_count == 0;
+        let has_started = context.readiness.is_ready()
+            || (unclaimed_count == 0 && self.shards.has_loaded_all_shards());
         context
             .readiness
             .set_ready(has_started && !context.shutdown.is_cancelled());
@@ -263,26 +269,21 @@ impl Server {
         });
     }
 
-    /// Returns whether the server has received the shutdown signal and may exit.
-    fn advance_drain(&mut self, is_handover_committed: bool) -> bool {
+    /// Returns whether the server has received the shutdown signal and may exit. With the permission it owns
+    /// no shard. Without, it checkpoints its shards, which only saves replay time.
+    fn advance_drain(&mut self, has_monitor_ended: bool) -> bool {
         if !self.shared.context.shutdown.is_cancelled() {
             return false;
         }
-        self.shards.start_drain();
         let now = self.clock.now();
-        // The table must have seen the commit of the handover.
-        let is_handover_committed = is_handover_committed
-            && (self.shards.get_catalog()).has_same_fleet(&self.shared.catalog.get_catalog());
-        let state = DrainState {
-            duration: now - *self.drain_start_time.get_or_insert(now),
-            is_handover_committed,
-            has_moving_shard: self.shards.has_moving_shard(),
-            are_checkpoints_committed: is_handover_committed
-                && self.shards.advance_final_checkpoints(),
-        };
-        if state.may_exit() && !state.is_complete() {
+        if now - *self.drain_start_time.get_or_insert(now) >= PAGE_SERVER_DRAIN_TIMEOUT {
             tracing::warn!("exiting before all shards are handed over or checkpointed");
+            return true;
         }
-        state.may_exit()
+        self.shared
+            .catalog
+            .get_catalog()
+            .has_exit_permit(self.shared.node)
+            || (has_monitor_ended && self.shards.advance_final_checkpoints())
     }
 }

@@ -82,7 +82,6 @@ impl Server {
                 self.applied_log.flush_ranges();
                 self.tasks[&shard].write_checkpoint(checkpoint, catalog_version);
             }
-            ShardCommand::CheckFence(shard) => self.tasks[&shard].check_fence(),
             ShardCommand::FreeCheckpoint(checkpoint) => {
                 (self.shared.spawn_task(async move { drop(checkpoint) })).detach();
             }

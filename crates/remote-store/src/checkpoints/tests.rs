@@ -185,7 +185,6 @@ async fn fenced_owner_commits_nothing_and_deletes_nothing_that_its_successor_nee
         .await
         .unwrap();
     let stale_latest = fixture.find_latest().await;
-    assert!(!predecessor.check_fenced().await.unwrap());
 
     let (successor, _) = fixture.claim_shard().await;
     for _ in 0..3 {
@@ -194,7 +193,6 @@ async fn fenced_owner_commits_nothing_and_deletes_nothing_that_its_successor_nee
             .await
             .unwrap();
     }
-    assert!(predecessor.check_fenced().await.unwrap());
     predecessor.delete_unused_objects().await.unwrap();
     let result = predecessor
         .write_checkpoint(&create_checkpoint(0..1, 0..2, 9), VERSION)

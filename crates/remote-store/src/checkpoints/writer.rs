@@ -221,16 +221,6 @@ impl ShardWriter {
         Ok(self.store.delete_objects(keys).await?)
     }
 
-    /// Returns whether another process has claimed the shard.
-    pub async fn check_fenced(&self) -> Result<bool, StoreError> {
-        let number = self.chain_end.lock().await.view.manifest_number;
-        let next = self
-            .store
-            .read_object(&format_manifest_key(self.shard, number + 1))
-            .await?;
-        Ok(next.is_some() && self.chain_end.lock().await.view.manifest_number == number)
-    }
-
     async fn write_page(
         &self,
         builder: &mut RunBuilder,

@@ -144,11 +144,7 @@ impl PageServerProcess {
         let last_manifest = (self.writers.get(&id.shard))
             .and_then(|(writer, manifest)| (*writer == id).then_some(manifest));
         let event = match (request, reply, last_manifest) {
-            (_, StoreReply::Manifest(latest), Some(last)) if latest.writer != last.writer => {
-                TaskEvent::Ended
-            }
-            (StoreRequest::ReadManifest(_), _, Some(_)) => return,
-            (_, StoreReply::Manifest(latest), None) => TaskEvent::Loaded(latest),
+            (_, StoreReply::Manifest(latest), _) => TaskEvent::Loaded(latest),
             (StoreRequest::Claim(_, manifest), StoreReply::Success, _) => {
                 TaskEvent::Claimed(manifest)
             }
@@ -195,10 +191,6 @@ impl PageServerProcess {
                 (manifest.number, manifest.catalog_version) =
                     (manifest.number + 1, catalog_version);
                 let request = StoreRequest::Checkpoint(*id, manifest.clone());
-                (environment.world).send_store_request(environment.id, request);
-            }
-            ShardCommand::CheckFence(shard) => {
-                let request = StoreRequest::ReadManifest(self.writers[&shard].0);
                 (environment.world).send_store_request(environment.id, request);
             }
             ShardCommand::StartStream {

@@ -4,4 +4,5 @@ mod checkpoints;
 mod fixture;
 mod followers;
 mod reads;
+mod restarts;
 mod shard_moves;

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use walbroker_core::NodeId;
+use walbroker_core::catalog::{Change, NodeState};
 use walbroker_core::progress::NodeRole;
 use walbroker_harness::cluster::NodeName;
 use walbroker_harness::faults::{LinkConditions, Network};
@@ -200,7 +201,6 @@ async fn verify_takeover_and_return(is_cut_off: fn(NodeName) -> bool) {
         isolated.extend((node.name == FIRST_SERVER).then_some(endpoint));
     }
     let mut fixture = Fixture::start_cluster(cluster, store).await;
-    let version = fixture.fetch_catalog().await.get_version();
     let cut = LinkConditions {
         is_cut: true,
         ..LinkConditions::default()
@@ -210,8 +210,14 @@ async fn verify_takeover_and_return(is_cut_off: fn(NodeName) -> bool) {
     fixture.append_updates().await;
     wait_for_shard_counts(&fixture, &[0, 32]).await;
     fixture.verify_pages().await;
-    tokio::time::sleep(OBSERVATION_PERIOD).await;
-    assert_eq!(fixture.fetch_catalog().await.get_version(), version.next());
+    let mut updates = fixture.client.get_catalog_client().subscribe();
+    let reversal =
+        updates.wait_for(|catalog| catalog.iter_owned_shards(FIRST_SERVER_ID).count() > 0);
+    assert!(
+        tokio::time::timeout(OBSERVATION_PERIOD, reversal)
+            .await
+            .is_err()
+    );
 
     network.heal_links();
     wait_for_shard_counts(&fixture, &[16, 16]).await;
@@ -230,14 +236,23 @@ async fn server_that_answers_probes_and_reaches_no_log_node_hands_over_its_shard
 }
 
 #[tokio::test]
-async fn terminated_owner_changes_sources_while_its_successor_cannot_claim() {
+async fn drained_owner_changes_sources_while_its_successor_cannot_claim() {
     let mut fixture = start_owner_and_successor("terminated").await;
     let fault = fixture.store.add_fault(FaultRule {
         callers: vec!["cluster".to_owned()],
         ..create_checkpoint_fault(StoreFault::Refusal)
     });
-    fixture.get_first_server().terminate_process().unwrap();
-    wait_for_shard_counts(&fixture, &[0, 32]).await;
+    let drain = Change::SetNodeState {
+        node: FIRST_SERVER_ID,
+        state: NodeState::Draining,
+    };
+    fixture
+        .client
+        .get_catalog_client()
+        .commit_unconditionally(vec![drain])
+        .await
+        .unwrap();
+    wait_for_shard_counts(&fixture, &[32]).await;
     // The log nodes poll the catalog about once a second.
     tokio::time::sleep(Duration::from_secs(2)).await;
     for name in (1..=3).map(NodeId).map(NodeName::LogNode) {

@@ -4,9 +4,9 @@
 //! further sessions, which carry few timelines and therefore batch badly.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::catalog::{Catalog, ShardSpec};
+use crate::catalog::{Catalog, ShardServers, ShardSpec};
 use crate::progress::NodeRole;
 use crate::{NodeId, ShardId};
 
@@ -20,7 +20,7 @@ const RETENTION_LIMIT: f64 = 1.015;
 const MIN_TIMELINE_GAP: usize = 4;
 
 /// A shard and its new owner.
-pub(super) type Move = (ShardId, NodeId);
+type Move = (ShardId, NodeId);
 
 #[derive(Clone, Copy, Default)]
 struct Load {
@@ -32,6 +32,7 @@ struct Load {
 
 #[derive(Clone, Copy)]
 struct Shard {
+    /// Its owner is the shard's successor if it has one, so a restart or a move in progress causes no further move.
     spec: ShardSpec,
     timeline_count: usize,
     planned_owner: NodeId,
@@ -47,14 +48,22 @@ pub(super) struct Balance {
 }
 
 impl Balance {
-    pub(super) fn new(catalog: &Catalog, is_available: impl Fn(NodeId) -> bool) -> Self {
+    pub(super) fn new(
+        catalog: &Catalog,
+        shard_servers: &BTreeMap<ShardId, ShardServers>,
+        is_available: impl Fn(NodeId) -> bool,
+    ) -> Self {
         let servers: Vec<_> = catalog
             .iter_active_nodes(NodeRole::PageServer)
             .map(|spec| spec.id)
             .collect();
         let mut shards: Vec<_> = catalog
             .iter_shards()
-            .map(|&spec| Shard {
+            .map(|&spec| ShardSpec {
+                owner: shard_servers[&spec.id].successor.unwrap_or(spec.owner),
+                ..spec
+            })
+            .map(|spec| Shard {
                 spec,
                 timeline_count: catalog.get_shard_timeline_count(spec.id),
                 planned_owner: spec.owner,
@@ -92,19 +101,8 @@ impl Balance {
         balance
     }
 
-    /// Gives each shard whose owner `is_leaving` to its entry in `followers`, which has replayed it,
-    /// or else to the least loaded available server.
-    pub(super) fn spread_shards(
-        mut self,
-        is_leaving: impl Fn(NodeId) -> bool,
-        followers: &BTreeMap<ShardId, NodeId>,
-    ) -> Vec<Move> {
-        for index in 0..self.shards.len() {
-            let spec = self.shards[index].spec;
-            if let Some(&follower) = followers.get(&spec.id).filter(|_| is_leaving(spec.owner)) {
-                self.move_shard(index, follower);
-            }
-        }
+    /// Gives each of `orphans` to the least loaded available server.
+    pub(super) fn spread_shards(mut self, orphans: &BTreeSet<ShardId>) -> Vec<Move> {
         for index in 0..self.shards.len() {
             let shard = self.shards[index];
             // Among about equal loads, an adjacent id wins, because its neighbourhood overlaps.
@@ -117,24 +115,38 @@ impl Balance {
                     node.0.abs_diff(shard.spec.first_owner.0),
                 )
             };
-            if is_leaving(shard.planned_owner)
+            if orphans.contains(&shard.spec.id)
+                && !self.loads.contains_key(&shard.planned_owner)
                 && let Some((&owner, _)) = self.loads.iter().min_by_key(compute_rank)
             {
                 self.move_shard(index, owner);
             }
         }
-        self.collect_moves(|shard| is_leaving(shard.spec.owner))
+        let moves = self
+            .shards
+            .iter()
+            .map(|shard| (shard.spec.id, shard.planned_owner));
+        moves
+            .filter(|(shard, owner)| orphans.contains(shard) && self.loads.contains_key(owner))
+            .collect()
     }
 
-    /// Gives `node` its original shards, and with `takes_surplus` shards of more loaded servers. Each
+    /// Returns the shards that `node` takes: its original ones, and those of more loaded servers. Each
     /// of the latter moves reduces the sum of the squared loads, so the servers' moves come to an end.
-    pub(super) fn take_fair_share(mut self, node: NodeId, takes_surplus: bool) -> Vec<Move> {
-        while takes_surplus && let Some(index) = self.find_surplus_shard(node) {
+    pub(super) fn take_fair_share(mut self, node: NodeId) -> Vec<ShardId> {
+        while let Some(index) = self.find_surplus_shard(node) {
             self.move_shard(index, node);
         }
-        self.collect_moves(|shard| {
-            shard.planned_owner == node && self.loads.contains_key(&shard.spec.owner)
-        })
+        let is_taken = |shard: &&Shard| {
+            shard.planned_owner == node
+                && shard.spec.owner != node
+                && self.loads.contains_key(&shard.spec.owner)
+        };
+        self.shards
+            .iter()
+            .filter(is_taken)
+            .map(|shard| shard.spec.id)
+            .collect()
     }
 
     fn find_surplus_shard(&self, node: NodeId) -> Option<usize> {
@@ -187,13 +199,5 @@ impl Balance {
                     operation(load.original_timeline_count, shard.timeline_count);
             }
         }
-    }
-
-    fn collect_moves(&self, is_selected: impl Fn(&Shard) -> bool) -> Vec<Move> {
-        self.shards
-            .iter()
-            .filter(|shard| shard.planned_owner != shard.spec.owner && is_selected(shard))
-            .map(|shard| (shard.spec.id, shard.planned_owner))
-            .collect()
     }
 }

@@ -17,8 +17,6 @@ pub(super) struct Neighbours {
     silent_peers: BTreeSet<NodeId>,
     /// The ring neighbours, the servers that share a shard with this one, and the donors.
     pub(super) peers: BTreeSet<NodeId>,
-    /// Whether this server would take shards from some donor if every server were available.
-    pub(super) has_donors: bool,
     pub(super) owned_shards: BTreeSet<ShardId>,
 }
 
@@ -49,20 +47,20 @@ impl Neighbours {
                 + RING_RADIUS * ring.len().saturating_sub(1);
             peers.extend(ring.iter().cycle().skip(start).take(2 * RING_RADIUS + 1));
         }
-        let get_owner = |shard| catalog.get_shard(shard).expect("the shard exists").owner;
-        for (shard, follower) in catalog.compute_followers() {
-            if follower == node || centres.contains(&get_owner(shard)) {
-                peers.extend([get_owner(shard), follower]);
+        let shards = catalog.compute_shard_servers();
+        for servers in shards.values() {
+            if servers.contains(node) || centres.contains(&servers.owner) {
+                peers.extend(servers.iter_nodes());
             }
         }
-        let moves = Balance::new(catalog, |_| true).take_fair_share(node, true);
-        peers.extend(moves.iter().map(|&(shard, _)| get_owner(shard)));
+        for shard in Balance::new(catalog, &shards, |_| true).take_fair_share(node) {
+            peers.insert(shards[&shard].successor.unwrap_or(shards[&shard].owner));
+        }
         peers.remove(&node);
         *self = Self {
             version: catalog.get_version(),
             silent_peers,
             peers,
-            has_donors: !moves.is_empty(),
             owned_shards: catalog.iter_owned_shards(node).collect(),
         };
     }

@@ -1,6 +1,5 @@
 use super::*;
-use crate::Generation;
-use crate::catalog::{NodeRegistration, TimelineRequest};
+use crate::catalog::{Change, NodeRegistration, NodeState, TimelineRequest};
 use crate::page::handover::may_claim_shard;
 
 const LOG_NODES: [u32; 3] = [1001, 1002, 1003];
@@ -71,7 +70,20 @@ impl Fleet {
                     && is_linked(other, index as u32)
             };
             let peers = self.monitors[index].list_peers(&self.catalog);
-            let replies = (self.monitors.iter())
+            let shards = self.catalog.compute_shard_servers();
+            // Loading takes no time here.
+            let build_reply = |node| ProbeReply {
+                lags: shards
+                    .iter()
+                    .filter(|(_, servers)| servers.contains(node))
+                    .map(|(&shard, _)| (shard, 0))
+                    .collect(),
+                accepts_shards: true,
+                ..ProbeReply::default()
+            };
+            let replies = self
+                .monitors
+                .iter()
                 .filter(|peer| peers.contains(&peer.node) && is_reachable(peer.node.0))
                 .map(|peer| {
                     let reachable_peers = peer.round.replies.keys().copied().collect();
@@ -81,17 +93,18 @@ impl Fleet {
                             accepts_shards: !peer.is_isolated() && !peer.has_store_failure(),
                             has_store_failure: peer.has_store_failure(),
                             reachable_peers,
+                            ..build_reply(peer.node)
                         },
                     )
                 });
-            let probes_log_nodes = self.monitors[index].needs_log_node_probes();
+            let log_nodes = self.monitors[index].list_log_nodes(&self.catalog);
             let round = ProbeRound {
                 replies: replies.collect(),
-                reachable_log_node_count: LOG_NODES
-                    .into_iter()
-                    .filter(|&node| probes_log_nodes && is_reachable(node))
+                reachable_log_node_count: log_nodes
+                    .iter()
+                    .filter(|node| is_reachable(node.id.0))
                     .count(),
-                accepts_shards: true,
+                own_reply: build_reply(NodeId(index as u32)),
                 lacks_sources: !LOG_NODES.into_iter().any(is_reachable)
                     && self.get_shard_counts()[index] > 0,
                 has_store_error: !is_writable && self.get_shard_counts()[index] > 0,
@@ -100,8 +113,13 @@ impl Fleet {
             self.monitors[index].handle_round(&self.catalog, round);
             if is_writable {
                 let changes = self.monitors[index].plan_moves(&self.catalog);
-                self.move_count += changes.len();
-                self.catalog.apply_changes(changes).unwrap();
+                self.move_count += changes
+                    .iter()
+                    .filter(|change| matches!(change, Change::AssignShard { .. }))
+                    .count();
+                if !changes.is_empty() {
+                    self.catalog.apply_changes(changes).unwrap();
+                }
             }
         }
     }
@@ -133,17 +151,16 @@ fn isolated_server_loses_its_shards_to_their_followers_and_gets_the_same_ones_ba
     assert_eq!(fleet.move_count, 0);
     fleet.run_rounds(1, |node, _| node != 0);
     assert_eq!(fleet.get_shard_counts(), [0, 24, 16, 16, 24]);
-    fleet.run_rounds(
-        REBALANCE_DELAY_ROUND_COUNT - FAILURE_ROUND_COUNT,
-        |node, _| node != 0,
-    );
+    fleet.run_rounds(EVICTION_ROUND_COUNT - FAILURE_ROUND_COUNT, |node, _| {
+        node != 0
+    });
     assert_eq!(fleet.move_count, 16);
     fleet.run_rounds(5, |node, _| node != 0);
     assert_eq!(fleet.get_shard_counts(), [0, 20, 20, 20, 20]);
-    assert_eq!(fleet.move_count, 26);
+    assert_eq!(fleet.move_count, 24);
     fleet.run_rounds(3 * CONTESTED_ROUND_COUNT, |node, _| node != 0);
     fleet.run_rounds(5, |_, _| true);
-    assert_eq!(fleet.move_count, 42);
+    assert_eq!(fleet.move_count, 40);
     assert!(
         fleet
             .catalog
@@ -247,15 +264,24 @@ fn store_outage_moves_no_shard_although_servers_notice_its_end_at_different_time
 }
 
 #[test]
-fn handover_skips_peers_that_accept_no_shards() {
+fn exit_needs_another_server_that_has_caught_up_and_may_not_exit() {
     let mut fleet = Fleet::new(4);
-    let mut round = fleet.monitors[0].round.clone();
-    round.accepts_shards = false;
-    round.replies.insert(NodeId(1), ProbeReply::default());
-    fleet.monitors[0].handle_round(&fleet.catalog, round);
-    let changes = fleet.monitors[0].plan_handover(&fleet.catalog);
-    fleet.catalog.apply_changes(changes).unwrap();
-    assert_eq!(fleet.get_shard_counts(), [0, 16, 24, 24]);
+    let plan_exit = |fleet: &Fleet, index: usize| fleet.monitors[index].plan_exit(&fleet.catalog);
+    let lags = &mut fleet.monitors[0]
+        .round
+        .replies
+        .get_mut(&NodeId(1))
+        .unwrap()
+        .lags;
+    lags.insert(ShardId(0), 1);
+    assert_eq!(plan_exit(&fleet, 0), []);
+    fleet.monitors[0].round.own_reply.lags.insert(ShardId(0), 1);
+    fleet.catalog.apply_changes(plan_exit(&fleet, 0)).unwrap();
+    assert_eq!(fleet.get_shard_counts(), [0, 24, 16, 24]);
+    assert_eq!(
+        [1, 2, 3].map(|index| plan_exit(&fleet, index).is_empty()),
+        [true, false, true]
+    );
 }
 
 #[test]
@@ -293,23 +319,25 @@ fn draining_server_hands_over_its_shards_and_takes_none_back() {
 }
 
 #[test]
-fn repeated_false_suspicions_stop_moving_shards_until_the_fleet_recovers() {
+fn false_suspicions_make_no_server_load_a_shard() {
     let mut fleet = Fleet::new(10);
-    let stall_each_server = |fleet: &mut Fleet| {
-        for stalled in 0..10 {
-            fleet.run_rounds(FAILURE_ROUND_COUNT + 3, |node, _| node != stalled);
-            fleet.run_rounds(3, |_, _| true);
-        }
+    let list_servers = |fleet: &Fleet| {
+        let shards = fleet.catalog.compute_shard_servers().into_values();
+        Vec::from_iter(shards.map(|servers| BTreeSet::from_iter(servers.iter_nodes())))
     };
-    stall_each_server(&mut fleet);
-    let move_count = fleet.move_count;
-    stall_each_server(&mut fleet);
-    assert_eq!(fleet.move_count, move_count);
-
-    fleet.run_rounds(damping::RECOVERY_ROUND_COUNT + 5, |_, _| true);
-    assert_eq!(fleet.get_shard_counts(), [16; 10]);
-    fleet.run_rounds(FAILURE_ROUND_COUNT, |node, _| node != 0);
-    assert_eq!(fleet.get_shard_counts()[0], 0);
+    let expected = list_servers(&fleet);
+    for stalled in (0..10).chain(0..10) {
+        for round in 0..FAILURE_ROUND_COUNT + 6 {
+            fleet.run_rounds(1, |node, _| {
+                node != stalled || round >= FAILURE_ROUND_COUNT + 3
+            });
+            assert_eq!(list_servers(&fleet), expected);
+        }
+    }
+    assert_eq!(
+        (fleet.get_shard_counts(), fleet.move_count),
+        (vec![16; 10], 20 * 2 * 16)
+    );
 }
 
 #[test]
@@ -333,26 +361,4 @@ fn new_server_takes_its_share_of_existing_timelines_and_the_moves_end() {
         fleet.run_rounds(10, |_, _| true);
         assert_eq!(fleet.move_count, move_count);
     }
-}
-
-#[test]
-fn overlapping_restarts_leave_every_shard_with_its_first_owner() {
-    let mut fleet = Fleet::new(12);
-    fleet.create_timelines(12_000);
-    for restarted in 0..12 {
-        let monitor = &mut fleet.monitors[restarted as usize];
-        monitor.round.accepts_shards = false;
-        let changes = monitor.plan_handover(&fleet.catalog);
-        *monitor = PeerMonitor::new(NodeId(restarted));
-        fleet.catalog.apply_changes(changes).unwrap();
-        assert_eq!(fleet.get_shard_counts()[restarted as usize], 0);
-        fleet.run_rounds(1, |node, _| !(node..node + 3).contains(&restarted));
-    }
-    fleet.run_rounds(5, |_, _| true);
-    assert!(
-        fleet
-            .catalog
-            .iter_shards()
-            .all(|shard| shard.owner == shard.first_owner)
-    );
 }

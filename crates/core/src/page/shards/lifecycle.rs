@@ -1,29 +1,27 @@
 //! The life cycle of one shard: loaded, followed, claimed, fenced and released.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::lag::LagTracker;
 use super::{
     CheckpointRequest, CheckpointView, Role, ShardCommand, ShardTable, StoreTask, TaskEvent, TaskId,
 };
 use crate::page::PageServerEvent;
-use crate::page::handover::{HANDOVER_OVERLAP_DURATION, may_claim_shard};
-use crate::timeouts::HANDOVER_TIMEOUT;
-use crate::{Instant, ShardId, TimelineId};
+use crate::page::handover::may_claim_shard;
+use crate::{Backoff, Instant, NodeId, ShardId};
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_secs(1));
 
-/// How often the manifest chain is read while a change is expected: by an owner that waits for its
-/// successor, and by a follower whose deltas are large.
+/// How often a follower whose deltas are large reads the manifest chain.
 const FAST_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// How often a follower reads the chain while its owner's probe replies name no manifest.
 const SLOW_POLL_INTERVAL: Duration = Duration::from_secs(3);
 
-/// Each role change costs a checkpoint, its transfer and a subscription for each timeline. The loss of
-/// a rack causes about 16 on each neighbour, which would delay live records if they came at once.
-const CHANGE_INTERVAL: Duration = Duration::from_millis(90);
+/// The timelines per second that change their role, at two subscriptions each. A restart changes all of
+/// a server's timelines, which would delay live records if it happened at once.
+const ROLE_CHANGE_RATE: f64 = 5000.0;
+const ROLE_CHANGE_BURST: Duration = Duration::from_millis(20);
 
 /// What the shard's task does.
 #[derive(Clone, Copy, Debug)]
@@ -32,14 +30,7 @@ pub(super) enum Phase {
     RequestingCheckpoint,
     Loading,
     Claiming,
-    Claimed(Claim),
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Claim {
-    pub(super) number: u64,
-    /// Since when the catalog assigns the shard elsewhere.
-    handover_time: Option<Instant>,
+    Claimed(u64),
 }
 
 #[derive(Debug)]
@@ -49,14 +40,11 @@ pub(super) struct Slot<V> {
     /// The replay state has the shard exactly when this is set. It may include the pending
     /// checkpoint, whose deltas a read then applies twice, harmlessly.
     pub(super) view: Option<V>,
-    /// The timelines that stream under a lost claim, and until when. Each continues until a log node
-    /// fences it, because the successor may still be connecting and 0.2.0 serves no followers.
-    pub(super) stale_streams: Option<(BTreeSet<TimelineId>, Instant)>,
+    pub(super) lag: LagTracker,
     pub(super) final_checkpoint: CheckpointRequest,
     poll_time: Instant,
     retry_time: Instant,
-    retry_delay: Duration,
-    release_time: Option<Instant>,
+    backoff: Backoff,
 }
 
 impl<V> Slot<V> {
@@ -65,26 +53,24 @@ impl<V> Slot<V> {
             phase: Phase::Idle,
             task_sequence: 0,
             view: None,
-            stale_streams: None,
+            lag: LagTracker::default(),
             final_checkpoint: CheckpointRequest::default(),
             poll_time: Instant::ZERO,
             retry_time: Instant::ZERO,
-            retry_delay: Duration::ZERO,
-            release_time: None,
+            backoff: RETRY_BACKOFF,
         }
     }
 
     pub(super) fn get_claim(&self) -> Option<u64> {
         match self.phase {
-            Phase::Claimed(claim) => Some(claim.number),
+            Phase::Claimed(claim) => Some(claim),
             _ => None,
         }
     }
 
     fn schedule_retry(&mut self, now: Instant) {
         self.phase = Phase::Idle;
-        self.retry_time = now + self.retry_delay;
-        self.retry_delay = (self.retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        self.retry_time = now + self.backoff.next_delay();
     }
 }
 
@@ -104,8 +90,8 @@ impl<V: CheckpointView> ShardTable<V> {
             (Phase::Loading, TaskEvent::Loaded(view)) => self.handle_load(shard, view),
             (Phase::Claiming, TaskEvent::Claimed(view)) => self.handle_claim(shard, view),
             (Phase::Claimed(claim), TaskEvent::Checkpointed(view)) => {
-                slot.retry_delay = Duration::ZERO;
-                self.handle_commit(shard, claim.number, view);
+                slot.backoff = RETRY_BACKOFF;
+                self.handle_commit(shard, claim, view);
             }
             (Phase::Claimed(_), TaskEvent::Compacted(view)) => self.update_view(shard, view),
             (Phase::Claimed(_), TaskEvent::Ended) => self.lose_claim(shard),
@@ -119,40 +105,35 @@ impl<V: CheckpointView> ShardTable<V> {
 
     /// Takes the steps that are due for `shard`.
     pub(super) fn advance_shard(&mut self, shard: ShardId) {
-        let role = self.get_role(shard);
-        if !self.slots.contains_key(&shard) {
-            if role.is_none() || self.is_draining || !self.try_start_change(shard) {
-                return;
-            }
-            self.create_slot(shard);
-        }
-        self.advance_handover(shard, role);
-        let now = self.now;
-        let slot = self.get_slot_mut(shard);
-        if slot.get_claim().is_some() {
-            return self.start_due_checkpoint(shard);
-        }
-        let Some(role) = role else {
-            let release_time = *slot
-                .release_time
-                .get_or_insert(now + HANDOVER_OVERLAP_DURATION);
-            if slot.view.is_none() || now >= release_time {
+        let Some(role) = self.get_role(shard) else {
+            if self.slots.contains_key(&shard) && self.try_start_change(shard) {
                 self.release_shard(shard);
             }
             return;
         };
-        slot.release_time = None;
-        if let Some((timelines, _)) = slot.stale_streams.take_if(|(_, end_time)| now >= *end_time) {
-            for timeline in timelines {
-                self.change_claim(timeline, None);
+        match (role, self.slots.get(&shard).map(|slot| slot.phase)) {
+            // No other server may be left, so nothing delays the load.
+            (Role::Owner, None | Some(Phase::RequestingCheckpoint)) => {
+                self.slots.insert(shard, Slot::new());
             }
+            (Role::Follower { owner }, None) => {
+                if self.try_start_change(shard) {
+                    self.start_following(shard, owner);
+                }
+                return;
+            }
+            (Role::Follower { .. }, Some(Phase::Claimed(_))) if self.try_start_change(shard) => {
+                self.lose_claim(shard);
+            }
+            (_, Some(Phase::Claimed(_))) => self.start_due_checkpoint(shard),
+            _ => {}
         }
         if self.needs_load(shard, role) {
             let is_promotion = role == Role::Owner && self.slots[&shard].view.is_some();
             if is_promotion && !self.try_start_change(shard) {
                 return;
             }
-            let slot = self.get_slot_mut(shard);
+            let (now, slot) = (self.now, self.get_slot_mut(shard));
             slot.poll_time = now;
             let task = StoreTask::Load {
                 known: slot.view.clone(),
@@ -162,31 +143,27 @@ impl<V: CheckpointView> ShardTable<V> {
         }
     }
 
-    /// Paces the shards that start to be followed or claimed, unless nobody serves them meanwhile.
+    /// Paces the role changes that no read waits for.
     fn try_start_change(&mut self, shard: ShardId) -> bool {
-        let is_served = self.get_view(shard).is_some()
-            || (self.assignments[&shard].predecessor)
-                .is_some_and(|peer| !self.silence_times.contains_key(&peer));
-        if is_served {
-            if self.now < self.next_change_time {
-                return false;
-            }
-            self.next_change_time = self.now + CHANGE_INTERVAL;
+        let budget = &mut self.role_change_budget;
+        let is_due = budget.refill_tokens(self.now, ROLE_CHANGE_RATE, ROLE_CHANGE_BURST) > 0.0;
+        if is_due {
+            budget.take_tokens(self.catalog.get_shard_timeline_count(shard) as f64);
         }
-        true
+        is_due
     }
 
-    /// A fresh checkpoint leaves almost no log to replay, which the log nodes would read from disk.
-    fn create_slot(&mut self, shard: ShardId) {
+    /// A fresh checkpoint leaves almost no log to replay, which the log nodes would read from disk. A
+    /// standby's owner would not answer the request.
+    fn start_following(&mut self, shard: ShardId, owner: NodeId) {
         self.slots.insert(shard, Slot::new());
-        if let Some(peer) = self.assignments[&shard].predecessor
-            && !self.silence_times.contains_key(&peer)
-        {
-            self.start_task(
+        match self.assignments[&shard].standby_end_time {
+            Some(_) => self.advance_shard(shard),
+            None => self.start_task(
                 shard,
                 Phase::RequestingCheckpoint,
-                StoreTask::RequestCheckpoint(peer),
-            );
+                StoreTask::RequestCheckpoint(owner),
+            ),
         }
     }
 
@@ -201,26 +178,6 @@ impl<V: CheckpointView> ShardTable<V> {
         assignment.manifest_hint > view.get_manifest_number()
             || self.now - slot.poll_time.max(assignment.hint_time) >= SLOW_POLL_INTERVAL
             || (self.now - slot.poll_time >= FAST_POLL_INTERVAL && self.replay.is_full(shard))
-    }
-
-    /// A replaced owner keeps its claim, and writes checkpoints, until its successor has the next one.
-    fn advance_handover(&mut self, shard: ShardId, role: Option<Role>) {
-        let now = self.now;
-        let slot = self.get_slot_mut(shard);
-        let Phase::Claimed(claim) = &mut slot.phase else {
-            return;
-        };
-        if role == Some(Role::Owner) {
-            // A successor may have claimed the shard since the last check.
-            if claim.handover_time.take().is_some() {
-                self.commands.push(ShardCommand::CheckFence(shard));
-            }
-        } else if now - *claim.handover_time.get_or_insert(now) >= HANDOVER_TIMEOUT {
-            self.lose_claim(shard);
-        } else if now - slot.poll_time >= FAST_POLL_INTERVAL {
-            slot.poll_time = now;
-            self.commands.push(ShardCommand::CheckFence(shard));
-        }
     }
 
     fn handle_load(&mut self, shard: ShardId, view: V) {
@@ -256,7 +213,7 @@ impl<V: CheckpointView> ShardTable<V> {
             self.get_slot_mut(shard).schedule_retry(now);
         } else {
             let slot = self.get_slot_mut(shard);
-            (slot.phase, slot.retry_delay) = (Phase::Idle, Duration::ZERO);
+            (slot.phase, slot.backoff) = (Phase::Idle, RETRY_BACKOFF);
         }
     }
 
@@ -270,11 +227,7 @@ impl<V: CheckpointView> ShardTable<V> {
             self.replay.record_deletion(shard);
         }
         let slot = self.get_slot_mut(shard);
-        slot.phase = Phase::Claimed(Claim {
-            number: claim,
-            handover_time: None,
-        });
-        (slot.view, slot.stale_streams, slot.release_time) = (Some(view), None, None);
+        (slot.phase, slot.view) = (Phase::Claimed(claim), Some(view));
 
         let timelines = self.replay.list_timelines(shard);
         let positions = timelines
@@ -293,19 +246,17 @@ impl<V: CheckpointView> ShardTable<V> {
 
     /// Continues as a follower. If the catalog still assigns the shard here, it is claimed again.
     pub(super) fn lose_claim(&mut self, shard: ShardId) {
-        let (now, timelines) = (self.now, self.replay.list_timelines(shard));
-        let slot = self.get_slot_mut(shard);
+        let (now, slot) = (self.now, self.get_slot_mut(shard));
         let claim = slot.get_claim().expect("the shard is claimed");
         slot.schedule_retry(now);
-        slot.stale_streams = Some((
-            BTreeSet::from_iter(timelines),
-            now + HANDOVER_OVERLAP_DURATION,
-        ));
         self.replay.set_followed(shard, true);
         self.commands.extend([
             ShardCommand::CancelTask(shard),
             ShardCommand::RecordEvent(PageServerEvent::ShardReleased { shard, claim }),
         ]);
+        for timeline in self.replay.list_timelines(shard) {
+            self.change_claim(timeline, None);
+        }
     }
 
     pub(super) fn release_shard(&mut self, shard: ShardId) {

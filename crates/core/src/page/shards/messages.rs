@@ -72,8 +72,6 @@ pub enum ShardCommand<V> {
         checkpoint: Arc<Checkpoint>,
         catalog_version: CatalogVersion,
     },
-    /// Makes the task that holds the claim end if a successor has created the next manifest.
-    CheckFence(ShardId),
     /// Hands over a committed checkpoint, because freeing it takes as long as allocating it did.
     FreeCheckpoint(Arc<Checkpoint>),
     /// Replaces the timeline's stream. `claim` may be [`crate::StreamEpoch::FOLLOWER_CLAIM`].

@@ -8,6 +8,7 @@
 mod checkpoints;
 #[cfg(test)]
 mod fixture;
+mod lag;
 mod lifecycle;
 mod messages;
 mod streams;
@@ -20,12 +21,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use self::checkpoints::{CheckpointRequest, CheckpointStatus};
+pub use self::lag::ShardLags;
 use self::lifecycle::{Phase, Slot};
 pub use self::messages::{CheckpointView, PageLookup, ShardCommand, StoreTask, TaskEvent, TaskId};
 use self::suspension::Suspension;
 use super::{ApplyOutcome, Replay, ReplaySettings};
 use crate::catalog::{Catalog, ConsumerSpec, TimelineSpec};
 use crate::consumer::Chunk;
+use crate::flow::TokenBucket;
 use crate::{Generation, Instant, Lsn, NodeId, ShardId};
 
 /// How long a standby follows after its owner's last missed probe. It outlasts a takeover, and keeps
@@ -52,8 +55,8 @@ enum Role {
 #[derive(Clone, Copy, Debug)]
 struct Assignment {
     role: Role,
-    /// The server that can checkpoint the shard before this one loads it.
-    predecessor: Option<NodeId>,
+    /// Set for a standby, which serves the shard only until then.
+    standby_end_time: Option<Instant>,
     /// The latest manifest according to the owner, and when it said so.
     manifest_hint: u64,
     hint_time: Instant,
@@ -70,14 +73,10 @@ pub struct ShardTable<V> {
     assignments: BTreeMap<ShardId, Assignment>,
     slots: BTreeMap<ShardId, Slot<V>>,
     replay: Replay,
-    /// When each recently silent peer last missed a probe.
-    silence_times: BTreeMap<NodeId, Instant>,
     /// The log nodes that are short of disk space.
     checkpoint_requesters: BTreeSet<NodeId>,
-    is_draining: bool,
     suspension: Suspension,
-    /// When the next shard may start a role change that no read waits for.
-    next_change_time: Instant,
+    role_change_budget: TokenBucket,
     task_count: u64,
     commands: Vec<ShardCommand<V>>,
 }
@@ -92,11 +91,9 @@ impl<V: CheckpointView> ShardTable<V> {
             assignments: BTreeMap::new(),
             slots: BTreeMap::new(),
             replay: Replay::new(settings.replay),
-            silence_times: BTreeMap::new(),
             checkpoint_requesters: BTreeSet::new(),
-            is_draining: false,
             suspension: Suspension::default(),
-            next_change_time: Instant::ZERO,
+            role_change_budget: TokenBucket::default(),
             task_count: 0,
             commands: Vec::new(),
         }
@@ -118,7 +115,7 @@ impl<V: CheckpointView> ShardTable<V> {
             }
         }
         if !catalog.has_same_fleet(&previous) {
-            self.update_assignments(&previous);
+            self.update_assignments();
             self.advance_shards();
         }
     }
@@ -128,17 +125,22 @@ impl<V: CheckpointView> ShardTable<V> {
     pub fn handle_tick(&mut self, now: Instant, checkpoint_requesters: &BTreeSet<NodeId>) {
         self.now = now;
         self.checkpoint_requesters.clone_from(checkpoint_requesters);
-        (self.silence_times).retain(|_, time| now - *time < STANDBY_DURATION);
         self.advance_suspension();
         self.advance_shards();
         self.resume_streams();
     }
 
-    /// Records that `peer` has missed a probe. A false alarm costs a standby some replay, and moves
+    /// Records that `peer` has missed a probe or is about to exit. A false alarm costs a standby some replay, and moves
     /// nothing.
     pub fn handle_silent_peer(&mut self, now: Instant, peer: NodeId) {
         self.now = now;
-        self.silence_times.insert(peer, now);
+        for assignment in self.assignments.values_mut() {
+            if assignment.role == (Role::Follower { owner: peer })
+                && let Some(end_time) = &mut assignment.standby_end_time
+            {
+                *end_time = now + STANDBY_DURATION;
+            }
+        }
         self.advance_shards();
     }
 
@@ -191,11 +193,6 @@ impl<V: CheckpointView> ShardTable<V> {
         }
     }
 
-    /// Stops loading further shards, because the process is about to exit.
-    pub fn start_drain(&mut self) {
-        self.is_draining = true;
-    }
-
     /// Removes and returns the commands, oldest first.
     pub fn take_commands(&mut self) -> Vec<ShardCommand<V>> {
         std::mem::take(&mut self.commands)
@@ -242,46 +239,48 @@ impl<V: CheckpointView> ShardTable<V> {
             .collect()
     }
 
-    /// Returns whether a shard is still served until its new owner or follower is ready.
-    pub fn has_moving_shard(&self) -> bool {
-        self.slots
-            .iter()
-            .any(|(&shard, slot)| match self.get_role(shard) {
-                Some(Role::Owner) => false,
-                Some(Role::Follower { .. }) => slot.get_claim().is_some(),
-                None => true,
-            })
+    /// Returns whether every shard that this server must serve is loaded.
+    pub fn has_loaded_all_shards(&self) -> bool {
+        self.assignments
+            .keys()
+            .all(|&shard| self.get_role(shard).is_none() || self.get_view(shard).is_some())
     }
 
     /// Returns `None` if the shard need not be served now.
     fn get_role(&self, shard: ShardId) -> Option<Role> {
-        Some(self.assignments.get(&shard)?.role).filter(|role| match role {
-            Role::Owner => true,
-            Role::Follower { owner } => {
-                self.settings.follows_always || self.silence_times.contains_key(owner)
-            }
-        })
+        let assignment = self.assignments.get(&shard)?;
+        assignment
+            .standby_end_time
+            .is_none_or(|end_time| self.now < end_time)
+            .then_some(assignment.role)
     }
 
-    fn update_assignments(&mut self, previous: &Catalog) {
-        let (node, followers) = (self.settings.node, self.catalog.compute_followers());
-        let assignments = self.catalog.iter_shards().filter_map(|spec| {
-            let (role, predecessor) = if spec.owner == node {
-                let previous_owner = previous.get_shard(spec.id).map(|spec| spec.owner);
-                (Role::Owner, previous_owner.filter(|owner| *owner != node))
-            } else if followers.get(&spec.id) == Some(&node) {
-                (Role::Follower { owner: spec.owner }, Some(spec.owner))
-            } else {
-                return None;
+    fn update_assignments(&mut self) {
+        let node = self.settings.node;
+        let mut shards = self.catalog.compute_shard_servers();
+        shards.retain(|_, servers| servers.contains(node));
+        let assignments = shards.into_iter().map(|(shard, servers)| {
+            let role = match servers.owner {
+                owner if owner == node => Role::Owner,
+                owner => Role::Follower { owner },
             };
-            let current = self.assignments.get(&spec.id);
+            let current = self.assignments.get(&shard);
+            let is_standby = !self.settings.follows_always
+                && role != Role::Owner
+                && servers.successor != Some(node);
+            // A previous owner serves on, because the new one may have to load the shard.
+            let end_time = current.map_or(self.now, |current| {
+                current
+                    .standby_end_time
+                    .unwrap_or(self.now + STANDBY_DURATION)
+            });
             let assignment = Assignment {
                 role,
-                predecessor,
+                standby_end_time: is_standby.then_some(end_time),
                 manifest_hint: current.map_or(0, |current| current.manifest_hint),
                 hint_time: current.map_or(self.now, |current| current.hint_time),
             };
-            Some((spec.id, assignment))
+            (shard, assignment)
         });
         self.assignments = assignments.collect();
     }

@@ -19,13 +19,10 @@ impl<V: CheckpointView> ShardTable<V> {
         if self.get_view(shard).is_none() {
             return;
         }
-        if self.slots[&shard].get_claim().is_some() {
-            self.lose_claim(shard);
+        match self.slots[&shard].get_claim() {
+            Some(_) => self.lose_claim(shard),
+            None => self.change_claim(timeline, None),
         }
-        if let Some((timelines, _)) = &mut self.get_slot_mut(shard).stale_streams {
-            timelines.remove(&timeline);
-        }
-        self.change_claim(timeline, None);
     }
 
     /// Makes `view` the base of a shard without a claim, which frees the deltas that it covers.

@@ -1,11 +1,12 @@
 //! What a server does when its process continues after a long pause.
 //!
 //! Its shards have probably moved. Resuming all streams at their old positions would make the log
-//! nodes send the whole gap at once, for state that is discarded a moment later.
+//! nodes send the whole gap at once. It loads their latest checkpoints instead, like a restarted server.
 
 use std::time::Duration;
 
-use super::{CheckpointView, ShardCommand, ShardTable};
+use super::lag::LagTracker;
+use super::{CheckpointView, Role, ShardCommand, ShardTable};
 use crate::Instant;
 
 /// After a shorter pause the shards have not moved, and the gap is small.
@@ -28,6 +29,9 @@ impl<V: CheckpointView> ShardTable<V> {
             self.suspension.end_time = Some(now + SUSPENSION_DURATION);
             self.commands.push(ShardCommand::RefreshCatalog);
             self.set_all_paused(true);
+            for slot in self.slots.values_mut() {
+                slot.lag = LagTracker::default();
+            }
         } else if self
             .suspension
             .end_time
@@ -35,7 +39,7 @@ impl<V: CheckpointView> ShardTable<V> {
             .is_some()
         {
             for shard in Vec::from_iter(self.slots.keys().copied()) {
-                if self.get_role(shard).is_none() {
+                if self.get_role(shard) != Some(Role::Owner) {
                     self.release_shard(shard);
                 }
             }

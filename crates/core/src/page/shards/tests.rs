@@ -1,6 +1,6 @@
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::fixture::{Fleet, MEMORY_LIMIT_BYTES, PAGE_COUNT};
+use super::fixture::{Fleet, MEMORY_LIMIT_BYTES, PAGE_COUNT, Server};
 use super::*;
 
 fn is_current(fleet: &Fleet, index: usize) -> bool {
@@ -41,7 +41,14 @@ fn every_answer_is_exact_in_any_order_of_moves_checkpoints_and_chunks() {
             }
         }
         fleet.run_servers(0..3, 100);
-        assert_eq!((0..3).filter(|&index| is_current(&fleet, index)).count(), 2);
+        for (index, Server { table, .. }) in fleet.servers.iter().enumerate() {
+            let servers = table.get_catalog().compute_shard_servers()[&fleet.shard];
+            assert!(servers.follower.is_some());
+            assert_eq!(
+                is_current(&fleet, index),
+                servers.contains(table.settings.node)
+            );
+        }
         let position = fleet.manifest.position.as_ref().unwrap();
         assert_eq!(position.lsn, Lsn(fleet.log.len() as u64));
         assert!(

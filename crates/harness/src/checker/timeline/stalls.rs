@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use walbroker_core::page::PREVIOUS_OWNER_DURATION;
 use walbroker_core::{Lsn, NodeId};
 
 use super::TimelineCheck;
@@ -54,28 +53,14 @@ impl TimelineCheck<'_> {
                 let time = (cuts.iter()).fold(chunk.time, |time, cut| {
                     if cut.contains(&time) { cut.end } else { time }
                 });
-                if time < takeover_time || self.is_asked(stream.page_server, time) {
+                if time < takeover_time || self.get_page_servers(time).contains(&stream.page_server)
+                {
                     times.push((time, lsn));
                 }
             }
         }
         times.sort();
         times
-    }
-
-    /// Readers ask the owner, the follower, and for a short time the previous owners.
-    fn is_asked(&self, page_server: NodeId, time: Micros) -> bool {
-        let start_time = time.saturating_sub(PREVIOUS_OWNER_DURATION.as_micros() as Micros);
-        let changes = (self
-            .evidence
-            .placements
-            .iter()
-            .map(|placement| placement.time))
-        .filter(|change_time| (start_time..time).contains(change_time));
-        self.get_page_servers(time).contains(&page_server)
-            || changes
-                .chain([start_time])
-                .any(|time| self.get_owner(time) == [page_server])
     }
 
     fn get_owner(&self, time: Micros) -> &[NodeId] {

@@ -1,0 +1,221 @@
+//! The catalog changes that follow from a server's probes.
+//!
+//! Each keeps a shard's most advanced live server among those that readers ask. The caller commits a plan
+//! only if no node, shard or follower has changed since its catalog, which orders the plans of all servers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::balance::Balance;
+use super::{PeerMonitor, ProbeReply, STABLE_ROUND_COUNT, ServerState};
+use crate::catalog::{Catalog, Change, FollowerChange, NodeState, ShardServers};
+use crate::{NodeId, ShardId};
+
+/// The lag of a server that has not loaded a shard.
+const UNLOADED: u32 = u32::MAX;
+
+struct Planner<'a> {
+    monitor: &'a PeerMonitor,
+    catalog: &'a Catalog,
+    shards: BTreeMap<ShardId, ShardServers>,
+}
+
+impl PeerMonitor {
+    /// Replaces failed and draining servers. If there are none, completes the moves whose new server has
+    /// caught up. If there are none either, starts moves until this server has its share.
+    pub fn plan_moves(&self, catalog: &Catalog) -> Vec<Change> {
+        if self.connected_round_count == 0 {
+            return Vec::new();
+        }
+        let planner = Planner::new(self, catalog);
+        [
+            Planner::plan_failovers,
+            Planner::plan_completions,
+            Planner::plan_balance,
+        ]
+        .into_iter()
+        .map(|plan_changes| plan_changes(&planner))
+        .find(|changes| !changes.is_empty())
+        .unwrap_or_default()
+    }
+
+    /// Swaps this server's owned shards with their followers, and permits it to exit. The plan is empty
+    /// until each of its shards has another server that has caught up and has no such permission.
+    pub fn plan_exit(&self, catalog: &Catalog) -> Vec<Change> {
+        let (planner, node) = (Planner::new(self, catalog), self.node);
+        let mut changes = Vec::new();
+        for (&shard, servers) in planner
+            .shards
+            .iter()
+            .filter(|(_, servers)| servers.contains(node))
+        {
+            let substitute = planner.find_substitute(shard, node);
+            let Some(substitute) =
+                substitute.filter(|&other| planner.has_caught_up(shard, other, node))
+            else {
+                return Vec::new();
+            };
+            if servers.owner == node {
+                changes.extend(planner.build_swap(shard, substitute));
+            }
+        }
+        let generation = self.round.own_reply.generation;
+        changes.push(Change::ChangeFollowers(FollowerChange::PermitExit {
+            node,
+            generation,
+        }));
+        changes
+    }
+}
+
+impl<'a> Planner<'a> {
+    fn new(monitor: &'a PeerMonitor, catalog: &'a Catalog) -> Self {
+        Self {
+            monitor,
+            catalog,
+            shards: catalog.compute_shard_servers(),
+        }
+    }
+
+    fn plan_failovers(&self) -> Vec<Change> {
+        let (mut moves, mut orphans) = (BTreeMap::new(), BTreeSet::new());
+        for (&shard, &ShardServers { owner, .. }) in &self.shards {
+            let is_draining = !self.is_active(owner) && self.get_reply(owner).is_some();
+            if is_draining || self.monitor.get_state(owner) != ServerState::Up {
+                match self.find_substitute(shard, owner) {
+                    Some(node) => _ = moves.insert(shard, node),
+                    None => _ = orphans.insert(shard),
+                }
+            }
+        }
+        // A server that is not probed here may have the shard, and then takes it by itself.
+        orphans.retain(|shard| {
+            self.shards[shard]
+                .iter_nodes()
+                .all(|node| self.monitor.is_probed(node))
+        });
+        if !orphans.is_empty() {
+            moves.extend(self.compute_balance().spread_shards(&orphans));
+        }
+        let mut lost_servers: BTreeSet<_> = self
+            .shards
+            .values()
+            .flat_map(|servers| servers.iter_nodes())
+            .collect();
+        lost_servers.retain(|&node| self.monitor.get_state(node) == ServerState::Lost);
+        for (_, servers) in self
+            .shards
+            .iter()
+            .filter(|(shard, _)| !moves.contains_key(shard))
+        {
+            lost_servers.remove(&servers.owner);
+        }
+        let evictions = lost_servers.into_iter().map(FollowerChange::Evict);
+        let swaps = moves
+            .into_iter()
+            .flat_map(|(shard, owner)| self.build_swap(shard, owner));
+        swaps
+            .chain(evictions.map(Change::ChangeFollowers))
+            .collect()
+    }
+
+    fn plan_completions(&self) -> Vec<Change> {
+        let node = self.monitor.node;
+        let plan_completion = |(&shard, servers): (&ShardId, &ShardServers)| match servers.successor
+        {
+            Some(successor) => {
+                let is_ready = successor == node
+                    && self.is_available(node)
+                    && self.get_lag(shard, node) != UNLOADED
+                    && self.get_reply(servers.owner).is_some()
+                    && self.has_caught_up(shard, node, servers.owner);
+                is_ready.then_some(Change::AssignShard { shard, owner: node })
+            }
+            None => {
+                let joining = servers.joining.filter(|_| servers.owner == node)?;
+                let is_ready = self.is_available(joining)
+                    && self.has_caught_up(shard, joining, servers.follower?);
+                is_ready.then_some(Change::ChangeFollowers(FollowerChange::SetFollower {
+                    shard,
+                    node: joining,
+                }))
+            }
+        };
+        self.shards.iter().filter_map(plan_completion).collect()
+    }
+
+    fn plan_balance(&self) -> Vec<Change> {
+        if self.monitor.connected_round_count < STABLE_ROUND_COUNT {
+            return Vec::new();
+        }
+        let node = self.monitor.node;
+        let shards = self.compute_balance().take_fair_share(node).into_iter();
+        shards
+            .map(|shard| Change::ChangeFollowers(FollowerChange::SetSuccessor { shard, node }))
+            .collect()
+    }
+
+    /// The previous owner gets the shard back, unless the shard was moving elsewhere.
+    fn build_swap(&self, shard: ShardId, owner: NodeId) -> impl Iterator<Item = Change> {
+        let previous = self.shards[&shard];
+        let succession = FollowerChange::SetSuccessor {
+            shard,
+            node: previous.owner,
+        };
+        let may_return = previous.successor.is_none() && self.is_active(previous.owner);
+        std::iter::once(Change::AssignShard { shard, owner })
+            .chain(may_return.then_some(Change::ChangeFollowers(succession)))
+    }
+
+    /// Returns the most advanced server of `shard` beside `replaced` that could own it. One that waits for
+    /// its own permission to exit qualifies, or overlapping restarts would wait for each other.
+    fn find_substitute(&self, shard: ShardId, replaced: NodeId) -> Option<NodeId> {
+        let can_own = |&node: &NodeId| {
+            node != replaced
+                && self.is_active(node)
+                && self.monitor.get_state(node) == ServerState::Up
+                && self
+                    .get_reply(node)
+                    .is_some_and(|reply| !reply.has_store_failure)
+        };
+        self.shards[&shard]
+            .iter_nodes()
+            .filter(can_own)
+            .min_by_key(|&node| self.get_lag(shard, node))
+    }
+
+    fn has_caught_up(&self, shard: ShardId, node: NodeId, replaced: NodeId) -> bool {
+        self.get_lag(shard, node) <= self.get_lag(shard, replaced)
+    }
+
+    fn get_lag(&self, shard: ShardId, node: NodeId) -> u32 {
+        self.get_reply(node)
+            .and_then(|reply| reply.lags.get(&shard).copied())
+            .unwrap_or(UNLOADED)
+    }
+
+    /// Returns the last reply of `node`, unless the catalog shows that its process is gone or may go.
+    fn get_reply(&self, node: NodeId) -> Option<&ProbeReply> {
+        let round = &self.monitor.round;
+        let reply = match node == self.monitor.node {
+            true => &round.own_reply,
+            false => round.replies.get(&node)?,
+        };
+        let is_current = reply.generation == self.catalog.get_node(node)?.generation;
+        (is_current && !self.catalog.has_exit_permit(node)).then_some(reply)
+    }
+
+    fn is_active(&self, node: NodeId) -> bool {
+        self.catalog
+            .get_node(node)
+            .is_some_and(|spec| spec.state == NodeState::Active)
+    }
+
+    fn is_available(&self, node: NodeId) -> bool {
+        self.get_reply(node)
+            .is_some_and(|reply| reply.accepts_shards)
+    }
+
+    fn compute_balance(&self) -> Balance {
+        Balance::new(self.catalog, &self.shards, |node| self.is_available(node))
+    }
+}
