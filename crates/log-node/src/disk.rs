@@ -46,7 +46,7 @@ impl InlineWrite {
     /// Returns `None` if the store has failed earlier, which [`Disk::wait_for_sync`] reports.
     pub(crate) fn execute_write(&mut self) -> Option<WriteResult> {
         self.shared
-            .write_batch(std::mem::take(&mut self.operations))
+            .write_batch(&std::mem::take(&mut self.operations), || {})
     }
 
     /// Passes `result` to [`Disk::wait_for_sync`].
@@ -162,21 +162,27 @@ fn maintain_idle_store(store: &mut LogStore) -> WriteResult {
 impl SharedStore {
     fn write_batches(&self, batches: Receiver<Vec<WriteOperation>>) {
         loop {
-            self.report_result(match batches.recv_timeout(IDLE_POLL_INTERVAL) {
-                Ok(operations) => self.write_batch(operations),
+            let result = match batches.recv_timeout(IDLE_POLL_INTERVAL) {
+                // The loop acknowledges the batch while this thread indexes and frees it.
+                Ok(operations) => {
+                    self.write_batch(&operations, || self.report_result(Some(Ok(()))))
+                }
                 // Closing the store may wait for the disk, which must not delay the loop's exit.
                 Err(RecvTimeoutError::Disconnected) => return drop(self.store.lock().take()),
-                Err(RecvTimeoutError::Timeout) => {
-                    self.use_store(maintain_idle_store).filter(Result::is_err)
-                }
-            });
+                Err(RecvTimeoutError::Timeout) => self.use_store(maintain_idle_store),
+            };
+            self.report_result(result.filter(Result::is_err));
         }
     }
 
-    fn write_batch(&self, operations: Vec<WriteOperation>) -> Option<WriteResult> {
+    fn write_batch(
+        &self,
+        operations: &[WriteOperation],
+        confirm: impl Fn(),
+    ) -> Option<WriteResult> {
         self.use_store(|store| {
             // While this retries, the node counts as stalled and its roles move to its peers.
-            while let Err(error) = store.write_batch(&operations) {
+            while let Err(error) = store.write_batch_with(operations, &confirm) {
                 if !matches!(error, StoreError::DiskFull { .. }) || self.results.is_closed() {
                     return Err(error);
                 }

@@ -25,8 +25,6 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time without a checkpoint after which the activity is [`Activity::Low`].
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
-/// Covers the log files that fill between two checkpoints of small appends.
-const MAX_SPARE_FILE_COUNT: usize = 2;
 /// Pacing makes a checkpoint four times as long, which appends that need one this often outrun.
 const MIN_PACED_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -89,13 +87,7 @@ impl Compactor {
             }
         }
         if activity == Activity::Idle {
-            // The lock keeps the writer from creating a file of the same name meanwhile.
-            (self.shared.prepared_files.lock().drain(..))
-                .try_for_each(|file| self.shared.directory.remove_file(file.key.id))?;
-            let spare_files = std::mem::take(&mut *self.shared.spare_files.lock());
-            spare_files
-                .into_iter()
-                .try_for_each(|id| self.shared.directory.remove_file(id))?;
+            self.shared.log_files.remove_unused_files()?;
         }
         Ok(is_due)
     }
@@ -174,22 +166,10 @@ impl Compactor {
     }
 
     fn release_files(&self, files: Vec<FileId>) -> Result<(), StoreError> {
-        let Shared {
-            directory,
-            limits,
-            spare_files,
-            ..
-        } = &*self.shared;
         drop(self.shared.read_barrier.write());
         for id in files {
             self.shared.state.lock().index.files.remove(&id);
-            let is_recyclable =
-                matches!(id, FileId::Log(_)) && directory.get_file_size(id) == limits.file_size;
-            if is_recyclable && spare_files.lock().len() < MAX_SPARE_FILE_COUNT {
-                spare_files.lock().push(id);
-            } else {
-                directory.remove_file(id)?;
-            }
+            self.shared.log_files.recycle_file(id)?;
         }
         Ok(())
     }

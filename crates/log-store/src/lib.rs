@@ -43,6 +43,7 @@ mod error;
 mod file_system;
 mod frame;
 mod index;
+mod log_files;
 mod log_writer;
 mod manifest;
 mod marker;

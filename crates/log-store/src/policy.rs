@@ -43,7 +43,7 @@ pub(crate) struct Limits {
 impl Limits {
     pub(crate) fn new(disk_budget_bytes: u64, node: NodeId) -> Self {
         let budget = disk_budget_bytes.max(2 * MIB);
-        let buffer_bytes = (budget / 48).min(16 * MIB);
+        let buffer_bytes = (budget / 48).min(32 * MIB);
         // Nodes under equal load would otherwise all compact at the same time.
         let jitter = xxhash_rust::xxh3::xxh3_64(&node.0.to_le_bytes()) % (buffer_bytes / 4);
         Self {
@@ -51,7 +51,7 @@ impl Limits {
             file_size: (budget / 128).min(16 * MIB) / BLOCK_SIZE as u64 * BLOCK_SIZE as u64,
             buffer_bytes: buffer_bytes - jitter,
             replay_bytes: 128 * MIB,
-            unreferenced_bytes: (budget / 64).min(64 * MIB),
+            unreferenced_bytes: (budget / 64).min(96 * MIB),
             merge_bytes: (budget / 24).min(1024 * MIB),
             merge_run_count: 16,
             merge_extent_count: 32_768,

@@ -1,6 +1,5 @@
 //! The state that the writer, the readers and the compactor share.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
@@ -8,8 +7,9 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::block::FileId;
-use crate::directory::{Directory, OutputFile};
+use crate::directory::Directory;
 use crate::index::Index;
+use crate::log_files::LogFiles;
 use crate::marker::Marker;
 use crate::policy::Limits;
 use crate::{Corruption, Identity, StoreError};
@@ -23,10 +23,7 @@ pub(crate) struct Shared {
     /// Readers hold it shared from index lookup to the end of their I/O. The compactor acquires it
     /// exclusively before it removes or recycles a file, to wait for those readers.
     pub(crate) read_barrier: RwLock<()>,
-    /// Obsolete log files that the writer will overwrite, which needs no metadata sync.
-    pub(crate) spare_files: Mutex<Vec<FileId>>,
-    /// The log files that follow the writer's, created early during bulk appends.
-    pub(crate) prepared_files: Mutex<VecDeque<OutputFile>>,
+    pub(crate) log_files: LogFiles,
     /// Keeps a merge from pointing timelines at files that the snapshot in progress lacks.
     pub(crate) snapshot_lock: Mutex<()>,
     /// Numbers both run files and runs.
@@ -71,10 +68,12 @@ impl Shared {
             Some(FileId::Run(number)) => number + 1,
             _ => 0,
         };
+        let directory = Arc::new(directory);
         Self {
             identity,
             limits,
-            directory: Arc::new(directory),
+            log_files: LogFiles::new(directory.clone(), limits),
+            directory,
             live_bytes: AtomicU64::new(index.live_bytes),
             state: Mutex::new(State {
                 checkpoint_position: index.cursor.position,
@@ -85,8 +84,6 @@ impl Shared {
                 failure: None,
             }),
             read_barrier: RwLock::default(),
-            spare_files: Mutex::default(),
-            prepared_files: Mutex::default(),
             snapshot_lock: Mutex::default(),
             next_number: AtomicU64::new(next_number),
             backlog_percent: AtomicU64::default(),

@@ -59,8 +59,8 @@ pub struct LogStore {
     incarnation: Incarnation,
     /// False in tests that need a deterministic order of I/O calls.
     has_background_thread: bool,
-    /// The checkpoint thread and the merge thread.
-    threads: Option<[JoinHandle<()>; 2]>,
+    /// The threads that take checkpoints, merge runs and create log files.
+    threads: Option<[JoinHandle<()>; 3]>,
     /// The bytes written or discarded since the compaction thread was last woken.
     changed_bytes: u64,
     /// When the last frame was written, unless it is empty.
@@ -182,7 +182,7 @@ impl LogStore {
         let identity = encode_envelope(self.shared.identity, |content| content);
         let result = (self.shared.directory.replace_file(IDENTITY_NAME, &identity))
             .and_then(|()| self.begin_boot(generation))
-            .and_then(|()| self.commit_batch(&operations))
+            .and_then(|()| self.commit_batch(&operations, || {}))
             // Once the flag is gone, corruption of this batch must not pass for a torn write.
             .and_then(|()| self.terminate_log(Duration::ZERO))
             .and_then(|()| self.shared.directory.clear_damage_flag());
@@ -212,7 +212,17 @@ impl LogStore {
         &mut self,
         operations: impl AsRef<[WriteOperation]>,
     ) -> Result<(), StoreError> {
-        self.commit_batch(operations.as_ref())
+        self.write_batch_with(operations.as_ref(), || {})
+    }
+
+    /// Like [`Self::write_batch`], and calls `confirm` as soon as it is certain to succeed. Reads
+    /// that start from then on wait until they can see the batch, so `confirm` must not read.
+    pub fn write_batch_with(
+        &mut self,
+        operations: &[WriteOperation],
+        confirm: impl FnOnce(),
+    ) -> Result<(), StoreError> {
+        self.commit_batch(operations, confirm)
             .inspect_err(|error| self.shared.record_failure(error))
     }
 
@@ -255,7 +265,11 @@ impl LogStore {
         self.create_reader().get_usage()
     }
 
-    fn commit_batch(&mut self, operations: &[WriteOperation]) -> Result<(), StoreError> {
+    fn commit_batch(
+        &mut self,
+        operations: &[WriteOperation],
+        confirm: impl FnOnce(),
+    ) -> Result<(), StoreError> {
         let log_writer = self
             .log_writer
             .as_mut()
@@ -294,6 +308,7 @@ impl LogStore {
         let appended_bytes = header.length - header.data_offset;
         let (position, live_bytes) = (state.index.cursor.position, state.index.live_bytes);
         state.get_marker().set_sequence(sequence);
+        confirm();
         state.index.apply_batch(header, &operations);
         self.shared
             .live_bytes
@@ -306,7 +321,7 @@ impl LogStore {
         let has_work = self.shared.update_checkpoint_backlog(&state) >= 100
             || self.changed_bytes >= limits.file_size / 2;
         drop(state);
-        if has_work && let Some([handle, _]) = &self.threads {
+        if has_work && let Some([handle, ..]) = &self.threads {
             self.changed_bytes = 0;
             handle.thread().unpark();
         }
@@ -320,12 +335,10 @@ impl LogStore {
             directory,
             limits,
             state,
-            spare_files,
             ..
         } = &*self.shared;
         // The manifest that recovery read must be durable before its predecessor's files go.
         directory.sync_entries()?;
-        spare_files.lock().clear();
         let (obsolete_files, unused_logs): (Vec<_>, Vec<_>) = {
             let index = &state.lock().index;
             let files = directory.list_files().into_iter();
@@ -399,7 +412,14 @@ impl LogStore {
         let checkpoint_handle = self.spawn_thread("log-checkpoint", move || {
             run_checkpoints(&shared, &compactor, scrubber, &merge_thread);
         })?;
-        self.threads = Some([checkpoint_handle, merge_handle]);
+        let shared = self.shared.clone();
+        let file_handle = self.spawn_thread("log-files", move || {
+            repeat_step(&shared, || {
+                shared.finish_step(shared.log_files.prepare_file())
+            });
+        })?;
+        *self.shared.log_files.thread.lock() = Some(file_handle.thread().clone());
+        self.threads = Some([checkpoint_handle, merge_handle, file_handle]);
         Ok(())
     }
 

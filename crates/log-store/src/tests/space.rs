@@ -156,7 +156,8 @@ fn store_starts_and_frees_space_on_a_full_file_system() {
         }
         let capacity = fixture.file_system.lock_disk().get_used_bytes();
         // Another program also takes the space of the spare files.
-        let spare_bytes = shared.spare_files.lock().len() as u64 * fixture.limits.file_size;
+        let spare_bytes =
+            shared.log_files.spare_files.lock().len() as u64 * fixture.limits.file_size;
         fixture.file_system.lock_disk().capacity = Some(capacity - spare_bytes);
         if has_rebooted {
             std::fs::remove_dir_all(&fixture.settings.runtime_directory).unwrap();
