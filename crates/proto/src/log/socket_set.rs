@@ -13,7 +13,7 @@ use tokio::io::unix::AsyncFd;
 use tonic::Status;
 use walbroker_core::flow::Reservation;
 
-use super::frame::{FrameItem, FrameWriter, read_frame_size};
+use super::frame::{FrameItem, FrameWriter, LENGTH_BYTES, read_frame_size};
 use super::queue::ItemQueue;
 use super::session_memory::{BufferUsage, SessionUsage, UNCHARGED_BYTES};
 use super::{BatchItem, decode_frames};
@@ -209,7 +209,9 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
         }
         let (input, mut items) = (&mut session.input, Vec::new());
         let initial_bytes = input.len();
-        let missing_bytes = read_frame_size(input)?.map_or(0, |size| size - initial_bytes);
+        // With the length of the next frame, consecutive large frames need no copy.
+        let missing_bytes =
+            read_frame_size(input)?.map_or(0, |size| size + LENGTH_BYTES - initial_bytes);
         let scratch = &mut self.scratch[..max_bytes.min(READ_BYTES)];
         let read = session.socket.read_bytes(scratch, input, missing_bytes);
         let byte_count = input.len() - initial_bytes;

@@ -42,15 +42,14 @@ impl Socket {
         input: &mut Vec<u8>,
         missing_bytes: usize,
     ) -> io::Result<bool> {
-        if self.tls.is_none() && missing_bytes >= scratch.len() / 4 {
+        let frame_bytes = input.len() + missing_bytes;
+        if self.tls.is_none() && missing_bytes > 0 && frame_bytes >= scratch.len() / 4 {
             // The rest of a large frame goes straight to its final buffer.
             input.reserve_exact(missing_bytes);
-            let result = (&self.stream).take(missing_bytes as u64).read_to_end(input);
-            return match ignore_would_block(result)? {
-                Some(byte_count) if byte_count < missing_bytes => {
-                    Err(ErrorKind::UnexpectedEof.into())
-                }
-                byte_count => Ok(byte_count.is_some()),
+            let result = rustix::io::read(&self.stream, rustix::buffer::spare_capacity(input));
+            return match ignore_would_block(result.map_err(Into::into))? {
+                Some(0) => Err(ErrorKind::UnexpectedEof.into()),
+                _ => Ok(input.len() == input.capacity()),
             };
         }
         let byte_count = ignore_would_block(self.stream.read(scratch));
