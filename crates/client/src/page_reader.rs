@@ -1,7 +1,7 @@
 //! Reads pages from the page servers that own and follow a timeline's shard.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,9 +25,6 @@ use crate::catalog::wait_for_catalog;
 
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(200));
 
-/// How long one server fetches a page before another does too: above the p99 latency of an object store.
-const FETCH_HEDGE_DELAY: Duration = Duration::from_millis(250);
-
 /// How long the reader waits beyond its timeout for the server's error, which names the cause.
 const RESPONSE_MARGIN: Duration = Duration::from_millis(100);
 
@@ -38,8 +35,8 @@ struct Read {
     deadline: Instant,
     /// Set when a server answers without the page, so that the others are asked without the hedge delay.
     has_failure: watch::Sender<bool>,
-    /// Held while a server fetches the page from the object store.
-    fetch_lock: tokio::sync::Mutex<()>,
+    /// Exists once a server lacks the page, and is held while one fetches it from the object store.
+    fetch_lock: OnceLock<tokio::sync::Mutex<()>>,
 }
 
 /// The content of a page at one LSN.
@@ -167,7 +164,7 @@ impl PageReader {
             timeout,
             deadline,
             has_failure: watch::Sender::new(false),
-            fetch_lock: tokio::sync::Mutex::new(()),
+            fetch_lock: OnceLock::new(),
         };
         let mut updates = self.catalog.clone();
         loop {
@@ -220,7 +217,10 @@ impl PageReader {
         owner: Option<NodeId>,
         read: &Read,
     ) -> Result<Page, PageReadError> {
-        let (start_time, hedge_delay) = (self.clock.now(), self.hedging.lock().get_hedge_delay());
+        let (start_time, hedge_delay) = (
+            self.clock.now(),
+            self.hedging.lock().lookups.get_hedge_delay(),
+        );
         let first = routes[0].node;
         let mut attempts = FuturesUnordered::new();
         for route in routes {
@@ -243,7 +243,10 @@ impl PageReader {
                 .expect("the owner's attempt ends the loop")
             {
                 (node, Ok(page)) => {
-                    (self.hedging.lock()).record_answer(self.clock.now(), start_time, first, node);
+                    if read.fetch_lock.get().is_none() {
+                        let lookups = &mut self.hedging.lock().lookups;
+                        lookups.record_answer(self.clock.now(), start_time, first, node);
+                    }
                     return Ok(page);
                 }
                 (node, Err(error)) if Some(node) == owner => return Err(error),
@@ -261,7 +264,7 @@ impl PageReader {
     ) -> Result<Page, PageReadError> {
         let (node, mut backoff) = (route.node, RETRY_BACKOFF);
         loop {
-            let response = read.request_page(self.get_channel(route)?);
+            let response = self.request_page(self.get_channel(route)?, read);
             let status = match timeout_at(read.deadline + RESPONSE_MARGIN, response).await {
                 Ok(Ok(page)) => return Ok(page),
                 Ok(Err(status)) if is_permanent(&status) => {
@@ -306,23 +309,30 @@ impl PageReader {
         channels.insert(route.clone(), channel.clone());
         Ok(channel)
     }
-}
 
-impl Read {
     /// Asks one server's cache, and lets it fetch the page unless another server is doing so.
-    async fn request_page(&self, channel: Channel) -> Result<Page, Status> {
+    async fn request_page(&self, channel: Channel, read: &Read) -> Result<Page, Status> {
         let mut client = PagesClient::new(channel);
         let mut response = client
-            .get_page(self.build_request(true))
+            .get_page(read.build_request(true))
             .await?
             .into_inner();
         if response.is_uncached {
-            self.has_failure.send_replace(true);
-            let _guard = timeout(FETCH_HEDGE_DELAY, self.fetch_lock.lock()).await;
+            read.has_failure.send_replace(true);
+            let (start_time, hedge_delay) = (
+                Instant::now(),
+                self.hedging.lock().fetches.get_hedge_delay(),
+            );
+            let fetch_lock = read.fetch_lock.get_or_init(Default::default);
+            let _guard = timeout(hedge_delay, fetch_lock.lock()).await;
             response = client
-                .get_page(self.build_request(false))
+                .get_page(read.build_request(false))
                 .await?
                 .into_inner();
+            self.hedging
+                .lock()
+                .fetches
+                .record_latency(start_time.elapsed());
         }
         Ok(Page {
             data: response.data,
@@ -330,7 +340,9 @@ impl Read {
             page_durable_lsn: Lsn(response.page_durable_lsn),
         })
     }
+}
 
+impl Read {
     fn build_request(&self, is_cache_only: bool) -> GetPageRequest {
         GetPageRequest {
             timeout_ms: (self.deadline - Instant::now()).as_millis().max(1) as u32,

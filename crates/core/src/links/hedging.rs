@@ -7,6 +7,12 @@ use rustc_hash::FxHashMap;
 
 use crate::{Instant, NodeId};
 
+/// The share of requests that outlast the hedge delay.
+const HEDGED_FRACTION: f64 = 0.1;
+
+/// The most by which one request changes the hedge delay, so that an outlier has little effect.
+const ADAPTATION_RATE: f64 = 0.1;
+
 /// The limits of a [`HedgePolicy`].
 #[derive(Clone, Copy, Debug)]
 pub struct HedgeSettings {
@@ -17,7 +23,7 @@ pub struct HedgeSettings {
     pub silence_duration: Duration,
 }
 
-/// Suits reads of pages and of the log.
+/// Suits reads of the log.
 impl Default for HedgeSettings {
     fn default() -> Self {
         Self {
@@ -40,7 +46,7 @@ struct ServerState {
 pub struct HedgePolicy<Server = NodeId> {
     settings: HedgeSettings,
     servers: FxHashMap<Server, ServerState>,
-    mean_latency: Duration,
+    delay: Duration,
 }
 
 impl Default for HedgePolicy {
@@ -49,13 +55,13 @@ impl Default for HedgePolicy {
     }
 }
 
-impl<Server: Eq + Hash> HedgePolicy<Server> {
+impl<Server: Clone + Eq + Hash> HedgePolicy<Server> {
     /// Creates a policy that knows no server to be silent.
     pub fn new(settings: HedgeSettings) -> Self {
         Self {
             settings,
             servers: FxHashMap::default(),
-            mean_latency: Duration::ZERO,
+            delay: settings.min_delay,
         }
     }
 
@@ -66,9 +72,17 @@ impl<Server: Eq + Hash> HedgePolicy<Server> {
             .is_some_and(|state| now < state.silence_end_time)
     }
 
-    /// Returns three times the mean latency, within limits, so that few requests are sent twice.
+    /// Returns about the 90th percentile of the recent latencies, within limits. A hedged request is
+    /// therefore no slower than the usual tail.
     pub fn get_hedge_delay(&self) -> Duration {
-        (3 * self.mean_latency).clamp(self.settings.min_delay, self.settings.max_delay)
+        self.delay
+    }
+
+    /// Records the duration of a request. The steps up and down cancel out at the percentile.
+    pub fn record_latency(&mut self, latency: Duration) {
+        let step = ADAPTATION_RATE * (f64::from(latency > self.delay) - HEDGED_FRACTION);
+        let delay = self.delay.mul_f64(1.0 + step);
+        self.delay = delay.clamp(self.settings.min_delay, self.settings.max_delay);
     }
 
     /// Records that `winner` has answered a request that went to `first` at `start_time`.
@@ -79,12 +93,14 @@ impl<Server: Eq + Hash> HedgePolicy<Server> {
         first: Server,
         winner: Server,
     ) {
-        let latency = (now - start_time).min(self.settings.max_delay);
-        self.mean_latency = (7 * self.mean_latency + latency) / 8;
         if first != winner {
-            self.record_silence(now, start_time, first);
+            self.record_silence(now, start_time, first.clone());
         }
         self.record_response(now, winner);
+        // Otherwise a failure would raise the delay just when requests wait for it.
+        if !self.is_silent(now, &first) {
+            self.record_latency(now - start_time);
+        }
     }
 
     /// Records any response of `server`, even a failure.
@@ -103,5 +119,36 @@ impl<Server: Eq + Hash> HedgePolicy<Server> {
         if state.answer_time <= start_time {
             state.silence_end_time = now + self.settings.silence_duration;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_is_the_90th_percentile_within_its_limits() {
+        let mut policy = HedgePolicy::default();
+        for (max_micros, expected) in [
+            (900_000, 9900..10_001),
+            (6000, 4900..6000),
+            (900, 2000..2001),
+        ] {
+            for index in 0..1000 {
+                policy.record_latency(Duration::from_micros(index * 37 % 100 * max_micros / 100));
+            }
+            assert!(expected.contains(&policy.get_hedge_delay().as_micros()));
+        }
+    }
+
+    #[test]
+    fn silent_server_does_not_raise_the_delay() {
+        let mut policy = HedgePolicy::default();
+        let (expected, now) = (
+            policy.get_hedge_delay(),
+            Instant::ZERO + Duration::from_secs(1),
+        );
+        policy.record_answer(now, Instant::ZERO, NodeId(1), NodeId(2));
+        assert_eq!(policy.get_hedge_delay(), expected);
     }
 }

@@ -6,21 +6,43 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use crate::catalog::{Catalog, ShardServers};
-use crate::links::HedgePolicy;
+use crate::links::{HedgePolicy, HedgeSettings};
 use crate::{Instant, NodeId, ShardId};
 
 /// The page servers of each shard, and one reader's experience with them.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct ReadHedging {
     /// The nodes and shards of the last catalog.
     fleet: Catalog,
     shards: BTreeMap<ShardId, ShardServers>,
-    hedging: HedgePolicy,
+    /// For requests that a server answers from its memory.
+    pub lookups: HedgePolicy,
+    /// For requests that need the object store.
+    pub fetches: HedgePolicy,
+}
+
+impl Default for ReadHedging {
+    fn default() -> Self {
+        let create_policy = |min_millis, max_millis| {
+            HedgePolicy::new(HedgeSettings {
+                min_delay: Duration::from_millis(min_millis),
+                max_delay: Duration::from_millis(max_millis),
+                ..HedgeSettings::default()
+            })
+        };
+        Self {
+            fleet: Catalog::default(),
+            shards: BTreeMap::new(),
+            lookups: create_policy(1, 10),
+            // From the median latency of an object store to above its p99.
+            fetches: create_policy(25, 250),
+        }
+    }
 }
 
 impl ReadHedging {
     /// Returns the servers that may answer for `shard`, in order of preference. The first is asked at
-    /// once, and the others after [`Self::get_hedge_delay`].
+    /// once, and the others after the delay of [`Self::lookups`].
     pub fn list_servers(
         &mut self,
         now: Instant,
@@ -34,24 +56,8 @@ impl ReadHedging {
             self.fleet = catalog.clone();
         }
         let mut servers = SmallVec::from_iter(self.shards[&shard].iter_nodes());
-        servers.sort_by_key(|node| self.hedging.is_silent(now, node));
+        servers.sort_by_key(|node| self.lookups.is_silent(now, node));
         servers
-    }
-
-    /// See [`HedgePolicy::get_hedge_delay`].
-    pub fn get_hedge_delay(&self) -> Duration {
-        self.hedging.get_hedge_delay()
-    }
-
-    /// See [`HedgePolicy::record_answer`].
-    pub fn record_answer(
-        &mut self,
-        now: Instant,
-        start_time: Instant,
-        first: NodeId,
-        winner: NodeId,
-    ) {
-        self.hedging.record_answer(now, start_time, first, winner);
     }
 }
 
@@ -75,22 +81,17 @@ mod tests {
                 .list_servers(get_time(millis), &catalog, SHARD)
                 .to_vec()
         };
-        hedging.record_answer(get_time(5), get_time(4), PAGE_SERVER, PAGE_SERVER);
-        hedging.record_answer(get_time(9), get_time(1), PAGE_SERVER, FOLLOWER);
+        hedging
+            .lookups
+            .record_answer(get_time(5), get_time(4), PAGE_SERVER, PAGE_SERVER);
+        hedging
+            .lookups
+            .record_answer(get_time(9), get_time(1), PAGE_SERVER, FOLLOWER);
         assert_eq!(list_servers(&mut hedging, 10), [PAGE_SERVER, FOLLOWER]);
-        hedging.record_answer(get_time(20), get_time(10), PAGE_SERVER, FOLLOWER);
+        hedging
+            .lookups
+            .record_answer(get_time(20), get_time(10), PAGE_SERVER, FOLLOWER);
         assert_eq!(list_servers(&mut hedging, 1000), [FOLLOWER, PAGE_SERVER]);
         assert_eq!(list_servers(&mut hedging, 1020), [PAGE_SERVER, FOLLOWER]);
-    }
-
-    #[test]
-    fn hedge_delay_follows_the_latency_within_its_limits() {
-        let mut hedging = ReadHedging::default();
-        for (latency, expected) in [(60_000, 10), (2, 6), (0, 2)] {
-            for _ in 0..200 {
-                hedging.record_answer(get_time(latency), Instant::ZERO, FOLLOWER, FOLLOWER);
-            }
-            assert_eq!(hedging.get_hedge_delay().as_millis(), expected);
-        }
     }
 }

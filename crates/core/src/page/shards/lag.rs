@@ -9,6 +9,8 @@ use crate::{Instant, Lsn, ShardId, TimelineId};
 /// A timeline lags if it has not reached the commit LSN that was sampled this long ago.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
+const MIN_CALLS_PER_SAMPLE: usize = 16;
+
 /// The number of lagging timelines in each loaded shard. A server has caught up if it has no more of
 /// them than the server that it replaces, so a timeline that no server can stream blocks nothing.
 pub type ShardLags = BTreeMap<ShardId, u32>;
@@ -31,16 +33,17 @@ impl<V: CheckpointView> ShardTable<V> {
         let is_pending = |timeline, target: Option<Lsn>| {
             target.is_none() || self.replay.get_applied_lsn(timeline) < target
         };
+        // Sampling all shards in one call would delay live records by milliseconds.
+        let mut sample_budget = 0..self.slots.len().div_ceil(MIN_CALLS_PER_SAMPLE);
         for (&shard, slot) in self
             .slots
             .iter_mut()
             .filter(|(_, slot)| slot.view.is_some())
         {
             let lag = &mut slot.lag;
-            if lag
-                .sample_time
-                .is_none_or(|time| self.now - time >= SAMPLE_INTERVAL)
-            {
+            if lag.sample_time.is_none_or(|time| {
+                self.now - time >= SAMPLE_INTERVAL && sample_budget.next().is_some()
+            }) {
                 let timelines = self.replay.list_timelines(shard).into_iter();
                 let sample = timelines
                     .map(|timeline| (timeline, get_commit_lsn(timeline)))
