@@ -31,5 +31,5 @@ pub mod internal {
     pub use crate::clock::{Clock, reset_timer};
     pub use crate::pacer::Pacer;
     pub use crate::sessions::{SessionOptions, SessionPool};
-    pub use crate::store_guard::{StoreGuard, WitnessService};
+    pub use crate::store_guard::{ObjectVerifier, StoreGuard};
 }

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Sleep;
-use walbroker_client::internal::{Clock, Pacer, SessionPool, reset_timer};
+use walbroker_client::internal::{Clock, ObjectVerifier, Pacer, SessionPool, reset_timer};
 use walbroker_client::progress::{Participant, ProgressClient, Reporter};
 use walbroker_core::admission::AdmissionError;
 use walbroker_core::catalog::Catalog;
@@ -76,6 +76,7 @@ impl EventLoop {
         context: &ServiceContext,
         metrics: &Arc<Metrics>,
         recovered: RecoveredNode,
+        verifier: Arc<ObjectVerifier>,
         sessions: SessionServer,
         inspections: mpsc::Receiver<Inspection>,
     ) -> anyhow::Result<Self> {
@@ -119,6 +120,7 @@ impl EventLoop {
                 disk.reader.clone(),
                 catalog.clone(),
                 context.transport.clone(),
+                verifier,
             ),
             catalog,
             catalog_versions,
@@ -225,6 +227,8 @@ impl EventLoop {
     }
 
     fn handle_tick(&mut self) {
+        self.node
+            .set_store_suspended(self.storage.is_store_suspended());
         for session in self.sessions.close_stalled_sessions() {
             self.node.close_session(SessionId(session));
         }
@@ -317,6 +321,9 @@ impl EventLoop {
             }
             Action::Upload { plan, segment } => {
                 self.start_task(|storage| storage.upload_segment(plan, segment))
+            }
+            Action::VerifySegment(written) => {
+                self.start_task(|storage| storage.verify_segment(written))
             }
             Action::Offload { tail, plans } => {
                 self.start_task(|storage| storage.offload_tails(tail, plans))

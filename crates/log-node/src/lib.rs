@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_client::internal::{StoreGuard, add_catalog_services};
 use walbroker_core::admission::AdmissionError;
@@ -134,22 +135,35 @@ async fn run_incarnation(
     let Some(started) = context.shutdown.run_until_cancelled(starting).await else {
         return Ok(());
     };
-    let (mut server, guard, recovered) = started?;
+    let (mut server, mut guard, recovered) = started?;
     let (shutdown, health) = (context.shutdown.clone(), context.health.clone());
+    let (verifier, loop_end) = (guard.get_verifier(), CancellationToken::new());
+    let guard_token = loop_end.clone();
     let guard_task = AbortOnDropHandle::new(tokio::spawn(async move {
-        let Err(error) = guard.run_checks().await;
+        let checks = guard.run_checks(|cause, detail| health.set_condition(cause, detail));
+        let Some(Err(error)) = guard_token.run_until_cancelled(checks).await else {
+            guard.write_final_counter().await;
+            return Ok(());
+        };
         health.set_condition(Cause::WrongStore, Some(error.to_string()));
         // Draining saves each commit position, up to which `--recover-store` uploads.
         shutdown.cancel();
-        error
+        Err(error)
     }));
     let garbage_collector = recovered.catalog.run_garbage_collector();
     let _garbage_task = AbortOnDropHandle::new(tokio::spawn(garbage_collector));
     let _repair_tasks = start_repair_tasks(settings, context, metrics, &recovered);
     let (health_service, inspections, _monitor_tasks) =
         HealthMonitor::start(context, &settings.fleet, recovered.catalog.clone());
-    let mut event_loop =
-        EventLoop::new(settings, context, metrics, recovered, sessions, inspections)?;
+    let mut event_loop = EventLoop::new(
+        settings,
+        context,
+        metrics,
+        recovered,
+        verifier,
+        sessions,
+        inspections,
+    )?;
     event_loop.set_stall_flag(server.get_stall_flag());
     server.set_routes(session_routes.grpc.add_service(health_service));
     context.readiness.set_ready(true);
@@ -160,9 +174,8 @@ async fn run_incarnation(
     };
     // The next incarnation binds the same address.
     server.abort_serving().await;
-    if guard_task.is_finished() {
-        return Err(guard_task.await?.into());
-    }
+    loop_end.cancel();
+    guard_task.await??;
     result
 }
 

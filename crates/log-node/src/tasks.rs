@@ -8,15 +8,19 @@ use std::time::UNIX_EPOCH;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, Semaphore};
+use walbroker_client::internal::ObjectVerifier;
 use walbroker_core::catalog::{AdmissionChange, Change};
 use walbroker_core::log_node::{
-    Completion, NodeIdentity, ReadPart, ReadPlan, TaskId, UploadOutcome,
+    Completion, NodeIdentity, ReadPart, ReadPlan, TaskId, UploadOutcome, WrittenSegment,
 };
 use walbroker_core::storage::{DeletionIntent, TailId};
 use walbroker_core::{Generation, Lsn, NodeId, SegmentIndex, TimelineId};
 use walbroker_log_store::LogReader;
 use walbroker_proto::Transport;
-use walbroker_remote_store::{CatalogClient, RemoteStore, StoreError};
+use walbroker_remote_store::keys::format_segment_key;
+use walbroker_remote_store::{
+    CatalogClient, ObjectReference, RemoteStore, StoreError, compute_segment_digest,
+};
 
 use crate::peer_reader::{PeerReader, read_from_peers};
 
@@ -60,6 +64,7 @@ pub(crate) struct Storage {
     generation: Generation,
     reader: LogReader,
     remote: RemoteStore,
+    verifier: Arc<ObjectVerifier>,
     catalog: CatalogClient,
     peers: Arc<Mutex<PeerReader>>,
     disk_reads: Arc<Semaphore>,
@@ -74,8 +79,10 @@ impl Storage {
         reader: LogReader,
         catalog: CatalogClient,
         transport: Transport,
+        verifier: Arc<ObjectVerifier>,
     ) -> Self {
         Self {
+            verifier,
             peers: Arc::new(PeerReader::new(identity, catalog.clone(), transport).into()),
             node: identity.node,
             generation: identity.incarnation.generation,
@@ -86,6 +93,10 @@ impl Storage {
             tail_deletions: Arc::new(Semaphore::new(MAX_TAIL_DELETION_COUNT)),
             deleting_tails: Arc::default(),
         }
+    }
+
+    pub(crate) fn is_store_suspended(&self) -> bool {
+        self.remote.get_suspension().is_active()
     }
 
     pub(crate) async fn read_log(self, task: TaskId, plan: ReadPlan) -> Completion {
@@ -112,7 +123,7 @@ impl Storage {
     }
 
     pub(crate) async fn upload_segment(self, plan: ReadPlan, segment: SegmentIndex) -> Completion {
-        let timeline = plan.timeline;
+        let (timeline, segment_size) = (plan.timeline, plan.segment_size);
         let upload = async {
             let data = self.execute_plan(plan).await?;
             // The reads can outlast the sweeps that follow a deletion.
@@ -121,17 +132,45 @@ impl Storage {
                     .is_some_and(|spec| spec.membership.contains(self.node)),
                 "the catalog does not assign the timeline to this node"
             );
-            Ok(self.remote.upload_segment(timeline, segment, data).await?)
+            let digest = compute_segment_digest(segment_size, &data);
+            self.remote.upload_segment(timeline, segment, data).await?;
+            Ok(WrittenSegment {
+                timeline,
+                segment,
+                digest,
+            })
         };
         let outcome = match upload
             .await
             .inspect_err(|error| tracing::warn!(%timeline, %segment, %error, "upload failed"))
         {
-            Ok(_) => UploadOutcome::Stored,
+            Ok(written) => return Completion::SegmentWritten(written),
             Err(error) if matches!(error.downcast_ref(), Some(StoreError::Mismatch { .. })) => {
                 UploadOutcome::Mismatch
             }
             Err(_) => UploadOutcome::Failed,
+        };
+        Completion::Upload {
+            timeline,
+            segment,
+            outcome,
+        }
+    }
+
+    pub(crate) async fn verify_segment(self, written: WrittenSegment) -> Completion {
+        let WrittenSegment {
+            timeline,
+            segment,
+            digest,
+        } = written;
+        let key = format_segment_key(timeline, segment);
+        let object = ObjectReference { key, digest };
+        let outcome = match self.verifier.wait_for_verification(&object).await {
+            Ok(()) => UploadOutcome::Stored,
+            Err(error) => {
+                tracing::warn!(%error, "upload failed");
+                UploadOutcome::Failed
+            }
         };
         Completion::Upload {
             timeline,
@@ -146,11 +185,9 @@ impl Storage {
                 .into_iter()
                 .map(|plan| self.read_or_fetch_range(plan))
                 .collect();
-            anyhow::Ok(
-                self.remote
-                    .put_tail(self.node, tail, concatenate_reads(reads).await?)
-                    .await?,
-            )
+            let data = concatenate_reads(reads).await?;
+            let object = self.remote.put_tail(self.node, tail, data).await?;
+            anyhow::Ok(self.verifier.wait_for_verification(&object).await?)
         };
         Completion::Offload {
             tail,

@@ -173,6 +173,7 @@ impl Worker {
                 tracing::info!(shard = %self.id.shard, %error, "checkpoint abandoned");
             }
             () = self.maintain_runs(&writer, &run_added) => {}
+            () = self.verify_manifests(&writer) => {}
         }
         Ok(())
     }
@@ -235,6 +236,21 @@ impl Worker {
             writer.delete_unused_objects().await?;
             if result?.is_none() {
                 return Ok(());
+            }
+        }
+    }
+
+    /// Only trimming waits for this, so a shard stays available while no log node reaches the store.
+    async fn verify_manifests(&self, writer: &ShardWriter) {
+        let mut commits = writer.subscribe_to_commits();
+        loop {
+            let (manifest, view) = commits.borrow_and_update().clone();
+            match self.shared.verifier.wait_for_verification(&manifest).await {
+                Ok(()) => {
+                    self.send_event(TaskEvent::Verified(view)).await;
+                    _ = commits.changed().await;
+                }
+                Err(error) => tracing::warn!(%error, "a checkpoint is not reported yet"),
             }
         }
     }

@@ -1,11 +1,13 @@
 //! The state that the parts of a page server share.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
+use walbroker_client::internal::ObjectVerifier;
 use walbroker_core::{Generation, NodeId};
 use walbroker_remote_store::CatalogClient;
 use walbroker_service::ServiceContext;
@@ -24,6 +26,7 @@ pub(crate) struct Shared {
     /// It has every timeline, so that gaining a shard needs no reload, and so that an absent
     /// timeline is a deleted one and never one that moved.
     pub(crate) catalog: CatalogClient,
+    pub(crate) verifier: Arc<ObjectVerifier>,
     pub(crate) metrics: Metrics,
     pub(crate) block_cache: BlockCache,
     /// Whether a checkpoint has been pending for too long.
@@ -48,6 +51,7 @@ impl Shared {
         generation: Generation,
         context: ServiceContext,
         catalog: CatalogClient,
+        verifier: Arc<ObjectVerifier>,
         cache_bytes: u64,
         background: Handle,
     ) -> Self {
@@ -57,6 +61,7 @@ impl Shared {
             generation,
             context,
             catalog,
+            verifier,
             metrics,
             block_cache: BlockCache::new(cache_bytes),
             is_stalled: AtomicBool::new(false),

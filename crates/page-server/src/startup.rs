@@ -108,8 +108,12 @@ pub async fn run_page_server(
     let Some(started) = context.shutdown.run_until_cancelled(starting).await else {
         return Ok(());
     };
-    let (catalog, mut server, guard, generation) = started?;
-    let guard_task = AbortOnDropHandle::new(background.spawn(guard.run_checks()));
+    let (catalog, mut server, mut guard, generation) = started?;
+    let (verifier, health) = (guard.get_verifier(), context.health.clone());
+    let guard_task = AbortOnDropHandle::new(background.spawn(async move {
+        let set_condition = |cause, detail| health.set_condition(cause, detail);
+        guard.run_checks(set_condition).await
+    }));
     tracing::info!(%node, %generation, address, "page server started");
 
     // Each start has a generation of its own, so no boot count is needed.
@@ -138,6 +142,7 @@ pub async fn run_page_server(
         generation,
         context.clone(),
         catalog.clone(),
+        verifier,
         cache_bytes,
         background,
     ));

@@ -38,7 +38,7 @@ pub enum StoreError {
     #[error("object {key} does not exist")]
     NotFound { key: String },
     #[error(
-        "the object store reports neither {key} nor the catalog, so its answers are not reliable"
+        "the request for {key} found no object store: check its mount or proxy, and --store-endpoint"
     )]
     UnconfirmedAbsence { key: String },
     #[error("the bucket of the object store does not exist, so check --store: {cause}")]
@@ -82,10 +82,14 @@ pub enum StoreError {
     )]
     LostWrites { store: String, node: NodeId },
     #[error(
-        "log nodes {witnesses:?} do not see what this node writes to the object store {store}, so they use another copy of it. \
+        "other log nodes do not see what this node writes to the object store {store}, so they use another copy of it. \
          Give this node their --store and --store-endpoint. To change the store, see \"Move to another bucket\" in docs/operations.md"
     )]
-    SeparateStore { store: String, witnesses: Vec<u32> },
+    SeparateStore { store: String },
+    #[error("no other log node has found object {key} in its store")]
+    Unverified { key: String },
+    #[error("this node's writes are suspended: {0}")]
+    WritesSuspended(String),
     #[error("other processes committed to the catalog first in each of {attempt_count} attempts")]
     Contention { attempt_count: u32 },
     /// A change may or may not be applied.
@@ -112,6 +116,8 @@ impl StoreError {
                 | Self::Suspended { .. }
                 | Self::Conflict { .. }
                 | Self::UnconfirmedAbsence { .. }
+                | Self::Unverified { .. }
+                | Self::WritesSuspended(_)
                 | Self::Contention { .. }
                 | Self::CatalogUnavailable(_)
         )

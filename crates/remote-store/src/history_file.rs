@@ -15,14 +15,19 @@ use crate::{StoreError, StoreSettings};
 
 const ENVELOPE: Envelope = Envelope {
     magic: *b"WBSH",
+    version: 2,
+};
+/// Has the same layout, but its first field counts objects that are no longer written.
+const ENVELOPE_V1: Envelope = Envelope {
     version: 1,
+    ..ENVELOPE
 };
 const FILE_NAME: &str = "store-history";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Record {
-    mark_sequence: u64,
-    /// A hash of the store settings with which the node wrote that mark.
+    write_counter: u64,
+    /// A hash of the store settings with which the node wrote that counter.
     settings_hash: Option<u64>,
     recovered_position: Option<CatalogPosition>,
 }
@@ -42,9 +47,13 @@ impl HistoryFile {
         let record = match std::fs::read(&path) {
             Ok(content) => match ENVELOPE.decode_value(FILE_NAME, &content) {
                 Err(error @ StoreError::Corrupt { .. }) => {
-                    tracing::warn!(%error, "ignoring the store's last mark");
+                    tracing::warn!(%error, "ignoring the store's write counter");
                     Record::default()
                 }
+                Err(StoreError::UnsupportedVersion { version: 1, .. }) => Record {
+                    write_counter: 0,
+                    ..ENVELOPE_V1.decode_value(FILE_NAME, &content)?
+                },
                 result => result?,
             },
             Err(cause) if cause.kind() == ErrorKind::NotFound => Record::default(),
@@ -64,9 +73,9 @@ impl HistoryFile {
         (self.record.settings_hash).is_some_and(|hash| hash != self.settings_hash)
     }
 
-    /// Returns the sequence number of a mark that the node has seen stored, or 0.
-    pub fn get_mark_sequence(&self) -> u64 {
-        self.record.mark_sequence
+    /// Returns a write counter that the node has stored.
+    pub fn get_write_counter(&self) -> Option<u64> {
+        Some(self.record.write_counter).filter(|&counter| counter > 0)
     }
 
     /// Returns the end of the chain after the last recovery of the store from this disk. It
@@ -76,19 +85,19 @@ impl HistoryFile {
     }
 
     /// A power loss may leave an earlier value.
-    pub async fn save_mark_sequence(&mut self, mark_sequence: u64) -> Result<(), StoreError> {
+    pub async fn save_write_counter(&mut self, write_counter: u64) -> Result<(), StoreError> {
         self.save_record(Record {
-            mark_sequence,
+            write_counter,
             settings_hash: Some(self.settings_hash),
             ..self.record
         })
         .await
     }
 
-    /// Durably ties the disk to the recovered store, which has none of the node's earlier marks.
+    /// Durably ties the disk to the recovered store, which lacks the node's write counter.
     pub async fn save_recovery(&mut self, position: CatalogPosition) -> Result<(), StoreError> {
         self.save_record(Record {
-            mark_sequence: 0,
+            write_counter: 0,
             settings_hash: Some(self.settings_hash),
             recovered_position: Some(position),
         })

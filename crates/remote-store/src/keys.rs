@@ -7,8 +7,8 @@ use walbroker_core::{CatalogVersion, NodeId, SegmentIndex, TimelineId};
 pub const CATALOG_PREFIX: &str = "catalog/";
 /// The prefix of the page servers' objects and manifests.
 pub const CHECKPOINTS_PREFIX: &str = "checkpoints/";
-/// The prefix of the objects by which nodes show that they share the store.
-pub const MARKS_PREFIX: &str = "marks/";
+/// Only version 0.3.0 writes below it.
+pub(crate) const MARKS_PREFIX: &str = "marks/";
 /// The prefix of the objects that test the store.
 pub const PROBES_PREFIX: &str = "probes/";
 /// The prefix of complete segments.

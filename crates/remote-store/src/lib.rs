@@ -22,14 +22,15 @@ mod absence;
 mod blocking;
 mod catalog;
 pub mod checkpoints;
+mod connections;
 mod deletion;
+mod digests;
 mod directory;
 mod envelope;
 mod error;
 mod garbage;
 mod history_file;
 pub mod keys;
-mod marks;
 #[cfg(test)]
 mod mock_store;
 mod pending_uploads;
@@ -39,19 +40,23 @@ mod retry;
 mod segments;
 mod settings;
 mod store;
+mod suspension;
 mod tail_deletion;
 mod tails;
+mod write_counter;
 
 pub use catalog::{
     CatalogClient, CatalogCommitters, CatalogFollower, CatalogNodes, CatalogQuery, CommitOutcome,
     MAX_CHANGES_PER_COMMIT, decode_batch, encode_batch, initialize_cluster, read_cached_catalog,
     write_cached_catalog,
 };
+pub use digests::ObjectReference;
 pub use error::StoreError;
 pub use history_file::HistoryFile;
-pub use marks::{Confirmations, Mark};
 pub use permissions::{make_directory_private, make_path_private};
 pub use retry::retry_transient;
+pub use segments::compute_segment_digest;
 pub use settings::{StoreCredentials, StoreSettings};
 pub use store::{CreateOutcome, RemoteStore, StoredObject};
+pub use suspension::Suspension;
 pub use walbroker_core::catalog::CatalogScope;

@@ -6,13 +6,8 @@ use tokio::sync::mpsc;
 
 use crate::{RemoteStore, StoreCredentials, StoreSettings};
 
-/// Answers each request line with the status and body of `build_reply`. Returns a store that uses
-/// the server, and the request lines.
-pub(crate) async fn start_mock_store(
-    build_reply: impl Fn(&str) -> (u16, &'static str) + Send + 'static,
-) -> (RemoteStore, mpsc::UnboundedReceiver<String>) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let settings = StoreSettings {
+pub(crate) fn build_mock_settings(listener: &TcpListener) -> StoreSettings {
+    StoreSettings {
         store: Some("s3://bucket".to_owned()),
         store_endpoint: Some(format!("http://{}", listener.local_addr().unwrap())),
         store_timeout: None,
@@ -20,7 +15,16 @@ pub(crate) async fn start_mock_store(
             access_key_id: "test".to_owned(),
             secret_access_key: "test".to_owned(),
         }),
-    };
+    }
+}
+
+/// Answers each request line with the status and body of `build_reply`. Returns a store that uses
+/// the server, and the request lines.
+pub(crate) async fn start_mock_store(
+    build_reply: impl Fn(&str) -> (u16, &'static str) + Send + 'static,
+) -> (RemoteStore, mpsc::UnboundedReceiver<String>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let settings = build_mock_settings(&listener);
     let (sender, receiver) = mpsc::unbounded_channel();
     tokio::spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {

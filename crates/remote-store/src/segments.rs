@@ -9,6 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use object_store::{Attribute, Attributes};
 use walbroker_core::storage::MAX_PUT_DELAY;
+use walbroker_core::store_verification::ObjectDigest;
 use walbroker_core::{Lsn, SegmentIndex, SegmentSize, TimelineId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -38,6 +39,14 @@ fn find_header(part: &ObjectPart) -> Option<Bytes> {
     Some(Bytes::copy_from_slice(header.as_bytes()))
 }
 
+/// Returns the digest of a complete segment.
+pub fn compute_segment_digest(segment_size: SegmentSize, data: &[u8]) -> ObjectDigest {
+    ObjectDigest {
+        byte_count: data.len() as u64,
+        checksum: xxh3_64(format_checksums(data, get_block_bytes(segment_size)).as_bytes()),
+    }
+}
+
 impl RemoteStore {
     /// Stores a complete, committed segment unless it is stored already.
     ///
@@ -51,12 +60,8 @@ impl RemoteStore {
     ) -> Result<CreateOutcome, StoreError> {
         let pending_uploads = self.get_pending_uploads();
         pending_uploads.extend_deadline(timeline, self.get_max_write_duration(data.len() as u64));
-        (self
-            .confirm_write(
-                Some(data.len() as u64),
-                self.create_segment(timeline, index, data),
-            )
-            .await)
+        self.create_segment(timeline, index, data)
+            .await
             .inspect_err(|_| pending_uploads.extend_deadline(timeline, MAX_PUT_DELAY))
     }
 
@@ -112,7 +117,11 @@ impl RemoteStore {
     }
 
     /// Returns the checksums of segment `key`, of which `part` has been read.
-    async fn read_checksums(&self, key: &str, part: &ObjectPart) -> Result<Bytes, StoreError> {
+    pub(crate) async fn read_checksums(
+        &self,
+        key: &str,
+        part: &ObjectPart,
+    ) -> Result<Bytes, StoreError> {
         if let Some(checksums) = find_header(part) {
             return Ok(checksums);
         }
@@ -133,7 +142,11 @@ impl RemoteStore {
         let block_bytes = get_block_bytes(segment_size);
         let first_block = offsets.start / block_bytes;
         let aligned = first_block * block_bytes..offsets.end.next_multiple_of(block_bytes);
-        let part = self.read_part(key, Some(aligned.clone())).await?;
+        let result = self.read_part(key, Some(aligned.clone())).await;
+        if let Err(StoreError::NotFound { .. }) = result {
+            self.get_suspension().request_check();
+        }
+        let part = result?;
         if part.object_bytes != segment_size.to_bytes()
             || part.data.len() as u64 != aligned.end - aligned.start
         {

@@ -10,6 +10,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
 
 use crate::StoreError;
+use crate::connections::ConnectionPools;
 
 /// A hung PUT of a 16 MiB segment then fails after 10 s, which leaves time for two more attempts
 /// within the 30 s upload promise.
@@ -76,6 +77,7 @@ impl StoreSettings {
         &self,
         location: &str,
         max_retries: usize,
+        pools: &ConnectionPools,
     ) -> Result<Box<dyn ObjectStore>, StoreError> {
         let to_error = |reason: &dyn fmt::Display| {
             StoreError::InvalidSettings(format!("store s3://{location}: {reason}"))
@@ -88,6 +90,7 @@ impl StoreSettings {
         let prefix = object_store::path::Path::parse(prefix).map_err(|error| to_error(&error))?;
         let mut builder = AmazonS3Builder::from_env()
             .with_bucket_name(bucket)
+            .with_http_connector(pools.clone())
             // The signed CRC header protects the body at a tenth of the CPU cost of SHA-256.
             .with_checksum_algorithm(Checksum::CRC64NVME)
             .with_unsigned_payload(true)

@@ -24,11 +24,12 @@ use self::budget::{
     MAX_SMALL_BODY_BYTES, MAX_WAIT_COUNT, RETRY_TIMEOUT_FACTOR, RequestBudgets, RequestKind,
 };
 use crate::blocking::run_blocking;
+use crate::connections::ConnectionPools;
 use crate::directory::list_files;
 use crate::keys::PROBES_PREFIX;
 use crate::pending_uploads::PendingUploads;
 use crate::permissions::put_file;
-use crate::{Confirmations, StoreError, StoreSettings};
+use crate::{StoreError, StoreSettings, Suspension};
 
 /// The body size that doubles a request's timeout.
 const TIMEOUT_UNIT_BYTES: f64 = (16 << 20) as f64;
@@ -73,6 +74,7 @@ struct Shared {
     backend: Box<dyn ObjectStore>,
     /// A client without retries, for large bodies. `None` for a directory, which has none anyway.
     bulk_backend: Option<Box<dyn ObjectStore>>,
+    pools: ConnectionPools,
     budgets: RequestBudgets,
     location: String,
     /// `None` for S3.
@@ -80,7 +82,7 @@ struct Shared {
     timeout: Duration,
     /// The positions that the store has not yet proved to hold.
     expected_positions: Mutex<Vec<CatalogPosition>>,
-    confirmations: Confirmations,
+    suspension: Suspension,
     /// Set once the store has passed the checks that precede the first conditional create.
     validation: OnceCell<()>,
     pending_uploads: PendingUploads,
@@ -104,10 +106,11 @@ impl RemoteStore {
             )
         })?;
         let timeout = settings.get_timeout()?;
+        let pools = ConnectionPools::new();
         let (backend, bulk_backend, directory) = match location.strip_prefix("s3://") {
             Some(bucket_and_prefix) => (
-                settings.build_s3_backend(bucket_and_prefix, MAX_IMMEDIATE_RETRIES)?,
-                Some(settings.build_s3_backend(bucket_and_prefix, 0)?),
+                settings.build_s3_backend(bucket_and_prefix, MAX_IMMEDIATE_RETRIES, &pools)?,
+                Some(settings.build_s3_backend(bucket_and_prefix, 0, &pools)?),
                 None,
             ),
             None => (
@@ -119,12 +122,13 @@ impl RemoteStore {
         let shared = Shared {
             backend,
             bulk_backend,
+            pools,
             budgets: RequestBudgets::new(),
             location,
             directory,
             timeout,
             expected_positions: Mutex::default(),
-            confirmations: Confirmations::default(),
+            suspension: Suspension::default(),
             validation: OnceCell::new(),
             pending_uploads: PendingUploads::default(),
         };
@@ -161,9 +165,9 @@ impl RemoteStore {
         &self.shared.pending_uploads
     }
 
-    /// Returns the link between this handle's writes and the task that confirms the store.
-    pub fn get_confirmations(&self) -> &Confirmations {
-        &self.shared.confirmations
+    /// Returns the state that this handle shares with the task that checks the store.
+    pub fn get_suspension(&self) -> &Suspension {
+        &self.shared.suspension
     }
 
     /// Refuses writes, deletions and reads of the log and the chain until the store proves to hold
@@ -199,6 +203,7 @@ impl RemoteStore {
     }
 
     pub(crate) async fn validate_store(&self) -> Result<(), StoreError> {
+        self.shared.suspension.require_inactive()?;
         let validation = self.shared.validation.get_or_try_init(|| async {
             self.confirm_cluster().await?;
             self.check_conditional_writes().await
@@ -311,14 +316,12 @@ impl RemoteStore {
         let timeout = self.get_request_timeout(byte_count) * timeout_factor;
         if let Some(directory) = self.shared.directory.clone() {
             let request = put_file(directory, key.to_owned(), data, options.mode);
-            return await_with_timeout(key, timeout, request).await;
+            return self.await_with_timeout(key, timeout, request).await;
         }
-        match await_with_timeout(key, timeout, backend.put_opts(&path, data.into(), options)).await
-        {
-            Err(StoreError::NotFound { .. }) => Err(StoreError::InvalidSettings(format!(
-                "the bucket of store {} does not exist",
-                self.shared.location
-            ))),
+        let request = backend.put_opts(&path, data.into(), options);
+        match self.await_with_timeout(key, timeout, request).await {
+            // Only a proxy answers a PUT with status 404 and no error code.
+            Err(StoreError::NotFound { key }) => Err(StoreError::UnconfirmedAbsence { key }),
             result => result.map(drop),
         }
     }
@@ -435,6 +438,7 @@ impl RemoteStore {
 
     /// Deletes `key`. A key that does not exist is no error.
     pub(crate) async fn send_delete(&self, key: &str) -> Result<(), StoreError> {
+        self.shared.suspension.require_inactive()?;
         let path = Path::from(key);
         let request = self.shared.backend.delete(&path);
         let delete = |_| self.await_request(key, 0, request);
@@ -450,21 +454,27 @@ impl RemoteStore {
         body_bytes: u64,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, StoreError> {
-        await_with_timeout(key, self.get_request_timeout(body_bytes), request).await
+        self.await_with_timeout(key, self.get_request_timeout(body_bytes), request)
+            .await
     }
-}
 
-async fn await_with_timeout<T>(
-    key: &str,
-    timeout: Duration,
-    request: impl Future<Output = object_store::Result<T>>,
-) -> Result<T, StoreError> {
-    match tokio::time::timeout(timeout, request).await {
-        Ok(result) => result.map_err(|cause| StoreError::from_request(key, cause)),
-        Err(_) => Err(StoreError::Timeout {
-            key: key.to_owned(),
-            timeout,
-        }),
+    async fn await_with_timeout<T>(
+        &self,
+        key: &str,
+        timeout: Duration,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T, StoreError> {
+        let start_time = tokio::time::Instant::now();
+        match tokio::time::timeout(timeout, request).await {
+            Ok(result) => result.map_err(|cause| StoreError::from_request(key, cause)),
+            Err(_) => {
+                self.shared.pools.discard_connections(start_time);
+                Err(StoreError::Timeout {
+                    key: key.to_owned(),
+                    timeout,
+                })
+            }
+        }
     }
 }
 

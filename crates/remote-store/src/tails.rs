@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::blocking::run_blocking;
 use crate::keys::format_tail_key;
-use crate::{RemoteStore, StoreError};
+use crate::{ObjectReference, RemoteStore, StoreError};
 
 const PAYLOAD_BYTES: u64 = 4096;
 const BLOCK_BYTES: u64 = PAYLOAD_BYTES + size_of::<u64>() as u64;
@@ -70,14 +70,16 @@ fn decode_blocks(key: &str, encoded: &[u8], range: Range<u64>) -> Result<Bytes, 
 
 impl RemoteStore {
     /// Stores a tail object. After an error, the call may be repeated with the same `data`.
-    pub async fn put_tail(&self, node: NodeId, id: TailId, data: Bytes) -> Result<(), StoreError> {
+    pub async fn put_tail(
+        &self,
+        node: NodeId,
+        id: TailId,
+        data: Bytes,
+    ) -> Result<ObjectReference, StoreError> {
         let encoded = run_blocking(move || encode_blocks(&format_tail_key(node, id), &data)).await;
-        self.confirm_write(
-            None,
-            self.create_object(&format_tail_key(node, id), encoded),
-        )
-        .await
-        .map(drop)
+        let object = ObjectReference::from_trailer(format_tail_key(node, id), &encoded);
+        self.create_object(&object.key, encoded).await?;
+        Ok(object)
     }
 
     /// Returns exactly `range` of the `data` that was passed to [`Self::put_tail`], verified.

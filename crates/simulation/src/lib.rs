@@ -25,6 +25,7 @@ mod startup;
 mod store;
 mod store_history;
 mod timeline;
+mod verification;
 mod world;
 
 pub use coverage::Coverage;

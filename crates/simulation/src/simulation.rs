@@ -186,12 +186,11 @@ impl Simulation {
                     host.handle_input(world, Input::Packet(socket, packet));
                 }
             }
-            Event::Store(request, Some(process))
-                if world.relocated_processes.contains(&process) =>
-            {
-                world.answer_from_copy(process, request)
+            Event::Store(request, Some(process)) => self.answer_store_request(process, request),
+            Event::Store(request, None) => {
+                world.coverage.count_path("store.write_after_failure");
+                world.apply_store_request(request);
             }
-            Event::Store(request, process) => world.execute_store_request(request, process),
         }
     }
 

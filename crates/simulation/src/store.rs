@@ -101,6 +101,9 @@ pub(crate) enum StoreRequest {
     ReadManifest(TaskId),
     Claim(TaskId, Manifest),
     Checkpoint(TaskId, Manifest),
+    /// For [`World::request_verification`].
+    VerifySegment(TimelineId, SegmentIndex),
+    VerifyManifest(TaskId, Manifest),
 }
 
 impl StoreRequest {
@@ -173,7 +176,10 @@ impl ObjectStore {
                     .retain(|key| (key.0, key.1.tail) != (node, tail));
             }
             StoreRequest::ListTails(node) => return StoreReply::Tails(self.list_tails(node)),
-            StoreRequest::Probe | StoreRequest::CommitChanges(_) => {}
+            StoreRequest::VerifySegment(..)
+            | StoreRequest::VerifyManifest(..)
+            | StoreRequest::Probe
+            | StoreRequest::CommitChanges(_) => {}
             StoreRequest::ReadManifest(task) => {
                 return StoreReply::Manifest(self.manifests[&to_timeline(task.shard)].clone());
             }
@@ -229,11 +235,7 @@ impl World {
         }
     }
 
-    pub(crate) fn execute_store_request(
-        &mut self,
-        request: StoreRequest,
-        process: Option<ProcessId>,
-    ) {
+    pub(crate) fn apply_store_request(&mut self, request: StoreRequest) -> StoreReply {
         if let StoreRequest::PutSegment(timeline, segment, _) = request
             && self.store.segments.contains_key(&(timeline, segment))
         {
@@ -247,18 +249,12 @@ impl World {
                 .iter()
                 .for_each(|change| _ = self.commit_change(change.clone()));
         }
-        let mut reply = self.store.apply_request(request.clone());
+        let mut reply = self.store.apply_request(request);
         if let StoreReply::Tails(listing) = &mut reply {
             self.omit_listed_keys(&mut listing.intents);
             self.omit_listed_keys(&mut listing.tails);
         }
-        let latency = self.draw_latency();
-        match process {
-            Some(process) => {
-                self.schedule_input(latency, process, Input::StoreReply(request, reply))
-            }
-            None => self.coverage.count_path("store.write_after_failure"),
-        }
+        reply
     }
 
     /// Applies the active [`WrongAnswer`] to the result of a listing.
@@ -369,7 +365,7 @@ impl World {
     }
 
     /// Returns the time that a [`Fault::SlowStore`] adds to a request of `node`.
-    fn reserve_link(&mut self, node: NodeId, body_bytes: u64) -> Duration {
+    pub(crate) fn reserve_link(&mut self, node: NodeId, body_bytes: u64) -> Duration {
         let slow_store = self.faults.iter().find_map(|fault| match *fault {
             Fault::SlowStore {
                 latency,

@@ -1,53 +1,13 @@
-//! A node that uses a copy of the object store, and a store that is restored from a backup.
+//! A store that is restored from a backup.
 
 use std::rc::Rc;
 
 use rand::RngExt;
-use walbroker_core::NodeId;
 use walbroker_core::catalog::Catalog;
-use walbroker_core::store_identity::{Attachment, StoreVerdict, WitnessReply, judge_store};
 
-use crate::process::Input;
-use crate::store::{StoreReply, StoreRequest};
-use crate::world::{Event, ProcessId, World};
+use crate::store::StoreRequest;
+use crate::world::Event;
 use crate::{BROKERS, LOG_NODES, PAGE_SERVERS, Shutdown, Simulation};
-
-impl World {
-    /// Answers a request of a process that uses a copy. The fleet's store does not change,
-    /// so the checkers fail if a success makes a replica trim.
-    pub(crate) fn answer_from_copy(&mut self, process: ProcessId, request: StoreRequest) {
-        let witnesses = LOG_NODES.into_iter().filter(|&node| node != process.node);
-        let witness_count = witnesses.clone().count();
-        let mut replies = Vec::new();
-        for witness in witnesses {
-            let has_mark = self
-                .relocated_processes
-                .iter()
-                .any(|process| process.node == witness);
-            // Any witness may be down, cut off, or restarted and not yet attached.
-            if self.rng.random() {
-                replies.push(WitnessReply {
-                    has_mark,
-                    is_attached: !has_mark && self.rng.random(),
-                });
-            }
-        }
-        let attachment = if LOG_NODES.contains(&process.node) {
-            Attachment::Relocated
-        } else {
-            Attachment::Diskless
-        };
-        let verdict = judge_store(attachment, witness_count, &replies);
-        self.coverage.count_variant("copy", &verdict);
-        // The process outlives `Separate` here, which can only do more harm than its exit.
-        let reply = match verdict {
-            StoreVerdict::Shared => StoreReply::Success,
-            StoreVerdict::Undecided | StoreVerdict::Separate => StoreReply::Failure,
-        };
-        let latency = self.draw_latency();
-        self.schedule_input(latency, process, Input::StoreReply(request, reply));
-    }
-}
 
 impl Simulation {
     /// Restores the catalog to `backup` and the claims of all shards to 0, and runs the recovery:
@@ -103,12 +63,5 @@ impl Simulation {
             disk.recovered_version = catalog.get_version();
         }
         world.catalog = Rc::new(catalog);
-    }
-
-    /// Restarts `node` with a copy of the object store. Its next start uses the original again.
-    pub(crate) fn relocate_store(&mut self, node: NodeId) {
-        self.stop_node(node, Shutdown::Crash);
-        self.start_node(node);
-        self.world.relocated_processes.push(self.hosts[&node].id);
     }
 }

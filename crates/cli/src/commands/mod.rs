@@ -11,6 +11,7 @@ mod page;
 mod postgres;
 mod scenario;
 mod status;
+mod store;
 mod store_recovery;
 mod timeline;
 
@@ -48,6 +49,9 @@ pub(crate) enum Command {
     Node(fleet::NodeCommand),
     /// Even out the replicas over the active log nodes. Repeat it to resume
     Rebalance(fleet::MoveArguments),
+    /// Check an object store
+    #[command(subcommand)]
+    Store(store::Command),
     /// Measure one component
     #[command(subcommand)]
     Bench(bench::Command),
@@ -76,6 +80,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Postgres(command) => postgres::run_command(*command),
         Command::Certs(command) => certs::run_command(command),
         Command::Node(command) => run_client(fleet::run_node_command(command)),
+        Command::Store(command) => run_client(store::run_command(command)),
         Command::Rebalance(arguments) => run_client(fleet::run_rebalance(arguments)),
         Command::Bench(command @ bench::Command::Sessions(_)) => {
             run_parallel(bench::run_command(command))

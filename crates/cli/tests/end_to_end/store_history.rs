@@ -6,9 +6,10 @@ use std::time::Duration;
 use walbroker_client::Client;
 use walbroker_core::catalog::{CatalogError, TimelineRequest};
 use walbroker_core::page::Record;
-use walbroker_core::{Lsn, NodeId, TimelineId};
+use walbroker_core::{Lsn, NodeId, SegmentIndex, TimelineId};
 use walbroker_harness::cluster::{FIRST_PAGE_SERVER_ID, NodeName};
 use walbroker_harness::faults::disk::{restore_directory, snapshot_directory};
+use walbroker_remote_store::keys::{format_segment_key, format_segment_prefix};
 use walbroker_remote_store::{StoreError, StoreSettings};
 
 use crate::support::{TestCluster, create_timelines, expect_failure, expect_success, wait_until};
@@ -168,13 +169,13 @@ async fn nodes_on_a_copy_exit_and_the_original_keeps_every_byte() {
 }
 
 #[tokio::test]
-async fn node_whose_store_is_swapped_for_a_current_copy_exits() {
+async fn node_whose_store_is_swapped_for_a_copy_is_suspended_until_the_original_returns() {
     let (mut cluster, client, store) = start_cluster().await;
     // A store resolves symbolic links when it opens, so the node's own path is a real directory
     // with a link to each prefix.
     let links = cluster.get_directory().join("links");
     let link_prefixes = |target: &Path| {
-        for prefix in ["catalog", "marks", "probes", "segments"] {
+        for prefix in ["catalog", "probes", "segments"] {
             std::fs::create_dir_all(target.join(prefix)).unwrap();
             std::os::unix::fs::symlink(target.join(prefix), links.join("next")).unwrap();
             std::fs::rename(links.join("next"), links.join(prefix)).unwrap();
@@ -200,12 +201,13 @@ async fn node_whose_store_is_swapped_for_a_current_copy_exits() {
     link_prefixes(&copy_store(&cluster, &store, "copy").await);
     cluster.get_node_mut(uploader).resume_process().unwrap();
     log.extend_to(&client, 3).await;
-    wait_until("the node exits", async || {
-        cluster.get_node_mut(uploader).check_process().is_err()
-    })
-    .await;
-    set_store(&mut cluster, &[uploader], &store);
-    cluster.start_node(uploader).await.unwrap();
+    wait_for_suspension(&cluster, uploader, true).await;
+    log.wait_for_segments(&client, false).await;
+    let last_segment = format_segment_key(log.timeline, SegmentIndex(2));
+    assert!(store.join(last_segment).exists());
+
+    link_prefixes(&store);
+    wait_for_suspension(&cluster, uploader, false).await;
     log.wait_for_segments(&client, true).await;
     log.verify_content(&client, 0).await;
 }
@@ -218,9 +220,6 @@ async fn stopped_cluster_moves_to_a_complete_copy_only() {
     let outdated = copy_store(&cluster, &store, "outdated").await;
     log.extend_to(&client, 2).await;
     log.wait_for_segments(&client, true).await;
-    for name in LOG_NODES {
-        wait_for_next_mark(&store, name).await;
-    }
     cluster.stop_nodes().await.unwrap();
     set_store(&mut cluster, &LOG_NODES, &outdated);
     expect_exits(&mut cluster, &LOG_NODES, RESTORED_STORE_MESSAGE).await;
@@ -241,24 +240,45 @@ async fn stopped_cluster_moves_to_a_complete_copy_only() {
     log.extend_to(&client, 4).await;
     log.wait_for_segments(&client, true).await;
     log.verify_content(&client, 0).await;
+
+    let arguments = [
+        "store",
+        "verify",
+        "--store",
+        copy.to_str().unwrap(),
+        "--add-checksums",
+    ];
+    let build_verification = || cluster.build_command(&arguments[..4]);
+    let output = expect_success(build_verification(), b"").await;
+    assert!(output.starts_with(b"the store holds all 4 segments of 1 timeline"));
+    let segment = copy.join(format_segment_key(log.timeline, SegmentIndex(1)));
+    std::fs::remove_file(segment.with_extension("checksums-v1")).unwrap();
+    expect_failure(build_verification(), "found 1 problem").await;
+    expect_success(cluster.build_command(&arguments), b"").await;
+    log.verify_content(&client, 0).await;
+    std::fs::remove_file(segment).unwrap();
+    std::fs::rename(copy.join("checkpoints"), copy.join("lost")).unwrap();
+    expect_failure(build_verification(), "found 2 problems").await;
 }
 
-/// Waits until the node has recorded a mark that it began after the call.
-async fn wait_for_next_mark(store: &Path, name: NodeName) {
-    let directory = store.join(format!("marks/{}", name.get_node_id().unwrap()));
-    let find_last = || {
-        std::fs::read_dir(&directory)
-            .unwrap()
-            .map(|entry| entry.unwrap().file_name())
-            .max()
-    };
-    let last = find_last();
-    wait_until("the node writes a mark", async || find_last() > last).await;
-    tokio::time::sleep(Duration::from_millis(100)).await;
+async fn wait_for_suspension(cluster: &TestCluster, name: NodeName, is_expected: bool) {
+    wait_until("the finding wrong_store changes", async || {
+        let output = cluster.build_command(&["status", "--json"]).output();
+        let status: serde_json::Value =
+            serde_json::from_slice(&output.unwrap().stdout).unwrap_or_default();
+        status["findings"].as_array().is_some_and(|findings| {
+            is_expected
+                == findings.iter().any(|finding| {
+                    finding["cause"] == "wrong_store"
+                        && finding["node"] == name.get_node_id().unwrap().0
+                })
+        })
+    })
+    .await;
 }
 
 #[tokio::test]
-async fn restored_store_stops_the_nodes_and_is_recovered_from_their_disks() {
+async fn restored_store_suspends_the_nodes_and_is_recovered_from_their_disks() {
     let (mut cluster, client, store) = start_cluster().await;
     let (mut trimmed, deleted) = (Log::create(&client).await, Log::create(&client).await);
     trimmed.extend_to(&client, 1).await;
@@ -282,12 +302,27 @@ async fn restored_store_stops_the_nodes_and_is_recovered_from_their_disks() {
     let mut retained = Log::create(&client).await;
     retained.extend_to(&client, 2).await;
     retained.wait_for_segments(&client, false).await;
-    drop(client);
 
     std::fs::rename(&store, cluster.get_directory().join("lost")).unwrap();
     std::fs::rename(&backup, &store).unwrap();
-    expect_exits(&mut cluster, &LOG_NODES, RESTORED_STORE_MESSAGE).await;
+    // A read of a lost segment causes a check before the periodic one, unless it is cached.
+    for name in LOG_NODES {
+        let (node, reader) = (name.get_node_id().unwrap(), client.get_reader());
+        let read = reader.read_replica(node, trimmed.timeline, Lsn(SEGMENT_BYTES), 1);
+        _ = read.await;
+    }
+    for name in LOG_NODES {
+        wait_for_suspension(&cluster, name, true).await;
+    }
+    retained.extend_to(&client, 3).await;
+    drop(client);
     cluster.stop_nodes().await.unwrap();
+    assert!(
+        !store
+            .join(format_segment_prefix(retained.timeline))
+            .exists()
+    );
+    expect_exits(&mut cluster, &LOG_NODES, RESTORED_STORE_MESSAGE).await;
 
     // A fork that is as long as the lost history is refused too, even without the cache.
     let fork = copy_store(&cluster, &store, "fork").await;
@@ -325,7 +360,7 @@ async fn restored_store_stops_the_nodes_and_is_recovered_from_their_disks() {
     }
     cluster.start_nodes().await.unwrap();
     let client = cluster.connect_client().await;
-    retained.extend_to(&client, 3).await;
+    retained.extend_to(&client, 4).await;
     retained.wait_for_segments(&client, true).await;
     retained.verify_content(&client, 0).await;
     trimmed.verify_content(&client, 4 * SEGMENT_BYTES).await;

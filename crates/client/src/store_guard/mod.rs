@@ -1,49 +1,56 @@
-//! Stops a node whose object store is a copy, or has been restored from a backup.
+//! Notices that a node's object store is a copy, or has been restored from a backup.
 
-mod witness;
+mod service;
+mod verifier;
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tokio::time::{Instant, sleep, timeout};
-use walbroker_core::NodeId;
 use walbroker_core::catalog::CatalogPosition;
-use walbroker_core::store_identity::{Attachment, StoreVerdict, judge_store};
+use walbroker_core::health::Cause;
+use walbroker_core::store_verification::{
+    CHECK_INTERVAL, COUNTER_SLOT_COUNT, CheckResult, StoreMonitor, StoreState, VerificationResult,
+    plan_counter,
+};
+use walbroker_core::{Backoff, NodeId};
 use walbroker_proto::Transport;
-use walbroker_proto::v1::store_witness_server::StoreWitnessServer;
-use walbroker_remote_store::{CatalogClient, HistoryFile, StoreError};
+use walbroker_proto::v1::object_verification_server::ObjectVerificationServer;
+use walbroker_remote_store::{
+    CatalogClient, HistoryFile, ObjectReference, RemoteStore, StoreError,
+};
 
-pub use self::witness::WitnessService;
-use self::witness::Witnesses;
+pub use self::verifier::ObjectVerifier;
+use self::verifier::{ROUND_TIMEOUT, VERIFICATION_TIMEOUT};
+use crate::clock::Clock;
 
-/// The mean interval between the marks of a node that writes nothing.
-const IDLE_INTERVAL: Duration = Duration::from_secs(10);
-/// A mark follows the last write, so that a backup which lacks the write also lacks a mark.
-const TRAILING_DELAY: Duration = Duration::from_secs(1);
-/// A check costs five store requests, so small segments share one in this interval.
-const SHARING_INTERVAL: Duration = Duration::from_secs(1);
+/// How soon a new catalog position is compared with the store, or a missed object causes a check.
+const POLL_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// What a witness may take beyond the duration of the mark's own two store requests.
-const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
-/// Shorter, because no witness answers while a whole fleet starts.
-const STARTUP_WITNESS_TIMEOUT: Duration = Duration::from_millis(200);
-/// How long a node at a new address waits for a verdict. It may be a clone on a copied store, whose
+/// What a starting node gives a verifier beyond the store's latency. None answers while a whole
+/// fleet starts.
+const STARTUP_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long a node at a new address waits for a verifier. It may be a clone on a copied store, whose
 /// new generation would displace the original as soon as it opened a session.
 const NEW_ADDRESS_TIMEOUT: Duration = Duration::from_secs(5);
+const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Writes the marks of one node and has them witnessed. From its creation on, the segments, tail
-/// objects and checkpoints of the catalog's store handle wait for [`Self::run_checks`].
+/// Checks one node's store: that it holds the node's catalog and write counter, and that another
+/// log node sees the next counter.
 pub struct StoreGuard {
-    node: NodeId,
-    catalog: CatalogClient,
-    witnesses: Witnesses,
-    is_attached: Arc<AtomicBool>,
+    verifier: Arc<ObjectVerifier>,
+    store: RemoteStore,
     /// `None` for a node without a disk.
     file: Option<HistoryFile>,
-    confirmed_sequence: u64,
+    clock: Clock,
+    monitor: StoreMonitor,
+    verified_counter: Option<u64>,
+    /// Each attempt writes the same value, so that none which lands late can lower it.
+    pending_counter: Option<u64>,
+    /// Set while the last check has passed.
     checked_position: Option<CatalogPosition>,
 }
 
@@ -55,153 +62,217 @@ impl StoreGuard {
         catalog: CatalogClient,
         file: Option<HistoryFile>,
     ) -> Self {
-        catalog
-            .get_store()
-            .get_confirmations()
-            .require_confirmation();
+        let is_trusted = file.as_ref().is_some_and(|file| !file.has_other_settings());
+        let clock = Clock::start();
         Self {
-            node,
-            catalog,
-            witnesses: Witnesses::new(node, transport),
-            is_attached: Arc::default(),
-            confirmed_sequence: file.as_ref().map_or(0, HistoryFile::get_mark_sequence),
+            store: catalog.get_store().clone(),
+            verifier: Arc::new(ObjectVerifier::new(node, transport, catalog, is_trusted)),
+            verified_counter: file.as_ref().and_then(HistoryFile::get_write_counter),
             file,
+            monitor: StoreMonitor::new(clock.now()),
+            clock,
+            pending_counter: None,
             checked_position: None,
         }
     }
 
-    /// Returns the service by which a log node witnesses the marks of other nodes.
-    pub fn create_service(&self) -> StoreWitnessServer<WitnessService> {
-        StoreWitnessServer::new(WitnessService {
-            transport: self.witnesses.transport.clone(),
-            catalog: self.catalog.clone(),
-            is_attached: self.is_attached.clone(),
-        })
+    /// Returns the verifier of the node's objects. After a failure it relies on [`Self::run_checks`].
+    pub fn get_verifier(&self) -> Arc<ObjectVerifier> {
+        self.verifier.clone()
+    }
+
+    /// Returns the service by which a log node verifies the objects of other nodes.
+    pub fn create_service(&self) -> ObjectVerificationServer<ObjectVerifier> {
+        ObjectVerificationServer::from_arc(self.get_verifier())
     }
 
     /// Fails if the store is known to be wrong. A starting node calls it before it commits to the
     /// catalog, which would tie it to a copy.
     pub async fn check_before_commit(&mut self, address: &str) -> Result<(), StoreError> {
-        let catalog = self.catalog.get_catalog();
-        let has_moved = (catalog.get_node(self.node)).is_some_and(|spec| spec.address != address);
+        let catalog = self.verifier.catalog.get_catalog();
+        let spec = catalog.get_node(self.verifier.node);
+        let has_moved = spec.is_some_and(|spec| spec.address != address);
         let mut remaining = NEW_ADDRESS_TIMEOUT * u32::from(has_moved);
         loop {
             let start_time = Instant::now();
-            match self
-                .check_store(remaining.max(STARTUP_WITNESS_TIMEOUT))
-                .await
-            {
-                Ok(false) if start_time.elapsed() < remaining => {
-                    sleep(STARTUP_WITNESS_TIMEOUT).await;
-                    remaining = remaining.saturating_sub(start_time.elapsed());
-                }
-                Err(error) if error.is_transient() => sleep(MAX_RETRY_DELAY).await,
-                result => return result.map(drop),
-            }
-        }
-    }
-
-    /// Confirms the store for each write, and periodically. It returns only if the process must exit.
-    pub async fn run_checks(mut self) -> Result<Infallible, StoreError> {
-        let store = self.catalog.get_store().clone();
-        let confirmations = store.get_confirmations();
-        let (mut retry_delay, mut is_requested) = (MIN_RETRY_DELAY, false);
-        loop {
-            let start_time = Instant::now();
-            match self.check_store(WITNESS_TIMEOUT).await {
-                Ok(true) => {
-                    confirmations.confirm_store(start_time.elapsed());
-                    self.save_sequence().await;
-                    retry_delay = MIN_RETRY_DELAY;
-                    let interval = if is_requested {
-                        TRAILING_DELAY
-                    } else {
-                        IDLE_INTERVAL.mul_f64(rand::random_range(0.8..1.2))
-                    };
-                    is_requested = timeout(interval, confirmations.wait_for_request())
-                        .await
-                        .is_ok();
-                    (confirmations.collect_requests(start_time + SHARING_INTERVAL)).await;
-                }
-                Err(error) if error.is_wrong_store() => return Err(error),
-                result => {
-                    if retry_delay == MAX_RETRY_DELAY && is_requested {
-                        let cause = result.map_or_else(
-                            |error| error.to_string(),
-                            |_| {
-                                "no other log node has found this node's mark in its store"
-                                    .to_owned()
-                            },
-                        );
-                        tracing::warn!(
-                            cause,
-                            "uploads and checkpoints wait until the object store is confirmed"
-                        );
+            match self.run_check(remaining.max(STARTUP_TIMEOUT)).await {
+                (Ok(()), _) => return Ok(()),
+                (Err(StoreError::Unverified { .. }), _) => {
+                    remaining = remaining.saturating_sub(start_time.elapsed() + STARTUP_TIMEOUT);
+                    if remaining.is_zero() {
+                        return Ok(());
                     }
-                    sleep(retry_delay).await;
-                    is_requested |= timeout(Duration::ZERO, confirmations.wait_for_request())
-                        .await
-                        .is_ok();
-                    retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
                 }
+                (Err(error), StoreState::Usable)
+                    if error.is_transient() || error.is_wrong_store() => {}
+                (Err(error), _) => return Err(error),
             }
+            sleep(STARTUP_TIMEOUT).await;
         }
     }
 
-    /// Returns whether the writes that have begun count.
-    async fn check_store(&mut self, witness_timeout: Duration) -> Result<bool, StoreError> {
-        let (store, catalog) = (self.catalog.get_store(), self.catalog.get_catalog());
-        let (position, start_time) = (catalog.get_position(), Instant::now());
-        let check_position = async {
-            if self.checked_position != Some(position) {
-                store.check_catalog_position(position).await?;
+    /// Checks the store periodically and after a failed verification, and passes each finding or its
+    /// end to `set_condition`. It returns only if the start of the process must fail.
+    pub async fn run_checks(
+        &mut self,
+        set_condition: impl Fn(Cause, Option<String>),
+    ) -> Result<Infallible, StoreError> {
+        let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        loop {
+            if let Some(position) = self.checked_position {
+                self.wait_for_next_check(position).await;
             }
-            Ok(())
-        };
-        let ((), mark) = tokio::try_join!(
-            check_position,
-            store.write_mark(self.node, self.confirmed_sequence)
-        )?;
-        self.checked_position = Some(position);
-        let witness_timeout = witness_timeout + start_time.elapsed();
-        // Without another log node, nobody trims on this node's word.
-        let Some((witness_count, replies)) = self
-            .witnesses
-            .collect_replies(&catalog, mark, witness_timeout)
-            .await
-        else {
-            return Ok(true);
-        };
-        let (nodes, replies): (Vec<_>, Vec<_>) = replies.into_iter().unzip();
-        let attachment = match &self.file {
-            _ if self.is_attached.load(Relaxed) => Attachment::Attached,
-            Some(file) if file.has_other_settings() => Attachment::Relocated,
-            Some(_) => Attachment::Restarted,
-            None => Attachment::Diskless,
-        };
-        match judge_store(attachment, witness_count, &replies) {
-            StoreVerdict::Shared => {
-                self.is_attached.store(true, Relaxed);
-                self.confirmed_sequence = mark.sequence;
-                Ok(true)
+            let (result, state) = self.run_check(ROUND_TIMEOUT).await;
+            let Err(error) = result else {
+                self.store.get_suspension().set_cause(None);
+                set_condition(Cause::WrongStore, None);
+                set_condition(Cause::StoreUnconfirmed, None);
+                backoff.reset_delay();
+                continue;
+            };
+            if state == StoreState::Refused {
+                return Err(error);
             }
-            StoreVerdict::Undecided => Ok(false),
-            StoreVerdict::Separate => Err(StoreError::SeparateStore {
-                store: store.get_location().to_owned(),
-                witnesses: (nodes.into_iter().zip(replies))
-                    .filter_map(|(node, reply)| (!reply.has_mark).then_some(node.0))
-                    .collect(),
+            if state == StoreState::Suspended && error.is_wrong_store() {
+                tracing::error!(%error, "store writes, deletions and trimming are suspended");
+                let cause = Some(error.to_string());
+                self.store.get_suspension().set_cause(cause.clone());
+                set_condition(Cause::WrongStore, cause);
+            }
+            let failure_time = *self.verifier.failure_time.borrow();
+            let is_unanswered = matches!(error, StoreError::Unverified { .. });
+            let detail = failure_time
+                .filter(|time| is_unanswered && time.elapsed() > VERIFICATION_TIMEOUT)
+                .map(|time| format!("for {} s", time.elapsed().as_secs()));
+            set_condition(Cause::StoreUnconfirmed, detail);
+            sleep(backoff.next_delay()).await;
+        }
+    }
+
+    /// Advances the counter after the node's last write, so that the node refuses a copy that was
+    /// made before it stopped. It asks no verifier, because a whole fleet may be stopping.
+    pub async fn write_final_counter(&mut self) {
+        if !self.verifier.is_trusted() || self.store.get_suspension().is_active() {
+            return;
+        }
+        // The copy may have a pending counter already.
+        let write_count = 1 + usize::from(self.pending_counter.is_some());
+        let writes = async {
+            for _ in 0..write_count {
+                self.advance_counter().await?;
+                self.save_counter().await;
+            }
+            Ok::<_, StoreError>(())
+        };
+        _ = timeout(FINAL_WRITE_TIMEOUT, writes).await;
+    }
+
+    /// Returns after [`CHECK_INTERVAL`], or earlier on a sign that the store is wrong.
+    async fn wait_for_next_check(&self, mut checked_position: CatalogPosition) {
+        let poll_store = async {
+            loop {
+                sleep(POLL_INTERVAL).await;
+                let position = self.verifier.catalog.get_catalog().get_position();
+                if self.store.get_suspension().take_check_request()
+                    || (position != std::mem::replace(&mut checked_position, position)
+                        && self.store.check_catalog_position(position).await.is_err())
+                {
+                    return;
+                }
+            }
+        };
+        let wait_for_failure = async {
+            // One object may keep failing while every check passes.
+            sleep(MAX_RETRY_DELAY).await;
+            let mut failure_time = self.verifier.failure_time.subscribe();
+            _ = failure_time.wait_for(Option::is_some).await;
+        };
+        tokio::select! {
+            () = sleep(CHECK_INTERVAL.mul_f64(rand::random_range(0.8..1.0))) => {}
+            () = poll_store => {}
+            () = wait_for_failure => {}
+        }
+    }
+
+    async fn run_check(
+        &mut self,
+        verifier_timeout: Duration,
+    ) -> (Result<(), StoreError>, StoreState) {
+        let position = self.verifier.catalog.get_catalog().get_position();
+        let result = self.check_store(verifier_timeout).await;
+        self.checked_position = result.is_ok().then_some(position);
+        let check_result = match &result {
+            Ok(()) => CheckResult::Passed,
+            Err(error) if error.is_wrong_store() => CheckResult::Contradicted,
+            Err(_) => CheckResult::Inconclusive,
+        };
+        let state = self.monitor.record_check(self.clock.now(), check_result);
+        (result, state)
+    }
+
+    async fn check_store(&mut self, verifier_timeout: Duration) -> Result<(), StoreError> {
+        let start_time = Instant::now();
+        let object = self.advance_counter().await?;
+        let catalog = self.verifier.catalog.get_catalog();
+        // The first node of a cluster has no timeline, and so no object that must count.
+        if !catalog
+            .iter_nodes()
+            .any(|spec| self.verifier.is_verifier(spec))
+        {
+            return Ok(());
+        }
+        let round_timeout = verifier_timeout + start_time.elapsed();
+        match self.verifier.run_round(&object, round_timeout).await {
+            VerificationResult::Verified => {
+                self.save_counter().await;
+                Ok(())
+            }
+            VerificationResult::Unanswered => Err(StoreError::Unverified { key: object.key }),
+            VerificationResult::Denied => Err(StoreError::SeparateStore {
+                store: self.store.get_location().to_owned(),
             }),
         }
     }
 
-    async fn save_sequence(&mut self) {
-        // An older sequence number is still a valid lower bound, so a full disk stops nothing.
+    /// Writes the next counter, unless the store lacks the catalog position or the last counter.
+    async fn advance_counter(&mut self) -> Result<ObjectReference, StoreError> {
+        let (store, node) = (&self.store, self.verifier.node);
+        // A late PUT of the previous process is unlikely to hit a random slot.
+        let last_counter = self
+            .verified_counter
+            .unwrap_or_else(|| rand::random_range(0..COUNTER_SLOT_COUNT));
+        let read_last = self
+            .verified_counter
+            .map(|counter| store.read_counter(node, counter));
+        let (position_result, last_result, next_result) = tokio::join!(
+            store.check_catalog_position(self.verifier.catalog.get_catalog().get_position()),
+            OptionFuture::from(read_last),
+            store.read_counter(node, last_counter + 1),
+        );
+        position_result?;
+        if last_result.transpose()?.flatten() < self.verified_counter {
+            let store = store.get_location().to_owned();
+            return Err(StoreError::LostWrites { store, node });
+        }
+        let next_slot_counter = match next_result {
+            // The write replaces it.
+            Err(StoreError::Corrupt { .. }) => None,
+            result => result?,
+        };
+        let counter = *self
+            .pending_counter
+            .get_or_insert(plan_counter(last_counter, next_slot_counter));
+        store.write_counter(node, counter).await
+    }
+
+    async fn save_counter(&mut self) {
+        let counter = self.pending_counter.take().expect("a counter is written");
+        self.verified_counter = Some(counter);
+        // An older value is still a valid lower bound, so a full disk stops nothing.
         if let Some(file) = &mut self.file
-            && self.is_attached.load(Relaxed)
-            && let Err(error) = file.save_mark_sequence(self.confirmed_sequence).await
+            && let Err(error) = file.save_write_counter(counter).await
         {
-            tracing::warn!(%error, "cannot record the store's last mark");
+            tracing::warn!(%error, "cannot record the store's write counter");
         }
     }
 }

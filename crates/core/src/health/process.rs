@@ -12,7 +12,6 @@ use crate::timeouts::{STREAMING_PROMISE, UPLOAD_PROMISE};
 const MAX_CHECKPOINT_DURATION: Duration = Duration::from_secs(60);
 /// A retry usually overcomes a shorter series of failures.
 const MIN_STORE_FAILURE_DURATION: Duration = Duration::from_secs(2);
-const MAX_CONFIRMATION_WAIT: Duration = Duration::from_secs(10);
 const CERTIFICATE_WARNING_SECONDS: i64 = 30 * 86_400;
 /// With less free space, a log node cannot work even if its log is empty.
 const MIN_FREE_BYTES: u64 = 64 << 20;
@@ -27,8 +26,6 @@ pub struct ProcessFacts {
     /// Until the first of its certificates and authorities expires. `None` without TLS.
     pub certificate_seconds: Option<i64>,
     pub store_failure: Option<StoreFailure>,
-    /// For how long a write has waited for another node to confirm the store.
-    pub unconfirmed_duration: Duration,
     pub log_node: Option<LogNodeFacts>,
     pub page_server: Option<PageServerFacts>,
     /// Conditions that a task of the node has recognized by itself, with their details.
@@ -74,9 +71,7 @@ pub fn diagnose_process(facts: &ProcessFacts) -> (Vec<Finding>, Vec<TimelineFind
             .certificate_seconds
             .and_then(|it| diagnose_certificate(it, "the node's")),
     );
-    let unconfirmed = (facts.unconfirmed_duration > MAX_CONFIRMATION_WAIT)
-        .then(|| create_timed_finding(Cause::StoreUnconfirmed, facts.unconfirmed_duration));
-    findings.extend((facts.store_failure.as_ref().and_then(diagnose_store)).or(unconfirmed));
+    findings.extend(facts.store_failure.as_ref().and_then(diagnose_store));
     findings.extend((facts.conditions.iter()).map(|(cause, detail)| Finding::new(*cause, detail)));
     findings.extend(facts.page_server.iter().flat_map(diagnose_page_server));
     let mut timeline_findings = Vec::new();

@@ -227,7 +227,6 @@ fn other_files_are_blamed_only_for_space_that_they_take() {
 #[test]
 fn durations_become_findings_above_their_limits() {
     let late_causes = [
-        "store_unconfirmed",
         "no_source",
         "shards_unclaimed",
         "checkpoint_stalled",
@@ -244,7 +243,6 @@ fn durations_become_findings_above_their_limits() {
         expected.retain(|cause| !pending_causes.contains(cause));
         let duration = Duration::from_secs(seconds);
         let (findings, _) = diagnose_process(&ProcessFacts {
-            unconfirmed_duration: duration,
             log_node: Some(LogNodeFacts {
                 max_upload_wait: duration,
                 ..LogNodeFacts::default()

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::progress::{NodeLoad, Progress};
 use crate::protocol::Alarm;
 use crate::storage::{TailId, TailListing};
+use crate::store_verification::ObjectDigest;
 use crate::{
     Generation, LeaseEpoch, Lsn, NodeId, SegmentIndex, SegmentSize, TenantId, Term, TimelineId,
 };
@@ -61,11 +62,14 @@ pub enum Action {
         task: TaskId,
         plan: ReadPlan,
     },
-    /// Read one segment and create it in the object store if it is absent.
+    /// Read one segment and create it in the object store if it is absent. Report success with
+    /// [`Completion::SegmentWritten`].
     Upload {
         plan: ReadPlan,
         segment: SegmentIndex,
     },
+    /// Have another node find the segment in its store, and report [`Completion::Upload`].
+    VerifySegment(WrittenSegment),
     /// Store the concatenation of `plans` as a tail object. If a plan has a [`ReadPart::Tail`] and
     /// cannot be read, read its range from a peer.
     Offload {
@@ -99,11 +103,19 @@ pub enum Action {
     Exit(Generation),
 }
 
+/// A segment that this node's store holds, and that does not count yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WrittenSegment {
+    pub timeline: TimelineId,
+    pub segment: SegmentIndex,
+    pub digest: ObjectDigest,
+}
+
 /// The result of an [`Action::Upload`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum UploadOutcome {
-    /// The object was created, or was read back and has the same content.
+    /// The object has the committed content, and another node has found it.
     Stored,
     Mismatch,
     Failed,
@@ -116,6 +128,7 @@ pub enum Completion {
         task: TaskId,
         result: Result<Bytes, String>,
     },
+    SegmentWritten(WrittenSegment),
     Upload {
         timeline: TimelineId,
         segment: SegmentIndex,

@@ -51,6 +51,7 @@ pub(super) struct StoreHealth {
     successes: Option<(Instant, Instant)>,
     probe_start_time: Option<Instant>,
     probe_duration: Duration,
+    pub(super) is_suspended: bool,
     next_probe_time: Instant,
 }
 

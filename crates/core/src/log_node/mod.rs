@@ -195,6 +195,13 @@ impl LogNode {
                     });
                 }
             }
+            Completion::SegmentWritten(written) => {
+                let uploads = &mut self.context.uploads;
+                uploads.start_verification(now, written.timeline, written.segment);
+                self.context
+                    .actions
+                    .push_back(Action::VerifySegment(written));
+            }
             Completion::Upload {
                 timeline,
                 segment,
@@ -220,6 +227,14 @@ impl LogNode {
             Completion::ProbeStore { is_writable } => {
                 self.context.store.finish_probe(now, is_writable)
             }
+        }
+    }
+
+    /// Stops or resumes trimming. A suspended store may lack objects below `uploaded_lsn`, which
+    /// `--recover-store` can upload again only from the disks.
+    pub fn set_store_suspended(&mut self, is_suspended: bool) {
+        if std::mem::replace(&mut self.context.store.is_suspended, is_suspended) && !is_suspended {
+            self.update_all_replicas(Replica::trim_log);
         }
     }
 

@@ -57,6 +57,8 @@ pub(super) struct UploadQueue {
     waiting: BinaryHeap<Reverse<WaitingUpload>>,
     active: FxHashMap<(TimelineId, SegmentIndex), ActiveUpload>,
     active_bytes: u64,
+    /// The sizes of the segments that await their verification. They use no memory or bandwidth.
+    verifying: FxHashMap<(TimelineId, SegmentIndex), u64>,
     /// The integral of `active_bytes` over time, until `integral_time`.
     byte_micros: u128,
     integral_time: Instant,
@@ -82,6 +84,7 @@ impl UploadQueue {
             waiting: BinaryHeap::new(),
             active: FxHashMap::default(),
             active_bytes: 0,
+            verifying: FxHashMap::default(),
             byte_micros: 0,
             integral_time: Instant::ZERO,
             window_bytes: transfer_bytes / INITIAL_WINDOW_DIVISOR,
@@ -96,11 +99,12 @@ impl UploadQueue {
     }
 
     pub(super) fn is_active(&self, timeline: TimelineId, segment: SegmentIndex) -> bool {
-        self.active.contains_key(&(timeline, segment))
+        let key = (timeline, segment);
+        self.active.contains_key(&key) || self.verifying.contains_key(&key)
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.active.is_empty()
+        self.active.is_empty() && self.verifying.is_empty()
     }
 
     pub(super) fn get_limit(&self) -> Option<UploadLimit> {
@@ -147,6 +151,19 @@ impl UploadQueue {
         self.active.insert((timeline, segment), upload);
     }
 
+    pub(super) fn start_verification(
+        &mut self,
+        now: Instant,
+        timeline: TimelineId,
+        segment: SegmentIndex,
+    ) {
+        if let Some(&upload) = self.active.get(&(timeline, segment)) {
+            self.finish_upload(now, timeline, segment, false);
+            self.verifying
+                .insert((timeline, segment), upload.byte_count);
+        }
+    }
+
     pub(super) fn finish_upload(
         &mut self,
         now: Instant,
@@ -154,6 +171,7 @@ impl UploadQueue {
         segment: SegmentIndex,
         has_failed: bool,
     ) {
+        self.verifying.remove(&(timeline, segment));
         let Some(upload) = self.active.remove(&(timeline, segment)) else {
             return;
         };
@@ -209,7 +227,8 @@ impl UploadQueue {
         let measured_bytes = self.seconds_per_byte.map_or(u64::MAX, |seconds| {
             (MAX_QUEUE_DURATION.as_secs_f64() / seconds) as u64
         });
-        let total_bytes = self.active_bytes + queue_bytes.min(measured_bytes);
+        let verifying_bytes: u64 = self.verifying.values().sum();
+        let total_bytes = self.active_bytes + verifying_bytes + queue_bytes.min(measured_bytes);
         self.limit = Some(UploadLimit {
             backlog_bytes: compute_fair_limit(total_bytes, backlogs),
             upload_millis: (self.mean_duration.as_millis().try_into()).unwrap_or(u32::MAX),

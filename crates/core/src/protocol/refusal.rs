@@ -73,8 +73,8 @@ pub enum Refusal {
     #[error("malformed request: {0}")]
     Malformed(String),
     #[error(
-        "the timeline retains {retained_bytes} bytes, and the log node's free disk space and limits allow it {limit_bytes}: {}",
-        cause.as_deref().map_or_else(|| blocker.to_string(), str::to_owned)
+        "the timeline retains {retained_bytes} bytes, and the log node's free disk space and limits allow it {limit_bytes}: {blocker}{}",
+        cause.as_deref().map(|cause| format!("; {cause}")).unwrap_or_default()
     )]
     RetentionExceeded {
         retained_bytes: u64,

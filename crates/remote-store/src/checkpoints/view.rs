@@ -136,6 +136,17 @@ impl ShardView {
         })
     }
 
+    /// Iterates over the last block of each object of this view.
+    pub fn iter_last_blocks(&self) -> impl Iterator<Item = BlockAddress> {
+        self.runs.iter().flat_map(|run| {
+            let parts = run
+                .index
+                .blocks
+                .chunk_by(|left, right| left.part == right.part);
+            parts.filter_map(|blocks| Some(blocks.last()?.to_address(self.shard, run.reference.id)))
+        })
+    }
+
     fn iter_runs_outside(&self, other: &Self) -> impl DoubleEndedIterator<Item = &Arc<Run>> {
         (self.runs.iter()).filter(|run| {
             other

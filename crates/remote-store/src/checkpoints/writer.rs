@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use backon::{ExponentialBuilder, Retryable};
 use bytes::Bytes;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::task::coop::consume_budget;
 use walbroker_core::page::{Checkpoint, CheckpointView, plan_compaction};
 use walbroker_core::{CatalogVersion, ShardId};
@@ -15,7 +15,7 @@ use super::manifest::{Claimant, MANIFEST_ENVELOPE, Manifest, format_manifest_key
 use super::merge::RunMerger;
 use super::run::{Run, RunBuilder, RunId};
 use super::view::ShardView;
-use crate::{RemoteStore, StoreError};
+use crate::{ObjectReference, RemoteStore, StoreError};
 
 /// The jitter adds up to the delay itself, so a retry waits at most a second.
 const BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
@@ -68,6 +68,7 @@ pub struct ShardWriter {
     /// Held for a whole compaction, and taken before `chain_end`.
     compaction_lock: Mutex<()>,
     observer: Box<dyn WriteObserver>,
+    last_commit: watch::Sender<(ObjectReference, ShardView)>,
 }
 
 impl ShardWriter {
@@ -98,13 +99,9 @@ impl ShardWriter {
                 .map(|run| run.reference.clone())
                 .collect(),
         };
-        match store
-            .create_object(
-                &format_manifest_key(shard, claim),
-                MANIFEST_ENVELOPE.encode_value(&manifest),
-            )
-            .await
-        {
+        let data = MANIFEST_ENVELOPE.encode_value(&manifest);
+        let object = ObjectReference::from_trailer(format_manifest_key(shard, claim), &data);
+        match store.create_object(&object.key, data).await {
             Err(StoreError::Mismatch { .. }) => return Err(CheckpointError::Fenced),
             result => result?,
         };
@@ -125,8 +122,14 @@ impl ShardWriter {
             chain_end: Mutex::new(chain_end),
             compaction_lock: Mutex::default(),
             observer,
+            last_commit: watch::Sender::new((object, view.clone())),
         };
         Ok((writer, view))
+    }
+
+    /// Follows the last manifest that this writer has created, and its view.
+    pub fn subscribe_to_commits(&self) -> watch::Receiver<(ObjectReference, ShardView)> {
+        self.last_commit.subscribe()
     }
 
     /// Stores `checkpoint` as a run and commits it. Its timelines are those of `catalog_version`.
@@ -135,7 +138,6 @@ impl ShardWriter {
         checkpoint: &Checkpoint,
         catalog_version: CatalogVersion,
     ) -> Result<ShardView, CheckpointError> {
-        let confirmation = self.store.get_confirmations().request_confirmation();
         let mut chain_end = self.chain_end.lock().await;
         let positions = checkpoint
             .timelines
@@ -156,8 +158,6 @@ impl ShardWriter {
         }
         let mut runs = chain_end.view.runs.clone();
         runs.push(self.finish_run(builder).await?);
-        // In a restored store the manifest would leave a gap, and refer to runs that are missing.
-        confirmation.await;
         chain_end.claimant.catalog_version =
             catalog_version.max(chain_end.claimant.catalog_version);
         self.commit_runs(&mut chain_end, runs).await
@@ -177,14 +177,12 @@ impl ShardWriter {
         let Some(start) = plan_compaction(&view.compute_run_sizes(), is_purge_due) else {
             return Ok(None);
         };
-        let confirmation = self.store.get_confirmations().request_confirmation();
         let mut builder = RunBuilder::new(self.shard, id, start == 0, view.iter_positions());
         let mut merger = RunMerger::new(&self.store, self.shard, &view.runs[start..]);
         while let Some((page, deltas)) = merger.read_page().await? {
             self.write_page(&mut builder, page, deltas).await?;
         }
         let merged = self.finish_run(builder).await?;
-        confirmation.await;
 
         // Checkpoints only append, so the inputs are still at the same indexes.
         let mut chain_end = self.chain_end.lock().await;
@@ -215,8 +213,7 @@ impl ShardWriter {
         let mut keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
         keys.retain(|key| RunId::parse_part_key(key).is_some_and(is_unused));
         if !keys.is_empty() {
-            // The last manifest of a restored store may refer to these runs.
-            self.store.get_confirmations().request_confirmation().await;
+            self.wait_for_manifest(view.manifest_number).await;
         }
         Ok(self.store.delete_objects(keys).await?)
     }
@@ -266,9 +263,13 @@ impl ShardWriter {
             runs: runs.iter().map(|run| run.reference.clone()).collect(),
         };
         let manifest_number = chain_end.view.manifest_number + 1;
-        let key = format_manifest_key(self.shard, manifest_number);
-        self.create_with_retries(&key, MANIFEST_ENVELOPE.encode_value(&manifest))
-            .await?;
+        let (key, data) = (
+            format_manifest_key(self.shard, manifest_number),
+            MANIFEST_ENVELOPE.encode_value(&manifest),
+        );
+        let object = ObjectReference::from_trailer(key, &data);
+        self.wait_for_manifest(chain_end.view.manifest_number).await;
+        self.create_with_retries(&object.key, data).await?;
         chain_end.view = ShardView {
             shard: self.shard,
             manifest_number,
@@ -276,7 +277,26 @@ impl ShardWriter {
             runs,
         };
         chain_end.is_current = true;
+        self.last_commit
+            .send_replace((object, chain_end.view.clone()));
         Ok(chain_end.view.clone())
+    }
+
+    /// Waits while the store lacks a manifest of this writer. In a restored store, the next one would
+    /// leave a gap, and a deletion would remove runs that the restored chain needs.
+    async fn wait_for_manifest(&self, number: u64) {
+        let key = format_manifest_key(self.shard, number);
+        let find_manifest = || async {
+            if self.store.has_object(&key).await? {
+                return Ok(());
+            }
+            self.store.get_suspension().request_check();
+            Err(StoreError::NotFound { key: key.clone() })
+        };
+        let retries = find_manifest.retry(BACKOFF);
+        _ = retries
+            .notify(|error, _| self.observer.report_retry(error))
+            .await;
     }
 
     /// A failed create may still take effect, so only repeating it with the same data settles it.

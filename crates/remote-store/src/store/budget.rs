@@ -130,7 +130,11 @@ impl RemoteStore {
         };
         let result = Box::pin(send(timeout_factor)).await;
         let failure = result.as_ref().err().filter(|error| {
-            error.is_transient() || matches!(error, StoreError::PermissionDenied { .. })
+            error.is_transient()
+                || matches!(
+                    error,
+                    StoreError::PermissionDenied { .. } | StoreError::MissingBucket { .. }
+                )
         });
         self.shared.budgets.update_class(kind, key, |class, now| {
             let is_success = failure.is_none();

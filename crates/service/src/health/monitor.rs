@@ -96,7 +96,6 @@ impl HealthMonitor {
         let store = self.catalog.get_store();
         facts.certificate_seconds = self.transport.get_certificate_seconds();
         facts.store_failure = store.find_failure();
-        facts.unconfirmed_duration = store.get_confirmations().get_wait_duration();
         facts.conditions = self
             .health
             .conditions

@@ -137,6 +137,7 @@ impl PageServerProcess {
     ) {
         let (StoreRequest::ReadManifest(id)
         | StoreRequest::Claim(id, _)
+        | StoreRequest::VerifyManifest(id, _)
         | StoreRequest::Checkpoint(id, _)) = request
         else {
             unreachable!("a page server sent {request:?}");
@@ -154,12 +155,26 @@ impl PageServerProcess {
             (request @ StoreRequest::Checkpoint(..), StoreReply::Failure, Some(_)) => {
                 return (environment.world).send_store_request(environment.id, request);
             }
+            (StoreRequest::VerifyManifest(_, manifest), StoreReply::Success, _) => {
+                TaskEvent::Verified(manifest)
+            }
+            (request @ StoreRequest::VerifyManifest(..), _, Some(_)) => {
+                return environment
+                    .world
+                    .request_verification(environment.id, request);
+            }
             (StoreRequest::Checkpoint(..), StoreReply::Conflict, _) => {
                 (environment.world.coverage).count_path("store.fenced_checkpoint");
                 TaskEvent::Ended
             }
             _ => TaskEvent::Ended,
         };
+        if let TaskEvent::Claimed(manifest) | TaskEvent::Checkpointed(manifest) = &event {
+            let request = StoreRequest::VerifyManifest(id, manifest.clone());
+            environment
+                .world
+                .request_verification(environment.id, request);
+        }
         self.shards.handle_task_event(environment.now, id, event);
     }
 

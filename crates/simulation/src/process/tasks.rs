@@ -1,7 +1,7 @@
 //! The actions of a log node that wait for its disk or the object store.
 
 use walbroker_core::catalog::{AdmissionChange, Change};
-use walbroker_core::log_node::{Action, Completion, UploadOutcome};
+use walbroker_core::log_node::{Action, Completion, UploadOutcome, WrittenSegment};
 use walbroker_core::storage::DeletionIntent;
 
 use super::{Environment, Input};
@@ -10,6 +10,9 @@ use crate::store::{StoreReply, StoreRequest, TailObject};
 /// Reads the task's bytes, and then either completes it or sends its store request.
 pub(super) fn start_task(environment: &mut Environment<'_>, action: Action) {
     match build_request(environment, action) {
+        Ok(request @ StoreRequest::VerifySegment(..)) => environment
+            .world
+            .request_verification(environment.id, request),
         Ok(request) => environment
             .world
             .send_store_request(environment.id, request),
@@ -73,6 +76,10 @@ fn build_request(
                 change,
             }]))
         }
+        Action::VerifySegment(written) => Ok(StoreRequest::VerifySegment(
+            written.timeline,
+            written.segment,
+        )),
         Action::ListTails => Ok(StoreRequest::ListTails(node)),
         Action::ProbeStore => Ok(StoreRequest::Probe),
         Action::DeleteTail(tail) => {
@@ -89,7 +96,18 @@ fn build_request(
 pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Option<Completion> {
     let is_success = matches!(reply, StoreReply::Success);
     match (request, reply) {
-        (&StoreRequest::PutSegment(timeline, segment, _), reply) => {
+        (&StoreRequest::PutSegment(timeline, segment, _), StoreReply::Success) => {
+            Some(Completion::SegmentWritten(WrittenSegment {
+                timeline,
+                segment,
+                digest: Default::default(),
+            }))
+        }
+        (
+            &(StoreRequest::PutSegment(timeline, segment, _)
+            | StoreRequest::VerifySegment(timeline, segment)),
+            reply,
+        ) => {
             let outcome = match reply {
                 StoreReply::Success => UploadOutcome::Stored,
                 StoreReply::Conflict => UploadOutcome::Mismatch,

@@ -14,3 +14,4 @@ mod slow_store;
 mod streaming;
 mod trimming;
 mod uploads;
+mod verification;

@@ -77,7 +77,11 @@ fn store_fault_seeds_pass() {
     let seeds = Vec::from_iter((FIRST_STORE_FAULT_SEED..).take(200));
     let results = run_seeds(&seeds, THREAD_COUNT);
     assert!(results.failures.is_empty(), "{:#?}", results.failures);
-    for path in ["copy.Separate", "copy.Undecided", "fault.restored_store"] {
+    for path in [
+        "copy.Denied",
+        "verification.Unanswered",
+        "fault.restored_store",
+    ] {
         assert!(
             results.coverage.get_count(path) > 0,
             "no seed reached {path}"

@@ -65,9 +65,9 @@ impl Replica {
         )
     }
 
-    pub(super) fn trim_log(&mut self, context: &mut Context) {
+    pub(in crate::log_node) fn trim_log(&mut self, context: &mut Context) {
         let lsn = self.get_trimmable_lsn();
-        if lsn > self.log.get_start_lsn() && self.alarm.is_none() {
+        if lsn > self.log.get_start_lsn() && self.alarm.is_none() && !context.store.is_suspended {
             self.log.discard_prefix(context, lsn);
             self.log.record_when_durable(
                 context,

@@ -84,17 +84,24 @@ impl<V: CheckpointView> ShardTable<V> {
             shard,
             claim,
             manifest: view.get_manifest_number(),
-            positions: positions.clone(),
+            positions,
         };
         (self.commands).extend([
             ShardCommand::RecordEvent(event),
             ShardCommand::FreeCheckpoint(checkpoint),
         ]);
-        let reports = positions.into_iter();
-        (self.commands)
-            .extend(reports.map(|(timeline, lsn)| ShardCommand::ReportDurable(timeline, lsn)));
         self.update_view(shard, view);
         self.resume_streams();
+    }
+
+    /// Only the holder of a claim reports for the shard.
+    pub(super) fn report_durable(&mut self, view: &V) {
+        for position in view.iter_positions() {
+            if self.replay.get_applied_lsn(position.timeline).is_some() {
+                self.commands
+                    .push(ShardCommand::ReportDurable(position.timeline, position.lsn));
+            }
+        }
     }
 
     /// The events of a checkpoint and of a compaction can overtake each other.

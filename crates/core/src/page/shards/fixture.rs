@@ -222,7 +222,12 @@ impl Fleet {
     pub(super) fn deliver_event(&mut self, index: usize) {
         let server = &mut self.servers[index];
         if let Some((id, event)) = server.event.take() {
-            server.table.handle_task_event(self.now, id, event);
+            server.table.handle_task_event(self.now, id, event.clone());
+            if let TaskEvent::Claimed(view) | TaskEvent::Checkpointed(view) = event {
+                server
+                    .table
+                    .handle_task_event(self.now, id, TaskEvent::Verified(view));
+            }
             self.execute_commands(index);
         }
     }

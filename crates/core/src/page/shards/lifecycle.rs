@@ -94,6 +94,7 @@ impl<V: CheckpointView> ShardTable<V> {
                 self.handle_commit(shard, claim, view);
             }
             (Phase::Claimed(_), TaskEvent::Compacted(view)) => self.update_view(shard, view),
+            (Phase::Claimed(_), TaskEvent::Verified(view)) => self.report_durable(&view),
             (Phase::Claimed(_), TaskEvent::Ended) => self.lose_claim(shard),
             (Phase::RequestingCheckpoint, TaskEvent::Ended) => slot.phase = Phase::Idle,
             (Phase::Loading | Phase::Claiming, TaskEvent::Ended) => slot.schedule_retry(now),

@@ -56,6 +56,8 @@ pub enum TaskEvent<V> {
     Claimed(V),
     Checkpointed(V),
     Compacted(V),
+    /// A log node has found a manifest that the task has created, so its positions are durable.
+    Verified(V),
     /// The last event in every other case: the task is done, has failed or is fenced.
     Ended,
 }

@@ -70,7 +70,7 @@ impl<V: CheckpointView> ShardTable<V> {
             lsn: position.lsn,
             term: position.term,
         });
-        self.report_durable(spec.id, claim);
+        self.publish_claim(spec, claim);
     }
 
     /// Continues the stream of `timeline` with `claim`, or as a follower, unless it is deleted.
@@ -84,14 +84,14 @@ impl<V: CheckpointView> ShardTable<V> {
         if self.replay.clear_pause(timeline) {
             self.commands.push(ShardCommand::SetPaused(timeline, false));
         }
-        self.report_durable(timeline, claim);
+        self.publish_claim(&spec, claim);
     }
 
-    /// Only the holder of a claim speaks for the shard.
-    fn report_durable(&mut self, timeline: TimelineId, claim: Option<u64>) {
+    /// The holder of a claim reports even a timeline that no verified manifest covers yet.
+    fn publish_claim(&mut self, spec: &TimelineSpec, claim: Option<u64>) {
         if claim.is_some() {
-            let durable_lsn = self.replay.get_durable_lsn(timeline);
-            (self.commands).push(ShardCommand::ReportDurable(timeline, durable_lsn));
+            self.commands
+                .push(ShardCommand::ReportDurable(spec.id, spec.start_lsn));
         }
     }
 

@@ -1,0 +1,60 @@
+//! The server side of the `ObjectVerification` service.
+
+use tonic::{Request, Response, Status};
+use walbroker_core::store_verification::ObjectDigest;
+use walbroker_proto::Identity;
+use walbroker_proto::v1::object_verification_server::ObjectVerification;
+use walbroker_proto::v1::{VerifyObjectRequest, VerifyObjectResponse};
+use walbroker_remote_store::ObjectReference;
+
+use super::ObjectVerifier;
+
+const MAX_KEY_BYTES: usize = 256;
+
+#[tonic::async_trait]
+impl ObjectVerification for ObjectVerifier {
+    async fn verify_object(
+        &self,
+        request: Request<VerifyObjectRequest>,
+    ) -> Result<Response<VerifyObjectResponse>, Status> {
+        let identity = self.transport.get_identity(&request)?;
+        if !matches!(
+            identity,
+            Identity::Unrestricted | Identity::LogNode(_) | Identity::PageServer(_)
+        ) {
+            return Err(Status::permission_denied(format!(
+                "{identity} is neither a log node nor a page server"
+            )));
+        }
+        let request = request.into_inner();
+        let cluster = self.catalog.get_catalog().get_cluster_id();
+        if request.cluster.parse() != Ok(cluster) {
+            return Err(Status::failed_precondition(format!(
+                "this log node belongs to cluster {cluster}"
+            )));
+        }
+        if !(1..=MAX_KEY_BYTES).contains(&request.key.len()) {
+            return Err(Status::invalid_argument(format!(
+                "key must have 1 to {MAX_KEY_BYTES} bytes"
+            )));
+        }
+        let object = ObjectReference {
+            key: request.key,
+            digest: ObjectDigest {
+                byte_count: request.byte_count,
+                checksum: request.checksum,
+            },
+        };
+        let store = self.catalog.get_store().clone();
+        let is_trusted = self.is_trusted() && !store.get_suspension().is_active();
+        // The caller cancels after another verifier's answer, and a cancelled GET closes its connection.
+        let has_object = tokio::spawn(async move { store.has_matching_object(&object).await })
+            .await
+            .map_err(|error| Status::unavailable(error.to_string()))?
+            .map_err(|error| Status::unavailable(error.to_string()))?;
+        Ok(Response::new(VerifyObjectResponse {
+            has_object,
+            is_trusted,
+        }))
+    }
+}

@@ -1,0 +1,51 @@
+//! The counter by which a node notices that its store has lost writes. It needs no listing and no
+//! deletion, whose cost would grow on a versioned bucket.
+
+use object_store::PutOptions;
+use walbroker_core::NodeId;
+use walbroker_core::store_verification::COUNTER_SLOT_COUNT;
+
+use crate::envelope::Envelope;
+use crate::keys::PROBES_PREFIX;
+use crate::{ObjectReference, RemoteStore, StoreError};
+
+/// The body is the counter and a random nonce, which tells the write from that of a cloned node.
+const ENVELOPE: Envelope = Envelope {
+    magic: *b"WBWC",
+    version: 1,
+};
+
+fn format_counter_key(node: NodeId, counter: u64) -> String {
+    let slot = counter % COUNTER_SLOT_COUNT;
+    format!("{PROBES_PREFIX}counters/{node}-{slot}")
+}
+
+impl RemoteStore {
+    /// Returns the value in the slot of `counter`, or `None` if the store reports no object there.
+    pub async fn read_counter(
+        &self,
+        node: NodeId,
+        counter: u64,
+    ) -> Result<Option<u64>, StoreError> {
+        let key = format_counter_key(node, counter);
+        let content = self.read_object(&key).await?;
+        content
+            .map(|content| ENVELOPE.decode_value(&key, &content))
+            .transpose()
+    }
+
+    /// Overwrites the slot of `counter`.
+    pub async fn write_counter(
+        &self,
+        node: NodeId,
+        counter: u64,
+    ) -> Result<ObjectReference, StoreError> {
+        self.confirm_cluster().await?;
+        let data = ENVELOPE.encode_value(&(counter, rand::random::<[u8; 8]>()));
+        let object = ObjectReference::from_trailer(format_counter_key(node, counter), &data);
+        self.send_put(&object.key, data, PutOptions::default())
+            .await?;
+        self.sync_directory_entries(&object.key).await?;
+        Ok(object)
+    }
+}

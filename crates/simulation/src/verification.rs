@@ -1,0 +1,95 @@
+//! The verification of objects by other log nodes, and processes that use a copy of the store.
+
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use walbroker_core::NodeId;
+use walbroker_core::store_verification::{
+    MIN_HEDGE_DELAY, VerificationResult, VerificationRound, VerifierReply,
+};
+
+use crate::process::Input;
+use crate::store::{StoreReply, StoreRequest};
+use crate::world::{Event, ProcessId, World};
+use crate::{LOG_NODES, Shutdown, Simulation};
+
+impl World {
+    /// Answers `request`, which names an object that `process` has stored, with
+    /// [`Input::StoreReply`].
+    pub(crate) fn request_verification(&mut self, process: ProcessId, request: StoreRequest) {
+        let latency = self.draw_latency();
+        self.schedule_event(latency, Event::Store(request, Some(process)));
+    }
+}
+
+impl Simulation {
+    /// Executes a request of `process`. A write to a copy succeeds and leaves the fleet's store as it
+    /// is, so the checkers fail if it makes a replica trim.
+    pub(crate) fn answer_store_request(&mut self, process: ProcessId, request: StoreRequest) {
+        use StoreRequest::*;
+        let is_relocated = self.world.relocated_processes.contains(&process);
+        let (reply, duration) = match request {
+            VerifySegment(..) | VerifyManifest(..) => self.verify_object(process),
+            PutTail(..) => {
+                if !is_relocated {
+                    self.world.apply_store_request(request.clone());
+                }
+                self.verify_object(process)
+            }
+            _ if !is_relocated => (
+                self.world.apply_store_request(request.clone()),
+                Duration::ZERO,
+            ),
+            // A probe fails, as it does in a suspended process.
+            PutSegment(..) => (StoreReply::Success, Duration::ZERO),
+            _ => (StoreReply::Failure, Duration::ZERO),
+        };
+        let delay = duration + self.world.draw_latency();
+        self.world
+            .schedule_input(delay, process, Input::StoreReply(request, reply));
+    }
+
+    fn verify_object(&mut self, writer: ProcessId) -> (StoreReply, Duration) {
+        let world = &mut self.world;
+        let is_writer_relocated = world.relocated_processes.contains(&writer);
+        let mut verifiers =
+            Vec::from_iter(LOG_NODES.into_iter().filter(|&node| node != writer.node));
+        verifiers.shuffle(&mut world.rng);
+        let mut round = VerificationRound::new(!is_writer_relocated, verifiers.len());
+        let mut duration = world.reserve_link(verifiers[0], 0);
+        let result = verifiers.into_iter().find_map(|node| {
+            let host = &self.hosts[&node];
+            let is_cut_off = world.faults.iter().any(|fault| {
+                fault.blocks_packet(writer.node, node) || fault.blocks_packet(node, writer.node)
+            });
+            if host.process.is_none() || is_cut_off || !world.draw_store_success(node) {
+                duration += MIN_HEDGE_DELAY;
+                return None;
+            }
+            let is_relocated = world.relocated_processes.contains(&host.id);
+            round.record_reply(VerifierReply {
+                has_object: is_relocated == is_writer_relocated && !world.draw_false_not_found(),
+                is_trusted: !is_relocated,
+            })
+        });
+        let result = result.unwrap_or(round.finish_round());
+        let path = if is_writer_relocated {
+            "copy"
+        } else {
+            "verification"
+        };
+        world.coverage.count_variant(path, &result);
+        match result {
+            VerificationResult::Verified => (StoreReply::Success, duration),
+            // A denied process keeps writing here, which can only do more harm than its suspension.
+            _ => (StoreReply::Failure, duration + MIN_HEDGE_DELAY),
+        }
+    }
+
+    /// Restarts `node` with a copy of the object store. Its next start uses the original again.
+    pub fn relocate_store(&mut self, node: NodeId) {
+        self.stop_node(node, Shutdown::Crash);
+        self.start_node(node);
+        self.world.relocated_processes.push(self.hosts[&node].id);
+    }
+}

@@ -1,0 +1,50 @@
+use walbroker_core::Lsn;
+use walbroker_simulation::*;
+
+use crate::scenario::*;
+
+#[test]
+fn segment_counts_only_after_another_node_has_found_it() {
+    let mut simulation = start_scenario(0);
+    for &node in &LOG_NODES[1..] {
+        simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
+    }
+    let end_lsn = simulation.commit_bytes(SEGMENT_BYTES);
+    simulation.run_seconds(30);
+    assert_eq!(simulation.get_stored_lsn(TIMELINE), end_lsn);
+    let progress = simulation.get_progress(MEMBERS[0], TIMELINE).unwrap();
+    assert_eq!(progress.uploaded_lsn, Lsn(0));
+
+    simulation.remove_fault(Fault::Store(SPARE_NODE, StoreFault::Refusal));
+    simulation.wait_until(5, |simulation| simulation.get_trimmed_lsn() == end_lsn);
+}
+
+#[test]
+fn checkpoint_counts_only_after_a_log_node_has_found_its_manifest() {
+    let mut simulation = start_scenario(0);
+    for node in LOG_NODES {
+        simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
+    }
+    let end_lsn = simulation.commit_bytes(100);
+    simulation.run_seconds(30);
+    assert_eq!(simulation.get_checkpoint_lsn(TIMELINE), end_lsn);
+    let get_durable_lsn = |simulation: &Simulation| {
+        let progress = simulation.get_progress(MEMBERS[0], TIMELINE).unwrap();
+        progress.page_durable_lsn
+    };
+    assert_eq!(get_durable_lsn(&simulation), Lsn(0));
+
+    simulation.remove_fault(Fault::Store(SPARE_NODE, StoreFault::Refusal));
+    simulation.wait_until(5, |simulation| get_durable_lsn(simulation) == end_lsn);
+}
+
+#[test]
+fn two_members_on_a_copy_lose_the_lease_to_the_third() {
+    let mut simulation = start_scenario(0);
+    simulation.relocate_store(MEMBERS[0]);
+    simulation.relocate_store(MEMBERS[1]);
+    let end_lsn = simulation.commit_bytes(SEGMENT_BYTES);
+    simulation.wait_until(60, |simulation| simulation.get_trimmed_lsn() == end_lsn);
+    assert!(simulation.get_count("copy.Denied") > 0);
+    assert_eq!(simulation.get_count("copy.Verified"), 0);
+}
