@@ -93,6 +93,7 @@ impl EventLoop {
             incarnation,
         } = identity;
         node.set_tenant_limits(settings.tenant_rate_limit.clone().unwrap_or_default());
+        node.set_memory_budget(context.transport.get_memory_budget().clone());
         let options = node.get_session_options();
         let reporter = Some(Reporter {
             node: id,
@@ -147,7 +148,7 @@ impl EventLoop {
     pub(crate) async fn run_iteration(&mut self) -> anyhow::Result<()> {
         let resume_delay = match self.has_full_session {
             true => Some(Duration::ZERO),
-            false => (self.node.get_resume_delay()).filter(|_| self.sessions.has_backlog()),
+            false => self.node.get_resume_delay(),
         };
         if resume_delay == Some(Duration::ZERO) {
             // Lets the runtime poll its timers and sockets.

@@ -184,6 +184,13 @@ impl Samples {
                 is_probe: self.get_flag(0),
                 incarnation: self.build_incarnation(),
             }),
+            RequestBody::Reserve(Reserve {
+                first_end_lsn: lsn,
+                membership_version,
+                term,
+                lsn,
+                end_lsn: commit_lsn,
+            }),
             RequestBody::Uploaded(lsn),
             RequestBody::ResetWitness(lsn),
         ];
@@ -286,6 +293,11 @@ impl Samples {
         let bodies = [
             ReplyBody::Voted(Box::new(state.clone())),
             ReplyBody::State(Box::new(state.clone())),
+            ReplyBody::Reserved(Reserved {
+                term,
+                end_lsn: lsn,
+                is_limited: self.get_flag(0),
+            }),
             ReplyBody::Flushed(Flushed {
                 membership_version,
                 term,
@@ -344,6 +356,15 @@ impl Samples {
                         .map(|number| (NodeId(number as u32), Generation(number)))
                         .into(),
                 ),
+                Response::Credit(AppendCredit {
+                    limit_cost: self.numbers[0],
+                    wait_millis: self.numbers[1] as u32,
+                    consumer_bytes: self.numbers[1],
+                    slow_consumers: vec![
+                        catalog::ConsumerSpec::Shard(ShardId(self.numbers[0] as u32)),
+                        catalog::ConsumerSpec::External(NodeId(self.numbers[1] as u32)),
+                    ],
+                }),
                 Response::PeerStatus(Box::new(PeerStatus {
                     stored_generation: Generation(self.numbers[0]),
                     responsive_nodes: self.numbers.map(|number| NodeId(number as u32)).into(),
@@ -513,7 +534,7 @@ fn messages_of_the_first_release_are_accepted() {
 
 /// A receiver ends its session on a `oneof` variant that it does not know.
 #[test]
-fn every_variant_is_known_to_the_first_release() {
+fn every_variant_is_negotiated_or_known_to_the_first_release() {
     fn get_field_number(encode: impl FnOnce(&mut Vec<u8>)) -> u32 {
         let mut encoded = Vec::new();
         encode(&mut encoded);
@@ -531,11 +552,20 @@ fn every_variant_is_known_to_the_first_release() {
     for request in samples.build_requests() {
         let wire: v1::LogRequest = request.clone().into_wire();
         let field_number = get_field_number(|buffer| wire.body.unwrap().encode(buffer));
-        assert!(field_number <= 13, "{request:?}");
+        let is_negotiated = matches!(request.body, RequestBody::Reserve(_));
+        assert!(field_number <= 13 || is_negotiated, "{request:?}");
     }
     for response in samples.build_responses() {
         let wire: v1::LogResponse = response.clone().into_wire();
         let field_number = get_field_number(|buffer| wire.body.unwrap().encode(buffer));
-        assert!(field_number <= 11, "{response:?}");
+        let is_negotiated = matches!(
+            response,
+            Response::Credit(_)
+                | Response::Reply {
+                    body: ReplyBody::Reserved(_),
+                    ..
+                }
+        );
+        assert!(field_number <= 11 || is_negotiated, "{response:?}");
     }
 }

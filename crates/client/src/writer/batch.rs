@@ -197,8 +197,8 @@ impl BatchWriter {
     }
 
     /// Returns whether the buffer accepts `byte_count` more bytes for `timeline`. It holds 8 MiB of
-    /// uncommitted bytes per timeline and 64 MiB in all, which one append may exceed. Another
-    /// 32 MiB is kept for timelines that stay under 16 KiB.
+    /// uncommitted bytes per timeline and 96 MiB in all, which one append may exceed. The heaviest
+    /// timelines get less under overload, or when little is free.
     pub fn has_capacity(&self, timeline: TimelineId, byte_count: usize) -> bool {
         self.writer.has_capacity(timeline, byte_count)
     }

@@ -67,6 +67,11 @@ impl<Key: Copy + Ord + Hash, Value> FairQueue<Key, Value> {
         tag.saturating_sub(self.virtual_time)
     }
 
+    /// Returns the waiting flow that is served next.
+    pub fn get_first(&self) -> Option<QueuePosition<Key>> {
+        self.waiting.keys().next().copied()
+    }
+
     /// Iterates in service order over the waiting flows after `position`, or over all of them.
     pub fn iter_after(
         &self,

@@ -24,6 +24,11 @@ impl TokenBucket {
     pub fn take_tokens(&mut self, token_count: f64) {
         self.deficit += token_count;
     }
+
+    /// Raises the balance until at most `token_count` tokens are missing from a full bucket.
+    pub fn limit_deficit(&mut self, token_count: f64) {
+        self.deficit = self.deficit.min(token_count);
+    }
 }
 
 #[cfg(test)]

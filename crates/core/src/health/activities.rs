@@ -76,8 +76,8 @@ impl<'a> Activities<'a> {
             "up to date" if !has_quorum => "unknown without a quorum".to_owned(),
             _ => line,
         };
-        let stop_causes = [Cause::LogLost, Cause::AppendsRefused];
-        let commits = find_any(diagnosis, &QUORUM_CAUSES).or(find_any(diagnosis, &stop_causes));
+        let limit_causes = [Cause::LogLost, Cause::AppendsRefused, Cause::RateLimited];
+        let commits = find_any(diagnosis, &QUORUM_CAUSES).or(find_any(diagnosis, &limit_causes));
         let voter_count = self
             .0
             .replicas

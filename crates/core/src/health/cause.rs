@@ -116,6 +116,9 @@ define_causes! {
     IncompleteView, "incomplete_view", Unknown,
     "the broker's view is incomplete",
     "Wait a few seconds. If this lasts, run `walbroker status`, which also reads the catalog.";
+    RateLimited, "rate_limited", Ok,
+    "commits are slowed to a rate limit",
+    "Lower the tenant's load, or raise tenant_rate_limit on every log node.";
 }
 
 impl Cause {

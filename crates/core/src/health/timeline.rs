@@ -15,11 +15,12 @@ use crate::{Instant, Lsn, NodeId, StreamEpoch, Term};
 const REPLICA_COUNT: usize = 3;
 
 /// The causes that a node's report sums over its replicas. Each replica has its own finding.
-const REPLICA_CAUSES: [Cause; 4] = [
+const REPLICA_CAUSES: [Cause; 5] = [
     Cause::SegmentMismatch,
     Cause::LogLost,
     Cause::AppendsRefused,
     Cause::Unverified,
+    Cause::RateLimited,
 ];
 
 /// What is known about one replica.

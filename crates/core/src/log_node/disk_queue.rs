@@ -1,6 +1,5 @@
 //! Group commit: one batch is written while the next accumulates.
 
-use super::ingress::DiskBacklog;
 use super::replica_table::ReplicaIndex;
 use super::{Action, SessionId};
 use crate::protocol::{ReplyBody, RequestBody};
@@ -45,13 +44,6 @@ impl DiskQueue {
                 .writing_batch
                 .as_ref()
                 .map_or(0, |(_, batch)| batch.byte_count)
-    }
-
-    pub(super) fn get_backlog(&self) -> DiskBacklog {
-        DiskBacklog {
-            open_bytes: self.open_batch.byte_count,
-            unsynced_bytes: self.get_unsynced_bytes(),
-        }
     }
 
     pub(super) fn get_write_start(&self) -> Option<Instant> {

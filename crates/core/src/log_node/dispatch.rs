@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use super::admission::RequestCounts;
 use super::context::Context;
 use super::disk_queue::{BatchNumber, Output};
 use super::replica::Replica;
 use super::replica_table::Slice;
 use super::{LogNode, SessionId};
-use crate::catalog::ConsumerSpec;
+use crate::catalog::{Catalog, ConsumerSpec};
 use crate::links::LinkEvent;
 use crate::progress::{NodeRole, Report};
 use crate::protocol::{
@@ -85,6 +86,7 @@ impl LogNode {
 
     /// Forgets a session and ends its streams.
     pub fn close_session(&mut self, session: SessionId) {
+        self.context.admission.remove_session(session);
         if self
             .context
             .sessions
@@ -109,12 +111,8 @@ impl LogNode {
         {
             return;
         }
-        if matches!(role, SessionRole::Client { .. }) {
-            (self.context.ingress).charge_requests(now, session, &requests, |timeline| {
-                let replica = self.replicas.get_replica(timeline)?;
-                is_visible(replica, role).then_some((replica.spec.tenant, replica.consumer_node))
-            });
-        }
+        let counts =
+            matches!(role, SessionRole::Client { .. }).then(|| RequestCounts::new(&requests));
         let indexes = (self.replicas).find_indexes(requests.iter().map(|request| request.timeline));
         for (position, Request { timeline, body }) in requests.into_iter().enumerate() {
             self.replicas.prefetch_ahead(&indexes, position);
@@ -152,6 +150,9 @@ impl LogNode {
                 context.needs_catalog |= refusal == Refusal::UnknownTimeline;
                 refuse_request(context, session, timeline, Refused { tag, refusal });
             }
+        }
+        if let Some(counts) = counts {
+            self.context.admission.charge_requests(session, counts);
         }
     }
 
@@ -235,6 +236,7 @@ impl LogNode {
             match response {
                 Response::Generations(raised) => self.context.announce_generations(raised),
                 Response::PeerStatus(status) => self.context.handle_peer_status(peer, *status),
+                Response::Credit(_) => {}
                 Response::Heartbeat(heartbeat) => {
                     let state = self.context.peers.get_details_mut(peer);
                     state.record_process(now, heartbeat.incarnation, heartbeat.is_draining);
@@ -300,8 +302,22 @@ impl LogNode {
         let Some(session) = self.context.sessions.get_session_mut(id) else {
             return;
         };
-        if let (0, SessionRole::Consumer { node, .. }) = (byte_count, session.role) {
-            return (self.context.ingress).record_consumer_backlog(self.context.now, node);
+        match (byte_count, session.role) {
+            (_, SessionRole::Client { .. }) => return self.context.admission.enable_credit(id),
+            (0, SessionRole::Consumer { node, .. }) => {
+                let shards = self.applied_catalog.iter().flat_map(Catalog::iter_shards);
+                let specs = shards
+                    .filter(|shard| shard.owner == node)
+                    .map(|shard| ConsumerSpec::Shard(shard.id))
+                    .chain([ConsumerSpec::External(node)]);
+                let context = &mut self.context;
+                return context.admission.record_consumer_backlog(
+                    context.now,
+                    node,
+                    specs.collect(),
+                );
+            }
+            _ => {}
         }
         session.credit_bytes = session
             .credit_bytes
@@ -415,6 +431,9 @@ fn dispatch_request(
     match (body, role) {
         (RequestBody::Append(append), _) if may_write(append.data.is_empty()) => {
             replica.handle_append(context, session, append)?
+        }
+        (RequestBody::Reserve(reserve), _) if may_write(false) => {
+            replica.handle_reserve(context, session, reserve)?
         }
         (RequestBody::Vote(vote), _) if may_write(vote.candidacy == Candidacy::TailRecovery) => {
             replica.handle_vote(context, session, &vote)?

@@ -36,6 +36,13 @@ impl LogNode {
         for timeline in self.list_timelines_with_missing_tail() {
             replica_problems.push((timeline, Cause::TailMissing, String::new()));
         }
+        replica_problems.extend(timelines.iter().filter_map(|&timeline| {
+            let refusal = self
+                .replicas
+                .get_replica(timeline)?
+                .find_rate_refusal(context)?;
+            Some((timeline, Cause::RateLimited, refusal.to_string()))
+        }));
         LogNodeFacts {
             load: statistics.load,
             configured_budget_bytes: statistics.load.disk_budget_bytes,

@@ -2,6 +2,7 @@
 
 mod absence;
 mod actions;
+mod admission;
 mod catalog;
 mod catch_up;
 mod chunks;
@@ -11,11 +12,11 @@ mod dispatch;
 mod exclusion;
 mod fetches;
 mod health;
-mod ingress;
 mod inspection;
 mod log;
 mod metadata;
 mod offload;
+mod read_queue;
 mod record_cache;
 mod recovery;
 mod replica;
@@ -37,23 +38,23 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 pub use self::actions::*;
+pub use self::admission::TenantLimits;
 use self::catch_up::Priority;
 use self::context::Context;
-pub use self::ingress::TenantLimits;
 pub use self::inspection::RefusalCounts;
 pub use self::metadata::MetadataError;
 use self::metadata::{NodeMetadata, encode_metadata};
 use self::offload::Offloader;
+use self::read_queue::PendingRead;
 pub use self::recovery::{DiskVerification, NodeIdentity, Startup};
 use self::replica::Replica;
 use self::replica_table::ReplicaTable;
 pub use self::settings::{LogNodeSettings, SettingsError};
 pub use self::stored_history::{StoredReplica, list_stored_replicas, read_catalog_position};
 use self::sweep::Sweep;
-use self::transfers::PendingRead;
 use crate::catalog::{Catalog, ConsumerSpec};
+use crate::flow::MemoryBudget;
 use crate::links::Links;
-
 use crate::progress::Report;
 use crate::protocol::{Refusal, Response};
 use crate::storage::WriteOperation;
@@ -61,6 +62,8 @@ use crate::{BatchId, CatalogVersion, Instant, NodeId, TimelineId};
 
 /// How often the driver calls [`LogNode::handle_tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// How often requests that wait for tokens or memory are checked.
+const ADMISSION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Long enough for the last heartbeat to reach every session.
 const MIN_DRAIN_DURATION: Duration = Duration::from_millis(100);
 /// A stream with no other source never moves, so draining cannot wait for all of them.
@@ -136,7 +139,9 @@ impl LogNode {
         self.context.now = now;
         self.context.disk_usage = usage;
         let (start_time, batch) = self.context.disk.finish_batch();
-        (self.context.ingress).record_write(now, batch.byte_count, now - start_time);
+        self.context
+            .admission
+            .record_write(now, batch.byte_count, now - start_time);
         for output in batch.outputs {
             self.context.emit_output(output);
         }
@@ -151,7 +156,14 @@ impl LogNode {
         if self.context.is_disk_stalled() {
             return None;
         }
-        self.context.sessions.poll_responses(self.context.now)
+        let context = &mut self.context;
+        while let Some((session, credit)) = context.admission.poll_credit(context.now) {
+            context
+                .sessions
+                .send_response(session, Response::Credit(credit));
+        }
+        context.reads.release_responses();
+        context.sessions.poll_responses(context.now)
     }
 
     /// Returns the sessions to peers.
@@ -189,7 +201,7 @@ impl LogNode {
         self.context.now = now;
         match completion {
             Completion::Read { task, result } => {
-                if let Some((read, plan)) = self.context.reads.finish_transfer(&task) {
+                if let Some((read, plan)) = self.context.reads.finish_read(task) {
                     self.update_reading_replica(read, |replica, context, read| {
                         replica.handle_read_result(context, read, &plan, result)
                     });
@@ -264,25 +276,45 @@ impl LogNode {
 
     /// Replaces the limits on what tenants append.
     pub fn set_tenant_limits(&mut self, limits: TenantLimits) {
-        self.context.ingress.set_tenant_limits(limits);
+        self.context.admission.tenants.limits = limits;
+    }
+
+    /// Makes clients' reads share `budget` with the driver's buffers.
+    pub fn set_memory_budget(&mut self, budget: MemoryBudget) {
+        self.context.reads.memory = budget;
+    }
+
+    /// Slows admission by `debt`: 0 while compaction keeps up, and at most 1.
+    pub fn set_compaction_debt(&mut self, debt: f64) {
+        self.context.admission.compaction_debt = debt;
     }
 
     /// Renews the budget for [`Self::request_read`].
     pub fn start_iteration(&mut self, now: Instant) {
         let context = &mut self.context;
-        (context.ingress).start_iteration(now, context.disk.get_backlog());
+        context.now = now;
+        context.admission.start_iteration(now, &context.disk);
     }
 
     /// Returns whether the driver may read one more batch of the client `session` in this iteration.
     pub fn request_read(&mut self, session: SessionId) -> bool {
         let context = &mut self.context;
-        (context.ingress).request_read(session, context.disk.get_backlog())
+        context
+            .admission
+            .request_read(context.now, session, &context.disk)
     }
 
-    /// Returns after how long another iteration can read a client that this one has left unread.
-    /// `None` means after the write in progress.
-    pub fn get_resume_delay(&self) -> Option<Duration> {
-        (self.context.ingress).get_resume_delay(self.context.disk.get_backlog())
+    /// Returns after how long another iteration can continue clients' work that this one has
+    /// deferred. `None` means after the next input.
+    pub fn get_resume_delay(&mut self) -> Option<Duration> {
+        let context = &mut self.context;
+        if context.admission.can_resume(context.now, &context.disk) || context.reads.is_interrupted
+        {
+            return Some(Duration::ZERO);
+        }
+        let is_waiting =
+            context.admission.has_deferred_sessions() || context.reads.has_waiting_clients();
+        is_waiting.then_some(ADMISSION_POLL_INTERVAL)
     }
 
     fn announce_draining(&mut self) {
@@ -319,7 +351,11 @@ impl LogNode {
                 });
             }
         }
-        while let Some(read) = self.context.reads.pop_admissible() {
+        while let Some(read) = self
+            .context
+            .reads
+            .pop_admissible(self.context.settings.transfer_bytes)
+        {
             self.update_reading_replica(read, Replica::admit_read);
         }
     }

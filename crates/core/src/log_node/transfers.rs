@@ -1,13 +1,9 @@
-//! Admission of reads and offloads, so that none starves commits or exhausts memory.
+//! Admission of offloads, so that none starves commits or exhausts memory.
 
 use std::collections::VecDeque;
 use std::hash::Hash;
-use std::ops::Range;
 
 use rustc_hash::FxHashMap;
-
-use super::SessionId;
-use crate::{Lsn, StreamEpoch, TimelineId};
 
 /// The operations in flight with their sizes, and the ones that wait for admission.
 #[derive(Debug)]
@@ -58,26 +54,4 @@ impl<Key: Hash + Eq, Waiting, Active> TransferQueue<Key, Waiting, Active> {
         self.active_bytes -= byte_count;
         Some(value)
     }
-}
-
-/// The request that a read answers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum ReadPurpose {
-    Stream(StreamEpoch),
-    Client {
-        request_id: u64,
-    },
-    /// A fetch reads uncommitted bytes, which are valid only while the replica's log version is
-    /// unchanged.
-    Fetch {
-        log_version: u64,
-    },
-}
-
-#[derive(Clone, Debug)]
-pub(super) struct PendingRead {
-    pub(super) timeline: TimelineId,
-    pub(super) session: SessionId,
-    pub(super) range: Range<Lsn>,
-    pub(super) purpose: ReadPurpose,
 }

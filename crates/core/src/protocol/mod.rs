@@ -4,10 +4,12 @@
 //! receives batches of [`Response`]. Each direction of a session is ordered and loses messages
 //! only by closing. The first response is [`Response::Generations`].
 
+mod credit;
 mod refusal;
 mod request;
 mod response;
 
+pub use credit::*;
 pub use refusal::{Alarm, Refusal, SessionError, TrimBlocker};
 pub use request::*;
 pub use response::*;

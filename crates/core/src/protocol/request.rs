@@ -54,13 +54,14 @@ pub enum RequestBody {
     Vote(Vote),
     Elected(Box<Elected>),
     Append(Append),
+    Reserve(super::Reserve),
     Subscribe(Subscribe),
     /// Ends the stream with this epoch. It has no reply.
     Unsubscribe(StreamEpoch),
     /// Returns this many bytes of stream data to the session's window of [`STREAM_WINDOW_BYTES`].
     /// A consumer returns every byte that it receives, discarded ones included. The request's
     /// `timeline` is ignored, and it has no reply. Zero says that the consumer is behind its input:
-    /// see [`BACKLOG_SIGNAL_INTERVAL`].
+    /// see [`BACKLOG_SIGNAL_INTERVAL`]. From a client, it asks for [`super::AppendCredit`].
     Credit(u64),
     /// Asks the replica to reach at least this elected term, by catch-up or else by tail recovery.
     /// It has no reply.
@@ -80,7 +81,7 @@ pub enum RequestBody {
 pub const STREAM_WINDOW_BYTES: u64 = 16 << 20;
 
 /// While a consumer is behind its input, it sends every log node a [`RequestBody::Credit`] of zero
-/// this often, and they slow its heaviest writers. Version 0.2.0 ignores that.
+/// this often, and they slow its heaviest writers.
 pub const BACKLOG_SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Why a candidate stands for election.
@@ -173,7 +174,7 @@ pub struct LeaseRequest {
 /// Identifies the request that a refusal answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum RequestTag {
-    /// A `Vote`, `Elected` or `Append` of this term.
+    /// A `Vote`, `Elected`, `Append` or `Reserve` of this term.
     Write(Term),
     /// A `Subscribe` with this epoch, or the stream that it started.
     Stream(StreamEpoch),
@@ -191,6 +192,7 @@ impl RequestBody {
             Self::Vote(vote) => RequestTag::Write(vote.term),
             Self::Elected(elected) => RequestTag::Write(elected.history.get_term()),
             Self::Append(append) => RequestTag::Write(append.term),
+            Self::Reserve(reserve) => RequestTag::Write(reserve.term),
             Self::Subscribe(subscribe) => RequestTag::Stream(subscribe.epoch),
             Self::Read(read) => RequestTag::Read(read.request_id),
             Self::GetState | Self::ResetWitness(_) => RequestTag::GetState,

@@ -21,6 +21,8 @@ pub enum Response {
     Heartbeat(Heartbeat),
     /// Sent to other log nodes about once a second. Version 0.2.0 sends none.
     PeerStatus(Box<PeerStatus>),
+    /// Sent only to a client that has asked for it.
+    Credit(super::AppendCredit),
     Reply {
         timeline: TimelineId,
         body: ReplyBody,
@@ -77,6 +79,7 @@ pub enum ReplyBody {
     /// The vote for the state's `promise` is durable.
     Voted(Box<ReplicaState>),
     Flushed(Flushed),
+    Reserved(super::Reserved),
     Data(StreamData),
     State(Box<ReplicaState>),
     Read(ReadReply),
@@ -86,10 +89,10 @@ pub enum ReplyBody {
 }
 
 impl ReplyBody {
-    /// Returns whether this answers a `Vote`, `Elected` or `Append`.
+    /// Returns whether this answers a `Vote`, `Elected`, `Append` or `Reserve`.
     pub fn answers_writer(&self) -> bool {
         match self {
-            Self::Voted(_) | Self::Flushed(_) => true,
+            Self::Voted(_) | Self::Flushed(_) | Self::Reserved(_) => true,
             Self::Refused(refused) => matches!(refused.tag, RequestTag::Write(_)),
             _ => false,
         }

@@ -15,9 +15,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use self::capacity::BacklogLimit;
 pub use self::capacity::MAX_BUFFER_BYTES;
-use self::flow::{AppendStatus, FlowControl};
+use self::flow::FlowControl;
 use self::table::{TimelineIndex, TimelineTable};
 use self::timeline::TimelineWriter;
 use crate::catalog::TimelineSpec;
@@ -99,7 +98,6 @@ struct Context {
     delayed_announcements: VecDeque<(Instant, TimelineIndex)>,
     buffered_bytes: u64,
     flow: FlowControl,
-    backlog: BacklogLimit,
 }
 
 /// Writes timelines over one session per log node.
@@ -165,11 +163,11 @@ impl Writer {
     }
 
     /// Announces the last commit and forgets the timeline. Uncommitted appends may be lost.
-    pub fn close_timeline(&mut self, timeline: TimelineId) {
-        if let Some(mut timeline) = self.timelines.remove_timeline(timeline) {
+    pub fn close_timeline(&mut self, id: TimelineId) {
+        if let Some(mut timeline) = self.timelines.remove_timeline(id) {
             timeline.announce_commit(&mut self.context);
             self.context.buffered_bytes -= timeline.get_buffered_bytes();
-            timeline.leave_queue(&mut self.context);
+            self.context.flow.queue.remove_flow(id);
         }
     }
 
@@ -241,6 +239,7 @@ impl Writer {
                     is_current = self.generations.is_link_current(node);
                     forward(Response::Generations(entries));
                 }
+                Response::Credit(credit) => self.context.flow.handle_credit(now, node, credit),
                 _ if !is_current => {}
                 Response::Reply { timeline, body } if body.answers_writer() => {
                     if let Some(state) = index.and_then(|index| self.timelines.get_at_mut(index))
@@ -257,6 +256,7 @@ impl Writer {
     /// Runs the timers that are due.
     pub fn handle_tick(&mut self, now: Instant) {
         self.context.now = now;
+        self.context.flow.handle_tick(now);
         let delayed = &mut self.context.delayed_announcements;
         while let Some((_, index)) = delayed.pop_front_if(|entry| entry.0 <= now) {
             self.context.due_announcements.push(index);
@@ -275,8 +275,8 @@ impl Writer {
     pub fn get_next_deadline(&self) -> Option<Instant> {
         let timer = self.context.timers.peek().map(|timer| timer.0.0);
         let announcement = self.context.delayed_announcements.front();
-        let review = self.context.flow.get_next_deadline(self.context.now);
-        [timer, announcement.map(|entry| entry.0), review]
+        let wait_deadline = self.context.flow.get_next_deadline();
+        [timer, announcement.map(|entry| entry.0), wait_deadline]
             .into_iter()
             .flatten()
             .min()
@@ -298,7 +298,7 @@ impl Writer {
         self.timelines.prefetch_buffers(timelines);
     }
 
-    /// Returns the outgoing requests, after adding the appends for which the sessions now have room,
+    /// Returns the outgoing requests, after adding the appends for which the sessions now have credit,
     /// and the commit announcements that no append carried.
     pub fn links_mut(&mut self) -> &mut Links {
         self.release_appends();
@@ -366,26 +366,25 @@ impl Writer {
 
     fn release_appends(&mut self) {
         let context = &mut self.context;
-        context.flow.review_links(context.now, |node, id, end_lsn| {
-            (self.timelines.get_timeline(id)).map_or(AppendStatus::Dropped, |timeline| {
-                timeline.get_append_status(node, end_lsn)
-            })
-        });
-        let mut previous = None;
-        while let Some(key) = context.flow.find_sendable(&context.links, previous) {
-            (self.timelines.get_timeline_mut(key.timeline))
-                .expect("a closed timeline has left the queue")
-                .release_chunk(context);
-            previous = Some(key);
+        if !context.flow.is_dirty {
+            return;
         }
-        let has_backlog = context.flow.has_waiting_timelines();
-        (context.backlog).update_limit(context.now, context.buffered_bytes, has_backlog);
+        let mut previous = None;
+        while let Some(position @ (_, id)) = context.flow.find_sendable(context.now, previous) {
+            previous = Some(position);
+            context.flow.queue.advance_time(previous);
+            let timeline = self.timelines.get_timeline_mut(id);
+            timeline
+                .expect("a closed timeline has left the queue")
+                .release_chunks(context);
+        }
+        context.flow.finish_scan(context.now);
     }
 
     fn set_link_open(&mut self, node: NodeId, is_open: bool) {
         self.context.links.set_open(node, is_open);
         self.generations.forget_link(node);
-        self.context.flow.reset_link(node);
+        self.context.flow.reset_link(node, is_open);
         if is_open {
             for timeline in self.timelines.iter_mut() {
                 timeline.synchronize_replica(&mut self.context, node);

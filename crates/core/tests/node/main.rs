@@ -2,3 +2,5 @@
 
 mod fencing;
 mod fixture;
+mod fleet;
+mod overload;

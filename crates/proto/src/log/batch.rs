@@ -105,6 +105,7 @@ impl BatchItem for Response {
                 ITEM_BYTES
                     + (status.responsive_nodes.len() + status.silent_nodes.len()) * ENTRY_BYTES
             }
+            Self::Credit(credit) => ITEM_BYTES + credit.slow_consumers.len() * ENTRY_BYTES,
             Self::Heartbeat(_) => ITEM_BYTES,
             Self::Reply { body, .. } => get_reply_bytes(body),
         }
@@ -123,7 +124,7 @@ impl BatchItem for Response {
 
 fn get_reply_bytes(body: &ReplyBody) -> usize {
     match body {
-        ReplyBody::Flushed(_) | ReplyBody::Lease(_) => ITEM_BYTES,
+        ReplyBody::Flushed(_) | ReplyBody::Reserved(_) | ReplyBody::Lease(_) => ITEM_BYTES,
         ReplyBody::Data(chunk) => ITEM_BYTES + chunk.data.len(),
         ReplyBody::Read(read) => ITEM_BYTES + read.data.len(),
         ReplyBody::Voted(state) | ReplyBody::State(state) => get_history_item_bytes(&state.history),

@@ -450,14 +450,17 @@ fn reboot_rewrites_no_tail_object() {
 }
 
 #[test]
-fn refused_writer_retries_with_one_chunk() {
+fn refused_writer_retries_without_sending_chunks() {
     let mut simulation = start_small_disks(16 * SEGMENT_BYTES);
     simulation.impair_member_uploads(StoreFault::Refusal);
     fill_disks(&mut simulation);
-    let previous_count = simulation.get_count("writer.chunk_sent");
+    let paths = ["writer.chunk_sent", "refusal.RetentionExceeded"];
+    let previous_counts = paths.map(|path| simulation.get_count(path));
     simulation.run_seconds(10);
     // The buffer has about 50 chunks, and each of 3 replicas gets a retry every 640 ms.
-    let chunk_count = simulation.get_count("writer.chunk_sent") - previous_count;
-    assert!((1..=3 * 16).contains(&chunk_count), "{chunk_count}");
+    let [chunk_count, retry_count] =
+        [0, 1].map(|index| simulation.get_count(paths[index]) - previous_counts[index]);
+    assert_eq!(chunk_count, 0);
+    assert!((1..=3 * 16).contains(&retry_count), "{retry_count}");
     simulation.check_recovery();
 }

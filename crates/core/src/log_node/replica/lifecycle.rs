@@ -88,6 +88,8 @@ impl Replica {
             needs_review: true,
             acceptor,
             writer_session: None,
+            reserved_bytes: 0,
+            reservation_attempt_count: 0,
             last_writer_time: context.now,
             election: None,
             early_answers: None,

@@ -6,15 +6,16 @@ use bytes::Bytes;
 
 use super::Replica;
 use crate::Lsn;
+use crate::flow::Account;
 use crate::log_node::context::Context;
-use crate::log_node::transfers::{PendingRead, ReadPurpose};
+use crate::log_node::read_queue::{PendingRead, ReadPurpose};
 use crate::log_node::{Action, ReadPlan, SessionId, TaskId};
 use crate::protocol::{
     Fetch, Fetched, MAX_CHUNK_BYTES, Read, ReadReply, Refusal, ReplyBody, RequestTag,
 };
 
-/// Streams and fetches have one read each, so only clients can queue more than this.
-const MAX_WAITING_READ_COUNT: usize = 65_536;
+/// A stream sends this much from the cache without admission. Its credit bounds the total.
+const MAX_LIVE_BYTES: u64 = 16 << 10;
 /// Bounds the object store requests of one read on a timeline with small segments.
 const MAX_SEGMENTS_PER_READ: u64 = 16;
 
@@ -29,10 +30,9 @@ impl Replica {
         if read.max_bytes == 0 {
             return Err(Refusal::Malformed("max_bytes is 0".to_owned()));
         }
-        if context.reads.waiting.len() >= MAX_WAITING_READ_COUNT {
-            return Err(Refusal::Unavailable(format!(
-                "it has reached its limit of {MAX_WAITING_READ_COUNT} waiting reads"
-            )));
+        if !context.reads.has_capacity(session) {
+            let cause = "the client's waiting reads exceed its share of the node's memory";
+            return Err(Refusal::Unavailable(cause.to_owned()));
         }
         let range = self.limit_range(read.lsn..self.get_readable_lsn(), read.max_bytes.into());
         self.start_read(
@@ -78,6 +78,10 @@ impl Replica {
         if context.sessions.get_session(read.session).is_none() {
             return;
         }
+        if let Some(data) = self.log.read_cached(context, read.range.clone()) {
+            self.deliver_read(context, read, data);
+            return self.advance_streams(context);
+        }
         if read.range.end > self.log.get_flush_lsn() {
             return self.fail_read(
                 context,
@@ -93,9 +97,7 @@ impl Replica {
             task,
             plan: plan.clone(),
         });
-        context
-            .reads
-            .start_transfer(task, plan.get_byte_count(), (read, plan));
+        context.reads.start_read(task, read, plan);
     }
 
     pub(in crate::log_node) fn handle_read_result(
@@ -112,13 +114,11 @@ impl Replica {
                     plan.get_byte_count(),
                     "the driver returned a partial read"
                 );
-                self.deliver_read(context, &read, data);
+                self.deliver_read(context, read, data);
                 self.advance_streams(context);
             }
             // The bytes were trimmed or offloaded during the read, and are now elsewhere.
-            Err(_) if self.plan_read(read.range.clone()) != *plan => {
-                context.reads.waiting.push_back(read)
-            }
+            Err(_) if self.plan_read(read.range.clone()) != *plan => self.queue_read(context, read),
             Err(error) => self.fail_read(context, &read, error),
         }
     }
@@ -161,33 +161,48 @@ impl Replica {
         range: Range<Lsn>,
         purpose: ReadPurpose,
     ) {
+        let is_live =
+            matches!(purpose, ReadPurpose::Stream(_)) && range.end - range.start <= MAX_LIVE_BYTES;
+        let is_from_node = || {
+            let state = context.sessions.get_session(session);
+            state.is_some_and(|state| Account::Responses(state.role.into()).is_reserved())
+        };
         let cached = if range.is_empty() {
             Some(Bytes::new())
-        } else {
+        } else if is_live || is_from_node() {
             self.log.read_cached(context, range.clone())
+        } else {
+            None
         };
         let read = PendingRead {
             timeline: self.spec.id,
             session,
             range,
             purpose,
+            reservation: None,
         };
         match cached {
-            Some(data) => self.deliver_read(context, &read, data),
-            // Database reads wait for streams, so these precede catch-up.
-            None if matches!(purpose, ReadPurpose::Stream(_)) => {
-                context.reads.waiting.push_front(read)
-            }
-            None => context.reads.waiting.push_back(read),
+            Some(data) => self.deliver_read(context, read, data),
+            None => self.queue_read(context, read),
         }
     }
 
-    fn deliver_read(&mut self, context: &mut Context, read: &PendingRead, data: Bytes) {
+    fn queue_read(&self, context: &mut Context, read: PendingRead) {
+        if let Some(state) = context.sessions.get_session(read.session) {
+            let owner = state.role.into();
+            context.reads.push_read(owner, self.spec.tenant, read);
+        }
+    }
+
+    fn deliver_read(&mut self, context: &mut Context, mut read: PendingRead, data: Bytes) {
+        if let Some(reservation) = read.reservation.take() {
+            context.reads.hold_response(reservation, data.len() as u64);
+        }
         match read.purpose {
             ReadPurpose::Stream(epoch) => {
                 let sent_bytes =
                     self.send_stream_data(context, read.session, epoch, read.range.start, data);
-                refund_credit(context, read, sent_bytes);
+                refund_credit(context, &read, sent_bytes);
             }
             ReadPurpose::Client { request_id } => {
                 let reply = ReadReply {

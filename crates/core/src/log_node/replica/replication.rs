@@ -1,7 +1,5 @@
 //! Votes, elections and appends.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 
 use super::Replica;
@@ -9,7 +7,6 @@ use crate::log_node::SessionId;
 use crate::log_node::chunks::ChunkQueue;
 use crate::log_node::context::Context;
 
-use crate::log_node::ingress::NewBytes;
 use crate::protocol::{
     Append, Candidacy, Elected, Flushed, MAX_CHUNK_BYTES, Refusal, ReplyBody, RequestTag, Vote,
 };
@@ -163,7 +160,7 @@ impl Replica {
         self.attach_writer(context, session);
         let mut result = Ok(());
         if data_end_lsn > end_lsn
-            && let Err(refusal) = self.admit_bytes(context, lsn..data_end_lsn, commit_lsn)
+            && let Err(refusal) = self.admit_bytes(context, session, lsn..data_end_lsn, commit_lsn)
         {
             result = Err(refusal);
         } else if lsn > end_lsn {
@@ -176,26 +173,6 @@ impl Replica {
         self.learn_claimed_commit(term, commit_lsn);
         self.serve_committed(context);
         result
-    }
-
-    /// Applies every limit that slows one timeline's writer to an append that extends the log.
-    fn admit_bytes(
-        &mut self,
-        context: &mut Context,
-        range: Range<Lsn>,
-        commit_lsn: Lsn,
-    ) -> Result<(), Refusal> {
-        if !(self.is_within_uncommitted_allowance(context, range.start, commit_lsn)
-            && (self.uploader).admit_backlog(context, self.spec.segment_size, range.clone()))
-        {
-            return Err(Refusal::Backpressure);
-        }
-        let known_lsn = (self.gap.as_ref()).map_or(Lsn(0), |gap| gap.end_lsn);
-        let append = NewBytes {
-            byte_count: range.end - known_lsn.max(self.acceptor.end_lsn),
-            uncommitted_bytes: range.end - commit_lsn,
-        };
-        (context.ingress).admit_append(context.now, self.spec.tenant, append)
     }
 
     /// Believes a client's `commit_lsn` only as far as the log reaches.
@@ -286,7 +263,7 @@ impl Replica {
         )
     }
 
-    fn admit_writer(
+    pub(super) fn admit_writer(
         &self,
         context: &mut Context,
         version: MembershipVersion,

@@ -6,8 +6,8 @@ use super::Replica;
 use crate::catalog::ConsumerSpec;
 use crate::log_node::SessionId;
 use crate::log_node::context::Context;
+use crate::log_node::read_queue::ReadPurpose;
 use crate::log_node::streams::{StreamHeader, StreamRange};
-use crate::log_node::transfers::ReadPurpose;
 use crate::protocol::{Refusal, ReplicaState, SessionRole, Subscribe};
 use crate::{Lsn, StreamEpoch};
 

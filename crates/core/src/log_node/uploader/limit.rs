@@ -17,6 +17,11 @@ const STORED_BYTES_PER_APPENDED_BYTE: u64 = 2;
 const MIN_TAKEOVER_SPEEDUP: u32 = 4;
 
 impl Uploader {
+    /// Returns whether [`Self::admit_backlog`] can refuse.
+    pub(in crate::log_node) fn is_limited(&self, context: &Context) -> bool {
+        self.backlog.is_some() && self.get_holder_limit(context).is_some()
+    }
+
     /// Returns whether a writer may append `range`. Only completing a further segment is delayed.
     pub(in crate::log_node) fn admit_backlog(
         &mut self,

@@ -1,35 +1,26 @@
-//! The appends that wait for [`crate::writer::flow`]. They have their LSNs, but no replica has seen
-//! them, so nothing else in the protocol depends on them.
+//! The appends that wait for credit. They have their LSNs, but no replica has seen them, so nothing
+//! else in the protocol depends on them.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 
+use super::TimelineWriter;
 use super::resend::merge_chunks;
-use super::{Phase, TimelineWriter};
+use crate::Lsn;
+use crate::protocol::compute_cost;
 use crate::writer::Context;
-use crate::writer::flow::{AppendStatus, QueueKey};
-use crate::{Lsn, NodeId};
+use crate::writer::capacity::MAX_BACKLOG_BYTES;
+use crate::writer::flow::Route;
+
+/// What a timeline sends before the queue selects the next one.
+const TURN_COST: u64 = 64 << 10;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct HeldChunks {
     /// They start at the timeline's `end_lsn`.
     chunks: VecDeque<(Lsn, Bytes)>,
     byte_count: u64,
-    /// The largest `byte_count`, which applies until the chunks below `peak_end_lsn` are sent.
-    peak_bytes: u64,
-    peak_end_lsn: Lsn,
-}
-
-impl HeldChunks {
-    /// Returns the size of the backlog that the chunk at `lsn` belongs to. It does not shrink while
-    /// that backlog drains, or the last chunks would wait the longest.
-    fn update_peak(&mut self, lsn: Lsn) -> u64 {
-        if self.byte_count >= self.peak_bytes || lsn >= self.peak_end_lsn {
-            (self.peak_bytes, self.peak_end_lsn) = (self.byte_count, lsn + self.byte_count);
-        }
-        self.peak_bytes
-    }
 }
 
 impl TimelineWriter {
@@ -37,13 +28,15 @@ impl TimelineWriter {
         self.held.as_ref().map_or(0, |held| held.byte_count)
     }
 
-    /// Sends `chunk`, or queues it if any session is congested.
+    /// Sends `chunk`, or queues it if a replica lacks credit.
     pub(super) fn submit_chunk(&mut self, context: &mut Context, chunk: Bytes) {
-        if context.flow.is_clear() {
-            return self.send_chunk(context, chunk);
-        }
         if self.held.is_none() {
-            self.enter_queue(context);
+            let (flow, route) = (&mut context.flow, self.get_route());
+            if flow.may_bypass_queue(&route) {
+                return self.send_chunk(context, chunk);
+            }
+            flow.queue.enqueue_flow(self.id, self.tenant, route);
+            flow.is_dirty |= flow.may_send(context.now, self.id, &route);
         }
         let held = self.held.get_or_insert_default();
         let lsn = self.end_lsn + held.byte_count;
@@ -51,68 +44,55 @@ impl TimelineWriter {
         held.chunks.push_back((lsn, chunk));
     }
 
-    /// Sends one message of the held chunks. The timeline must be in the queue.
-    pub(in crate::writer) fn release_chunk(&mut self, context: &mut Context) {
+    /// Sends one turn of the held chunks. The timeline must be in the queue.
+    pub(in crate::writer) fn release_chunks(&mut self, context: &mut Context) {
         let mut held = self.held.take().expect("a queued timeline holds chunks");
-        let backlog_bytes = held.update_peak(self.end_lsn);
-        let (_, chunk) = (merge_chunks(held.chunks.iter()).next()).expect("`held` is not empty");
-        let end_lsn = self.end_lsn + chunk.len() as u64;
-        while held.chunks.pop_front_if(|next| next.0 < end_lsn).is_some() {}
-        held.byte_count -= chunk.len() as u64;
-        let key = (context.flow).serve_timeline(
-            self.get_queue_key(),
+        let (start_lsn, mut cost) = (self.end_lsn, 0);
+        for (_, chunk) in merge_chunks(held.chunks.iter()) {
+            cost += compute_cost(1, chunk.len());
+            self.send_chunk(context, chunk);
+            if cost >= TURN_COST {
+                break;
+            }
+        }
+        // A backlog from before the others waited exceeds its share of the buffer. It gets as many
+        // shares of the rate, so that all backlogs commit in about the same time.
+        let queue = &mut context.flow.queue;
+        let share_bytes = (MAX_BACKLOG_BYTES / queue.get_flow_count(self.tenant)).max(cost);
+        queue.charge_flow(
+            self.id,
             self.tenant,
-            chunk.len(),
-            backlog_bytes,
+            (cost * share_bytes).div_ceil(held.byte_count.max(share_bytes)),
         );
-        self.queue_tag = key.tag;
-        self.send_chunk(context, chunk);
+        while held
+            .chunks
+            .pop_front_if(|next| next.0 < self.end_lsn)
+            .is_some()
+        {}
+        held.byte_count -= self.end_lsn - start_lsn;
         if held.byte_count > 0 {
             self.held = Some(held);
-            self.enter_queue(context);
+        } else {
+            queue.dequeue_flow(self.id);
         }
     }
 
-    /// Discards the held chunks.
-    pub(in crate::writer) fn leave_queue(&mut self, context: &mut Context) {
-        if self.held.take().is_some() {
-            (context.flow).remove_timeline(self.get_queue_key(), self.tenant);
-        }
-    }
-
-    /// Returns what `node` has done with the append that ends at `end_lsn`.
-    pub(in crate::writer) fn get_append_status(&self, node: NodeId, end_lsn: Lsn) -> AppendStatus {
-        let replica = (self.membership.find_index(node)).map(|index| &self.replicas[index]);
-        match replica.filter(|_| matches!(self.phase, Phase::Leading { .. })) {
-            Some(replica) if replica.flush_lsn >= Some(end_lsn) => AppendStatus::Flushed,
-            // A returning replica answers after its catch-up, which says nothing about the session.
-            Some(replica) if replica.flush_lsn.unwrap_or_default() < replica.resend_lsn => {
-                AppendStatus::Dropped
-            }
-            Some(replica) if !replica.is_suspended && end_lsn <= self.end_lsn => {
-                AppendStatus::Pending
-            }
-            _ => AppendStatus::Dropped,
+    pub(super) fn get_route(&self) -> Route {
+        Route {
+            membership: self.membership,
+            consumer: self.consumer,
         }
     }
 
     fn send_chunk(&mut self, context: &mut Context, chunk: Bytes) {
         let lsn = self.end_lsn;
         self.end_lsn = lsn + chunk.len() as u64;
-        self.broadcast_append(context, lsn, &chunk);
+        let has_limited_replica = self.broadcast_append(context, lsn, &chunk);
         self.buffer.push_back((lsn, chunk));
-    }
-
-    fn enter_queue(&mut self, context: &mut Context) {
-        let key =
-            (context.flow).insert_timeline(self.get_queue_key(), self.tenant, self.membership);
-        self.queue_tag = key.tag;
-    }
-
-    fn get_queue_key(&self) -> QueueKey {
-        QueueKey {
-            tag: self.queue_tag,
-            timeline: self.id,
+        if has_limited_replica {
+            for (index, node) in self.membership.iter_nodes().enumerate() {
+                self.request_reservation(context, index, node);
+            }
         }
     }
 }

@@ -4,8 +4,8 @@ mod election;
 mod held;
 mod refusals;
 mod resend;
+mod reservations;
 mod unanimity;
-mod window;
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -15,8 +15,8 @@ use bytes::Bytes;
 
 use self::held::HeldChunks;
 use self::resend::merge_chunks;
+use self::reservations::LimitedReplica;
 use self::unanimity::Unanimity;
-use self::window::SendWindow;
 use super::table::TimelineIndex;
 use super::{ANNOUNCEMENT_DELAY, Context, WriterError, WriterEvent};
 use crate::catalog::{ConsumerSpec, TimelineSpec};
@@ -52,10 +52,9 @@ struct Replica {
     /// A request was refused, so nothing more is sent until the replica is synchronized again.
     is_suspended: bool,
     flush_lsn: Option<Lsn>,
-    /// The replica must fetch what it lacks below this LSN from its peers.
-    resend_lsn: Lsn,
     refusal: Option<Box<Refusal>>,
-    window: Option<Box<SendWindow>>,
+    /// Present while the replica gets only the bytes that it has reserved.
+    limited: Option<Box<LimitedReplica>>,
 }
 
 #[derive(Clone, Debug)]
@@ -87,11 +86,9 @@ pub(super) struct TimelineWriter {
     /// The end of `buffer`.
     end_lsn: Lsn,
     held: Option<Box<HeldChunks>>,
-    /// The [`super::flow::QueueKey::tag`] of the next held message.
-    queue_tag: u64,
     commit_lsn: Lsn,
     announced_lsn: Lsn,
-    has_page_server: bool,
+    consumer: ConsumerSpec,
     /// Whether the timeline is in `Context::delayed_announcements`.
     is_announcement_delayed: bool,
     timer_deadline: Option<Instant>,
@@ -123,10 +120,9 @@ impl TimelineWriter {
             buffer: VecDeque::new(),
             end_lsn: Lsn(0),
             held: None,
-            queue_tag: 0,
             commit_lsn: Lsn(0),
             announced_lsn: Lsn(0),
-            has_page_server: matches!(spec.consumer, ConsumerSpec::Shard(_)),
+            consumer: spec.consumer,
             is_announcement_delayed: false,
             timer_deadline: None,
             retry_count: 0,
@@ -154,6 +150,9 @@ impl TimelineWriter {
     pub(super) fn update_membership(&mut self, context: &mut Context, membership: Membership) {
         if membership.version > self.membership.version {
             self.membership = membership;
+            if let Some(route) = context.flow.queue.get_value_mut(self.id) {
+                (*route, context.flow.is_dirty) = (self.get_route(), true);
+            }
             self.unanimity = Unanimity::Impossible;
             self.reset_replicas(context);
         }
@@ -174,7 +173,6 @@ impl TimelineWriter {
             return;
         };
         self.replicas[index].is_suspended = false;
-        self.replicas[index].resend_lsn = self.commit_lsn;
         let (membership_version, writer, candidacy) =
             (self.membership.version, self.writer, self.candidacy);
         let mut send = |body| context.links.send_request(node, self.id, body);
@@ -196,15 +194,17 @@ impl TimelineWriter {
                     candidacy,
                     history,
                 })));
-                if let Some(window) = &mut self.replicas[index].window {
-                    **window = SendWindow::default();
-                    return self.advance_window(context, index, node);
+                let limited = &mut self.replicas[index].limited;
+                let is_limited = limited.is_some() && context.flow.is_credit_enabled(node);
+                *limited = is_limited.then(Box::default);
+                if (is_limited || self.buffer.is_empty()) && self.commit_lsn > Lsn(0) {
+                    self.send_append(context, node, self.commit_lsn, &Bytes::new());
+                }
+                if is_limited {
+                    return self.request_reservation(context, index, node);
                 }
                 for (lsn, data) in merge_chunks(self.buffer.iter()) {
-                    send(self.build_append(lsn, data));
-                }
-                if self.buffer.is_empty() && self.commit_lsn > Lsn(0) {
-                    send(self.build_append(self.commit_lsn, Bytes::new()));
+                    self.send_append(context, node, lsn, &data);
                 }
             }
         }
@@ -222,7 +222,6 @@ impl TimelineWriter {
             return Err(WriterError::Refused((**refusal).clone()));
         }
         context.buffered_bytes += data.len() as u64;
-        context.flow.record_submission(context.now, data.len());
         while !data.is_empty() {
             let chunk = data.split_to(data.len().min(MAX_CHUNK_BYTES));
             self.submit_chunk(context, chunk);
@@ -260,9 +259,10 @@ impl TimelineWriter {
                 if self.is_current(flushed.term, flushed.membership_version) =>
             {
                 self.handle_flush(context, index, flushed.flush_lsn);
-                if self.replicas[index].window.is_some() {
-                    self.advance_window(context, index, node);
-                }
+                Ok(())
+            }
+            ReplyBody::Reserved(reserved) if reserved.term == self.term => {
+                self.handle_reserved(context, index, node, reserved);
                 Ok(())
             }
             ReplyBody::Refused(refused) if refused.tag == RequestTag::Write(self.term) => {
@@ -355,24 +355,32 @@ impl TimelineWriter {
         })
     }
 
-    fn broadcast_append(&mut self, context: &mut Context, lsn: Lsn, data: &Bytes) {
+    /// Returns whether it has omitted a replica that needs a reservation.
+    fn broadcast_append(&mut self, context: &mut Context, lsn: Lsn, data: &Bytes) -> bool {
         if !matches!(self.phase, Phase::Leading { .. }) {
-            return;
+            return false;
         }
         self.announced_lsn = self.commit_lsn;
+        let mut has_limited_replica = false;
         for (node, replica) in self.membership.iter_nodes().zip(&self.replicas) {
-            if !replica.is_suspended && (replica.window.is_none() || data.is_empty()) {
+            if replica.limited.is_some() && !data.is_empty() {
+                has_limited_replica = true;
+            } else if !replica.is_suspended {
                 self.send_append(context, node, lsn, data);
             }
         }
+        has_limited_replica
     }
 
     fn send_append(&self, context: &mut Context, node: NodeId, lsn: Lsn, data: &Bytes) {
-        let append = self.build_append(lsn, data.clone());
-        if context.links.send_request(node, self.id, append) && !data.is_empty() {
-            let end = (self.id, lsn + data.len() as u64);
-            (context.flow).record_append(context.now, node, end, data.len());
+        let links = &mut context.links;
+        if !data.is_empty()
+            && links.is_open(node)
+            && context.flow.record_append(node, self.consumer, data.len())
+        {
+            links.send_request(node, self.id, RequestBody::Credit(0));
         }
+        links.send_request(node, self.id, self.build_append(lsn, data.clone()));
     }
 
     fn handle_flush(&mut self, context: &mut Context, index: usize, flush_lsn: Lsn) {
@@ -437,7 +445,7 @@ impl TimelineWriter {
     }
 
     fn schedule_announcement(&mut self, context: &mut Context) {
-        if self.has_page_server {
+        if matches!(self.consumer, ConsumerSpec::Shard(_)) {
             context.due_announcements.push(self.index);
         } else if !std::mem::replace(&mut self.is_announcement_delayed, true) {
             let time = context.now + ANNOUNCEMENT_DELAY;
@@ -447,7 +455,6 @@ impl TimelineWriter {
 
     fn release_buffer(&mut self, context: &mut Context, commit_lsn: Lsn) {
         context.buffered_bytes -= commit_lsn - self.commit_lsn;
-        context.backlog.record_commit(commit_lsn - self.commit_lsn);
         self.commit_lsn = commit_lsn;
         if self.led_terms.len() > 1 {
             self.led_terms = vec![self.term];

@@ -35,7 +35,7 @@ impl TimelineWriter {
                         Refusal::RetentionExceeded { .. } | Refusal::Unverified
                     )
                 {
-                    self.replicas[index].window.get_or_insert_default();
+                    self.replicas[index].limited.get_or_insert_default();
                 }
                 let delay = context.settings.min_retry_delay * (1 << self.retry_count.min(16));
                 self.set_timer(context, delay.min(context.settings.max_retry_delay));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use walbroker_core::Lsn;
 use walbroker_core::protocol::{
-    Append, Candidacy, Elected, Fetch, Hello, LeaseRequest, Read, Request, RequestBody,
+    Append, Candidacy, Elected, Fetch, Hello, LeaseRequest, Read, Request, RequestBody, Reserve,
     SessionRole, Subscribe, Vote,
 };
 
@@ -17,6 +17,7 @@ convert_structs! {
     Vote => log_request::Vote { membership_version, term, writer, candidacy }
     Elected => log_request::Elected { membership_version, writer, candidacy, history }
     Append => log_request::Append { membership_version, term, lsn, commit_lsn, data }
+    Reserve => log_request::Reserve { membership_version, term, lsn, first_end_lsn, end_lsn }
     Subscribe => log_request::Subscribe { epoch, lsn, term, max_copy_rate }
     Read => log_request::Read { request_id, lsn, max_bytes }
     Fetch => log_request::Fetch { history, commit_lsn, end_lsn, max_bytes }
@@ -27,7 +28,7 @@ convert_variants! {
     RequestBody => log_request::Body {
         unit: ;
         tuple: Vote, Elected, Append, Subscribe, Unsubscribe, Credit, Recover, Read, Fetch, Lease,
-            Uploaded;
+            Reserve, Uploaded;
         custom: [GetState] = [GetState(log_request::GetState { reset_witness_lsn: None })],
             [ResetWitness(Lsn(lsn))] = [GetState(log_request::GetState { reset_witness_lsn: Some(lsn) })]
     }

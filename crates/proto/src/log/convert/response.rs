@@ -1,9 +1,10 @@
 //! Conversions of the messages from a log node.
 
+use walbroker_core::catalog::ConsumerSpec;
 use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{
-    Alarm, Fetched, Flushed, Heartbeat, LeaseReply, PeerStatus, ReadReply, ReplicaState, ReplyBody,
-    Response, StreamData, UploadLimit,
+    Alarm, AppendCredit, Fetched, Flushed, Heartbeat, LeaseReply, PeerStatus, ReadReply,
+    ReplicaState, ReplyBody, Reserved, Response, StreamData, UploadLimit,
 };
 use walbroker_core::rules::Exclusion;
 
@@ -17,6 +18,8 @@ convert_structs! {
     Exclusion => v1::LogExclusion { node, generation, partner }
     UploadLimit => log_response::UploadLimit { backlog_bytes, upload_millis }
     Flushed => log_response::Flushed { term, flush_lsn, membership_version }
+    AppendCredit => log_response::Credit { limit_cost, wait_millis, slow_consumers, consumer_bytes }
+    Reserved => log_response::Reserved { term, end_lsn, is_limited }
     StreamData => log_response::Data { epoch, term, lsn, commit_lsn, data }
     ReadReply => log_response::Read { request_id, commit_lsn, data }
     Fetched => log_response::Fetched { state, lsn, data }
@@ -29,6 +32,15 @@ convert_structs! {
         stream_epoch, is_streaming, is_writer_active, alarm, grant_remaining_millis, exclusion,
         takeover
     }
+}
+
+convert_variants! {
+    ConsumerSpec => log_response::consumer::Kind { unit: ; tuple: Shard, External }
+}
+convert_with! {
+    ConsumerSpec => log_response::Consumer,
+    |consumer| log_response::Consumer { kind: consumer.into_wire() },
+    |wire| Self::from_wire(wire.kind)?
 }
 
 impl Convert<i32> for Option<Alarm> {
@@ -72,6 +84,7 @@ impl Convert<v1::LogResponse> for Response {
                 (None, Body::Generations(generations))
             }
             Self::Heartbeat(heartbeat) => (None, Body::Heartbeat(heartbeat.into_wire())),
+            Self::Credit(credit) => (None, Body::Credit(credit.into_wire())),
             Self::Reply { timeline, body } => (timeline.into_wire(), encode_reply(body)),
         };
         v1::LogResponse {
@@ -93,6 +106,8 @@ impl Convert<v1::LogResponse> for Response {
                 };
             }
             Body::Heartbeat(inner) => return Heartbeat::from_wire(inner).map(Self::Heartbeat),
+            Body::Credit(inner) => return AppendCredit::from_wire(inner).map(Self::Credit),
+            Body::Reserved(inner) => ReplyBody::Reserved(Convert::from_wire(inner)?),
             Body::Voted(inner) => ReplyBody::Voted(Convert::from_wire(inner)?),
             Body::Flushed(inner) => ReplyBody::Flushed(Convert::from_wire(inner)?),
             Body::Data(inner) => ReplyBody::Data(Convert::from_wire(inner)?),
@@ -112,6 +127,7 @@ fn encode_reply(body: ReplyBody) -> Body {
     match body {
         ReplyBody::Voted(inner) => Body::Voted(inner.into_wire()),
         ReplyBody::Flushed(inner) => Body::Flushed(inner.into_wire()),
+        ReplyBody::Reserved(inner) => Body::Reserved(inner.into_wire()),
         ReplyBody::Data(inner) => Body::Data(inner.into_wire()),
         ReplyBody::State(inner) => Body::State(inner.into_wire()),
         ReplyBody::Read(inner) => Body::Read(inner.into_wire()),

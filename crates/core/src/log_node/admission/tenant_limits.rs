@@ -1,0 +1,113 @@
+//! The operator's limits on the bytes that a tenant appends to one log node per second.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::flow::TokenBucket;
+use crate::protocol::Refusal;
+use crate::{Instant, TenantId};
+
+/// A tenant that was idle may append this much of its rate at once. It exceeds the writer's longest
+/// retry delay, so waiting for a retry costs no throughput.
+const BURST_DURATION: Duration = Duration::from_secs(1);
+/// Each level of priority extends the burst by this much, so that lower levels are refused first.
+const PRIORITY_DURATION: Duration = Duration::from_millis(25);
+/// That of timelines with few uncommitted bytes. Others gain a level with each refusal, so none starves.
+pub(in crate::log_node) const QUIET_PRIORITY: u8 = 16;
+/// A reservation is this fraction of the rate, or twice that for one append, so that timelines alternate.
+const RESERVATION_DIVISOR: u64 = 8;
+
+/// The limits in bytes per second. By default there is none.
+#[derive(Clone, Debug, Default)]
+pub struct TenantLimits {
+    /// The limit of each tenant that has none of its own.
+    pub default_rate: Option<NonZeroU64>,
+    pub tenant_rates: FxHashMap<TenantId, NonZeroU64>,
+}
+
+#[derive(Debug, Default)]
+pub(in crate::log_node) struct TenantBuckets {
+    pub(in crate::log_node) limits: TenantLimits,
+    buckets: FxHashMap<TenantId, TenantBucket>,
+}
+
+impl TenantBuckets {
+    /// Returns `None` if `tenant` has no limit.
+    #[inline]
+    pub(in crate::log_node) fn find_bucket(
+        &mut self,
+        tenant: TenantId,
+    ) -> Option<&mut TenantBucket> {
+        let own_rate = self.limits.tenant_rates.get(&tenant).copied();
+        let bytes_per_second = own_rate.or(self.limits.default_rate)?.get();
+        let bucket = self.buckets.entry(tenant).or_default();
+        (bucket.tenant, bucket.bytes_per_second) = (tenant, bytes_per_second);
+        Some(bucket)
+    }
+
+    /// Returns the refusal of `tenant`, if it is at its limit.
+    pub(in crate::log_node) fn find_refusal(
+        &self,
+        now: Instant,
+        tenant: TenantId,
+    ) -> Option<Refusal> {
+        let bucket = self.buckets.get(&tenant)?;
+        bucket.is_near_limit(now).then(|| bucket.build_refusal())
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(in crate::log_node) struct TenantBucket {
+    tenant: TenantId,
+    bytes_per_second: u64,
+    tokens: TokenBucket,
+}
+
+impl TenantBucket {
+    /// Takes `byte_count` if the balance covers `required_bytes` of it.
+    pub(in crate::log_node) fn take_bytes(
+        &mut self,
+        now: Instant,
+        byte_count: u64,
+        required_bytes: u64,
+        priority: u8,
+    ) -> Result<(), Refusal> {
+        let burst = BURST_DURATION + PRIORITY_DURATION * priority.into();
+        if self.refill_tokens(now, burst) < required_bytes as f64 {
+            return Err(self.build_refusal());
+        }
+        self.tokens.take_tokens(byte_count as f64);
+        Ok(())
+    }
+
+    /// Charges the bytes that peers have committed without this node. Otherwise three limits would
+    /// admit 1.5 times the rate. The gap of a restarted replica must not exclude it for long.
+    pub(in crate::log_node) fn charge_gap(&mut self, now: Instant, byte_count: u64) {
+        let max_bytes = self.refill_tokens(now, 2 * BURST_DURATION).max(0.0);
+        self.tokens.take_tokens(max_bytes.min(byte_count as f64));
+    }
+
+    pub(in crate::log_node) fn get_max_reservation(&self, first_bytes: u64) -> u64 {
+        let min_bytes = self.bytes_per_second.div_ceil(RESERVATION_DIVISOR);
+        first_bytes.clamp(min_bytes, 2 * min_bytes)
+    }
+
+    /// Returns whether half of the burst is used.
+    pub(in crate::log_node) fn is_near_limit(mut self, now: Instant) -> bool {
+        self.refill_tokens(now, BURST_DURATION / 2) < 0.0
+    }
+
+    fn refill_tokens(&mut self, now: Instant, burst: Duration) -> f64 {
+        self.tokens
+            .refill_tokens(now, self.bytes_per_second as f64, burst)
+    }
+
+    fn build_refusal(&self) -> Refusal {
+        Refusal::RateLimited {
+            tenant: self.tenant,
+            bytes_per_second: self.bytes_per_second,
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! The order of reads, and the memory that they may take.
+//!
+//! The fleet's own nodes go first, and have a limit of their own. Clients share the node's
+//! [`MemoryBudget`], so a read starts only when its response has memory in which to wait for the client.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+
+use super::{ReadPlan, SessionId, TaskId};
+use crate::flow::{Account, FairQueue, MemoryBudget, MemoryOwner, Reservation};
+use crate::{Lsn, StreamEpoch, TenantId, TimelineId};
+
+/// A read in progress counts as at least this many bytes, which bounds the number of tasks.
+const MIN_READ_BYTES: u64 = 32 << 10;
+const MAX_NODE_READ_COUNT: usize = 1024;
+/// The waiting reads that a session may have although its account is full.
+const GUARANTEED_WAITING_COUNT: usize = 32;
+/// What clients may copy from the cache in one iteration of the driver.
+const MAX_UNSENT_BYTES: u64 = 4 << 20;
+
+/// The request that a read answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ReadPurpose {
+    Stream(StreamEpoch),
+    Client {
+        request_id: u64,
+    },
+    /// A fetch reads uncommitted bytes, which are valid only while the replica's log version is
+    /// unchanged.
+    Fetch {
+        log_version: u64,
+    },
+}
+
+#[derive(Debug)]
+pub(super) struct PendingRead {
+    pub(super) timeline: TimelineId,
+    pub(super) session: SessionId,
+    pub(super) range: Range<Lsn>,
+    pub(super) purpose: ReadPurpose,
+    /// Present once a client's read is admitted.
+    pub(super) reservation: Option<Reservation>,
+}
+
+#[derive(Debug)]
+struct SessionReads {
+    owner: MemoryOwner,
+    tenant: TenantId,
+    reads: VecDeque<PendingRead>,
+    /// Covers `reads`.
+    reservation: Reservation,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct ReadQueue {
+    pub(super) memory: MemoryBudget,
+    node_reads: VecDeque<PendingRead>,
+    client_reads: FairQueue<SessionId, SessionReads>,
+    active_reads: FxHashMap<TaskId, (PendingRead, ReadPlan)>,
+    /// The active reads of nodes.
+    node_read_count: usize,
+    node_bytes: u64,
+    /// The memory of the responses that the driver has not taken.
+    unsent_responses: Vec<Reservation>,
+    unsent_bytes: u64,
+    /// Whether the last iteration stopped at [`MAX_UNSENT_BYTES`], and its responses are taken.
+    pub(super) is_interrupted: bool,
+}
+
+impl ReadQueue {
+    pub(super) fn has_waiting_clients(&self) -> bool {
+        !self.client_reads.is_empty()
+    }
+
+    /// Returns whether `session` may add a read.
+    pub(super) fn has_capacity(&mut self, session: SessionId) -> bool {
+        self.client_reads
+            .get_value_mut(session)
+            .is_none_or(|queue| {
+                queue.reads.len() < GUARANTEED_WAITING_COUNT || queue.reservation.has_capacity()
+            })
+    }
+
+    pub(super) fn push_read(
+        &mut self,
+        owner: MemoryOwner,
+        tenant: TenantId,
+        mut read: PendingRead,
+    ) {
+        if Account::Responses(owner).is_reserved() {
+            // Database reads wait for streams, so these precede catch-up.
+            return match read.purpose {
+                ReadPurpose::Stream(_) => self.node_reads.push_front(read),
+                _ => self.node_reads.push_back(read),
+            };
+        }
+        let session = read.session;
+        let queue = self.client_reads.dequeue_flow(session);
+        let mut queue = queue.unwrap_or_else(|| SessionReads {
+            owner,
+            tenant,
+            reads: VecDeque::new(),
+            reservation: self.memory.create_reservation(Account::Requests(owner)),
+        });
+        read.reservation = None;
+        queue.reads.push_back(read);
+        let byte_count = queue.reads.capacity() * size_of::<PendingRead>();
+        queue.reservation.set_size(byte_count as u64);
+        self.client_reads.enqueue_flow(session, queue.tenant, queue);
+    }
+
+    /// Returns the next read that may start. The last one of a node may exceed `max_node_bytes`.
+    pub(super) fn pop_admissible(&mut self, max_node_bytes: u64) -> Option<PendingRead> {
+        let has_capacity =
+            self.node_read_count < MAX_NODE_READ_COUNT && self.node_bytes <= max_node_bytes;
+        let read = self.node_reads.pop_front_if(|_| has_capacity);
+        read.or_else(|| self.pop_client_read())
+    }
+
+    pub(super) fn start_read(&mut self, task: TaskId, read: PendingRead, plan: ReadPlan) {
+        if read.reservation.is_none() {
+            self.node_read_count += 1;
+            self.node_bytes += plan.get_byte_count();
+        }
+        self.active_reads.insert(task, (read, plan));
+    }
+
+    pub(super) fn finish_read(&mut self, task: TaskId) -> Option<(PendingRead, ReadPlan)> {
+        let (read, plan) = self.active_reads.remove(&task)?;
+        if read.reservation.is_none() {
+            self.node_read_count -= 1;
+            self.node_bytes -= plan.get_byte_count();
+        }
+        Some((read, plan))
+    }
+
+    /// Keeps the `reservation` of a response until [`Self::release_responses`].
+    pub(super) fn hold_response(&mut self, mut reservation: Reservation, byte_count: u64) {
+        reservation.set_size(byte_count);
+        self.unsent_bytes += byte_count.max(MIN_READ_BYTES);
+        self.unsent_responses.push(reservation);
+    }
+
+    /// Notes that the driver takes the responses. Its send queues account for them from now on.
+    pub(super) fn release_responses(&mut self) {
+        self.unsent_responses.clear();
+        self.is_interrupted |= std::mem::take(&mut self.unsent_bytes) >= MAX_UNSENT_BYTES;
+    }
+
+    fn pop_client_read(&mut self) -> Option<PendingRead> {
+        self.is_interrupted = false;
+        if self.client_reads.is_empty() || self.unsent_bytes >= MAX_UNSENT_BYTES {
+            return None;
+        }
+        let mut full_owner = None;
+        let mut queues = self.client_reads.iter_after(None);
+        let (position, reservation) = queues.find_map(|(position, queue)| {
+            if full_owner.replace(queue.owner) == Some(queue.owner) {
+                return None;
+            }
+            let range = &queue.reads.front()?.range;
+            let byte_count = (range.end - range.start).max(MIN_READ_BYTES);
+            let account = Account::Responses(queue.owner);
+            Some((position, self.memory.try_reserve(account, byte_count)?))
+        })?;
+        drop(queues);
+        let (_, session) = position;
+        let queue = self.client_reads.get_value_mut(session)?;
+        let (mut read, tenant) = (queue.reads.pop_front()?, queue.tenant);
+        if queue.reads.is_empty() {
+            self.client_reads.dequeue_flow(session);
+        }
+        let queue = &mut self.client_reads;
+        queue.charge_flow(session, tenant, reservation.get_size());
+        queue.advance_time(Some(position).filter(|_| !queue.is_empty()));
+        read.reservation = Some(reservation);
+        Some(read)
+    }
+}

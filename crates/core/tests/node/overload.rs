@@ -1,0 +1,294 @@
+//! Admission and credit, between real writers and log nodes.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use walbroker_core::flow::{Account, MemoryBudget, MemoryOwner};
+use walbroker_core::log_node::{SessionId, TenantLimits};
+use walbroker_core::protocol::{Read, ReplyBody, Request, RequestBody, Response, SessionRole};
+use walbroker_core::{TenantId, TimelineId};
+
+use crate::fixture::{LOG_NODES, build_hello};
+use crate::fleet::{DISK_BYTES, Fleet, Timeline};
+
+/// Opens a timeline for each pair of tenant and writer.
+fn start_fleet(owners: impl IntoIterator<Item = (u32, usize)>) -> Fleet {
+    let build_timeline = |(tenant, writer)| Timeline {
+        tenant,
+        writer,
+        ..Timeline::default()
+    };
+    Fleet::start(owners.into_iter().map(build_timeline).collect())
+}
+
+/// Returns the longest commit of 20 small appends to the last timeline, while the others are heavy.
+fn measure_quiet_millis(fleet: &mut Fleet) -> u32 {
+    let (index, mut max_millis) = (fleet.timelines.len() - 1, 0);
+    assert!(fleet.append_record(index, 100));
+    fleet.run_steps(1500, 0..index);
+    for _ in 0..20 {
+        assert!(fleet.append_record(index, 100));
+        for millis in 1..=50 {
+            if !fleet.is_committed(index..index + 1) {
+                max_millis = max_millis.max(millis);
+            }
+            fleet.run_steps(1, 0..index);
+        }
+    }
+    max_millis
+}
+
+#[test]
+fn quiet_timeline_passes_heavy_ones_of_any_writer() {
+    // A batch takes 8 ms. A commit waits for two, and in a shared session for a window of one more.
+    for (writer, max_millis) in [(0, 30), (1, 20)] {
+        let mut fleet = start_fleet([(1, 0); 8].into_iter().chain([(1, writer)]));
+        let millis = measure_quiet_millis(&mut fleet);
+        assert!(millis <= max_millis, "writer {writer}: {millis} ms");
+        let step_count = fleet.sum_committed_bytes(0..8) / DISK_BYTES;
+        assert!(step_count > 2400, "writer {writer}: {step_count}");
+    }
+}
+
+#[test]
+fn tenants_share_equally_and_the_backlog_drains_within_a_second() {
+    for (writer_count, sends_credit) in [(1, true), (8, true), (8, false)] {
+        let mut fleet = start_fleet((0..8).map(|index| (index as u32 / 7, index % writer_count)));
+        for node in &mut fleet.nodes {
+            node.sends_credit = sends_credit;
+        }
+        fleet.record_bytes = 12 << 10;
+        let mut run_phase = |step_count| {
+            fleet.run_steps(step_count, 0..8);
+            [0..7, 7..8].map(|indexes| fleet.sum_committed_bytes(indexes) as f64)
+        };
+        let (start, end) = (run_phase(1000), run_phase(2000));
+        let ratio = (end[0] - start[0]) / (end[1] - start[1]);
+        assert!(
+            (0.8..1.25).contains(&ratio),
+            "{writer_count}, {sends_credit}: {ratio}"
+        );
+        fleet.run_steps(1000, 0..0);
+        assert!(fleet.is_committed(0..8));
+        assert_eq!(fleet.writers[0].get_buffered_bytes(), 0);
+    }
+}
+
+#[test]
+fn slightly_slower_replica_keeps_up_and_a_much_slower_one_is_left_behind() {
+    for (percent, keeps_up) in [(85, true), (10, false)] {
+        for writer_count in [1, 4] {
+            let mut fleet = start_fleet((0..4).map(|index| (1, index % writer_count)));
+            fleet.nodes[2].disk_bytes_per_step = DISK_BYTES * percent / 100;
+            fleet.append_record(0, 100);
+            fleet.run_steps(5000, 0..4);
+            let step_count = fleet.sum_committed_bytes(0..4) / DISK_BYTES;
+            let unread_mib = fleet.nodes[2].count_unread_bytes() >> 20;
+            let summary = format!("{percent}%, {writer_count} writers: {step_count}, {unread_mib}");
+            assert!(step_count > if keeps_up { 4000 } else { 4400 }, "{summary}");
+            assert_eq!(unread_mib < 16, keeps_up, "{summary}");
+        }
+    }
+}
+
+#[test]
+fn stalled_replica_pauses_no_timeline() {
+    let mut fleet = start_fleet([(1, 0)]);
+    fleet.append_record(0, 100);
+    fleet.run_steps(500, 0..1);
+    fleet.nodes[2].sync_delay = Duration::from_secs(100);
+    fleet.run_steps(200, 0..1);
+    let start_bytes = fleet.sum_committed_bytes(0..1);
+    fleet.run_steps(700, 0..1);
+    let step_count = (fleet.sum_committed_bytes(0..1) - start_bytes) / DISK_BYTES;
+    assert!(step_count > 690, "{step_count}");
+}
+
+#[test]
+fn large_backlog_commits_within_two_seconds_beside_many_heavy_timelines() {
+    let mut fleet = start_fleet([(1, 0); 256]);
+    while fleet.append_record(0, 4096) {}
+    fleet.run_steps(1, 0..0);
+    while fleet.append_record(1, 4096) {}
+    for _ in 0..2000 {
+        for index in 2..256 {
+            fleet.append_record(index, 4096);
+        }
+        fleet.run_steps(1, 0..0);
+    }
+    assert!(fleet.timelines[1].appended_bytes >= 8 << 20);
+    assert!(fleet.is_committed(0..2));
+}
+
+#[test]
+fn closing_a_timeline_discards_its_held_appends() {
+    let mut fleet = start_fleet([(1, 0); 2]);
+    fleet.run_steps(200, 0..2);
+    fleet.writers[0].close_timeline(TimelineId::from(0));
+    fleet.run_steps(200, 0..0);
+    assert!(fleet.is_committed(1..2));
+    assert_eq!(fleet.writers[0].get_buffered_bytes(), 0);
+}
+
+#[test]
+fn slower_syncs_delay_a_commit_by_at_most_two_of_them() {
+    let mut fleet = start_fleet([(1, 0); 5]);
+    for step in 0..3000 {
+        for node in &mut fleet.nodes {
+            node.disk_bytes_per_step = 10 * DISK_BYTES;
+            node.sync_delay = Duration::from_millis(if step < 1000 { 0 } else { 100 });
+        }
+        assert!((0..5).all(|index| fleet.append_record(index, 8192)));
+        fleet.run_steps(1, 0..0);
+        let uncommitted_millis = fleet.writers[0].get_buffered_bytes() / (5 * 8192);
+        assert!(uncommitted_millis < 220, "step {step}");
+    }
+}
+
+#[test]
+fn saturated_disk_gets_larger_batches_only_while_its_syncs_are_slow() {
+    let mut fleet = start_fleet([(1, 0), (1, 0), (1, 0), (1, 0), (2, 1)]);
+    measure_quiet_millis(&mut fleet);
+    let start_bytes = fleet.sum_committed_bytes(0..4);
+    fleet
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.sync_delay = Duration::from_millis(100));
+    fleet.run_steps(5000, 0..4);
+    let step_count = (fleet.sum_committed_bytes(0..4) - start_bytes) / DISK_BYTES;
+    assert!(step_count > 1000, "{step_count}");
+    fleet
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.sync_delay = Duration::ZERO);
+    let millis = measure_quiet_millis(&mut fleet);
+    assert!(millis <= 25, "{millis} ms");
+}
+
+#[test]
+fn slow_consumer_slows_only_its_own_timelines_and_stops_none() {
+    for writer in [0, 1] {
+        let other = Timeline {
+            consumer: 1,
+            writer,
+            ..Timeline::default()
+        };
+        let mut fleet = Fleet::start(vec![Timeline::default(), other]);
+        fleet.has_slow_consumer = true;
+        fleet.run_steps(3000, 0..2);
+        let [slowed_mib, other_mib] =
+            [0..1, 1..2].map(|indexes| fleet.sum_committed_bytes(indexes) >> 20);
+        assert!(
+            (20..45).contains(&slowed_mib),
+            "writer {writer}: {slowed_mib}"
+        );
+        assert!(other_mib > 200, "writer {writer}: {other_mib}");
+    }
+}
+
+#[test]
+fn compaction_debt_slows_heavy_timelines_and_no_quiet_one() {
+    for (debt, expected_mib) in [(0.0, 220..250), (0.75, 15..45), (1.0, 18..24)] {
+        let mut fleet = start_fleet([(1, 0), (1, 1)]);
+        for node in &mut fleet.nodes {
+            node.state.set_compaction_debt(debt);
+        }
+        let millis = measure_quiet_millis(&mut fleet);
+        let committed_mib = fleet.sum_committed_bytes(0..1) >> 20;
+        assert!(millis <= 20, "debt {debt}: {millis} ms");
+        assert!(
+            expected_mib.contains(&committed_mib),
+            "debt {debt}: {committed_mib} MiB"
+        );
+    }
+}
+
+#[test]
+fn tenant_limit_holds_at_any_rate_and_record_size_without_resends() {
+    for (rate, record_bytes) in [
+        (20_000, 1 << 20),
+        (20_000, 50),
+        (2 << 20, 4096),
+        (20 << 20, 1 << 20),
+    ] {
+        let mut fleet = start_fleet([(1, 0), (1, 1), (1, 0)]);
+        for node in &mut fleet.nodes {
+            node.state.set_tenant_limits(TenantLimits {
+                default_rate: None,
+                tenant_rates: [(TenantId(1), NonZeroU64::new(rate).unwrap())]
+                    .into_iter()
+                    .collect(),
+            });
+        }
+        fleet.record_bytes = record_bytes;
+        assert!(measure_quiet_millis(&mut fleet) <= 45, "rate {rate}");
+        let get_totals = |fleet: &Fleet| {
+            (
+                fleet.sum_committed_bytes(0..2),
+                fleet.nodes[0].received_bytes,
+            )
+        };
+        let start = get_totals(&fleet);
+        assert!(start.0 <= 4 * rate, "rate {rate}: {}", start.0);
+        fleet.run_steps(10_000, 0..2);
+        let end = get_totals(&fleet);
+        let (committed_bytes, sent_bytes) = (end.0 - start.0, end.1 - start.1);
+        let summary = format!("rate {rate}: committed {committed_bytes} of {sent_bytes}");
+        assert!(
+            (9 * rate..11 * rate).contains(&committed_bytes),
+            "{summary}"
+        );
+        assert!(sent_bytes < committed_bytes / 10 * 12, "{summary}");
+        assert!(
+            fleet.timelines[..2]
+                .iter()
+                .all(|timeline| timeline.committed_bytes > 2 * rate),
+            "{summary}"
+        );
+    }
+}
+
+#[test]
+fn unread_responses_stop_the_pipelined_reads_of_only_their_tenant() {
+    let mut fleet = start_fleet([(1, 0), (2, 0)]);
+    assert!((0..2048).all(|index| fleet.append_record(index % 2, 1024)));
+    fleet.run_steps(100, 0..0);
+    let (now, node, budget) = (
+        fleet.now,
+        &mut fleet.nodes[0].state,
+        MemoryBudget::default(),
+    );
+    node.set_memory_budget(budget.clone());
+    let mut send_queues = [(0, 3000), (1, 5)].map(|(index, read_count)| {
+        let (session, tenant) = (SessionId(10 + index), TenantId(1 + index as u32));
+        let role = SessionRole::Client {
+            tenant: Some(tenant),
+        };
+        node.open_session(now, session, &build_hello(LOG_NODES[0], role))
+            .unwrap();
+        let body = RequestBody::Read(Read {
+            request_id: 0,
+            lsn: Default::default(),
+            max_bytes: 1 << 20,
+        });
+        let timeline = TimelineId::from(u128::from(index));
+        node.handle_requests(now, session, vec![Request { timeline, body }; read_count]);
+        budget.create_reservation(Account::Responses(MemoryOwner::Tenant(tenant)))
+    });
+    for _ in 0..100 {
+        while node.poll_action().is_some() {}
+        while let Some((session, responses)) = node.poll_responses() {
+            for response in responses {
+                if let Response::Reply {
+                    body: ReplyBody::Read(reply),
+                    ..
+                } = response
+                {
+                    let queue = &mut send_queues[session.0 as usize - 10];
+                    queue.set_size(queue.get_size() + reply.data.len() as u64);
+                }
+            }
+        }
+    }
+    assert_eq!(send_queues.map(|queue| queue.get_size() >> 20), [30, 5]);
+}
