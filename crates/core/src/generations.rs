@@ -96,3 +96,22 @@ impl GenerationTable {
         self.links.get(&node) == Some(&self.get_generation(node))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn return_of_a_replaced_disk_is_superseded_in_either_order() {
+        let (node, excluded) = (NodeId(1), Generation(1).to_excluded());
+        let (returned, replaced) = (excluded.to_admitted(), excluded.next());
+        for generations in [[returned, replaced], [replaced, returned]] {
+            let mut table = GenerationTable::default();
+            table.identify_link(node, &[(node, returned)]);
+            let [_, merged] =
+                generations.map(|generation| table.raise_generation(node, generation));
+            assert_eq!(merged, Some(replaced.to_admitted()));
+            assert!(!table.is_link_current(node));
+        }
+    }
+}

@@ -49,7 +49,6 @@ enum Defect {
     CountStateAfterPromise,
     TrustTakeoverOfEarlierDisk,
     ExtendTakeoverAcrossEpochs,
-    OrderGenerationsAsNumbers,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -380,8 +379,7 @@ impl Replication {
         (are_peers(replica.version) && are_peers(source.version)).then_some(())?;
         (replica.reconciliation.is_none() || !replica.generations[node].is_excluded())
             .then_some(())?;
-        source.generations[node] =
-            self.merge_generations(source.generations[node], replica.generations[node]);
+        source.generations[node] = source.generations[node].merge(replica.generations[node]);
         let mut answer = source.build_state();
         self.describe_exclusion(source, donor, &mut answer);
         if let Some(settings) = self.exclusion {

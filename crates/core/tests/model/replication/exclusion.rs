@@ -6,7 +6,7 @@
 use stateright::Checker;
 use walbroker_core::protocol::ReplicaState;
 use walbroker_core::rules::{Exclusion, Reconciliation, Takeover, UnverifiedCause};
-use walbroker_core::{Generation, Lsn, NodeId};
+use walbroker_core::{Lsn, NodeId};
 
 use super::{
     BASE, Defect, Generations, LEAVING, Replica, Replication, State, Step, get_membership,
@@ -66,13 +66,6 @@ impl Replication {
         self.exclusion.is_some_and(|settings| settings.has_restarts)
     }
 
-    pub(super) fn merge_generations(&self, known: Generation, received: Generation) -> Generation {
-        match self.defect {
-            Some(Defect::OrderGenerationsAsNumbers) => known.max(received),
-            _ => known.merge(received),
-        }
-    }
-
     /// Merges `generations`. A node that learns of its own exclusion returns at once, which covers
     /// every delay: the others may learn of that arbitrarily late.
     pub(super) fn raise_generations(
@@ -82,7 +75,7 @@ impl Replication {
         generations: Generations,
     ) {
         for (known, generation) in replica.generations.iter_mut().zip(generations) {
-            *known = self.merge_generations(*known, generation);
+            *known = known.merge(generation);
         }
         replica.generations[node] = replica.generations[node].to_admitted();
         let mut known = replica.generations.into_iter();
@@ -261,8 +254,8 @@ impl Replication {
             ExclusionStep::ReadCatalog { node } => self.read_catalog(state, node),
             ExclusionStep::Confirm { peer } => {
                 let [replica, source] = state.replicas.get_disjoint_mut([excluded, peer]).ok()?;
-                source.generations[excluded] = self
-                    .merge_generations(source.generations[excluded], replica.generations[excluded]);
+                source.generations[excluded] =
+                    source.generations[excluded].merge(replica.generations[excluded]);
                 let mut generations = source.generations;
                 if self.defect == Some(Defect::KeepLostConfirmation) {
                     generations[..2].copy_from_slice(&replica.generations[..2]);
@@ -503,7 +496,6 @@ fn each_removed_rule_causes_a_violation() {
         (TWO_WIPES, Defect::KeepLostConfirmation),
         (DECLARATION, Defect::TrustDamagedDisk),
         (RESTART, Defect::TrustTakeoverOfEarlierDisk),
-        (RESTART, Defect::OrderGenerationsAsNumbers),
         (
             RESTART_AND_SECOND_EXCLUSION,
             Defect::ExtendTakeoverAcrossEpochs,
