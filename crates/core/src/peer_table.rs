@@ -217,6 +217,20 @@ mod tests {
     }
 
     #[test]
+    fn own_pause_counts_only_up_to_the_tick_gap() {
+        let (mut table, other) = (create_table(), NodeId(2));
+        table.record_response(to_time(20), PEER);
+        assert!(!table.handle_tick(to_time(50)));
+        // The first input after the pause precedes the tick that notices it.
+        assert_eq!(table.get_silence(to_time(900), PEER).as_secs(), 90);
+        table.record_response(to_time(900), other);
+        assert!(table.handle_tick(to_time(900)));
+        table.track_peer(to_time(910), PEER);
+        let silences = [PEER, other].map(|peer| table.get_silence(to_time(940), peer).as_secs());
+        assert_eq!(silences, [130, 40]);
+    }
+
+    #[test]
     fn failure_needs_a_current_report_and_no_contradiction() {
         let (mut table, [reporter, objector]) = (create_table(), [2, 3].map(NodeId));
         table.record_report(to_time(1), reporter, vec![], vec![PEER]);

@@ -9,8 +9,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
-use walbroker_core::NodeId;
 use walbroker_core::catalog::{Catalog, Proposal, RELAY_RING_COUNT};
+use walbroker_core::{Backoff, NodeId};
 use walbroker_proto::Transport;
 use walbroker_proto::catalog::MAX_BULK_BYTES;
 use walbroker_proto::v1::catalog_relay_client::CatalogRelayClient;
@@ -27,8 +27,8 @@ const RESULT_TIMEOUT: Duration = Duration::from_millis(1500);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a link stays with a substitute for the ring's successor.
 const SUBSTITUTE_DURATION: Duration = Duration::from_secs(60);
-const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+const RECONNECT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), MAX_RECONNECT_DELAY);
 /// A client's second link covers the time in which its first node is frozen.
 const CLIENT_RING_COUNT: usize = 2;
 
@@ -123,7 +123,7 @@ impl Relay {
     }
 
     async fn run_ring(&self, ring: usize) {
-        let (mut failure_count, mut delay) = (0, MIN_RECONNECT_DELAY);
+        let (mut failure_count, mut backoff) = (0, RECONNECT_BACKOFF);
         loop {
             let (peers, start_time) = (self.list_peers(ring), Instant::now());
             let index = failure_count % peers.len().max(1);
@@ -139,10 +139,10 @@ impl Relay {
                         self.warn_once(&peers[index], status.message());
                     }
                     if start_time.elapsed() > SILENCE_TIMEOUT {
-                        delay = MIN_RECONNECT_DELAY;
+                        backoff.reset_delay();
                     }
-                    sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
-                    (failure_count, delay) = (index + 1, MAX_RECONNECT_DELAY.min(2 * delay));
+                    sleep(backoff.next_delay().mul_f64(rand::random_range(0.5..1.0))).await;
+                    failure_count = index + 1;
                 }
                 () = self.wait_for_ring_change(ring, &peers, index) => failure_count = 0,
                 () = sleep(SUBSTITUTE_DURATION), if index > 0 => failure_count = 0,

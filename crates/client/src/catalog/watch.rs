@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Status, Streaming};
+use walbroker_core::Backoff;
 use walbroker_core::catalog::{Catalog, Proposal};
 use walbroker_core::progress::NodeRole;
 use walbroker_proto::Transport;
@@ -33,8 +34,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
 /// The node that has accepted a proposal may itself have to replace a committer.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(4);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(1));
 
 type Reply = oneshot::Sender<Result<(), StoreError>>;
 
@@ -134,7 +134,7 @@ impl CatalogNodes for Nodes {
         proposal: &'a Proposal,
     ) -> BoxFuture<'a, Result<CommitOutcome, StoreError>> {
         Box::pin(async move {
-            let (shared, start_time, mut delay) = (&self.0, Instant::now(), MIN_RETRY_DELAY);
+            let (shared, start_time, mut backoff) = (&self.0, Instant::now(), RETRY_BACKOFF);
             let destination = (shared.catalog.borrow().get_cluster_id(), "");
             let mut targets = shared.list_targets();
             loop {
@@ -152,8 +152,7 @@ impl CatalogNodes for Nodes {
                     }
                     Err(_) => targets.rotate_left(count),
                 }
-                sleep(delay).await;
-                delay = MAX_RETRY_DELAY.min(2 * delay);
+                sleep(backoff.next_delay()).await;
             }
         })
     }
@@ -189,7 +188,7 @@ struct Watcher {
 
 impl Watcher {
     async fn run_watches(&mut self) {
-        let mut delay = MIN_RETRY_DELAY;
+        let mut backoff = RETRY_BACKOFF;
         loop {
             let start_time = Instant::now();
             let Err(mut status) = self.run_watch().await;
@@ -206,10 +205,9 @@ impl Watcher {
                 }
             }
             if start_time.elapsed() > SILENCE_TIMEOUT {
-                delay = MIN_RETRY_DELAY;
+                backoff.reset_delay();
             }
-            sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
-            delay = MAX_RETRY_DELAY.min(2 * delay);
+            sleep(backoff.next_delay().mul_f64(rand::random_range(0.5..1.0))).await;
         }
     }
 

@@ -9,9 +9,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tonic::{Code, Status};
-use walbroker_core::NodeId;
 use walbroker_core::catalog::Catalog;
 use walbroker_core::protocol::{Hello, Response};
+use walbroker_core::{Backoff, NodeId};
 use walbroker_proto::log::{OpenError, ResponseReceiver, open_framed_session, open_session};
 use walbroker_proto::{Identity, Transport, format_error_chain};
 
@@ -20,11 +20,10 @@ use crate::catalog::wait_for_catalog;
 
 /// The limit on name resolution, connecting, the hello and the first response together. It doubles
 /// each time that it expires, so that a slow resolver or link still yields a session.
-const MIN_OPEN_TIMEOUT: Duration = Duration::from_secs(4);
-const MAX_OPEN_TIMEOUT: Duration = Duration::from_secs(16);
+const OPEN_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(4), Duration::from_secs(16));
 
-const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+const RECONNECT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), MAX_RECONNECT_DELAY);
 
 /// Why there is no session with a log node.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -102,7 +101,7 @@ impl LinkContext {
                 node,
                 address,
                 is_open: false,
-                open_timeout: MIN_OPEN_TIMEOUT,
+                open_timeout_count: 0,
             };
             tokio::select! {
                 () = changed => link.close_session(LinkError::AddressChanged).await,
@@ -128,33 +127,32 @@ struct Link<'a> {
     address: &'a str,
     /// Whether an `Opened` event still needs its `Closed` event.
     is_open: bool,
-    open_timeout: Duration,
+    open_timeout_count: u32,
 }
 
 impl Link<'_> {
     async fn run_sessions(&mut self) -> Infallible {
-        let mut delay = MIN_RECONNECT_DELAY;
+        let mut backoff = RECONNECT_BACKOFF;
         loop {
             let start_time = Instant::now();
             let Err(error) = self.run_session().await;
             // A session that fails right after it opens must not restart the backoff.
             if self.is_open && start_time.elapsed() > MAX_RECONNECT_DELAY {
-                delay = MIN_RECONNECT_DELAY;
+                backoff.reset_delay();
             }
             self.close_session(error).await;
-            tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
-            delay = MAX_RECONNECT_DELAY.min(delay * 2);
+            tokio::time::sleep(backoff.next_delay().mul_f64(rand::random_range(0.5..1.0))).await;
         }
     }
 
     async fn run_session(&mut self) -> Result<Infallible, LinkError> {
-        let timeout = self.open_timeout;
+        let timeout = OPEN_TIMEOUT.get_delay(self.open_timeout_count);
         let Ok(result) = tokio::time::timeout(timeout, self.connect_session()).await else {
-            self.open_timeout = MAX_OPEN_TIMEOUT.min(timeout * 2);
+            self.open_timeout_count += 1;
             return Err(LinkError::Timeout(timeout));
         };
         let (connection, receiver, responses) = result?;
-        self.open_timeout = MIN_OPEN_TIMEOUT;
+        self.open_timeout_count = 0;
         self.context.errors.lock().insert(self.node, None);
         let (failure_sender, failure) = oneshot::channel();
         self.send_event(PoolEvent::Opened(connection, failure_sender, responses))

@@ -15,9 +15,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, Sleep};
 use walbroker_core::catalog::Catalog;
 use walbroker_core::congestion::BacklogDetector;
-use walbroker_core::failure_detector::FailureDetector;
 pub use walbroker_core::links::SessionOptions;
 use walbroker_core::links::{LinkCommand, LinkEvent, Links};
+use walbroker_core::peer_table::{PeerState, PeerTable, PeerTimeouts};
 use walbroker_core::protocol::{Request, RequestBody, Response, SessionRole};
 use walbroker_core::{NodeId, TimelineId};
 use walbroker_proto::log::{BatchSender, SocketSet};
@@ -77,7 +77,7 @@ pub struct SessionPool {
     clock: Clock,
     /// Whether commands were executed since the last iteration.
     has_flushed: bool,
-    detector: FailureDetector,
+    peers: PeerTable,
     silence_check_time: Instant,
     /// Created by the first wait, so that it belongs to the waiting thread's runtime.
     timer: Option<Pin<Box<Sleep>>>,
@@ -93,10 +93,12 @@ impl SessionPool {
         options: SessionOptions,
     ) -> Self {
         let (sender, link_events) = mpsc::channel(MAX_EVENT_COUNT);
-        let (clock, max_gap) = (
-            Clock::start(),
-            options.silence_timeout / SILENCE_CHECK_COUNT * 2,
-        );
+        let clock = Clock::start();
+        let timeouts = PeerTimeouts {
+            suspect: options.silence_timeout,
+            dead: options.silence_timeout,
+            max_tick_gap: options.silence_timeout / SILENCE_CHECK_COUNT * 2,
+        };
         let context = LinkContext {
             transport,
             catalog,
@@ -114,7 +116,7 @@ impl SessionPool {
             events: VecDeque::new(),
             pacer: Pacer::new(Duration::ZERO),
             backlog: matches!(options.role, SessionRole::Consumer { .. }).then(Default::default),
-            detector: FailureDetector::new(clock.now(), max_gap),
+            peers: PeerTable::new(clock.now(), timeouts),
             clock,
             has_flushed: false,
             silence_check_time: Instant::now(),
@@ -281,7 +283,7 @@ impl SessionPool {
     fn handle_link_event(&mut self, node: NodeId, event: PoolEvent) {
         match event {
             PoolEvent::Opened(connection, failure, responses) => {
-                self.detector.record_response(self.clock.now(), node);
+                self.peers.record_response(self.clock.now(), node);
                 let mut session = Session {
                     grpc_requests: None,
                     failure,
@@ -322,7 +324,7 @@ impl SessionPool {
         let timelines = responses.iter().filter_map(Response::get_timeline);
         self.pacer.record_messages(timelines, byte_count);
         if self.sessions.contains_key(&node) && !responses.is_empty() {
-            self.detector.record_response(self.clock.now(), node);
+            self.peers.record_response(self.clock.now(), node);
             (self.events).push_back((node, LinkEvent::Responses(responses)));
         }
     }
@@ -334,9 +336,9 @@ impl SessionPool {
         }
         self.silence_check_time = now + timeout / SILENCE_CHECK_COUNT;
         let now = self.clock.now();
-        self.detector.handle_tick(now);
+        self.peers.handle_tick(now);
         let silent_nodes = (self.sessions.keys().copied())
-            .filter(|&node| self.detector.get_silence(now, node) >= timeout);
+            .filter(|&node| self.peers.get_state(now, node) == PeerState::Dead);
         for node in Vec::from_iter(silent_nodes) {
             self.fail_session(node, LinkError::Timeout(timeout));
         }

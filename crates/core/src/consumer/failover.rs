@@ -12,18 +12,18 @@ use super::nodes::LinkStatus;
 use super::stream::{Member, Request, Stream, StreamState};
 use super::{ChangeReason, ConsumerEvent, MissingSources};
 use crate::protocol::{Refusal, RequestBody};
-use crate::{Instant, NodeId};
+use crate::{Backoff, Instant, NodeId};
 
-/// The delay after a first failure. It doubles with each further one, up to the limits below.
+/// The delay after a first failure.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// 800 ms between the rounds of a stream that has no source.
-const MAX_ROUND_DOUBLINGS: u8 = 4;
-/// 3.2 s for a follower, which log nodes of 0.2.0 refuse for as long as an upgrade takes.
-const MAX_FOLLOWER_DOUBLINGS: u8 = 6;
-/// 1.6 s between the attempts to get a second source.
-const MAX_REPAIR_DOUBLINGS: u8 = 5;
-/// 51 s before a member that was replaced for lateness replaces a source that works.
-const MAX_DOUBLINGS: u8 = 10;
+/// Between the rounds of a stream that has no source.
+const ROUND_BACKOFF: Backoff = Backoff::new(RETRY_DELAY, Duration::from_millis(800));
+/// Between the attempts to get a second source.
+const REPAIR_BACKOFF: Backoff = Backoff::new(RETRY_DELAY, Duration::from_millis(1600));
+/// Before a member replaces a source that works.
+const REPLACEMENT_BACKOFF: Backoff = Backoff::new(RETRY_DELAY, Duration::from_millis(51_200));
+/// A member that was replaced for lateness gets the longest delay of each backoff.
+const LATE_FAILURE_COUNT: u8 = 11;
 
 /// The rounds of subscriptions of a stream that has no working source.
 #[derive(Clone, Debug, Default)]
@@ -34,10 +34,10 @@ pub(super) struct Outage {
 }
 
 impl Member {
-    fn may_retry(&self, now: Instant, max_doublings: u8) -> bool {
-        (self.failure_count.checked_sub(1)).is_none_or(|doublings| {
-            now - self.failure_time >= RETRY_DELAY * (1 << doublings.min(max_doublings))
-        })
+    fn may_retry(&self, now: Instant, backoff: Backoff) -> bool {
+        self.failure_count
+            .checked_sub(1)
+            .is_none_or(|doublings| now - self.failure_time >= backoff.get_delay(doublings.into()))
     }
 }
 
@@ -70,7 +70,7 @@ impl Stream {
             self.repair_slot(context, slot, reason);
         } else if is_starved {
             let slot = self.find_worse_slot(context);
-            let may_retry = |member: &Member| member.may_retry(context.now, MAX_ROUND_DOUBLINGS);
+            let may_retry = |member: &Member| member.may_retry(context.now, ROUND_BACKOFF);
             if let Some(node) = self.select_member(context, may_retry) {
                 self.send_request(context, node, slot, Role::Primary, ChangeReason::Lagging);
             }
@@ -116,7 +116,7 @@ impl Stream {
         // With late heartbeats, all consumers would overcorrect and move the streams back and forth.
         if context.nodes.get_jitter() < context.settings.suspicion_timeout
             && context.nodes.get_node(target.node).is_stable(context.now)
-            && target.may_retry(context.now, MAX_DOUBLINGS)
+            && target.may_retry(context.now, REPLACEMENT_BACKOFF)
             && self.iter_requests().next().is_none()
             && self.wait.is_none()
             && self.iter_leases().all(|it| context.is_responsive(it.node))
@@ -153,7 +153,7 @@ impl Stream {
             && matches!(reason, ChangeReason::Slow | ChangeReason::Lagging)
             && context.is_responsive(node)
         {
-            (member.failure_count, member.failure_time) = (MAX_DOUBLINGS + 1, context.now);
+            (member.failure_count, member.failure_time) = (LATE_FAILURE_COUNT, context.now);
         }
     }
 
@@ -172,7 +172,7 @@ impl Stream {
         self.members.iter().any(|member| {
             member.node == node
                 && member.request.is_none()
-                && member.may_retry(context.now, MAX_ROUND_DOUBLINGS)
+                && member.may_retry(context.now, ROUND_BACKOFF)
         })
     }
 
@@ -270,11 +270,10 @@ impl Stream {
             ChangeReason::Slow
                 if self.leases[slot].is_some_and(|it| context.is_responsive(it.node)) =>
             {
-                member.may_retry(context.now, MAX_DOUBLINGS)
+                member.may_retry(context.now, REPLACEMENT_BACKOFF)
                     && !context.nodes.get_node(member.node).is_slow
             }
-            _ if self.is_follower() => member.may_retry(context.now, MAX_FOLLOWER_DOUBLINGS),
-            _ => member.may_retry(context.now, MAX_REPAIR_DOUBLINGS),
+            _ => member.may_retry(context.now, REPAIR_BACKOFF),
         };
         if let Some(node) = self.select_member(context, is_acceptable)
             && (self
@@ -323,10 +322,6 @@ impl Stream {
 
     fn end_round(&mut self, context: &mut Context) {
         let has_source = self.iter_leases().any(|it| context.is_responsive(it.node));
-        let max_doublings = match self.is_follower() {
-            true => MAX_FOLLOWER_DOUBLINGS,
-            false => MAX_ROUND_DOUBLINGS,
-        };
         let Some(outage) = &mut self.outage else {
             return;
         };
@@ -345,7 +340,7 @@ impl Stream {
             let timeline = self.timeline;
             (context.events).push(ConsumerEvent::SourceUnavailable { timeline, cause });
         }
-        let delay = RETRY_DELAY * (1 << outage.failed_round_count.min(max_doublings));
+        let delay = ROUND_BACKOFF.get_delay(outage.failed_round_count.into());
         outage.round_start_time = context.now + delay;
         outage.failed_round_count = outage.failed_round_count.saturating_add(1);
         context.start_timer(Timer::Review, self.timeline, delay);

@@ -4,14 +4,15 @@
 //! premature return voids the takeovers that let its peers reboot.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::health::PeerProcess;
 use crate::peer_table::{PeerState, PeerTable};
 use crate::timeouts::{EXCLUSION_STAGGER, EXCLUSION_TIMEOUT};
-use crate::{Generation, Instant, NodeId, RackKey};
+use crate::{Backoff, Generation, Instant, NodeId, RackKey};
 
 const MAX_STAGGER_COUNT: usize = 3;
-const MAX_DOUBLING_COUNT: u32 = 7;
+const MINORITY_RETURN_BACKOFF: Backoff = Backoff::new(EXCLUSION_TIMEOUT, Duration::from_secs(512));
 
 /// A log node with which this one shares a timeline.
 #[derive(Clone, Copy, Debug)]
@@ -103,10 +104,10 @@ impl ExclusionPolicy {
         } else if view.now < self.next_minority_return_time {
             return false;
         } else {
-            self.minority_return_count = MAX_DOUBLING_COUNT.min(self.minority_return_count + 1);
+            self.minority_return_count += 1;
         }
         self.next_minority_return_time =
-            view.now + EXCLUSION_TIMEOUT * (1 << self.minority_return_count);
+            view.now + MINORITY_RETURN_BACKOFF.get_delay(self.minority_return_count);
         true
     }
 
@@ -124,8 +125,6 @@ impl ExclusionPolicy {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::timeouts::LOG_NODE_PEER_TIMEOUTS;
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+use walbroker_core::Backoff;
 use walbroker_core::catalog::chain::CommitOutcome;
 use walbroker_core::catalog::{MAX_CHANGES_PER_COMMIT, Proposal};
 
@@ -42,8 +43,8 @@ impl CatalogFollower {
                 }
                 // The backoff scales with the store's latency, and grows until about one of the
                 // competing processes attempts a commit at a time.
-                Ok(None) => (attempt_start.elapsed() * (1 << attempt_count.min(6)) / 4)
-                    .min(Duration::from_secs(1))
+                Ok(None) => Backoff::new(attempt_start.elapsed() / 4, Duration::from_secs(1))
+                    .get_delay(attempt_count.min(6))
                     .mul_f64(rand::random()),
                 Err(error) if error.is_transient() => retry_delays.next().ok_or(error)?,
                 Err(error) => return Err(error),
