@@ -244,8 +244,13 @@ impl OutputFile {
         blocks: &mut [u8],
         offset: usize,
     ) -> Result<(), StoreError> {
-        let size = blocks.len() as u64;
         self.key.set_checksums(offset / BLOCK_SIZE, blocks);
+        self.write_bytes_at(blocks, offset)
+    }
+
+    /// Like [`Self::write_blocks_at`], without making the blocks valid.
+    pub(crate) fn write_bytes_at(&self, blocks: &[u8], offset: usize) -> Result<(), StoreError> {
+        let size = blocks.len() as u64;
         self.directory
             .record_growth(self.key.id, offset as u64 + size);
         self.directory.written_bytes.fetch_add(size, Relaxed);

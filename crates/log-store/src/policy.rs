@@ -33,6 +33,8 @@ pub(crate) struct Limits {
     pub(crate) replay_bytes: u64,
     /// The size of unreferenced files that triggers a checkpoint.
     pub(crate) unreferenced_bytes: u64,
+    /// The limit on the log files that are kept for recycling. It covers those of one checkpoint.
+    pub(crate) spare_bytes: u64,
     /// The limit on the input files that a merge has copied in part.
     pub(crate) merge_bytes: u64,
     /// A tier is merged once it has both this many runs and `merge_extent_count` extents.
@@ -52,6 +54,7 @@ impl Limits {
             buffer_bytes: buffer_bytes - jitter,
             replay_bytes: 128 * MIB,
             unreferenced_bytes: (budget / 64).min(96 * MIB),
+            spare_bytes: (budget / 64).min(160 * MIB),
             merge_bytes: (budget / 24).min(1024 * MIB),
             merge_run_count: 16,
             merge_extent_count: 32_768,

@@ -17,13 +17,18 @@ use crate::timeline::{Copier, Extent, FileState, FileTable, Location};
 use crate::{DamagedRange, OpenMode, StoreError};
 
 /// The size of one write. A commit may wait behind it in the device's queue.
-const WRITE_BLOCK_COUNT: usize = 64;
+pub(crate) const WRITE_BLOCK_COUNT: usize = 64;
 const READAHEAD_BLOCK_COUNT: usize = 32;
 /// The input windows are dropped at this count, which bounds their memory to 8 MiB.
 const MAX_WINDOW_COUNT: usize = MAX_MERGE_RUN_COUNT + 16;
 /// Compaction that is not urgent sleeps this many times as long as it works.
 const SLEEP_FACTOR: u32 = 3;
 const MAX_SLEEP_DURATION: Duration = Duration::from_millis(20);
+
+/// Leaves the disk to commits after background work that began at `start_time`.
+pub(crate) fn yield_disk(start_time: Instant) {
+    std::thread::sleep((start_time.elapsed() * SLEEP_FACTOR).min(MAX_SLEEP_DURATION));
+}
 
 /// Identifies the run that [`write_run`] creates or extends.
 #[derive(Clone, Copy)]
@@ -96,9 +101,7 @@ impl BlockSink for RunSink<'_> {
             self.finish_file()?;
         }
         if self.target.is_paced && !self.shared.is_urgent(self.target.copier) {
-            std::thread::sleep(
-                (self.work_start.get().elapsed() * SLEEP_FACTOR).min(MAX_SLEEP_DURATION),
-            );
+            yield_disk(self.work_start.get());
         }
         self.work_start.set(Instant::now());
         Ok(size)

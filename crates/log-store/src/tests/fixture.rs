@@ -200,7 +200,9 @@ impl Fixture {
 
     pub(super) fn run_compaction_step(&mut self, activity: Activity) -> Result<bool, StoreError> {
         let shared = self.get_store().create_reader().shared;
-        shared.finish_step(shared.log_files.prepare_file())?;
+        if activity != Activity::Idle {
+            shared.finish_step(shared.log_files.prepare_file())?;
+        }
         let has_checkpoint = self.get_store().compactor.lock().run_step(activity)?;
         // A store has one merger.
         let has_merged = !self.has_background_thread && self.merger.as_mut().unwrap().run_step()?;

@@ -142,6 +142,46 @@ fn small_batch_costs_one_write_and_one_sync() {
 }
 
 #[test]
+fn new_log_file_is_filled_only_ahead_of_small_frames() {
+    for (length, batch_count, expected_file_count) in [(4000, 1025, 1), (3 << 20, 1, 0)] {
+        let mut fixture = Fixture::new(0);
+        fixture.limits = Limits::new(1 << 30, NodeId(1));
+        fixture.restart_store().unwrap();
+        let reader = fixture.get_store().create_reader();
+        assert!(!reader.shared.log_files.prepare_file().unwrap());
+        (0..batch_count).for_each(|_| fixture.append_bytes([0], length));
+        let initial_bytes = reader.get_usage().written_bytes;
+        assert!(reader.shared.log_files.prepare_file().unwrap());
+        assert_eq!(
+            reader.get_usage().written_bytes - initial_bytes,
+            expected_file_count * fixture.limits.file_size
+        );
+        fixture.assert_power_loss_recovery();
+    }
+}
+
+#[test]
+fn steady_small_batches_create_no_file_and_reuse_the_same_ones() {
+    let mut fixture = create_fixture();
+    let reader = fixture.get_store().create_reader();
+    let mut filled_bytes = 0;
+    for _ in 0..2000 {
+        let call_count = fixture.file_system.lock_disk().call_count;
+        fixture.append_bytes([0], 200);
+        assert_eq!(fixture.file_system.lock_disk().call_count, call_count + 2);
+        let initial_bytes = reader.get_usage().written_bytes;
+        reader.shared.log_files.prepare_file().unwrap();
+        filled_bytes += reader.get_usage().written_bytes - initial_bytes;
+        fixture.finish_compaction(Activity::Busy);
+    }
+    // The log has passed through 31 files.
+    assert!(
+        filled_bytes <= 3 * fixture.limits.file_size,
+        "{filled_bytes}"
+    );
+}
+
+#[test]
 fn store_starts_and_frees_space_on_a_full_file_system() {
     for has_rebooted in [false, true] {
         let mut fixture = create_fixture();
