@@ -132,13 +132,18 @@ struct Link<'a> {
 
 impl Link<'_> {
     async fn run_sessions(&mut self) -> Infallible {
-        let mut backoff = RECONNECT_BACKOFF;
+        let (mut backoff, mut session_backoff) = (RECONNECT_BACKOFF, RECONNECT_BACKOFF);
         loop {
             let start_time = Instant::now();
             let Err(error) = self.run_session().await;
-            // A session that fails right after it opens must not restart the backoff.
-            if self.is_open && start_time.elapsed() > MAX_RECONNECT_DELAY {
-                backoff.reset_delay();
+            // A session ends the backoff of an outage, because a returning node reopens its sessions
+            // at once. Consecutive sessions that fail right after they open still back off.
+            if self.is_open {
+                if start_time.elapsed() > MAX_RECONNECT_DELAY {
+                    session_backoff.reset_delay();
+                }
+                backoff = session_backoff;
+                session_backoff.next_delay();
             }
             self.close_session(error).await;
             tokio::time::sleep(backoff.next_delay().mul_f64(rand::random_range(0.5..1.0))).await;
