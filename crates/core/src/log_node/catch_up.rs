@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use super::context::Context;
+use super::fetches::TAKEOVER_SLOT_COUNT;
 use crate::protocol::{Fetch, RequestBody};
 use crate::timeouts::RECOVERY_ELECTION_TIMEOUT;
 use crate::{Instant, Lsn, Membership, NodeId, TimelineId};
@@ -137,10 +138,17 @@ impl CatchUp {
         Some(get_peer(self.donor_cursor))
     }
 
-    /// Sends the queued fetch.
-    pub(super) fn start_fetch(&mut self, context: &mut Context, donor: NodeId, fetch: Fetch) {
+    /// Sends the queued fetch. `is_takeover` means that only a takeover needs it.
+    pub(super) fn start_fetch(
+        &mut self,
+        context: &mut Context,
+        donor: NodeId,
+        fetch: Fetch,
+        is_takeover: bool,
+    ) {
         if self.is_deferred() {
-            context.fetches.start_deferred(self.timeline);
+            let slot_count = if is_takeover { TAKEOVER_SLOT_COUNT } else { 1 };
+            context.fetches.start_deferred(self.timeline, slot_count);
         } else {
             (context.fetches).start_urgent(donor, self.timeline, fetch.max_bytes.into());
         }

@@ -49,13 +49,14 @@ impl Replica {
     pub(in crate::log_node) fn admit_fetch(&mut self, context: &mut Context, priority: Priority) {
         let peers: Vec<_> = self.iter_donors(context).collect();
         let (is_deferrable, fetch) = (self.is_deferrable(context), self.build_fetch(context));
+        let is_takeover = !self.is_log_unsettled(context);
         if let Some(catch_up) = &mut self.catch_up
             && let Some(donor) = catch_up.select_donor(context, priority, &peers)
         {
             match (priority, is_deferrable) {
                 (Priority::Urgent, true) => catch_up.defer_fetch(context, donor),
                 (Priority::Deferred, false) => catch_up.queue_fetch(context),
-                _ => catch_up.start_fetch(context, donor, fetch),
+                _ => catch_up.start_fetch(context, donor, fetch, is_takeover),
             }
         }
     }
