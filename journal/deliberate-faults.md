@@ -37,3 +37,19 @@ The simulation judged only outcomes at first. Quorums and lease timers hid the s
 votes from a wiped disk. It now also checks each replica's own votes and grants (`21c0b22`), which gives the
 figures after "now". Three faults still fail only one or two of the 1,000 seeds, so a change in timing could
 hide them from the fixed set.
+
+## Faults that survived 0.3.0
+
+Six deliberate faults passed the simulation, the models and the unit tests. Each needs an order of events that random schedules
+almost never produce, and lies in `log_node`, which the models do not run. None of the checks was redundant. `log_node::tests` now
+scripts those orders on three nodes with held syncs and catalogs. With each fault planted alone, exactly the test in its row failed
+among the log node's tests.
+
+| Fault | Test |
+|---|---|
+| A takeover skips the promises | `takeover_includes_the_term_and_lease_promises_of_the_partner` |
+| A reply precedes durable metadata | `reply_to_a_new_disk_waits_until_its_generation_is_durable` |
+| `PeerStatus` precedes durable metadata | `status_confirms_a_return_only_once_its_generation_is_durable` |
+| Clients are not told of an exclusion | `client_learns_of_an_exclusion_before_the_next_acknowledgement` |
+| Commit inference ignores admission | `log_of_an_excluded_node_proves_no_commit` |
+| `inherit_exclusion` lacks its check | `only_a_timeline_created_during_an_exclusion_starts_with_its_takeover` |

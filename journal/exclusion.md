@@ -42,8 +42,24 @@ If A lives long enough to store B's new generation, or the store works, B counts
 ## Wrong exclusions
 
 They are safe, but each makes a working node reopen its sessions. With silence as the only condition, one cut link would
-do that every 4 s, and the smaller side of a partition would exclude the whole fleet. Hence the second witness, the veto,
-the rack count and the doubling timeout.
+do that every 4 s, and the smaller side of a partition would exclude the whole fleet. Hence the second reporter, the veto,
+the rack count, and the backoff of a node that returns in a minority.
+
+## When an exclusion ends
+
+In 0.3.0 the generation that a node took at its start ended its exclusion. Three faults followed:
+
+| Trigger | Result |
+|---|---|
+| B starts every second, and fails before it serves | Each start voided the takeovers and restarted the replacement timeout. A reboot of A stopped the timeline. |
+| B fails a few starts right after its crash | Each start postponed the exclusion. |
+| The excluded B reboots, and C has died | B waited for C, although A held everything that B and C had done. |
+
+The epoch and the disk generation now rise independently, and tables merge them field by field. As one number, the return of a
+replaced disk would outrank the new disk. A takeover extends to every disk generation of its epoch, because none of them has joined
+a quorum. It therefore also verifies B itself, provided that it extends to B's current disk.
+
+B returns when every peer reports it alive. If a peer has failed, one report suffices, because a quorum then needs B.
 
 ## Declaring a disk lost
 
