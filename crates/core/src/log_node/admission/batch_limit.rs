@@ -23,6 +23,7 @@ pub(super) struct BatchLimit {
     pub(super) bytes_per_second: f64,
     /// The durations of the last two small writes. The shorter one counts, which ignores an outlier.
     base_delays: [Duration; 2],
+    pub(super) last_delay: Duration,
     /// The limit under which the batch in progress was filled.
     limit_bytes: u64,
     full_batch_count: u32,
@@ -34,6 +35,7 @@ impl Default for BatchLimit {
         Self {
             bytes_per_second: INITIAL_BYTES_PER_SECOND,
             base_delays: Default::default(),
+            last_delay: Duration::ZERO,
             limit_bytes: MAX_BATCH_BYTES,
             full_batch_count: 0,
             latency_expiry: Instant::ZERO,
@@ -80,7 +82,11 @@ impl BatchLimit {
         let sample = byte_count as f64 / delay.as_secs_f64().max(1e-6);
         if (is_full && !is_probe) || sample > rate {
             self.bytes_per_second += (sample.min(2.0 * rate) - rate) / 4.0;
+        } else if !is_full {
+            // Without full batches, nothing else would correct the samples of a slow period.
+            self.bytes_per_second += (INITIAL_BYTES_PER_SECOND - rate).max(0.0) / 64.0;
         }
+        self.last_delay = delay;
         self.limit_bytes = self.get_limit(now, delay);
         self.full_batch_count = match self.full_batch_count {
             _ if is_probe => 0,

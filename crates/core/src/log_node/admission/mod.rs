@@ -265,7 +265,10 @@ impl AdmissionController {
     }
 
     fn compute_budget(&mut self, now: Instant, disk: &DiskQueue) -> u64 {
-        let write_duration = now - disk.get_write_start().unwrap_or(now);
+        // A driver that writes on its own thread reads what arrived meanwhile only afterwards.
+        let write_duration = disk
+            .get_write_start()
+            .map_or(self.batch_limit.last_delay, |start| now - start);
         let limit_bytes = self.batch_limit.get_limit(now, write_duration);
         let rate = self.batch_limit.bytes_per_second * (1.0 - self.compaction_debt).powi(2);
         limit_bytes
