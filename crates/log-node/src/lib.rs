@@ -10,6 +10,7 @@ mod loop_thread;
 mod memory;
 mod metrics;
 mod peer_reader;
+mod read_ahead;
 mod registration_file;
 mod replacement;
 mod settings;

@@ -23,6 +23,7 @@ use walbroker_remote_store::{
 };
 
 use crate::peer_reader::{PeerReader, read_from_peers};
+use crate::read_ahead::PrefetchedBlocks;
 
 const MAX_DISK_READ_COUNT: usize = 4;
 const MAX_TAIL_DELETION_COUNT: usize = 16;
@@ -99,13 +100,22 @@ impl Storage {
         self.remote.get_suspension().is_active()
     }
 
-    pub(crate) async fn read_log(self, task: TaskId, plan: ReadPlan) -> Completion {
+    pub(crate) async fn read_log(
+        self,
+        task: TaskId,
+        plan: ReadPlan,
+        blocks: PrefetchedBlocks,
+    ) -> Completion {
+        let reads = plan.parts.iter().map(|part| async {
+            match blocks.read_part(part).await {
+                Some(data) => Ok(data),
+                None => self.read_part(&plan, part.clone()).await,
+            }
+        });
+        let result = concatenate_reads(reads.collect()).await;
         Completion::Read {
             task,
-            result: self
-                .execute_plan(plan)
-                .await
-                .map_err(|error| error.to_string()),
+            result: result.map_err(|error| error.to_string()),
         }
     }
 

@@ -37,13 +37,19 @@ pub enum Account {
     Responses(MemoryOwner),
     /// The catalog service, whose watches hold memory for as long as they are open.
     Catalog(MemoryOwner),
+    /// Stored bytes that sequential readers have yet to ask for.
+    ReadAhead,
 }
 
 impl Account {
     /// Returns whether the account belongs to the fleet's own nodes, and so is outside the shared part.
     pub fn is_reserved(self) -> bool {
-        let (Self::Requests(owner) | Self::Responses(owner) | Self::Catalog(owner)) = self;
-        matches!(owner, MemoryOwner::LogNodes | MemoryOwner::PageServers)
+        match self {
+            Self::Requests(owner) | Self::Responses(owner) | Self::Catalog(owner) => {
+                matches!(owner, MemoryOwner::LogNodes | MemoryOwner::PageServers)
+            }
+            Self::ReadAhead => true,
+        }
     }
 }
 
@@ -59,12 +65,16 @@ impl Ledger {
         self.used_bytes.get(&account).copied().unwrap_or(0)
     }
 
+    fn get_limit(&self, account: Account) -> u64 {
+        match account {
+            Account::ReadAhead => self.shared_bytes,
+            _ if account.is_reserved() => self.shared_bytes / 2,
+            _ => self.shared_bytes.saturating_sub(self.used_shared_bytes),
+        }
+    }
+
     fn has_capacity(&self, account: Account) -> bool {
-        let limit_bytes = match account.is_reserved() {
-            true => self.shared_bytes / 2,
-            false => self.shared_bytes.saturating_sub(self.used_shared_bytes),
-        };
-        self.get_used_bytes(account) < limit_bytes
+        self.get_used_bytes(account) < self.get_limit(account)
     }
 
     fn replace_bytes(&mut self, account: Account, old_bytes: u64, new_bytes: u64) {
@@ -105,6 +115,11 @@ impl MemoryBudget {
     /// Returns whether `account` may start more work.
     pub fn has_capacity(&self, account: Account) -> bool {
         self.lock_ledger().has_capacity(account)
+    }
+
+    /// Returns the usage at which `account` may start no more work.
+    pub fn get_limit(&self, account: Account) -> u64 {
+        self.lock_ledger().get_limit(account)
     }
 
     /// Returns an empty reservation.

@@ -38,6 +38,8 @@ pub struct ReadPlan {
     pub segment_size: SegmentSize,
     pub range: Range<Lsn>,
     pub parts: Vec<ReadPart>,
+    /// The log below this LSN is read from uploaded segments.
+    pub segments_end_lsn: Lsn,
 }
 
 impl ReadPlan {

@@ -232,10 +232,10 @@ impl Log {
         range: Range<Lsn>,
     ) -> ReadPlan {
         let (mut lsn, mut parts) = (range.start, Vec::new());
-        let segments_end_lsn = range.end.min(self.start_lsn).min(uploaded_lsn);
-        while lsn < segments_end_lsn {
+        let segments_end_lsn = self.start_lsn.min(uploaded_lsn);
+        while lsn < range.end.min(segments_end_lsn) {
             let segment = segment_size.get_range(segment_size.get_index(lsn));
-            let end_lsn = segment.end.min(segments_end_lsn);
+            let end_lsn = segment.end.min(range.end).min(segments_end_lsn);
             parts.push(ReadPart::Segment(lsn..end_lsn));
             lsn = end_lsn;
         }
@@ -258,6 +258,7 @@ impl Log {
             segment_size,
             range,
             parts,
+            segments_end_lsn,
         }
     }
 
