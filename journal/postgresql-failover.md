@@ -73,5 +73,14 @@ may retain more, and is refused by `timeline append`.
 ## TLS
 
 The manual's certificates name the host only in the common name, and are either their own authority or of version 1.
-rustls accepts none of these. A custom verifier would be hand-written path validation, so this one connection uses
-OpenSSL, as libpq does. The cost is a build and run-time dependency on the system's library.
+rustls accepts none of these.
+
+| Option | Result |
+|---|---|
+| The system's OpenSSL, as in libpq and in 0.3.0 | Every build needs its headers and `pkg-config`, and every node its library. |
+| A vendored OpenSSL | The build needs Perl and `make`. Not built. |
+| `webpki`, with a second validation for what it rejects | Written first. `webpki` checks neither the validity nor the constraints of a trust anchor, which OpenSSL does, so both paths needed those checks. |
+| **One path search over `x509-parser`** | Kept: about 200 lines, with no new dependency. Only name constraints go to `webpki`. |
+
+The cost is that this code decides trust. It refuses any critical extension that it does not evaluate, and a unit test
+puts each defect into a path. Unlike OpenSSL, it does not accept an authority on P-521 or Ed448.

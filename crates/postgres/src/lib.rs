@@ -4,6 +4,7 @@
 //! [`read_wal_file`] serves its `restore_command`, [`fail_over`] promotes a real standby, and
 //! [`report_restart_point`] publishes what that standby has checkpointed.
 
+mod certificates;
 mod connection;
 mod error;
 mod failover;
@@ -11,6 +12,7 @@ mod history;
 mod ingest;
 mod lineage;
 mod names;
+mod prefetch;
 mod promotion;
 mod records;
 mod replication;
@@ -24,7 +26,8 @@ pub use error::PostgresError;
 pub use failover::fail_over;
 pub use ingest::ingest_wal;
 pub use names::{WalFileName, WalSource, format_lsn};
-pub use restore::read_wal_file;
+pub use prefetch::PrefetchDirectory;
+pub use restore::{WalFile, read_wal_file};
 pub use setup::{TimelineSettings, create_timeline};
 pub use socket::PrimarySettings;
 pub use standby::report_restart_point;

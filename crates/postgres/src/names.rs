@@ -84,6 +84,15 @@ impl WalFileName {
             _ => Err(PostgresError::InvalidFileName(name.to_owned())),
         }
     }
+
+    pub(crate) fn format_name(self, segment_size: SegmentSize) -> String {
+        let segments_per_group = (1 << 32) / segment_size.to_bytes();
+        let (high, low) = (
+            self.segment.0 / segments_per_group,
+            self.segment.0 % segments_per_group,
+        );
+        format!("{:08X}{high:08X}{low:08X}", self.postgres_timeline)
+    }
 }
 
 /// Returns the PostgreSQL timeline with which the name of a segment or history file starts.
@@ -133,6 +142,7 @@ mod tests {
                 (2, expected)
             );
             assert_eq!(parse_lsn(expected), Some(lsn));
+            assert_eq!(file.format_name(segment_size), name);
         }
     }
 

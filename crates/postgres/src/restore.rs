@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -13,12 +13,37 @@ use walbroker_remote_store::StoreError;
 
 use crate::lineage::{Entry, Lineage, look_up_timeline};
 use crate::names::{parse_history_name, parse_timeline_number};
-use crate::{PostgresError, WalFileName, WalSource};
+use crate::{PostgresError, PrefetchDirectory, WalFileName, WalSource};
 
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The result of a restore.
+pub enum WalFile {
+    Content(Bytes),
+    /// The server's own file at this path already has the content.
+    Unchanged(PathBuf),
+}
+
+impl WalFile {
+    /// Makes `output_path` a file with the content.
+    pub fn write_to(&self, output_path: &Path) -> io::Result<()> {
+        match self {
+            Self::Content(content) => std::fs::write(output_path, content),
+            // PostgreSQL removes this name before it uses it again, so nothing overwrites the link.
+            Self::Unchanged(path)
+                if output_path.ends_with("RECOVERYXLOG")
+                    && std::fs::hard_link(path, output_path).is_ok() =>
+            {
+                Ok(())
+            }
+            Self::Unchanged(path) => std::fs::write(output_path, std::fs::read(path)?),
+        }
+    }
+}
+
 /// Returns the segment or history file `name` from the lineage of `timeline`, for the server in
-/// `data_directory`. It waits up to `timeout` for a segment's timeline to be linked.
+/// `data_directory`. It waits up to `timeout` for a segment's timeline to be linked. After a
+/// complete segment, it fills the server's [`PrefetchDirectory`].
 ///
 /// PostgreSQL ends recovery at a missing file. So `None` is returned only if the catalog or a quorum
 /// shows that none of the file was acknowledged. Any other outcome is an error.
@@ -28,14 +53,15 @@ pub async fn read_wal_file(
     name: &str,
     data_directory: &Path,
     timeout: Duration,
-) -> Result<Option<Bytes>, PostgresError> {
+) -> Result<Option<WalFile>, PostgresError> {
     check_data_directory(data_directory, timeline)?;
     // A deleted timeline still names its lineage.
     if let Entry::Unknown = look_up_timeline(client, timeline).await? {
         return Err(ClientError::from(CatalogError::UnknownTimeline(timeline)).into());
     }
     if let Some(number) = parse_history_name(name) {
-        return read_history_file(client, timeline.with_postgres_timeline(number)).await;
+        let content = read_history_file(client, timeline.with_postgres_timeline(number)).await?;
+        return Ok(content.map(WalFile::Content));
     }
     let owner = timeline.with_postgres_timeline(parse_timeline_number(name)?);
     let start_time = Instant::now();
@@ -61,12 +87,51 @@ pub async fn read_wal_file(
             start_lsn: spec.start_lsn,
         });
     }
-    let prefix = read_segment_prefix(client, &spec, range).await?;
+    let directory = PrefetchDirectory::find(data_directory, timeline);
+    let local_path = data_directory.join("pg_wal").join(name);
+    read_segment(client, &spec, range, directory, local_path).await
+}
+
+/// PostgreSQL replaces its own file at `local_path` with the result, and may have replayed more of it
+/// than a quorum holds, so that file is kept if it starts with the committed bytes.
+async fn read_segment(
+    client: &Client,
+    spec: &TimelineSpec,
+    range: Range<Lsn>,
+    directory: Option<PrefetchDirectory>,
+    local_path: PathBuf,
+) -> Result<Option<WalFile>, PostgresError> {
+    let segment_bytes = (range.end - range.start) as usize;
+    let local = read_optional_file(&local_path)?.unwrap_or_default();
+    let known = directory
+        .as_ref()
+        .and_then(|directory| directory.find_committed_prefix(spec.id, range.start, &local))
+        .unwrap_or_default();
+    let mut prefix =
+        read_committed(client, spec, range.start + known.len() as u64..range.end).await?;
+    if !known.is_empty() {
+        prefix = [known, &prefix].concat().into();
+    }
+    if prefix.len() == segment_bytes {
+        if let Some(directory) = directory {
+            directory.fetch_segments(client, spec, range.end).await;
+        }
+        return Ok(Some(WalFile::Content(prefix)));
+    }
+    if let Some(directory) = directory.filter(|_| prefix.len() > known.len()) {
+        directory.record_committed_prefix(spec.id, range.start, &prefix);
+    }
+    let prefix = extend_from_relatives(client, spec, range, prefix).await?;
     if prefix.is_empty() {
         return Ok(None);
     }
-    let local_path = data_directory.join("pg_wal").join(name);
-    complete_segment(prefix, spec.segment_size.to_bytes() as usize, &local_path).map(Some)
+    let mut segment = match local.starts_with(&prefix) {
+        true if local.len() == segment_bytes => return Ok(Some(WalFile::Unchanged(local_path))),
+        true => local,
+        false => prefix.into(),
+    };
+    segment.resize(segment_bytes, 0);
+    Ok(Some(WalFile::Content(segment.into())))
 }
 
 async fn read_history_file(
@@ -112,19 +177,16 @@ async fn check_superseded(
     })
 }
 
-/// Returns the longest known prefix of the segment at `range`.
+/// Returns the longest known prefix of the segment at `range`, of which `spec` has `prefix`.
 ///
 /// A new timeline lacks the bytes before its switch LSN until they are ingested. A sealed one lacks
 /// what a standby received beyond the quorum before its promotion. Their relatives supply both.
-async fn read_segment_prefix(
+async fn extend_from_relatives(
     client: &Client,
     spec: &TimelineSpec,
     range: Range<Lsn>,
+    mut prefix: Bytes,
 ) -> Result<Bytes, PostgresError> {
-    let mut prefix = read_committed(client, spec, range.clone()).await?;
-    if range.start + prefix.len() as u64 == range.end {
-        return Ok(prefix);
-    }
     let mut lineage = Lineage::default();
     lineage.load_ancestors(client, spec.id).await?;
     lineage.load_later(client, spec.id).await?;
@@ -166,27 +228,6 @@ async fn read_committed(
         .await?
         .clamp(range.start, range.end);
     Ok(reader.read_range(spec.id, range.start..end_lsn).await?)
-}
-
-/// Extends `prefix` to a whole segment. PostgreSQL replaces its own file at `local_path` with the
-/// result, and may have replayed more of it than a quorum holds, so that file is kept if it has the
-/// same prefix.
-fn complete_segment(
-    prefix: Bytes,
-    segment_bytes: usize,
-    local_path: &Path,
-) -> Result<Bytes, PostgresError> {
-    if prefix.len() == segment_bytes {
-        return Ok(prefix);
-    }
-    let local = read_optional_file(local_path)?.unwrap_or_default();
-    let mut segment = if local.starts_with(&prefix) {
-        local
-    } else {
-        prefix.into()
-    };
-    segment.resize(segment_bytes, 0);
-    Ok(segment.into())
 }
 
 /// Fails if `directory` is the data directory of another database system than that of `timeline`.

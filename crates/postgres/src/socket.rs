@@ -1,20 +1,19 @@
 //! Opens the byte stream to a primary: a Unix socket, TCP or TLS.
 
 use std::path::{Path, PathBuf};
-use std::pin::Pin;
+use std::sync::Arc;
 
 use bytes::BytesMut;
-use openssl::error::ErrorStack;
-use openssl::ssl::{Ssl, SslConnector, SslMethod, SslVersion};
-use openssl::x509::store::X509StoreBuilder;
-use openssl::x509::verify::X509VerifyFlags;
-use openssl::x509::{X509, X509VerifyResult};
 use postgres_protocol::message::frontend;
+use rustls::ClientConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
-use tokio_openssl::SslStream;
+use tokio_rustls::TlsConnector;
 
 use crate::PostgresError;
+use crate::certificates::CertificateVerifier;
 
 pub(crate) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -91,7 +90,8 @@ async fn start_tls(
     host: &str,
     authorities: &str,
 ) -> Result<Box<dyn Socket>, PostgresError> {
-    let session = configure_tls(host, authorities).map_err(build_tls_error)?;
+    let connector = configure_tls(authorities)?;
+    let name = ServerName::try_from(host.to_owned()).map_err(build_tls_error)?;
     let mut request = BytesMut::new();
     frontend::ssl_request(&mut request);
     stream.write_all(&request).await?;
@@ -103,30 +103,29 @@ async fn start_tls(
         }
         _ => return Err(build_tls_error("the server does not accept TLS")),
     }
-    let mut stream = SslStream::new(session, stream).map_err(build_tls_error)?;
-    let Err(error) = Pin::new(&mut stream).connect().await else {
-        return Ok(Box::new(stream));
-    };
-    Err(match (stream.ssl().verify_result(), error.ssl_error()) {
-        (X509VerifyResult::OK, None) => std::io::Error::other(error).into(),
-        (X509VerifyResult::OK, Some(cause)) => build_tls_error(cause),
-        (cause, _) => build_tls_error(format!("invalid peer certificate: {cause}")),
-    })
+    match connector.connect(name, stream).await {
+        Ok(stream) => Ok(Box::new(stream)),
+        Err(error) => Err(error
+            .downcast::<rustls::Error>()
+            .map_or_else(Into::into, build_tls_error)),
+    }
 }
 
-/// Uses OpenSSL, as libpq does. PostgreSQL's manual creates certificates that rustls rejects: they
-/// name the host only in the common name, and are of version 1 or are their own authority.
-fn configure_tls(host: &str, authorities: &str) -> Result<Ssl, ErrorStack> {
-    let mut roots = X509StoreBuilder::new()?;
-    roots.set_flags(X509VerifyFlags::PARTIAL_CHAIN)?;
-    for certificate in X509::stack_from_pem(authorities.as_bytes())? {
-        roots.add_cert(certificate)?;
-    }
-    let mut connector = SslConnector::builder(SslMethod::tls_client())?;
-    connector.set_min_proto_version(Some(SslVersion::TLS1_2))?;
-    // This replaces the system's authorities.
-    connector.set_cert_store(roots.build());
-    connector.build().configure()?.into_ssl(host)
+fn configure_tls(authorities: &str) -> Result<TlsConnector, PostgresError> {
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let verifier = CertificateVerifier {
+        authorities: CertificateDer::pem_slice_iter(authorities.as_bytes())
+            .collect::<Result<_, _>>()
+            .map_err(build_tls_error)?,
+        algorithms: provider.signature_verification_algorithms,
+    };
+    let config = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .map_err(build_tls_error)?
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier))
+        .with_no_client_auth();
+    Ok(Arc::new(config).into())
 }
 
 fn build_tls_error(cause: impl ToString) -> PostgresError {

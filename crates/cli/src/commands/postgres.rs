@@ -8,7 +8,9 @@ use anyhow::Context;
 use backon::{ConstantBuilder, Retryable};
 use walbroker_client::{Client, ClientSettings};
 use walbroker_core::TimelineId;
-use walbroker_postgres::{PostgresError, PrimarySettings, TimelineSettings, format_lsn};
+use walbroker_postgres::{
+    PostgresError, PrefetchDirectory, PrimarySettings, TimelineSettings, format_lsn,
+};
 use walbroker_service::{LogFormat, initialize_logging, listen_for_shutdown};
 
 use crate::brokers::BrokerAddresses;
@@ -212,13 +214,19 @@ async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
     }));
     // PostgreSQL runs the command in its data directory.
     let (data_directory, timeout) = (Path::new("."), settings.timeout);
+    let prefetched = PrefetchDirectory::find(data_directory, timeline);
+    if prefetched.is_some_and(|directory| directory.take_file(&file_name, &output_path)) {
+        return Ok(());
+    }
     let content = retry_operation(timeout, || async {
         let client = Client::connect_to_timeline(&settings, timeline).await?;
         walbroker_postgres::read_wal_file(&client, timeline, &file_name, data_directory, timeout)
             .await
     })
     .await?;
-    std::fs::write(&output_path, content.ok_or(MissingFile(file_name))?)
+    content
+        .ok_or(MissingFile(file_name))?
+        .write_to(&output_path)
         .with_context(|| format!("cannot write {}", output_path.display()))
 }
 

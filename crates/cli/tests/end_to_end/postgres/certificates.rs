@@ -6,13 +6,18 @@ use walbroker_harness::postgres::read_output;
 use super::fixture::*;
 use crate::support::expect_failure;
 
-/// The manual's options for a self-signed certificate, and for one that a root signs. Neither has a
-/// subject alternative name.
-const OPENSSL_COMMANDS: [&str; 4] = [
+/// The manual's options for a self-signed certificate, for one that a root signs, and for one below an
+/// intermediate authority. None has a subject alternative name.
+const OPENSSL_COMMANDS: [&str; 9] = [
     "req -new -x509 -days 365 -nodes -text -out self.crt -keyout self.key -subj /CN=localhost",
-    "req -new -x509 -days 365 -nodes -text -out root.crt -keyout root.key -subj /CN=root.invalid",
+    "req -new -nodes -text -out root.csr -keyout root.key -subj /CN=root.invalid",
+    "x509 -req -in root.csr -text -days 3650 -extfile /etc/ssl/openssl.cnf -extensions v3_ca -signkey root.key -out root.crt",
     "req -new -nodes -text -out signed.csr -keyout signed.key -subj /CN=localhost",
     "x509 -req -in signed.csr -text -days 365 -CA root.crt -CAkey root.key -CAcreateserial -out signed.crt",
+    "req -new -nodes -text -out middle.csr -keyout middle.key -subj /CN=middle.invalid",
+    "x509 -req -in middle.csr -text -days 1825 -extfile /etc/ssl/openssl.cnf -extensions v3_ca -CA root.crt -CAkey root.key -CAcreateserial -out middle.crt",
+    "req -new -nodes -text -out chain.csr -keyout chain.key -subj /CN=localhost",
+    "x509 -req -in chain.csr -text -days 365 -CA middle.crt -CAkey middle.key -CAcreateserial -out chain.crt",
 ];
 
 #[tokio::test]
@@ -25,13 +30,18 @@ async fn ingest_verifies_the_certificate_of_the_primary() {
             .await
             .unwrap();
     }
-    for (name, trusted, untrusted) in [
-        ("self", "self.crt", "root.crt"),
-        ("signed", "root.crt", "self.crt"),
+    let get_path = |name| fixture.primary.directory.join(name);
+    let chain = ["chain.crt", "middle.crt"].map(|name| std::fs::read(get_path(name)).unwrap());
+    std::fs::write(get_path("chain.crt"), chain.concat()).unwrap();
+    for (name, trusted, untrusted, version) in [
+        ("self", "self.crt", "root.crt", "TLSv1.3"),
+        ("signed", "root.crt", "self.crt", "TLSv1.3"),
+        ("chain", "root.crt", "self.crt", "TLSv1.2"),
     ] {
         fixture.ingest.kill_process().unwrap();
-        let settings =
-            format!("ssl = on\nssl_cert_file = '../{name}.crt'\nssl_key_file = '../{name}.key'");
+        let settings = format!(
+            "ssl = on\nssl_cert_file = '../{name}.crt'\nssl_key_file = '../{name}.key'\nssl_max_protocol_version = '{version}'"
+        );
         fixture.primary.append_settings(&settings).unwrap();
         fixture.primary.stop_server(Signal::INT).await.unwrap();
         fixture.primary.start_server().await.unwrap();
@@ -47,7 +57,7 @@ async fn ingest_verifies_the_certificate_of_the_primary() {
             "invalid peer certificate",
         )
         .await;
-        expect_failure(build_command("127.0.0.1", trusted), "mismatch").await;
+        expect_failure(build_command("127.0.0.1", trusted), "not valid for name").await;
         let log_path = fixture.cluster.get_directory().join("ingest.log");
         fixture.ingest =
             ChildProcess::spawn(build_command("localhost", trusted), &log_path).unwrap();

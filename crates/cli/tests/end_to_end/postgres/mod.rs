@@ -4,6 +4,7 @@
 mod certificates;
 mod fixture;
 mod interruptions;
+mod prefetch;
 mod promotions;
 
 use std::fs;
