@@ -26,6 +26,7 @@ pub(super) struct BatchLimit {
     pub(super) last_delay: Duration,
     /// The limit under which the batch in progress was filled.
     limit_bytes: u64,
+    was_full: bool,
     full_batch_count: u32,
     latency_expiry: Instant,
 }
@@ -37,6 +38,7 @@ impl Default for BatchLimit {
             base_delays: Default::default(),
             last_delay: Duration::ZERO,
             limit_bytes: MAX_BATCH_BYTES,
+            was_full: false,
             full_batch_count: 0,
             latency_expiry: Instant::ZERO,
         }
@@ -69,25 +71,25 @@ impl BatchLimit {
 
     pub(super) fn record_write(&mut self, now: Instant, byte_count: u64, delay: Duration) {
         let rate = self.bytes_per_second;
-        let is_full = byte_count >= self.limit_bytes;
+        let next_limit_bytes = self.get_limit(now, delay);
+        let limit_bytes = std::mem::replace(&mut self.limit_bytes, next_limit_bytes);
+        // The limit may have grown since the last read.
+        let is_full = 2 * byte_count > limit_bytes;
         let is_probe = self.full_batch_count > PROBE_PERIOD_COUNT;
-        if byte_count.min(self.limit_bytes) <= MIN_BATCH_BYTES {
+        if byte_count.min(limit_bytes) <= MIN_BATCH_BYTES {
             // Large appends exceed the smallest batch.
             let excess_seconds = byte_count.saturating_sub(MIN_BATCH_BYTES) as f64 / rate;
             let base_delay = delay.saturating_sub(Duration::from_secs_f64(excess_seconds));
             self.base_delays = [self.base_delays[1], base_delay];
         }
         self.base_delays[1] = self.base_delays[1].min(delay);
-        // A batch that is not full shows only a lower bound on what the disk can write.
+        // Only a saturated disk shows more than a lower bound on what it can write.
+        let is_saturated = std::mem::replace(&mut self.was_full, is_full) && is_full;
         let sample = byte_count as f64 / delay.as_secs_f64().max(1e-6);
-        if (is_full && !is_probe) || sample > rate {
+        if (is_saturated && !is_probe) || sample > rate {
             self.bytes_per_second += (sample.min(2.0 * rate) - rate) / 4.0;
-        } else if !is_full {
-            // Without full batches, nothing else would correct the samples of a slow period.
-            self.bytes_per_second += (INITIAL_BYTES_PER_SECOND - rate).max(0.0) / 64.0;
         }
         self.last_delay = delay;
-        self.limit_bytes = self.get_limit(now, delay);
         self.full_batch_count = match self.full_batch_count {
             _ if is_probe => 0,
             count => count + u32::from(is_full || count == PROBE_PERIOD_COUNT),
