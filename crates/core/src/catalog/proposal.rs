@@ -168,11 +168,12 @@ impl Group<'_> {
         let mut earlier = Footprint::default();
         later_batches.for_each(|batch| earlier.add_batch(batch));
         // Every later copy has the same conflict, so it needs no record.
-        if proposal.is_conditional && (earlier.has_fleet_change || self.footprint.has_fleet_change)
-        {
+        if proposal.is_conditional && earlier.has_fleet_change {
             return Decision::Conflict;
         }
         let rejection = match self.apply_proposal(proposal, specs) {
+            // The changes of this group may cancel each other, and then no later copy sees them.
+            _ if proposal.is_conditional && self.footprint.has_fleet_change => Decision::Conflict,
             Err(error) => Decision::Refused(error),
             Ok(mut next) => {
                 let effect = next.compute_batch(&self.catalog);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use walbroker_core::catalog::chain::{ChainError, CommitOutcome, RequestNumber};
-use walbroker_core::catalog::{Batch, Proposal};
+use walbroker_core::catalog::{Batch, Change, Proposal};
 
 use crate::world::{ORIGINAL_STORE, ProcessId, World};
 
@@ -25,6 +25,12 @@ pub(crate) struct Checker {
 }
 
 impl Checker {
+    pub(crate) fn is_registering(&self, process: ProcessId) -> bool {
+        self.proposals.values().any(|(receiver, proposal)| {
+            *receiver == process && matches!(proposal.changes[..], [Change::RegisterNode(_)])
+        })
+    }
+
     /// A process on a copy cannot see the end of the chain.
     pub(crate) fn excuse_confirmations(&mut self, index: usize) {
         for (process, version) in self.confirmations.values_mut() {

@@ -200,7 +200,8 @@ impl World {
     fn copy_store(&mut self) {
         self.stores[COPIED_STORE] = self.stores[ORIGINAL_STORE].clone();
         let count = self.processes.len();
-        if self.rng.random_bool(0.7) {
+        // A node's own registration is exempt from verification.
+        if self.rng.random_bool(0.7) && !self.checker.is_registering(self.processes[0].id) {
             let mut indexes = vec![0];
             // The others still have two nodes.
             if count > 3 && self.rng.random_bool(0.3) {

@@ -216,6 +216,17 @@ impl Committer {
             return answer_waiters(log, waiters, &Err(ChainError::CommitFailed));
         };
         history.extend(recent_batches);
+        // The head may have been relayed, while the store has another history.
+        let expected_ids = history
+            .iter()
+            .skip(1)
+            .map(|batch| batch.extension.predecessor)
+            .chain([head.get_batch_id()]);
+        let mut pairs = history.iter().zip(expected_ids);
+        if let Some((batch, _)) = pairs.find(|(batch, id)| id.is_some() && batch.id != *id) {
+            self.failure_time = Some(now);
+            return answer_waiters(log, waiters, &Err(ChainError::Diverged(batch.version)));
+        }
         let proposals: Vec<_> = waiters.iter().map(|waiter| &*waiter.proposal).collect();
         let (mut batch, decisions) = head
             .with_archived_tombstones(archived_timelines)
@@ -298,22 +309,25 @@ impl Committer {
             deadline,
         ) in &mut self.answers
         {
-            let has_diverged = log.find_batch_id(*version) != *id;
             let is_verified = log.get_verified_version() >= *version;
-            let has_failed = has_diverged || (!is_verified && now >= *deadline);
+            let replacement = match log.find_batch_id(*version) {
+                // It has left the memory, so another attempt reads it from the store.
+                None => Some(Ok(None)),
+                own_id if own_id != *id => Some(Err(ChainError::Diverged(*version))),
+                _ if !is_verified && now >= *deadline => {
+                    Some(Err(ChainError::Unverified(*version)))
+                }
+                _ => None,
+            };
             let is_final = |(waiter, _): &mut (Waiter, _)| {
-                has_failed || is_verified || !waiter.needs_verification
+                replacement.is_some() || is_verified || !waiter.needs_verification
             };
             for (waiter, result) in results.extract_if(.., is_final) {
-                let result = match (has_diverged, has_failed) {
-                    (true, _) => Err(ChainError::Diverged(*version)),
-                    (false, true) => Err(ChainError::Unverified(*version)),
-                    (false, false) => result,
-                };
+                let result = replacement.clone().unwrap_or(result);
                 log.actions
                     .push(ChainAction::Decided(waiter.request, result));
             }
-            if has_failed {
+            if let Some(Err(_)) = replacement {
                 self.failure_time = Some(now);
             }
         }

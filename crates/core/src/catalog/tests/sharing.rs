@@ -96,9 +96,21 @@ fn proposals_that_cancel_each_other_still_need_their_batch() {
         let changes = vec![Change::AssignShard { shard, owner }];
         create_proposal(offset.into(), &catalog, changes)
     });
-    let decisions = commit_group(&mut catalog, &mut history, &[&away, &back]);
+    let conditional = Proposal {
+        id: 2,
+        is_conditional: true,
+        ..away.clone()
+    };
+    let decisions = commit_group(&mut catalog, &mut history, &[&away, &back, &conditional]);
     let applied = Decision::Applied(catalog.get_version());
-    assert_eq!(decisions, [applied.clone(), applied.clone()]);
+    assert_eq!(
+        decisions,
+        [applied.clone(), applied.clone(), Decision::Conflict]
+    );
+    assert_eq!(
+        commit_group(&mut catalog, &mut history, &[&conditional]),
+        [Decision::Conflict]
+    );
     assert_eq!(
         commit_group(&mut catalog, &mut history, &[&away]),
         [applied]
