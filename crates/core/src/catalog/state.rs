@@ -1,5 +1,6 @@
 //! The catalog's content at one version.
 
+use std::iter::once;
 use std::sync::Arc;
 
 use imbl::ordmap::DiffItem;
@@ -201,6 +202,20 @@ impl Catalog {
                     new: (id, spec), ..
                 } => (*id, Some(spec)),
                 DiffItem::Remove(id, _) => (*id, None),
+            })
+    }
+
+    /// Like [`Self::iter_timeline_changes`], but yields each timeline's old and new specs.
+    pub fn iter_changed_specs<'a>(
+        &'a self,
+        previous: &'a Self,
+    ) -> impl Iterator<Item = &'a TimelineSpec> {
+        previous
+            .timelines
+            .diff(&self.timelines)
+            .flat_map(|item| match item {
+                DiffItem::Add(_, spec) | DiffItem::Remove(_, spec) => once(spec).chain(None),
+                DiffItem::Update { old, new } => once(old.1).chain(Some(new.1)),
             })
     }
 

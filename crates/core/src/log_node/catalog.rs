@@ -1,10 +1,17 @@
 //! Following the catalog: creating, moving and deleting replicas.
+//!
+//! A large change is applied over many ticks, so that it delays no commit. A request first applies
+//! the change of its own timeline, so no client or peer sees the difference.
 
 use super::LogNode;
 use super::replica::Replica;
-use crate::Instant;
-use crate::catalog::{Catalog, TimelineSpec};
+use crate::catalog::Catalog;
+use crate::protocol::{Request, RequestBody};
 use crate::timeouts::HANDOVER_TIMEOUT;
+use crate::{Instant, TimelineId};
+
+/// With the registrations and reports that they cause, these take about 10 ms.
+pub(super) const MAX_CHANGES_PER_TICK: usize = 1024;
 
 impl LogNode {
     /// Creates, updates and deletes replicas to match `catalog`.
@@ -18,9 +25,16 @@ impl LogNode {
         let previous = self.applied_catalog.take();
         // A cached catalog can be older than the disk.
         if catalog.get_version() >= self.catalog_version {
-            self.apply_timelines(catalog, previous.as_ref());
+            self.catalog_version = catalog.get_version();
+            self.catalog_batch_id = catalog.get_batch_id();
             self.applied_catalog = Some(catalog.clone());
-            self.context.apply_catalog_nodes(catalog);
+            self.mark_outdated_timelines(catalog, previous.as_ref());
+            // A starting node must have every replica before it marks them unverified.
+            self.apply_outdated_timelines(
+                previous
+                    .as_ref()
+                    .map_or(usize::MAX, |_| MAX_CHANGES_PER_TICK),
+            );
         }
         self.former_owners
             .retain(|_, move_time| now - *move_time < HANDOVER_TIMEOUT);
@@ -46,49 +60,95 @@ impl LogNode {
     }
 
     /// With `previous`, the cost follows the changes and not the number of replicas.
-    fn apply_timelines(&mut self, catalog: &Catalog, previous: Option<&Catalog>) {
-        let (context, node) = (&mut self.context, self.identity.node);
-        self.catalog_version = catalog.get_version();
-        self.catalog_batch_id = catalog.get_batch_id();
-        let is_assigned = |spec: &&TimelineSpec| spec.membership.contains(node);
-        let empty = Catalog::default();
-
-        let mut lost_timelines = Vec::new();
+    fn mark_outdated_timelines(&mut self, catalog: &Catalog, previous: Option<&Catalog>) {
+        let mut timelines = Vec::new();
         if previous.is_none() {
-            let timelines = self.replicas.iter_replicas().map(|replica| replica.spec.id);
-            lost_timelines
-                .extend(timelines.filter(|&timeline| catalog.get_timeline(timeline).is_none()));
+            timelines.extend(self.replicas.iter_replicas().map(|replica| replica.spec.id));
         }
-        for (timeline, spec) in catalog.iter_timeline_changes(previous.unwrap_or(&empty)) {
-            match (
-                spec.filter(is_assigned),
-                self.replicas.get_replica(timeline),
-            ) {
-                (None, None) => continue,
-                (None, Some(_)) => lost_timelines.push(timeline),
-                (Some(spec), Some(replica))
-                    if replica.spec.membership.version >= spec.membership.version =>
-                {
-                    continue;
+        let empty = Catalog::default();
+        let specs = catalog.iter_changed_specs(previous.unwrap_or(&empty));
+        timelines.extend(
+            specs
+                .filter(|spec| spec.membership.contains(self.identity.node))
+                .map(|spec| spec.id),
+        );
+        self.replicas
+            .outdated_timelines
+            .extend(timelines.into_iter().rev());
+    }
+
+    /// Applies the next part of a large change, once the previous one is durable. The deletions of
+    /// many parts would otherwise share one write with the commits.
+    pub(super) fn continue_catalog_change(&mut self) {
+        let context = &mut self.context;
+        let is_durable = context
+            .disk
+            .find_waiting_outputs(context.metadata_batch)
+            .is_none();
+        if is_durable && !self.replicas.outdated_timelines.is_empty() {
+            self.apply_outdated_timelines(MAX_CHANGES_PER_TICK);
+        }
+    }
+
+    /// Applies the outstanding changes of the timelines that `requests` name.
+    pub(super) fn apply_requested_timelines(&mut self, requests: &[Request]) {
+        if !self.replicas.outdated_timelines.is_empty() {
+            for request in requests {
+                // Consumers send it for all timelines of a mass deletion.
+                if !matches!(request.body, RequestBody::Unsubscribe(_)) {
+                    self.apply_timeline(request.timeline);
                 }
-                (Some(spec), Some(_)) => {
-                    self.replicas.update_replica(timeline, |replica| {
-                        replica.change_membership(context, spec.membership)
-                    });
-                }
-                (Some(spec), None) => self.replicas.insert_replica(|index| {
-                    let mut replica = Replica::create(context, index, spec);
-                    replica.consumer_node = catalog.get_consumer_node(spec.consumer);
-                    replica
-                }),
-            }
-            context.save_metadata();
-        }
-        for timeline in lost_timelines {
-            if let Some(replica) = self.replicas.remove_replica(timeline) {
-                context.save_metadata();
-                replica.delete_replica(context);
             }
         }
+    }
+
+    fn apply_outdated_timelines(&mut self, max_count: usize) {
+        for _ in 0..max_count {
+            let Some(timeline) = self.replicas.outdated_timelines.pop() else {
+                break;
+            };
+            self.apply_timeline(timeline);
+        }
+        if self.replicas.outdated_timelines.is_empty()
+            && let Some(catalog) = &self.applied_catalog
+        {
+            self.context.apply_catalog_nodes(catalog);
+            self.replicas.release_spare_capacity();
+        }
+    }
+
+    /// Makes the replica of `timeline` match `applied_catalog`. It is idempotent.
+    fn apply_timeline(&mut self, timeline: TimelineId) {
+        let (context, Some(catalog)) = (&mut self.context, &self.applied_catalog) else {
+            return;
+        };
+        let spec = catalog
+            .get_timeline(timeline)
+            .filter(|spec| spec.membership.contains(context.node));
+        match (spec, self.replicas.get_replica(timeline)) {
+            (None, None) => return,
+            (None, Some(_)) => {
+                let replica = self.replicas.remove_replica(timeline);
+                replica
+                    .expect("the table has the replica")
+                    .delete_replica(context);
+            }
+            (Some(spec), Some(replica))
+                if replica.spec.membership.version >= spec.membership.version =>
+            {
+                return;
+            }
+            (Some(spec), Some(_)) => {
+                self.replicas.update_replica(timeline, |replica| {
+                    replica.change_membership(context, spec.membership)
+                });
+            }
+            (Some(spec), None) => self.replicas.insert_replica(|index| {
+                let mut replica = Replica::create(context, index, spec);
+                replica.consumer_node = catalog.get_consumer_node(spec.consumer);
+                replica
+            }),
+        }
+        context.save_metadata();
     }
 }

@@ -102,6 +102,7 @@ impl LogNode {
     /// Handles a batch of requests from an open session.
     pub fn handle_requests(&mut self, now: Instant, session: SessionId, requests: Vec<Request>) {
         self.context.now = now;
+        self.apply_requested_timelines(&requests);
         let Some(state) = self.context.sessions.get_session_mut(session) else {
             return;
         };
@@ -194,6 +195,7 @@ impl LogNode {
             else {
                 continue;
             };
+            self.apply_requested_timelines(std::slice::from_ref(&request));
             if self.has_visible_replica(role, request.timeline) {
                 self.handle_requests(now, session, vec![request]);
             } else if now - arrival_time < EARLY_REQUEST_TIMEOUT {

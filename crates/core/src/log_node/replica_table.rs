@@ -50,9 +50,12 @@ impl Slice {
 #[derive(Debug, Default)]
 pub(super) struct ReplicaTable {
     indexes: FxHashMap<TimelineId, ReplicaIndex>,
-    /// Unlike a slab, it gives a replica's address without reading its memory.
-    replicas: Vec<Option<Replica>>,
+    /// It gives a replica's address without reading its memory, and a deletion frees that memory.
+    replicas: Vec<Option<Box<Replica>>>,
     vacant_positions: Vec<usize>,
+    /// The timelines whose replica, or its absence, may differ from the catalog. The last is next,
+    /// so a small change does not wait for a large one.
+    pub(super) outdated_timelines: Vec<TimelineId>,
     /// The replicas that have a timeout or a retry to run.
     unsettled: FixedBitSet,
     /// The replicas whose progress has changed since their last report.
@@ -87,21 +90,21 @@ impl ReplicaTable {
     pub(super) fn get_replica(&self, timeline: TimelineId) -> Option<&Replica> {
         self.replicas
             .get(self.find_index(timeline).0 as usize)?
-            .as_ref()
+            .as_deref()
     }
 
     pub(super) fn iter_replicas(&self) -> impl Iterator<Item = &Replica> {
-        self.replicas.iter().flatten()
+        self.replicas.iter().filter_map(Option::as_deref)
     }
 
     pub(super) fn iter_unsettled(&self) -> impl Iterator<Item = &Replica> {
-        (self.unsettled.ones()).filter_map(|position| self.replicas[position].as_ref())
+        (self.unsettled.ones()).filter_map(|position| self.replicas[position].as_deref())
     }
 
     /// Returns whether every replica that is marked as settled satisfies `predicate`.
     pub(super) fn check_settled(&self, predicate: impl Fn(&Replica) -> bool) -> bool {
         (self.unsettled.zeroes())
-            .all(|position| self.replicas[position].as_ref().is_none_or(&predicate))
+            .all(|position| self.replicas[position].as_deref().is_none_or(&predicate))
     }
 
     pub(super) fn insert_replica(&mut self, create: impl FnOnce(ReplicaIndex) -> Replica) {
@@ -113,7 +116,7 @@ impl ReplicaTable {
         let replica = create(index);
         self.retained_bytes += replica.get_retained_bytes();
         self.indexes.insert(replica.spec.id, index);
-        self.replicas[position] = Some(replica);
+        self.replicas[position] = Some(Box::new(replica));
         self.unsettled.grow_and_insert(position);
         self.unreported.grow_and_insert(position);
     }
@@ -125,7 +128,13 @@ impl ReplicaTable {
         self.retained_bytes -= replica.get_retained_bytes();
         self.unsettled.remove(position);
         self.unreported.remove(position);
-        Some(replica)
+        Some(*replica)
+    }
+
+    /// Frees what a mass creation or deletion has left. Otherwise it does nothing.
+    pub(super) fn release_spare_capacity(&mut self) {
+        self.outdated_timelines.shrink_to_fit();
+        self.indexes.shrink_to(2 * self.indexes.len());
     }
 
     /// Returns `None` if `index` names no replica.
@@ -180,8 +189,8 @@ impl ReplicaTable {
         let last = position + PREFETCH_DISTANCE;
         let first = if position == 0 { 0 } else { last };
         for index in indexes.iter().take(last + 1).skip(first) {
-            if let Some(replica) = self.replicas.get(index.0 as usize) {
-                prefetch_object(replica);
+            if let Some(Some(replica)) = self.replicas.get(index.0 as usize) {
+                prefetch_object::<Replica>(replica);
             }
         }
     }

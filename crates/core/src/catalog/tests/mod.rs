@@ -23,7 +23,7 @@ pub(crate) fn register_log_node(id: u32, rack_index: u32) -> Change {
     register_node(id, NodeRole::LogNode, &format!("rack-{rack_index}"))
 }
 
-fn create_timelines(
+pub(crate) fn create_timelines(
     catalog: &mut Catalog,
     requests: &[TimelineRequest],
 ) -> Result<(), CatalogError> {

@@ -79,6 +79,10 @@ impl Cluster {
         self.deliver_messages();
     }
 
+    pub(super) fn get_replica_count(&self, node: NodeId) -> usize {
+        self.nodes[node.0 as usize].replicas.get_count()
+    }
+
     /// Commits the exclusion of `node`, and returns its generation.
     pub(super) fn exclude_node(&mut self, node: NodeId) -> Generation {
         let generation = self.catalog.get_quorum_generation(node);
@@ -167,7 +171,7 @@ impl Cluster {
         }
     }
 
-    fn send_timeline_request(
+    pub(super) fn send_timeline_request(
         &mut self,
         session: SessionId,
         timeline: TimelineId,

@@ -1,5 +1,6 @@
 //! Scripted schedules for orders of events that the simulation reaches rarely or never.
 
+mod catalog;
 mod elections;
 mod exclusion;
 mod fixture;

@@ -1,0 +1,70 @@
+//! Catalog changes that take several ticks.
+
+use super::fixture::*;
+use crate::catalog::tests::create_timelines;
+use crate::catalog::{Change, TimelineRequest};
+use crate::log_node::catalog::MAX_CHANGES_PER_TICK;
+use crate::protocol::{Refusal, Refused, ReplyBody};
+use crate::{NodeId, TimelineId};
+
+const NODE: NodeId = NODES[0];
+const TIMELINE_COUNT: usize = 3 * MAX_CHANGES_PER_TICK;
+
+/// Returns the new timelines in the order in which a node applies them.
+fn create_many_timelines(cluster: &mut Cluster) -> Vec<TimelineId> {
+    let timelines = Vec::from_iter((2..).take(TIMELINE_COUNT).map(TimelineId::from));
+    let requests = Vec::from_iter(timelines.iter().copied().map(TimelineRequest::new));
+    create_timelines(&mut cluster.catalog, &requests).unwrap();
+    timelines
+}
+
+#[test]
+fn requests_see_a_large_change_before_the_ticks_have_applied_it() {
+    let mut cluster = Cluster::start();
+    let timelines = create_many_timelines(&mut cluster);
+    let last_timeline = timelines[TIMELINE_COUNT - 1];
+    cluster.deliver_catalog(&[NODE]);
+    assert_eq!(cluster.get_replica_count(NODE), 1 + MAX_CHANGES_PER_TICK);
+    cluster.fetch_state(NODE, last_timeline);
+    assert_eq!(cluster.get_replica_count(NODE), 2 + MAX_CHANGES_PER_TICK);
+    cluster.run_millis(100);
+    assert_eq!(cluster.get_replica_count(NODE), 1 + TIMELINE_COUNT);
+
+    let deletions = timelines.into_iter().map(Change::DeleteTimeline);
+    cluster.catalog.apply_changes(deletions).unwrap();
+    cluster.deliver_catalog(&[NODE]);
+    assert_eq!(
+        cluster.get_replica_count(NODE),
+        1 + 2 * MAX_CHANGES_PER_TICK
+    );
+    let (session, refusal) = (cluster.open_client(NODE), Refusal::UnknownTimeline);
+    let tag = build_vote(1).get_tag();
+    cluster.send_timeline_request(session, last_timeline, build_vote(1));
+    assert_eq!(
+        cluster.take_replies(session),
+        [ReplyBody::Refused(Refused { tag, refusal }.into())]
+    );
+    cluster.run_millis(100);
+    assert_eq!(cluster.get_replica_count(NODE), 1);
+}
+
+#[test]
+fn replica_that_is_created_late_inherits_no_exclusion_that_followed_its_timeline() {
+    let mut cluster = Cluster::start();
+    cluster.isolate_nodes(&[NODE]);
+    let timelines = create_many_timelines(&mut cluster);
+    cluster.exclude_node(NODES[2]);
+    cluster.deliver_catalog(&[NODE]);
+    cluster.run_millis(100);
+    assert_eq!(
+        cluster
+            .fetch_state(NODE, timelines[TIMELINE_COUNT - 1])
+            .takeover,
+        None
+    );
+
+    let request = TimelineRequest::new(u128::from(u64::MAX).into());
+    create_timelines(&mut cluster.catalog, &[request]).unwrap();
+    cluster.deliver_catalog(&[NODE]);
+    assert_ne!(cluster.fetch_state(NODE, request.id).takeover, None);
+}
