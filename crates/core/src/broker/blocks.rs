@@ -20,6 +20,11 @@ impl<T: Default> BlockArray<T> {
         }
     }
 
+    /// Frees the blocks that have no element below `length`.
+    pub(super) fn shrink_to(&mut self, length: usize) {
+        self.blocks.truncate(length.div_ceil(BLOCK_LENGTH));
+    }
+
     pub(super) fn get(&self, index: u32) -> Option<&T> {
         let index = index as usize;
         Some(&self.blocks.get(index / BLOCK_LENGTH)?[index % BLOCK_LENGTH])

@@ -29,6 +29,8 @@ pub(crate) type Sweep = (Instant, TimelineId);
 pub(crate) struct SweepQueue {
     path: PathBuf,
     sweeps: BTreeSet<Sweep>,
+    /// The length of `sweeps` at the last write of the file.
+    stored_count: usize,
 }
 
 impl SweepQueue {
@@ -37,6 +39,7 @@ impl SweepQueue {
         let mut queue = Self {
             path: directory.join(FILE_NAME),
             sweeps: BTreeSet::new(),
+            stored_count: usize::MAX,
         };
         if let Ok(content) = std::fs::read(&queue.path) {
             match ENVELOPE.decode_value(FILE_NAME, &content) {
@@ -70,7 +73,10 @@ impl SweepQueue {
             self.sweeps
                 .extend(delay.map(|delay| (now + delay, timeline)));
         }
-        self.store_queue();
+        // A stale file only repeats sweeps, while a write for each call takes quadratic time.
+        if self.sweeps.len() <= self.stored_count / 2 {
+            self.store_queue();
+        }
     }
 
     fn schedule_sweeps(&mut self, timelines: Vec<TimelineId>) {
@@ -82,7 +88,8 @@ impl SweepQueue {
         }
     }
 
-    fn store_queue(&self) {
+    fn store_queue(&mut self) {
+        self.stored_count = self.sweeps.len();
         let timelines: BTreeSet<_> = self.sweeps.iter().map(|(_, timeline)| timeline).collect();
         if let Err(error) = replace_file(&self.path, &ENVELOPE.encode_value(&timelines)) {
             tracing::warn!(%error, path = %self.path.display(), "cannot write the sweep queue");

@@ -46,6 +46,13 @@ impl Bases {
         self.columns[slot][handle] = Some(base);
     }
 
+    /// No handle from `handle_count` on may have a base.
+    pub(super) fn shrink_to(&mut self, handle_count: usize) {
+        for column in &mut self.columns {
+            column.shrink_to(handle_count);
+        }
+    }
+
     pub(super) fn remove_bases(&mut self, handle: u32, is_removed: impl Fn(NodeId) -> bool) {
         for base in (self.columns.iter_mut()).filter_map(|column| column.get_mut(handle)) {
             base.take_if(|base| is_removed(base.source.node));

@@ -63,8 +63,33 @@ impl Inbox {
         self.subscriptions[handle as usize] = Subscription::default();
     }
 
+    /// Gives the timeline of `handle`, with its watermarks and reports, the vacant `new_handle`.
+    pub(super) fn move_timeline(&mut self, handle: u32, new_handle: u32) {
+        self.subscriptions
+            .swap(handle as usize, new_handle as usize);
+        for watermark in &self.subscriptions[new_handle as usize].watermarks {
+            if let Some(report_handle) =
+                self.report_handles.get_mut(watermark.report_index as usize)
+                && *report_handle == handle
+            {
+                *report_handle = new_handle;
+            }
+        }
+    }
+
+    /// Returns the number of handles, vacant ones included.
+    pub(super) fn get_handle_count(&self) -> usize {
+        self.subscriptions.len()
+    }
+
+    /// Frees the handles from `handle_count` on, which are vacant.
+    pub(super) fn truncate_handles(&mut self, handle_count: usize) {
+        self.subscriptions.truncate(handle_count);
+        self.subscriptions.shrink_to_fit();
+    }
+
     pub(super) fn get_timeline(&self, handle: u32) -> Option<TimelineId> {
-        self.subscriptions[handle as usize].timeline
+        self.subscriptions.get(handle as usize)?.timeline
     }
 
     #[inline]

@@ -36,7 +36,11 @@ pub(super) struct Link {
     bases: Bases,
     /// The handles with an unsent change, each at most once. FIFO order starves no timeline.
     queue: VecDeque<u32>,
-    /// Whether the last message left part of `queue` unsent.
+    /// The truncated handles whose removal is unsent. They precede `queue`, which may reuse them.
+    truncated_handles: Vec<u32>,
+    /// The peak length of `outgoing`. Rows of a truncated handle may still be in flight.
+    peak_handle_count: usize,
+    /// Whether the last message left a change unsent.
     has_remainder: bool,
     writer: RowWriter,
     sent_load: Option<NodeLoad>,
@@ -58,11 +62,28 @@ impl Link {
         let index = handle as usize;
         if index >= self.outgoing.len() {
             self.outgoing.resize_with(index + 1, Outgoing::default);
+            self.peak_handle_count = self.peak_handle_count.max(index + 1);
         }
         self.outgoing[index].is_registered = false;
         self.outgoing[index].sent = None;
         self.bases.remove_bases(handle, |_| true);
         self.enqueue_handle(handle);
+    }
+
+    /// Frees the handles from `handle_count` on, which are vacant and reset.
+    pub(super) fn truncate_handles(&mut self, handle_count: usize) {
+        let is_kept = |handle: &u32| (*handle as usize) < handle_count;
+        self.truncated_handles
+            .extend(self.queue.iter().filter(|handle| !is_kept(handle)));
+        self.queue.retain(is_kept);
+        self.queue.shrink_to_fit();
+        self.outgoing.truncate(handle_count);
+        self.outgoing.shrink_to_fit();
+        self.bases.shrink_to(handle_count);
+    }
+
+    fn has_unsent_change(&self) -> bool {
+        !(self.queue.is_empty() && self.truncated_handles.is_empty())
     }
 
     pub(super) fn enqueue_handle(&mut self, handle: u32) {
@@ -88,7 +109,7 @@ impl Link {
     pub(super) fn get_deadline(&self, load: Option<NodeLoad>) -> Instant {
         let backlog = if self.has_remainder {
             Backlog::FullBatch
-        } else if !self.queue.is_empty() || self.sent_load != load {
+        } else if self.has_unsent_change() || self.sent_load != load {
             Backlog::PartialBatch
         } else {
             Backlog::Empty
@@ -111,12 +132,16 @@ impl Link {
         }
         let mut message = ClientMessage::default();
         if self.flow.has_credit() {
-            while message.get_cost() + self.writer.get_byte_count() < BATCH_BYTES
-                && let Some(handle) = self.queue.pop_front()
-            {
-                self.write_change(handle, timelines.get(handle as usize), &mut message);
+            while message.get_cost() + self.writer.get_byte_count() < BATCH_BYTES {
+                if let Some(handle) = self.truncated_handles.pop() {
+                    message.removed_handles.push(handle);
+                } else if let Some(handle) = self.queue.pop_front() {
+                    self.write_change(handle, timelines.get(handle as usize), &mut message);
+                } else {
+                    break;
+                }
             }
-            self.has_remainder = !self.queue.is_empty();
+            self.has_remainder = self.has_unsent_change();
             message.rows = self.writer.take_rows();
             message.load = load.filter(|_| self.sent_load != load);
             self.sent_load = load;
@@ -191,7 +216,7 @@ impl Link {
         let mut values = rows.read_values()?;
         for key in rows.iter_keys() {
             let handle = key.get_handle();
-            if handle as usize >= self.outgoing.len() {
+            if handle as usize >= self.peak_handle_count {
                 return Err(ProtocolError::MalformedRows);
             }
             if key.get_step() == 0 {

@@ -4,6 +4,8 @@ mod bases;
 mod inbox;
 mod link;
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -15,6 +17,10 @@ use super::{BrokerMessage, ClientMessage, ProtocolError};
 use crate::prefetch::prefetch_object;
 use crate::progress::{NodeLoad, Progress};
 use crate::{Instant, TenantId, TimelineId};
+
+/// Fewer vacant handles, at about 1 KB each, are not worth registering timelines again.
+const MIN_FREED_HANDLE_COUNT: usize = 1024;
+const COMPACTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 struct Timeline {
@@ -41,6 +47,8 @@ pub struct ClientState {
     highest_sequence: u64,
     links: Vec<Option<Link>>,
     inbox: Inbox,
+    /// When compaction was last considered, and the number of timelines then.
+    compaction_check: (Instant, usize),
 }
 
 impl ClientState {
@@ -53,6 +61,7 @@ impl ClientState {
             highest_sequence: initial_sequence,
             links: vec![None; broker_count],
             inbox: Inbox::default(),
+            compaction_check: (Instant::ZERO, 0),
         }
     }
 
@@ -177,6 +186,9 @@ impl ClientState {
 
     /// Returns the next message for `broker` if one is due.
     pub fn poll_message(&mut self, now: Instant, broker: usize) -> Option<ClientMessage> {
+        if now - self.compaction_check.0 >= COMPACTION_CHECK_INTERVAL {
+            self.compact_if_sparse(now);
+        }
         let link = self.links[broker].as_mut()?;
         (link.get_deadline(self.load) <= now)
             .then(|| link.build_message(now, &self.timelines, self.load))
@@ -191,6 +203,36 @@ impl ClientState {
     /// and share the stream with reports, so a subscription cannot fail unnoticed.
     pub fn is_broker_silent(&self, now: Instant, broker: usize) -> bool {
         (self.links[broker].as_ref()).is_some_and(|link| link.is_silent(now))
+    }
+
+    /// Returns the number of handles that take memory, vacant ones included.
+    pub(super) fn get_handle_count(&self) -> usize {
+        self.inbox.get_handle_count()
+    }
+
+    /// Moves the timelines to the lowest handles and frees the others, once a mass removal has ended.
+    fn compact_if_sparse(&mut self, now: Instant) {
+        let count = self.timelines.len();
+        let (_, previous_count) = std::mem::replace(&mut self.compaction_check, (now, count));
+        let vacant_count = self.get_handle_count() - count;
+        if count < previous_count || vacant_count < count.max(MIN_FREED_HANDLE_COUNT) {
+            return;
+        }
+        self.timelines.compact(|timeline, handle, new_handle| {
+            let (handle, new_handle) = (handle as u32, new_handle as u32);
+            self.handles.insert(timeline.id, new_handle);
+            self.inbox.move_timeline(handle, new_handle);
+            for link in self.links.iter_mut().flatten() {
+                link.reset_handle(handle);
+                link.reset_handle(new_handle);
+            }
+            true
+        });
+        self.handles.shrink_to_fit();
+        self.inbox.truncate_handles(count);
+        for link in self.links.iter_mut().flatten() {
+            link.truncate_handles(count);
+        }
     }
 
     fn reset_handle(&mut self, handle: u32) {

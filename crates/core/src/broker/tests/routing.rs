@@ -324,3 +324,48 @@ fn large_fleet_flushes_in_groups() {
         assert_eq!(deadlines.len(), group_count);
     }
 }
+
+#[test]
+fn compaction_after_a_mass_removal_loses_and_repeats_no_report() {
+    let mut network = Network::with_nodes(2, &[1, 100]);
+    let timelines = Vec::from_iter((0..3000).map(TimelineId::from));
+    for &timeline in &timelines {
+        network.clients[1].state.subscribe_timeline(timeline);
+        network.publish_lsn(0, timeline, 1);
+    }
+    network.run_millis(500);
+    // These rows arrive after their handles are freed.
+    network.get_stream(1, 0).blocks_responses = true;
+    for &timeline in &timelines {
+        network.publish_lsn(0, timeline, 2);
+    }
+    network.run_millis(400);
+    let (kept, removed): (Vec<_>, Vec<_>) = timelines
+        .iter()
+        .partition(|timeline| timeline.low % 10 == 0);
+    for client in &mut network.clients {
+        for &timeline in &removed {
+            client.state.unregister_timeline(timeline);
+        }
+    }
+    network.run_millis(1200);
+    for client in &network.clients {
+        assert_eq!(client.state.get_handle_count(), kept.len());
+    }
+    network.get_stream(1, 0).blocks_responses = false;
+    network.run_millis(500);
+    for &timeline in &kept {
+        network.publish_lsn(0, timeline, 3);
+    }
+    network.run_millis(500);
+    for &timeline in &kept {
+        assert_eq!(network.get_lsn(1, timeline, 1), Some(3));
+    }
+    assert_eq!(
+        network.clients[1].report_count,
+        2 * timelines.len() + kept.len()
+    );
+    for router in &network.routers {
+        assert_eq!(router.get_statistics().registration_count, 2 * kept.len());
+    }
+}
