@@ -21,6 +21,13 @@ pub struct Fixture {
 impl Fixture {
     /// Each node calls the store under its own name, and clients as "client".
     pub async fn start(adjust: impl FnOnce(&mut ClusterSettings)) -> Self {
+        Self::start_with_latency(Duration::ZERO, adjust).await
+    }
+
+    pub async fn start_with_latency(
+        latency: Duration,
+        adjust: impl FnOnce(&mut ClusterSettings),
+    ) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let store = StoreService::start(StoreServiceSettings::new(directory.path())).unwrap();
         let mut cluster = TestCluster::create(|settings| {
@@ -30,6 +37,9 @@ impl Fixture {
         .await;
         for node in cluster.iter_nodes_mut() {
             node.store = store.get_store_settings(&node.name.to_string());
+        }
+        if !latency.is_zero() {
+            store.add_fault(FaultRule::new(StoreFault::Latency(latency)));
         }
         cluster.start_nodes().await.unwrap();
         Self {
