@@ -31,8 +31,10 @@ impl CheckpointView for Manifest {
         self.catalog_version
     }
 
-    fn find_position(&self, _: TimelineId) -> Option<&ReplayPosition> {
-        self.position.as_ref()
+    fn find_position(&self, timeline: TimelineId) -> Option<&ReplayPosition> {
+        self.position
+            .as_ref()
+            .filter(|position| position.timeline == timeline)
     }
 
     fn iter_positions(&self) -> impl Iterator<Item = &ReplayPosition> {
@@ -121,6 +123,18 @@ impl Fleet {
         (catalog.apply_changes([Change::AssignShard { shard, owner }])).unwrap();
     }
 
+    /// Creates `count` timelines in the shard, and makes the first one that of [`Self::log`].
+    pub(super) fn replace_timeline(&mut self, count: usize) {
+        let specs = (1..=count as u128).map(|id| TimelineSpec {
+            id: id.into(),
+            ..self.spec
+        });
+        Arc::make_mut(&mut self.catalog)
+            .apply_changes(specs.map(Change::CreateTimeline))
+            .unwrap();
+        self.spec.id = 1.into();
+    }
+
     pub(super) fn delete_timeline(&mut self) {
         let change = Change::DeleteTimeline(self.spec.id);
         Arc::make_mut(&mut self.catalog)
@@ -202,7 +216,10 @@ impl Fleet {
             (None, Some((id, _))) => {
                 let checkpoint = server.checkpoint.take();
                 if let Some((checkpoint, catalog_version)) = &checkpoint {
-                    let entry = checkpoint.timelines.first();
+                    let entry = checkpoint
+                        .timelines
+                        .iter()
+                        .find(|entry| entry.position.timeline == self.spec.id);
                     for (page_number, delta) in
                         entry.iter().flat_map(|entry| entry.pages.list_deltas())
                     {

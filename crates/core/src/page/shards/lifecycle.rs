@@ -8,7 +8,7 @@ use super::{
 };
 use crate::page::PageServerEvent;
 use crate::page::handover::may_claim_shard;
-use crate::{Backoff, Instant, NodeId, ShardId};
+use crate::{Backoff, Instant, NodeId, ShardId, TimelineId};
 
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_secs(1));
 
@@ -40,6 +40,8 @@ pub(super) struct Slot<V> {
     /// The replay state has the shard exactly when this is set. It may include the pending
     /// checkpoint, whose deltas a read then applies twice, harmlessly.
     pub(super) view: Option<V>,
+    /// The timelines whose creation or deletion the replay may lack. The last is next.
+    pub(super) outdated_timelines: Vec<TimelineId>,
     pub(super) lag: LagTracker,
     pub(super) final_checkpoint: CheckpointRequest,
     poll_time: Instant,
@@ -53,6 +55,7 @@ impl<V> Slot<V> {
             phase: Phase::Idle,
             task_sequence: 0,
             view: None,
+            outdated_timelines: Vec::new(),
             lag: LagTracker::default(),
             final_checkpoint: CheckpointRequest::default(),
             poll_time: Instant::ZERO,

@@ -15,6 +15,7 @@ mod streams;
 mod suspension;
 #[cfg(test)]
 mod tests;
+mod timelines;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -103,17 +104,8 @@ impl<V: CheckpointView> ShardTable<V> {
     pub fn handle_catalog(&mut self, now: Instant, catalog: Arc<Catalog>) {
         self.now = now;
         let previous = std::mem::replace(&mut self.catalog, catalog.clone());
-        if !self.slots.is_empty() {
-            for (timeline, spec) in catalog.iter_timeline_changes(&previous) {
-                match spec {
-                    Some(spec) => self.add_timeline(spec),
-                    None if self.replay.delete_timeline(timeline) => {
-                        self.commands.push(ShardCommand::StopStream(timeline));
-                    }
-                    None => {}
-                }
-            }
-        }
+        self.mark_outdated_timelines(&previous);
+        self.apply_outdated_timelines();
         if !catalog.has_same_fleet(&previous) {
             self.update_assignments();
             self.advance_shards();
@@ -125,6 +117,7 @@ impl<V: CheckpointView> ShardTable<V> {
     pub fn handle_tick(&mut self, now: Instant, checkpoint_requesters: &BTreeSet<NodeId>) {
         self.now = now;
         self.checkpoint_requesters.clone_from(checkpoint_requesters);
+        self.apply_outdated_timelines();
         self.advance_suspension();
         self.advance_shards();
         self.resume_streams();

@@ -27,6 +27,7 @@ impl<V: CheckpointView> ShardTable<V> {
 
     /// Makes `view` the base of a shard without a claim, which frees the deltas that it covers.
     pub(super) fn adopt_view(&mut self, shard: ShardId, view: V) {
+        self.apply_shard_timelines(shard);
         let catalog = self.catalog.clone();
         match self.get_slot_mut(shard).view.replace(view.clone()) {
             None => {

@@ -134,3 +134,30 @@ fn follower_that_has_not_seen_a_deletion_returns_no_inexact_page() {
     fleet.deliver_event(1);
     assert_eq!(fleet.verify_page(1, 0, 0), Some(fleet.log.len()));
 }
+
+#[test]
+fn follower_that_is_still_applying_a_mass_creation_drops_no_checkpointed_timeline() {
+    let (mut fleet, step_count) = (Fleet::new(true), timelines::MAX_CHANGES_PER_TICK);
+    fleet.replace_timeline(20 * step_count);
+    fleet.handle_catalog(0);
+    fleet.servers[0].table.apply_timeline(1.into());
+    fleet.append_update(0, 0, b"data");
+    fleet.run_servers(0..1, 50);
+    let position = fleet.manifest.position.clone();
+    assert_eq!(position.as_ref().unwrap().lsn, Lsn(fleet.log.len() as u64));
+
+    fleet.assign_shard(1);
+    fleet.handle_catalog(1);
+    assert_eq!(
+        fleet.servers[1].table.get_replay().get_timeline_count(true),
+        1 + step_count
+    );
+    for _ in 0..10 {
+        fleet.advance_time(Duration::from_secs(1));
+        fleet.handle_tick(1);
+        fleet.execute_task(1);
+        fleet.deliver_event(1);
+    }
+    assert!(fleet.servers[1].claim > Some(0) && is_current(&fleet, 1));
+    assert_eq!(fleet.manifest.position, position);
+}
