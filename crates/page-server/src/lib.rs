@@ -4,10 +4,11 @@
 //! background runtime makes all store requests and probes, so that they never delay applying.
 
 mod applied_log;
-mod block_cache;
 mod metrics;
+mod page_cache;
 mod page_loader;
 mod peers;
+mod prefetch;
 mod server;
 mod service;
 mod settings;

@@ -1,65 +1,98 @@
-//! Builds a page from checkpoint blocks and recent changes, through the block cache.
+//! Builds a page from the cache or the store, and the recent changes.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use tokio::sync::Semaphore;
-use walbroker_core::ShardId;
-use walbroker_core::page::{PAGE_SIZE, RecentPage, apply_delta};
+use walbroker_core::Lsn;
+use walbroker_core::page::{PAGE_SIZE, RecentPage, apply_delta, has_page_image};
 use walbroker_remote_store::StoreError;
-use walbroker_remote_store::checkpoints::{Block, BlockAddress, PageKey};
+use walbroker_remote_store::checkpoints::{PageBatch, PageContent, PageKey, ShardView};
 
+use crate::page_cache::{ContentBuilder, PageCache};
 use crate::shared::Shared;
 
 /// Bounds the connections to the store. Further reads wait for a permit within their timeout.
-const MAX_BLOCK_REQUESTS: usize = 128;
+const MAX_CONCURRENT_FETCHES: usize = 128;
 
 /// Everything that determines a page at `recent.lsn`, captured in one step of the event loop.
 pub(crate) struct PageSnapshot {
-    pub(crate) shard: ShardId,
+    pub(crate) view: ShardView,
     pub(crate) page: PageKey,
-    /// Oldest first.
-    pub(crate) blocks: Vec<BlockAddress>,
     pub(crate) recent: RecentPage,
+}
+
+impl PageSnapshot {
+    /// Returns a base for [`Self::build_page`], unless that needs the store.
+    pub(crate) fn find_base(&self, cache: &PageCache) -> Option<PageContent> {
+        let cached = cache.get_page(self.page).unwrap_or_default();
+        let is_current = cached.lsn >= self.view.find_page_lsn(self.page);
+        (is_current || has_page_image(&self.recent.delta)).then_some(cached)
+    }
+
+    /// Returns the page and the LSN at which it is exact. `base` has the view's changes, or later ones.
+    pub(crate) fn build_page(&self, base: &PageContent) -> (Bytes, Lsn) {
+        let mut page = Box::new([0; PAGE_SIZE]);
+        apply_delta(&base.delta, &mut page);
+        if base.lsn < self.recent.lsn {
+            apply_delta(&self.recent.delta, &mut page);
+        }
+        ((page as Box<[u8]>).into(), base.lsn.max(self.recent.lsn))
+    }
 }
 
 pub(crate) struct PageLoader {
     shared: Arc<Shared>,
-    request_permits: Semaphore,
+    fetch_permits: Semaphore,
 }
 
 impl PageLoader {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         Self {
             shared,
-            request_permits: Semaphore::new(MAX_BLOCK_REQUESTS),
+            fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
         }
     }
 
-    pub(crate) async fn load_page(&self, snapshot: &PageSnapshot) -> Result<Bytes, StoreError> {
-        let metrics = &self.shared.metrics;
-        metrics.cache_lookups.inc_by(snapshot.blocks.len() as u64);
-        let get_block =
-            |address| (self.shared.block_cache).get_or_fetch(address, self.fetch_block(address));
-        let blocks = try_join_all(snapshot.blocks.iter().map(get_block)).await?;
-        let mut page = Box::new([0; PAGE_SIZE]);
-        for delta in blocks
-            .iter()
-            .filter_map(|block| block.find_delta(snapshot.page))
-        {
-            apply_delta(delta, &mut page);
+    /// Returns a base for [`PageSnapshot::build_page`].
+    pub(crate) async fn load_base(
+        &self,
+        snapshot: &PageSnapshot,
+    ) -> Result<PageContent, StoreError> {
+        let (cache, page) = (&self.shared.page_cache, snapshot.page);
+        let (cached, min_lsn) = (
+            cache.peek_page(page).unwrap_or_default(),
+            snapshot.view.find_page_lsn(page),
+        );
+        if cached.lsn >= min_lsn {
+            return Ok(cached);
         }
-        apply_delta(&snapshot.recent.delta, &mut page);
-        Ok((page as Box<[u8]>).into())
-    }
-
-    async fn fetch_block(&self, address: &BlockAddress) -> Result<Arc<Block>, StoreError> {
-        self.shared.metrics.cache_misses.inc();
-        let _permit = self.request_permits.acquire().await;
-        let (store, address) = (self.shared.catalog.get_store().clone(), address.clone());
-        self.shared
-            .run_in_background(async move { store.read_block(&address).await.map(Arc::new) })
+        let mut batch = PageBatch::new(snapshot.view.clone());
+        batch.add_page(page, cached);
+        cache
+            .get_or_fetch(page, min_lsn, self.fetch_page(batch))
             .await
+    }
+
+    /// Returns the only page of `batch`, and caches its neighbours, which a scan reads next.
+    async fn fetch_page(&self, mut batch: PageBatch) -> Result<PageContent, StoreError> {
+        let shared = self.shared.clone();
+        shared
+            .metrics
+            .cache_misses
+            .inc_by(batch.get_request_count() as u64);
+        let _permit = self.fetch_permits.acquire().await;
+        let fetch = async move {
+            batch.fetch_blocks(shared.catalog.get_store()).await?;
+            batch.add_fetched_pages();
+            let mut builder = ContentBuilder::default();
+            let mut pages = batch
+                .iter_pages()
+                .map(|(page, lsn, deltas)| (page, builder.build_content(lsn, &deltas)));
+            let (_, requested) = pages.next().expect("the batch has a page");
+            pages.for_each(|(page, content)| shared.page_cache.insert_page(page, content));
+            Ok(requested)
+        };
+        self.shared.run_in_background(fetch).await
     }
 }

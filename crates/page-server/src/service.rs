@@ -104,28 +104,28 @@ impl PageService {
                 })
             })
             .await?;
-        let is_cached = self.shared.block_cache.has_blocks(&snapshot.blocks);
-        if request.is_cache_only && !is_cached {
-            return Ok(v1::GetPageResponse {
-                is_uncached: true,
-                ..Default::default()
-            });
-        }
-        let result = timeout_at(deadline, self.loader.load_page(&snapshot)).await;
-        if !is_cached {
-            (self.shared.metrics.uncached_read_duration_seconds)
-                .observe(start_time.elapsed().as_secs_f64());
-        }
-        let data = result
-            .map_err(|_| {
-                Status::deadline_exceeded(
-                    "the object store did not return the page's blocks in time",
-                )
-            })?
-            .map_err(|error| self.convert_store_error(snapshot.shard, &error))?;
+        let base = match snapshot.find_base(&self.shared.page_cache) {
+            Some(base) => base,
+            None if request.is_cache_only => {
+                return Ok(v1::GetPageResponse {
+                    is_uncached: true,
+                    ..Default::default()
+                });
+            }
+            None => {
+                let result = timeout_at(deadline, self.loader.load_base(&snapshot)).await;
+                let durations = &self.shared.metrics.uncached_read_duration_seconds;
+                durations.observe(start_time.elapsed().as_secs_f64());
+                let message = "the object store did not return the page's blocks in time";
+                result
+                    .map_err(|_| Status::deadline_exceeded(message))?
+                    .map_err(|error| self.convert_store_error(snapshot.view.get_shard(), &error))?
+            }
+        };
+        let (data, lsn) = snapshot.build_page(&base);
         Ok(v1::GetPageResponse {
             data,
-            lsn: snapshot.recent.lsn.0,
+            lsn: lsn.0,
             page_durable_lsn: snapshot.recent.durable_lsn.0,
             is_uncached: false,
         })

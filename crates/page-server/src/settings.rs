@@ -14,6 +14,16 @@ use walbroker_service::{FleetSettings, NodeSettings, check_memory_limit, find_me
 const BASE_MEMORY: ByteSize = ByteSize::mib(64);
 const MIN_DEFAULT_CACHE_SIZE: ByteSize = ByteSize::mib(128);
 
+/// The part of `memory_limit` that buffers checkpoints and compactions. The rest holds changes.
+const TRANSFER_DIVISOR: u64 = 4;
+
+/// The memory beside the changes.
+#[derive(Clone, Copy)]
+pub(crate) struct MemorySizes {
+    pub(crate) cache_bytes: u64,
+    pub(crate) transfer_bytes: usize,
+}
+
 /// The settings of a page server.
 #[derive(Clone, Debug, clap::Args)]
 pub struct PageServerSettings {
@@ -29,7 +39,7 @@ pub struct PageServerSettings {
     /// Size of a shard's changes that starts a checkpoint early
     #[arg(long, value_name = "SIZE", default_value = "32MiB")]
     pub checkpoint_size: ByteSize,
-    /// Memory for changes that are not checkpointed; the busiest timelines pause as it fills
+    /// Memory for changes until they are checkpointed, and for store transfers; the busiest timelines pause as it fills
     #[arg(long, value_name = "SIZE", default_value = "512MiB")]
     pub memory_limit: ByteSize,
     /// Memory for pages that were recently written or read [default: a quarter of what memory_limit
@@ -49,8 +59,8 @@ pub struct PageServerSettings {
 }
 
 impl PageServerSettings {
-    /// Returns `cache_size` or its default, unless the server would exceed a limit on its memory.
-    pub(crate) fn resolve_cache_bytes(&self) -> anyhow::Result<u64> {
+    /// Applies the default of `cache_size`. It fails if the server would exceed a limit on its memory.
+    pub(crate) fn resolve_memory_sizes(&self) -> anyhow::Result<MemorySizes> {
         let other_bytes = self.memory_limit.0.saturating_add(BASE_MEMORY.0);
         let limit_bytes = find_memory_limit().map_or(0, |(limit, _)| limit.0);
         let default_size = ByteSize(limit_bytes.saturating_sub(other_bytes) / 4);
@@ -61,7 +71,10 @@ impl PageServerSettings {
             ByteSize(other_bytes.saturating_add(cache_size.0)),
             "a page server with this memory_limit and cache_size",
         )?;
-        Ok(cache_size.0)
+        Ok(MemorySizes {
+            cache_bytes: cache_size.0,
+            transfer_bytes: (self.memory_limit.0 / TRANSFER_DIVISOR).try_into()?,
+        })
     }
 
     pub(crate) fn to_replay_settings(&self) -> anyhow::Result<ReplaySettings> {
@@ -86,7 +99,7 @@ impl PageServerSettings {
         Ok(ReplaySettings {
             checkpoint_interval,
             checkpoint_bytes: checkpoint_size.as_u64().try_into()?,
-            memory_limit_bytes: memory_limit.as_u64().try_into()?,
+            memory_limit_bytes: (memory_limit.0 - memory_limit.0 / TRANSFER_DIVISOR).try_into()?,
             jitter_seed: rand::random(),
         })
     }

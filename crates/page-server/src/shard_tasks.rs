@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tokio::sync::{Notify, mpsc};
+use futures::future::select_all;
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_core::catalog::ConsumerSpec;
-use walbroker_core::page::{Checkpoint, StoreTask, TaskEvent, TaskId};
+use walbroker_core::page::{Checkpoint, CheckpointView, StoreTask, TaskEvent, TaskId};
 use walbroker_core::timeouts::HANDOVER_CHECKPOINT_TIMEOUT;
 use walbroker_core::{CatalogVersion, NodeId};
 use walbroker_proto::Identity;
@@ -17,7 +18,7 @@ use walbroker_proto::v1::CheckpointShardRequest;
 use walbroker_proto::v1::pages_client::PagesClient;
 use walbroker_remote_store::StoreError;
 use walbroker_remote_store::checkpoints::{
-    Block, BlockAddress, CheckpointError, Claimant, ShardView, ShardWriter, WriteObserver,
+    CheckpointError, Claimant, PageContent, PageKey, ShardView, ShardWriter, WriteContext,
 };
 
 use crate::server::Command;
@@ -25,14 +26,14 @@ use crate::shared::Shared;
 
 const COMPACTION_RETRY_DELAY: Duration = Duration::from_secs(5);
 
-/// How often an idle shard looks for objects that a predecessor wrote late.
+/// How often a shard looks for objects that a predecessor wrote late.
 const CLEANUP_INTERVAL: Duration = Duration::from_mins(10);
 
 /// How often a shard that holds pages of deleted timelines is rewritten, whatever its size.
 const PURGE_INTERVAL: Duration = Duration::from_hours(1);
 
-/// How long a follower keeps its deltas while it fetches the blocks that replace them.
-const PREFETCH_TIMEOUT: Duration = Duration::from_millis(500);
+/// One merge of the whole shard, one of the runs that arrive meanwhile, and one during that.
+const MAX_CONCURRENT_MERGES: usize = 3;
 
 type CheckpointJob = (Arc<Checkpoint>, CatalogVersion);
 
@@ -141,12 +142,16 @@ impl Worker {
         } else {
             store.load_view(&known, manifest_hint).await?
         };
-        let prefetch = prefetch_blocks(self.shared.clone(), view.clone(), known);
-        if is_served {
-            let _ = timeout(PREFETCH_TIMEOUT, prefetch).await;
-        } else {
-            // Replay must not wait for it.
-            self.shared.spawn_task(prefetch).detach();
+        // The event loop frees the changes that `view` covers, so they must be in the cache first.
+        if is_served && !view.iter_positions().eq(known.iter_positions()) {
+            let (reply, receiver) = oneshot::channel();
+            let _ = self
+                .commands
+                .send(Command::FreezeChanges(self.id.shard, reply))
+                .await;
+            if let Ok(Some((base, changes))) = receiver.await {
+                self.shared.page_cache.apply_changes(&base, &changes).await;
+            }
         }
         Ok(view)
     }
@@ -164,15 +169,24 @@ impl Worker {
             catalog_version,
         };
         let store = self.shared.catalog.get_store().clone();
-        let (writer, view) =
-            ShardWriter::claim_shard(store, latest, claimant, Box::new(self.clone())).await?;
-        self.send_event(TaskEvent::Claimed(view)).await;
-        let run_added = Notify::new();
+        let (writer, view) = ShardWriter::claim_shard(
+            store,
+            latest,
+            claimant,
+            &self.shared.transfer_budget,
+            Box::new(self.clone()),
+        )
+        .await?;
+        self.send_event(TaskEvent::Claimed(view.clone())).await;
+        let (run_added, merge_failed) = (Notify::new(), Notify::new());
+        let merges = [(); MAX_CONCURRENT_MERGES]
+            .map(|()| Box::pin(self.merge_runs(&writer, &run_added, &merge_failed)));
         tokio::select! {
-            Err(error) = self.write_checkpoints(&writer, jobs, &run_added) => {
+            Err(error) = self.write_checkpoints(&writer, view, jobs, &run_added) => {
                 tracing::info!(shard = %self.id.shard, %error, "checkpoint abandoned");
             }
-            () = self.maintain_runs(&writer, &run_added) => {}
+            _ = select_all(merges) => {}
+            () = self.clean_shard(&writer, &merge_failed) => {}
             () = self.verify_manifests(&writer) => {}
         }
         Ok(())
@@ -181,6 +195,7 @@ impl Worker {
     async fn write_checkpoints(
         &self,
         writer: &ShardWriter,
+        mut base: ShardView,
         mut jobs: mpsc::Receiver<CheckpointJob>,
         run_added: &Notify,
     ) -> Result<Infallible, CheckpointError> {
@@ -189,6 +204,12 @@ impl Worker {
                 .write_checkpoint(&checkpoint, catalog_version)
                 .await?;
             self.shared.metrics.checkpoints.inc();
+            // Before the commit, a concurrent merge could not use the updated pages.
+            self.shared
+                .page_cache
+                .apply_changes(&base, &checkpoint)
+                .await;
+            base = view.clone();
             self.send_event(TaskEvent::Checkpointed(view)).await;
             run_added.notify_one();
         }
@@ -196,25 +217,38 @@ impl Worker {
     }
 
     /// Returns when the shard is fenced.
-    async fn maintain_runs(&self, writer: &ShardWriter, run_added: &Notify) {
-        let mut purge_time = Instant::now() + PURGE_INTERVAL.mul_f64(rand::random());
-        let mut catalog = self.shared.catalog.subscribe();
-        let (consumer, node) = (ConsumerSpec::Shard(self.id.shard), self.shared.node);
-        // The claims of other shards may be waiting for the store.
-        let _ = timeout(COMPACTION_RETRY_DELAY, run_added.notified()).await;
+    async fn merge_runs(&self, writer: &ShardWriter, run_added: &Notify, merge_failed: &Notify) {
         loop {
-            // A compaction would replace the manifest and the runs that a successor is claiming.
-            let _ = (catalog.wait_for(|catalog| catalog.get_consumer_node(consumer) == Some(node)))
-                .await;
-            let is_purge_due = Instant::now() >= purge_time;
-            match self.compact_runs(writer, is_purge_due).await {
-                Ok(()) if is_purge_due => purge_time = Instant::now() + PURGE_INTERVAL,
-                Ok(()) => _ = timeout(CLEANUP_INTERVAL, run_added.notified()).await,
+            run_added.notified().await;
+            match self.compact_runs(writer, false).await {
+                Ok(()) => {}
                 Err(CheckpointError::Fenced) => return,
                 Err(CheckpointError::Store(error)) => {
                     self.report_retry(&error);
+                    merge_failed.notify_one();
                     sleep(COMPACTION_RETRY_DELAY).await;
                 }
+            }
+        }
+    }
+
+    /// Deletes what predecessors and failed merges have left, and repeats their merges. Returns when
+    /// the shard is fenced.
+    async fn clean_shard(&self, writer: &ShardWriter, merge_failed: &Notify) {
+        let mut purge_time = Instant::now() + PURGE_INTERVAL.mul_f64(rand::random());
+        loop {
+            // At first, the claims of other shards may be waiting for the store.
+            sleep(COMPACTION_RETRY_DELAY).await;
+            let is_purge_due = Instant::now() >= purge_time;
+            let cleanup = async {
+                writer.delete_unused_objects().await?;
+                self.compact_runs(writer, is_purge_due).await
+            };
+            match cleanup.await {
+                Ok(()) if is_purge_due => purge_time = Instant::now() + PURGE_INTERVAL,
+                Ok(()) => _ = timeout(CLEANUP_INTERVAL, merge_failed.notified()).await,
+                Err(CheckpointError::Fenced) => return,
+                Err(CheckpointError::Store(error)) => self.report_retry(&error),
             }
         }
     }
@@ -224,19 +258,23 @@ impl Worker {
         writer: &ShardWriter,
         mut is_purge_due: bool,
     ) -> Result<(), CheckpointError> {
+        let mut catalog = self.shared.catalog.subscribe();
+        let (consumer, node) = (ConsumerSpec::Shard(self.id.shard), self.shared.node);
         loop {
-            let permit = self.shared.compaction_permits.acquire().await;
-            let result = writer.compact_runs(std::mem::take(&mut is_purge_due)).await;
-            drop(permit);
-            if let Ok(Some(view)) = &result {
-                self.shared.metrics.compactions.inc();
-                self.send_event(TaskEvent::Compacted(view.clone())).await;
-            }
-            // A failed compaction leaves unused parts too.
-            writer.delete_unused_objects().await?;
-            if result?.is_none() {
+            // A compaction would replace the manifest and the runs that a successor is claiming.
+            let _ = catalog
+                .wait_for(|catalog| catalog.get_consumer_node(consumer) == Some(node))
+                .await;
+            let Some(compaction) = writer
+                .compact_runs(std::mem::take(&mut is_purge_due))
+                .await?
+            else {
                 return Ok(());
-            }
+            };
+            self.shared.metrics.compactions.inc();
+            self.send_event(TaskEvent::Compacted(compaction.view.clone()))
+                .await;
+            writer.delete_inputs(compaction).await?;
         }
     }
 
@@ -256,7 +294,7 @@ impl Worker {
     }
 }
 
-impl WriteObserver for Worker {
+impl WriteContext for Worker {
     fn report_retry(&self, error: &StoreError) {
         let shard = self.id.shard;
         self.shared.metrics.store_errors.inc();
@@ -264,18 +302,7 @@ impl WriteObserver for Worker {
         tracing::warn!(%shard, %error, "a checkpoint request failed and will be retried");
     }
 
-    fn handle_block(&self, address: BlockAddress, block: Block, run_bytes: u64) {
-        if run_bytes <= self.shared.block_cache.get_max_run_bytes() {
-            self.shared.block_cache.insert_block(address, block);
-        }
-    }
-}
-
-/// Caches the blocks that `view` adds to `known`. After a failure, reads fetch what they need.
-async fn prefetch_blocks(shared: Arc<Shared>, view: ShardView, known: ShardView) {
-    let (store, cache) = (shared.catalog.get_store(), &shared.block_cache);
-    let blocks = store.read_new_blocks(&view, &known, cache.get_max_run_bytes());
-    for (address, block) in blocks.await.unwrap_or_default() {
-        cache.insert_block(address, block);
+    fn find_cached_page(&self, page: PageKey) -> Option<PageContent> {
+        self.shared.page_cache.peek_page(page)
     }
 }

@@ -10,13 +10,15 @@ use tokio_util::task::AbortOnDropHandle;
 use walbroker_client::internal::ObjectVerifier;
 use walbroker_core::{Generation, NodeId};
 use walbroker_remote_store::CatalogClient;
+use walbroker_remote_store::checkpoints::TransferBudget;
 use walbroker_service::ServiceContext;
 
-use crate::block_cache::BlockCache;
 use crate::metrics::Metrics;
+use crate::page_cache::PageCache;
+use crate::settings::MemorySizes;
 
-/// Each compaction holds about 40 MiB.
-const MAX_CONCURRENT_COMPACTIONS: usize = 2;
+/// Leaves most of the transfer budget and one background thread to checkpoints.
+const MAX_CONCURRENT_PREFETCHES: usize = 1;
 
 /// What the event loop, the gRPC service and the background tasks have in common.
 pub(crate) struct Shared {
@@ -28,7 +30,7 @@ pub(crate) struct Shared {
     pub(crate) catalog: CatalogClient,
     pub(crate) verifier: Arc<ObjectVerifier>,
     pub(crate) metrics: Metrics,
-    pub(crate) block_cache: BlockCache,
+    pub(crate) page_cache: PageCache,
     /// Whether a checkpoint has been pending for too long.
     pub(crate) is_stalled: AtomicBool,
     /// See [`walbroker_core::page::ProbeRound::lacks_sources`].
@@ -41,7 +43,8 @@ pub(crate) struct Shared {
     pub(crate) has_store_failure: AtomicBool,
     /// The peers that answered the last probes.
     pub(crate) reachable_peers: watch::Sender<BTreeSet<NodeId>>,
-    pub(crate) compaction_permits: Semaphore,
+    pub(crate) prefetch_permits: Semaphore,
+    pub(crate) transfer_budget: TransferBudget,
     background: Handle,
 }
 
@@ -52,7 +55,7 @@ impl Shared {
         context: ServiceContext,
         catalog: CatalogClient,
         verifier: Arc<ObjectVerifier>,
-        cache_bytes: u64,
+        memory: MemorySizes,
         background: Handle,
     ) -> Self {
         let metrics = Metrics::new(&mut context.metrics.lock());
@@ -63,14 +66,15 @@ impl Shared {
             catalog,
             verifier,
             metrics,
-            block_cache: BlockCache::new(cache_bytes),
+            page_cache: PageCache::new(memory.cache_bytes),
             is_stalled: AtomicBool::new(false),
             lacks_sources: AtomicBool::new(false),
             is_isolated: AtomicBool::new(false),
             has_store_error: AtomicBool::new(false),
             has_store_failure: AtomicBool::new(false),
             reachable_peers: watch::Sender::default(),
-            compaction_permits: Semaphore::new(MAX_CONCURRENT_COMPACTIONS),
+            prefetch_permits: Semaphore::new(MAX_CONCURRENT_PREFETCHES),
+            transfer_budget: TransferBudget::new(memory.transfer_bytes),
             background,
         }
     }

@@ -57,7 +57,7 @@ pub async fn run_page_server(
     let replay = settings.to_replay_settings()?;
     let consumer_settings = settings.consumer.to_settings();
     consumer_settings.validate_timeouts()?;
-    let cache_bytes = settings.resolve_cache_bytes()?;
+    let memory = settings.resolve_memory_sizes()?;
     let store = RemoteStore::open(&settings.store)?;
     store.restrict_access()?;
     let (node, role, rack) = (
@@ -143,7 +143,7 @@ pub async fn run_page_server(
         context.clone(),
         catalog.clone(),
         verifier,
-        cache_bytes,
+        memory,
         background,
     ));
     let shard_settings = ShardSettings {

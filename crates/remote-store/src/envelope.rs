@@ -15,11 +15,17 @@ pub(crate) struct Envelope {
 
 impl Envelope {
     pub(crate) fn encode_value(self, value: &impl Serialize) -> Bytes {
-        let header = [self.magic, self.version.to_le_bytes()].concat();
-        let mut encoded =
-            postcard::to_extend(value, header).expect("stored types are serializable");
-        encoded.extend(xxh3_64(&encoded).to_le_bytes());
+        let mut encoded = Vec::new();
+        self.append_value(value, &mut encoded);
         encoded.into()
+    }
+
+    pub(crate) fn append_value(self, value: &impl Serialize, output: &mut Vec<u8>) {
+        let start = output.len();
+        output.extend([self.magic, self.version.to_le_bytes()].as_flattened());
+        *output = postcard::to_extend(value, std::mem::take(output))
+            .expect("stored types are serializable");
+        output.extend(xxh3_64(&output[start..]).to_le_bytes());
     }
 
     /// Decodes `encoded`. Errors name `key`.

@@ -190,10 +190,5 @@ async fn check_shard(
             spec.id
         );
     }
-    stream::iter(view.iter_last_blocks().map(Ok))
-        .try_for_each_concurrent(MAX_PARALLEL_REQUESTS, async |address| {
-            store.read_block(&address).await.map(drop)
-        })
-        .await?;
-    Ok(())
+    Ok(store.verify_runs(&view).await?)
 }

@@ -101,6 +101,9 @@ define_causes! {
     StoreSlow, "store_slow", Degraded,
     "the object store is slower than the writers, which are slowed to its rate",
     "Raise the bandwidth to the store, or add log nodes.";
+    PageCompactionBacklog, "page_compaction_backlog", Degraded,
+    "a shard has over 32 runs, so uncached reads are slow and superseded pages stay stored",
+    "Check the page server's processors and its bandwidth to the object store, or raise memory_limit.";
     CheckpointStalled, "checkpoint_stalled", Degraded,
     "a checkpoint has not committed for a minute, so log nodes cannot trim",
     "Check the page server's access to the object store.";

@@ -6,6 +6,7 @@ use bytesize::ByteSize;
 
 use super::{Cause, Finding, ReplicaDetail, TimelineFinding};
 use crate::TimelineId;
+use crate::page::has_compaction_backlog;
 use crate::progress::NodeLoad;
 use crate::timeouts::{STREAMING_PROMISE, UPLOAD_PROMISE};
 
@@ -62,6 +63,8 @@ pub struct PageServerFacts {
     pub unclaimed_duration: Duration,
     pub isolated_duration: Duration,
     pub pending_checkpoint_duration: Duration,
+    /// The most runs in one claimed shard.
+    pub max_run_count: usize,
 }
 
 /// Returns the findings on the node, root causes first, and a sample of those on its replicas.
@@ -169,6 +172,12 @@ fn diagnose_page_server(facts: &PageServerFacts) -> impl Iterator<Item = Finding
     (limits.into_iter())
         .filter(|(_, duration, limit)| duration > limit)
         .map(|(cause, duration, _)| create_timed_finding(cause, duration))
+        .chain(has_compaction_backlog(facts.max_run_count).then(|| {
+            Finding::new(
+                Cause::PageCompactionBacklog,
+                format!("{} runs", facts.max_run_count),
+            )
+        }))
 }
 
 fn create_timed_finding(cause: Cause, duration: Duration) -> Finding {

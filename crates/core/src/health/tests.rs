@@ -225,6 +225,18 @@ fn other_files_are_blamed_only_for_space_that_they_take() {
 }
 
 #[test]
+fn many_runs_are_a_compaction_backlog() {
+    let (findings, _) = diagnose_process(&ProcessFacts {
+        page_server: Some(PageServerFacts {
+            max_run_count: 33,
+            ..PageServerFacts::default()
+        }),
+        ..ProcessFacts::default()
+    });
+    assert_eq!(list_causes(&findings), ["page_compaction_backlog"]);
+}
+
+#[test]
 fn durations_become_findings_above_their_limits() {
     let late_causes = [
         "no_source",
@@ -252,6 +264,7 @@ fn durations_become_findings_above_their_limits() {
                 unclaimed_duration: duration,
                 isolated_duration: duration,
                 pending_checkpoint_duration: duration,
+                max_run_count: 32,
             }),
             ..ProcessFacts::default()
         });

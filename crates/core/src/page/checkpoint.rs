@@ -30,13 +30,3 @@ pub struct Checkpoint {
     /// All timelines of the shard, in id order. One that is absent has been deleted.
     pub timelines: Vec<TimelineCheckpoint>,
 }
-
-impl Checkpoint {
-    pub(super) fn find_changes(&self, timeline: TimelineId) -> Option<&PageChanges> {
-        let index = self
-            .timelines
-            .binary_search_by_key(&timeline, |entry| entry.position.timeline)
-            .ok()?;
-        Some(&self.timelines[index].pages)
-    }
-}

@@ -1,5 +1,7 @@
 //! Decides which runs of a shard to merge. A run is the sorted output of one checkpoint or merge.
 
+use std::ops::Range;
+
 /// A read fetches up to one block from each run.
 const MAX_RUN_COUNT: usize = 8;
 
@@ -12,14 +14,28 @@ pub struct RunSize {
     pub total_bytes: u64,
     /// The part that belongs to deleted timelines.
     pub deleted_bytes: u64,
+    /// Whether the run is an input of a merge in progress.
+    pub is_merging: bool,
 }
 
-/// Returns the index from which to merge `runs`, which are ordered from oldest to newest.
-/// `is_purge_due` requests the removal of deleted timelines whatever it costs.
+/// Returns the indexes to merge in `runs`, which are ordered from oldest to newest. `is_purge_due`
+/// requests the removal of deleted timelines whatever it costs.
 ///
+/// A merge of a large shard outlasts many checkpoints, so the runs beside it are merged meanwhile.
+pub fn plan_compaction(runs: &[RunSize], is_purge_due: bool) -> Option<Range<usize>> {
+    let mut end = 0;
+    let mut groups = runs.chunk_by(|left, right| left.is_merging == right.is_merging);
+    groups.find_map(|group| {
+        let start = end;
+        end += group.len();
+        let offset = find_merge_start(group, start == 0, is_purge_due)?;
+        (!group[0].is_merging).then_some(start + offset..end)
+    })
+}
+
 /// Merging everything when the newer runs outweigh the oldest keeps the storage within twice the
 /// live pages, and rewrites each byte a constant number of times.
-pub fn plan_compaction(runs: &[RunSize], is_purge_due: bool) -> Option<usize> {
+fn find_merge_start(runs: &[RunSize], has_base: bool, is_purge_due: bool) -> Option<usize> {
     let total_bytes: u64 = runs.iter().map(|run| run.total_bytes).sum();
     let deleted_bytes: u64 = runs.iter().map(|run| run.deleted_bytes).sum();
     let is_purge_cheap = total_bytes <= SMALL_SHARD_BYTES.max(8 * deleted_bytes);
@@ -27,7 +43,7 @@ pub fn plan_compaction(runs: &[RunSize], is_purge_due: bool) -> Option<usize> {
         return Some(0);
     }
     // No run exceeds the live pages, so two runs are within the bound whatever their sizes.
-    if runs.len() > 2 && total_bytes > 2 * runs[0].total_bytes {
+    if has_base && runs.len() > 2 && total_bytes > 2 * runs[0].total_bytes {
         return Some(0);
     }
     if runs.len() <= MAX_RUN_COUNT {
@@ -43,22 +59,30 @@ pub fn plan_compaction(runs: &[RunSize], is_purge_due: bool) -> Option<usize> {
     Some(start)
 }
 
+/// Returns whether a shard has more runs than merges in progress explain.
+pub fn has_compaction_backlog(run_count: usize) -> bool {
+    run_count > 4 * MAX_RUN_COUNT
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn create_run(total_bytes: u64) -> RunSize {
+        RunSize {
+            total_bytes,
+            ..RunSize::default()
+        }
+    }
+
     /// Adds 10,000 checkpoints of size 1, and returns the write amplification.
     fn simulate_checkpoints(live_bytes: u64) -> f64 {
-        let create_run = |total_bytes| RunSize {
-            total_bytes,
-            deleted_bytes: 0,
-        };
         let (mut runs, mut written_bytes) = (Vec::new(), 0);
         for _ in 0..10_000 {
             runs.push(create_run(1));
             written_bytes += 1;
-            while let Some(start) = plan_compaction(&runs, true) {
-                let input_bytes: u64 = runs.drain(start..).map(|run| run.total_bytes).sum();
+            while let Some(inputs) = plan_compaction(&runs, true) {
+                let input_bytes: u64 = runs.drain(inputs).map(|run| run.total_bytes).sum();
                 runs.push(create_run(input_bytes.min(live_bytes)));
                 written_bytes += input_bytes.min(live_bytes);
             }
@@ -78,15 +102,31 @@ mod tests {
     }
 
     #[test]
+    fn new_runs_are_merged_during_a_merge_of_older_ones() {
+        let mut runs = vec![
+            RunSize {
+                is_merging: true,
+                ..create_run(1000)
+            };
+            3
+        ];
+        runs.extend([create_run(1); MAX_RUN_COUNT]);
+        assert_eq!(plan_compaction(&runs, false), None);
+        runs.push(create_run(1));
+        assert_eq!(plan_compaction(&runs, false), Some(3..runs.len()));
+    }
+
+    #[test]
     fn small_deletion_in_a_large_shard_waits_for_the_purge() {
         let create_runs = |deleted_bytes| {
             [RunSize {
                 total_bytes: 1 << 30,
                 deleted_bytes,
+                is_merging: false,
             }]
         };
         assert_eq!(plan_compaction(&create_runs(1), false), None);
-        assert_eq!(plan_compaction(&create_runs(1), true), Some(0));
-        assert_eq!(plan_compaction(&create_runs(1 << 28), false), Some(0));
+        assert_eq!(plan_compaction(&create_runs(1), true), Some(0..1));
+        assert_eq!(plan_compaction(&create_runs(1 << 28), false), Some(0..1));
     }
 }

@@ -9,7 +9,7 @@ use super::PAGE_SIZE;
 const PATCH_HEADER_BYTES: usize = 4;
 
 /// A delta of this size is merged instead of grown, which bounds a hot page's memory and read time.
-const MERGE_THRESHOLD_BYTES: usize = 2 * PAGE_SIZE;
+const MERGE_THRESHOLD_BYTES: usize = PAGE_SIZE + PAGE_SIZE / 4;
 
 /// The updates of one page since a checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -24,21 +24,33 @@ impl PageDelta {
     /// If `data` extends beyond the page.
     pub fn push_patch(&mut self, offset: u16, data: &[u8]) {
         assert!(usize::from(offset) + data.len() <= PAGE_SIZE);
-        let patch_bytes = PATCH_HEADER_BYTES + data.len();
-        let length = self.encoded.len();
-        if length >= MERGE_THRESHOLD_BYTES && length + patch_bytes > self.encoded.capacity() {
+        if data.len() == PAGE_SIZE {
+            self.encoded.clear();
+        }
+        self.reserve_bytes(PATCH_HEADER_BYTES + data.len());
+        write_patch(&mut self.encoded, offset.into(), data);
+    }
+
+    /// Adds encoded `deltas`, oldest first.
+    pub(super) fn append_deltas<'a>(&mut self, deltas: impl Iterator<Item = &'a [u8]> + Clone) {
+        self.reserve_bytes(deltas.clone().map(<[u8]>::len).sum());
+        deltas.for_each(|delta| self.encoded.extend_from_slice(delta));
+    }
+
+    fn reserve_bytes(&mut self, byte_count: usize) {
+        let required_bytes = self.encoded.len() + byte_count;
+        if required_bytes <= self.encoded.capacity() {
+            return;
+        }
+        if required_bytes > MERGE_THRESHOLD_BYTES {
             let mut merger = DeltaMerger::default();
             merger.add_delta(&self.encoded);
             self.encoded.clear();
             merger.finish_delta(false, &mut self.encoded);
-            // As much free space as content keeps the cost of merging constant per byte.
-            self.encoded.reserve(self.encoded.len());
         }
-        write_patch(&mut self.encoded, offset.into(), data);
-    }
-
-    pub(super) fn append_delta(&mut self, newer: &Self) {
-        self.encoded.extend_from_slice(&newer.encoded);
+        // Spare capacity counts against `memory_limit`, so it does not double.
+        self.encoded
+            .reserve_exact(byte_count + self.encoded.len() / 8);
     }
 
     /// Returns the encoded delta.
@@ -82,6 +94,18 @@ impl DeltaMerger {
         }
     }
 
+    /// Appends to `output` the combination of `deltas`, oldest first. See [`Self::finish_delta`].
+    pub fn merge_deltas(&mut self, deltas: &[&[u8]], is_base: bool, output: &mut Vec<u8>) {
+        if let Some(last) = deltas.last()
+            && last.len() == PATCH_HEADER_BYTES + PAGE_SIZE
+            && has_page_image(last)
+        {
+            return output.extend_from_slice(last);
+        }
+        deltas.iter().for_each(|delta| self.add_delta(delta));
+        self.finish_delta(is_base, output);
+    }
+
     /// Appends the combined delta to `output` and resets the merger. `is_base` states that the page
     /// has no older delta, which allows a page image if that is smaller.
     pub fn finish_delta(&mut self, is_base: bool, output: &mut Vec<u8>) {
@@ -119,6 +143,18 @@ pub fn apply_delta(mut delta: &[u8], page: &mut [u8; PAGE_SIZE]) {
     while let Some((offset, data)) = take_patch(&mut delta) {
         page[offset..][..data.len()].copy_from_slice(data);
     }
+}
+
+/// Returns whether `delta` has a patch over the whole page, which replaces all older deltas.
+pub fn has_page_image(mut delta: &[u8]) -> bool {
+    while delta.len() > PAGE_SIZE
+        && let Some((_, data)) = take_patch(&mut delta)
+    {
+        if data.len() == PAGE_SIZE {
+            return true;
+        }
+    }
+    false
 }
 
 /// Returns whether `delta` consists of whole patches that lie within a page.

@@ -17,8 +17,8 @@ mod shards;
 pub use applied_log::{AppliedLogDecoder, AppliedLogEncoder, AppliedLogError, AppliedRange};
 pub use changes::PageChanges;
 pub use checkpoint::{Checkpoint, ReplayPosition, TimelineCheckpoint};
-pub use compaction::{RunSize, plan_compaction};
-pub use delta::{DeltaMerger, PageDelta, apply_delta, is_valid_delta};
+pub use compaction::{RunSize, has_compaction_backlog, plan_compaction};
+pub use delta::{DeltaMerger, PageDelta, apply_delta, has_page_image, is_valid_delta};
 pub use event::PageServerEvent;
 pub use hedging::ReadHedging;
 pub use ownership::{

@@ -61,6 +61,8 @@ pub(super) struct Lag {
 pub(super) struct StoreEvidence {
     pub(super) manifest_creation_times: BTreeMap<(ShardId, u64), Micros>,
     pub(super) offloaded_tail_bytes: u64,
+    /// The bytes that were written to or read from checkpoints.
+    pub(super) checkpoint_traffic_bytes: u64,
     pub(super) lags: Vec<Lag>,
 }
 

@@ -172,6 +172,12 @@ fn build_segment_report(
             .as_ref()
             .map(|store| store.offloaded_tail_bytes),
         tail_bytes_final: store_usage.tail_bytes,
+        checkpoint_traffic_ratio: evidence.store.as_ref().and_then(|store| {
+            compute_ratio(
+                store.checkpoint_traffic_bytes as f64,
+                counts[Count::AcknowledgedBytes] as f64,
+            )
+        }),
         checkpoint_bytes_final: store_usage.checkpoint_bytes,
     }
 }

@@ -123,6 +123,8 @@ pub struct SegmentReport {
     pub tail_bytes_offloaded: Option<u64>,
     pub tail_bytes_final: u64,
     pub checkpoint_bytes_final: u64,
+    /// The bytes written to or read from checkpoints, over the acknowledged bytes.
+    pub checkpoint_traffic_ratio: Option<f64>,
 }
 
 /// The worst time that each fleet operation took.

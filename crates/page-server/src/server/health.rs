@@ -31,6 +31,7 @@ impl Server {
             unclaimed_duration: track_problem(&mut times.unclaimed, has_unclaimed_shard),
             isolated_duration: track_problem(&mut times.isolated, self.consumer.is_isolated()),
             pending_checkpoint_duration: replay.get_pending_duration(now),
+            max_run_count: self.find_max_run_count(),
         };
         ProcessFacts {
             page_server: Some(facts),

@@ -15,7 +15,7 @@ use tonic::Status;
 use walbroker_client::internal::Clock;
 use walbroker_client::{ConsumerBatch, LogConsumer};
 use walbroker_core::consumer::ConsumerEvent;
-use walbroker_core::page::{ShardLags, ShardSettings, ShardTable, TaskEvent, TaskId};
+use walbroker_core::page::{Checkpoint, ShardLags, ShardSettings, ShardTable, TaskEvent, TaskId};
 use walbroker_core::progress::NodeLoad;
 use walbroker_core::timeouts::PAGE_SERVER_DRAIN_TIMEOUT;
 use walbroker_core::{Instant, NodeId, ShardId};
@@ -42,6 +42,8 @@ pub(crate) enum Command {
     /// Returns the claimed shards and their latest manifests.
     ListShards(Reply<Vec<(ShardId, u64)>>),
     ListLags(Reply<ShardLags>),
+    /// See [`ShardTable::freeze_changes`].
+    FreezeChanges(ShardId, oneshot::Sender<Option<(ShardView, Checkpoint)>>),
     ReportTask(TaskId, TaskEvent<ShardView>),
     /// A peer's answer to [`Self::ListShards`].
     ReportManifests(Vec<(ShardId, u64)>),
@@ -57,6 +59,8 @@ pub(crate) struct Server {
     consumer: LogConsumer,
     applied_log: AppliedLog,
     tasks: BTreeMap<ShardId, ShardTask>,
+    /// The current view of each served shard, for [`crate::prefetch::maintain_cache`].
+    views: BTreeMap<ShardId, watch::Sender<ShardView>>,
     command_sender: mpsc::Sender<Command>,
     commands: mpsc::Receiver<Command>,
     followed_owners: watch::Sender<BTreeSet<NodeId>>,
@@ -82,6 +86,7 @@ impl Server {
             consumer,
             applied_log,
             tasks: BTreeMap::new(),
+            views: BTreeMap::new(),
             command_sender,
             commands,
             followed_owners: watch::Sender::default(),
@@ -182,6 +187,9 @@ impl Server {
                 _ = reply.send(Ok(self.shards.iter_served_shards(true).collect()))
             }
             Command::ListLags(reply) => _ = reply.send(Ok(self.shards.list_lags())),
+            Command::FreezeChanges(shard, reply) => {
+                _ = reply.send(self.shards.freeze_changes(shard))
+            }
             Command::ReportTask(task, event) => self.handle_task_event(task, event),
             Command::ReportManifests(manifests) => {
                 for (shard, number) in manifests {
@@ -229,6 +237,7 @@ impl Server {
                 &metrics.followed_shards,
                 self.shards.iter_served_shards(false).count(),
             ),
+            (&metrics.max_shard_runs, self.find_max_run_count()),
             (&metrics.unclaimed_shards, unclaimed_count),
             (
                 &metrics.unsourced_timelines,
@@ -241,7 +250,7 @@ impl Server {
             (&metrics.delta_memory_bytes, replay.get_memory_bytes()),
             (
                 &metrics.cache_bytes,
-                self.shared.block_cache.get_memory_bytes(),
+                self.shared.page_cache.get_memory_bytes(),
             ),
             (
                 &metrics.pending_checkpoint_seconds,

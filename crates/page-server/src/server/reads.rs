@@ -51,9 +51,8 @@ impl Server {
         };
         match self.shards.find_page(spec, page_number, read.min_lsn) {
             PageLookup::Ready(view, recent) => Ok(Some(PageSnapshot {
-                shard: view.get_shard(),
+                view: view.clone(),
                 page: read.page,
-                blocks: view.find_blocks(read.page),
                 recent,
             })),
             PageLookup::Waiting => Ok(None),

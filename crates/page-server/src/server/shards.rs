@@ -1,5 +1,6 @@
 //! Connects the shard table to the catalog, the consumer and the background tasks.
 
+use tokio::sync::watch;
 use tonic::Status;
 use walbroker_core::ShardId;
 use walbroker_core::page::{
@@ -8,6 +9,7 @@ use walbroker_core::page::{
 use walbroker_remote_store::checkpoints::ShardView;
 
 use super::{Reply, Server};
+use crate::prefetch::maintain_cache;
 use crate::shard_tasks::ShardTask;
 
 /// The limit on the callers that wait for one shard's checkpoint.
@@ -37,18 +39,32 @@ impl Server {
     }
 
     pub(super) fn handle_task_event(&mut self, task: TaskId, event: TaskEvent<ShardView>) {
-        let previous = self.shards.get_view(task.shard).cloned();
         self.shards.handle_task_event(self.clock.now(), task, event);
-        if let Some((previous, current)) = previous.zip(self.shards.get_view(task.shard).cloned()) {
-            let shared = self.shared.clone();
-            let removal = async move {
-                shared
-                    .block_cache
-                    .remove_replaced_blocks(&previous, &current)
-            };
-            self.shared.spawn_task(removal).detach();
-        }
+        self.publish_view(task.shard);
         self.answer_checkpoint_waiters();
+    }
+
+    fn publish_view(&mut self, shard: ShardId) {
+        let Some(view) = self.shards.get_view(shard) else {
+            self.views.remove(&shard);
+            return;
+        };
+        let sender = self.views.entry(shard).or_insert_with(|| {
+            let (sender, views) = watch::channel(view.clone());
+            self.shared
+                .spawn_task(maintain_cache(self.shared.clone(), views))
+                .detach();
+            sender
+        });
+        sender.send_replace(view.clone());
+    }
+
+    pub(super) fn find_max_run_count(&self) -> usize {
+        let views = self
+            .shards
+            .iter_served_shards(true)
+            .filter_map(|(shard, _)| self.shards.get_view(shard));
+        views.map(ShardView::get_run_count).max().unwrap_or(0)
     }
 
     pub(super) fn execute_shard_commands(&mut self) {
@@ -72,7 +88,10 @@ impl Server {
                     ShardTask::start(self.shared.clone(), id, task, self.get_command_sender());
                 self.tasks.insert(id.shard, task);
             }
-            ShardCommand::CancelTask(shard) => _ = self.tasks.remove(&shard),
+            ShardCommand::CancelTask(shard) => {
+                self.tasks.remove(&shard);
+                self.publish_view(shard);
+            }
             ShardCommand::WriteCheckpoint {
                 shard,
                 checkpoint,

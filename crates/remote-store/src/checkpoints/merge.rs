@@ -1,95 +1,98 @@
-//! Reads several runs as one sorted sequence of pages, in bounded memory.
+//! Merges consecutive runs into one. Each part is read, merged and stored by a task of its own.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
+use itertools::Itertools;
+use tokio::task::coop::consume_budget;
+use walbroker_core::page::{CheckpointView, ReplayPosition, has_page_image};
 
-use bytes::Bytes;
-use walbroker_core::ShardId;
-
+use super::batch::{PageBatch, PageContent};
 use super::block::PageKey;
-use super::run::{BlockEntry, Run, RunId};
-use crate::{RemoteStore, StoreError};
+use super::run::{PageLists, Run};
+use super::run_writer::RunWriter;
+use super::view::{PageIterator, ShardView};
+use super::writer::CheckpointError;
+use crate::StoreError;
 
-/// The input that one merge buffers, divided among its runs.
-const READ_BUFFER_BYTES: u64 = 16 << 20;
-
-struct RunCursor<'a> {
-    id: RunId,
-    unread_blocks: &'a [BlockEntry],
-    entries: VecDeque<(PageKey, Bytes)>,
-}
-
-impl RunCursor<'_> {
-    /// Reads, in one request, at least one unread block and about `max_bytes`.
-    async fn read_blocks(
-        &mut self,
-        store: &RemoteStore,
-        shard: ShardId,
-        max_bytes: u64,
-    ) -> Result<(), StoreError> {
-        let (part, start) = (
-            self.unread_blocks[0].part,
-            self.unread_blocks[0].range.start,
-        );
-        let block_count = self
-            .unread_blocks
-            .partition_point(|block| block.part == part && block.range.start <= start + max_bytes);
-        let (blocks, unread_blocks) = self.unread_blocks.split_at(block_count);
-        for (_, block) in store.read_blocks(shard, self.id, blocks).await? {
-            self.entries.extend(block.entries);
+impl RunWriter {
+    /// Merges the runs of `inputs`, without the timelines that `latest` lacks. `is_committed` tells
+    /// whether a committed checkpoint covers the LSN of a cached page.
+    ///
+    /// Such a page replaces the deltas below its LSN. It may have changes beyond `inputs`: the later
+    /// runs that repeat them are in every manifest with this run, and repeating a patch is harmless.
+    pub(super) async fn merge_runs(
+        mut self,
+        inputs: &ShardView,
+        latest: &ShardView,
+        is_committed: impl Fn(PageKey, &PageContent) -> bool,
+    ) -> Result<Run, CheckpointError> {
+        let mut positions: Vec<ReplayPosition> = inputs.iter_positions().cloned().collect();
+        positions.retain(|position| latest.find_position(position.timeline).is_some());
+        let mut lists = Vec::new();
+        for run in &inputs.runs {
+            lists.push(self.list_pages(run).await?);
         }
-        self.unread_blocks = unread_blocks;
-        Ok(())
-    }
-}
-
-pub(super) struct RunMerger<'a> {
-    store: &'a RemoteStore,
-    shard: ShardId,
-    /// Oldest first.
-    cursors: Vec<RunCursor<'a>>,
-    page_deltas: Vec<Bytes>,
-}
-
-impl<'a> RunMerger<'a> {
-    pub(super) fn new(store: &'a RemoteStore, shard: ShardId, runs: &'a [Arc<Run>]) -> Self {
-        let cursors = runs.iter().map(|run| RunCursor {
-            id: run.reference.id,
-            unread_blocks: &run.index.blocks,
-            entries: VecDeque::new(),
-        });
-        Self {
-            store,
-            shard,
-            cursors: cursors.collect(),
-            page_deltas: Vec::new(),
-        }
-    }
-
-    /// Returns the next page with its deltas, oldest first.
-    pub(super) async fn read_page(&mut self) -> Result<Option<(PageKey, &[Bytes])>, StoreError> {
-        let max_bytes = READ_BUFFER_BYTES / self.cursors.len() as u64;
-        for cursor in &mut self.cursors {
-            while cursor.entries.is_empty() && !cursor.unread_blocks.is_empty() {
-                cursor
-                    .read_blocks(self.store, self.shard, max_bytes)
-                    .await?;
+        let timelines = Vec::from_iter(positions.iter().map(|position| position.timeline));
+        let pages = lists.into_iter().kmerge().dedup();
+        let pages: PageIterator =
+            Box::new(pages.filter(move |page| timelines.binary_search(&page.timeline).is_ok()));
+        let mut pages = pages.peekable();
+        loop {
+            let mut batch = PageBatch::new(inputs.clone());
+            while let Some(page) = pages.next_if(|_| !batch.is_full()) {
+                let cached = self
+                    .objects
+                    .context
+                    .find_cached_page(page)
+                    .filter(|content| {
+                        // Otherwise the whole page would be larger than the deltas that it replaces.
+                        let is_whole = self.is_base
+                            || has_page_image(&content.delta) && has_image(inputs, page);
+                        is_whole && is_committed(page, content)
+                    });
+                batch.add_page(page, cached.unwrap_or_default());
+                consume_budget().await;
             }
+            let mut part = self
+                .start_part(batch.get_input_bytes(), batch.get_request_bytes())
+                .await?;
+            let store = self.objects.store.clone();
+            let part = async move {
+                batch.fetch_blocks(&store).await?;
+                for (page, lsn, deltas) in batch.iter_pages() {
+                    part.builder.add_page(page, lsn, &deltas);
+                    consume_budget().await;
+                }
+                Ok(part)
+            };
+            if pages.peek().is_none() {
+                return self.finish_run(part.await?, positions).await;
+            }
+            self.upload_part(part);
         }
-        let Some(page) = self
-            .cursors
-            .iter()
-            .filter_map(|cursor| Some(cursor.entries.front()?.0))
-            .min()
-        else {
-            return Ok(None);
+    }
+
+    async fn list_pages<'a>(&self, run: &'a Run) -> Result<PageIterator<'a>, StoreError> {
+        let PageLists::Absent = run.page_lists else {
+            return Ok(Box::new(run.iter_listed_pages()));
         };
-        self.page_deltas.clear();
-        for cursor in &mut self.cursors {
-            if let Some((_, delta)) = cursor.entries.pop_front_if(|(key, _)| *key == page) {
-                self.page_deltas.push(delta);
+        let (store, shard, mut pages) = (&self.objects.store, self.objects.shard, Vec::new());
+        for entries in run
+            .index
+            .blocks
+            .chunk_by(|left, right| left.part == right.part)
+        {
+            let part_bytes = entries[entries.len() - 1].range.end as usize;
+            let _reservation = self.objects.budget.reserve_bytes(part_bytes).await;
+            for block in store.read_blocks(shard, run.reference.id, entries).await? {
+                pages.extend(block.entries.iter().map(|(page, _)| *page));
             }
         }
-        Ok(Some((page, &self.page_deltas)))
+        Ok(Box::new(pages.into_iter()))
     }
+}
+
+fn has_image(view: &ShardView, page: PageKey) -> bool {
+    view.runs
+        .iter()
+        .filter_map(|run| run.find_version(page))
+        .any(|version| version.is_image)
 }

@@ -4,17 +4,21 @@
 //! chain of numbered *manifests* says which runs count. Only the process that created manifest N
 //! may create N + 1 with other runs, so a successor that creates N + 1 first fences it.
 
+mod batch;
 mod block;
-mod filter;
 mod manifest;
 mod merge;
+mod part;
 mod run;
+mod run_writer;
 #[cfg(test)]
 mod tests;
 mod view;
 mod writer;
 
-pub use block::{Block, BlockAddress, PageKey};
+pub use batch::{PageBatch, PageContent};
+pub use block::PageKey;
 pub use manifest::Claimant;
-pub use view::ShardView;
-pub use writer::{CheckpointError, ShardWriter, WriteObserver};
+pub use run_writer::{TransferBudget, WriteContext};
+pub use view::{PageIterator, ShardView};
+pub use writer::{CheckpointError, Compaction, ShardWriter};

@@ -2,13 +2,11 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use walbroker_core::page::{DeltaMerger, ReplayPosition};
-use walbroker_core::{ShardId, TimelineId};
+use walbroker_core::page::ReplayPosition;
+use walbroker_core::{Lsn, ShardId, TimelineId};
 
-use super::block::{BLOCK_ENVELOPE, Block, BlockAddress, PageKey};
-use super::filter::PageFilter;
+use super::block::PageKey;
 use crate::envelope::Envelope;
 use crate::keys::CHECKPOINTS_PREFIX;
 use crate::{RemoteStore, StoreError};
@@ -17,12 +15,6 @@ pub(super) const INDEX_ENVELOPE: Envelope = Envelope {
     magic: *b"WBPI",
     version: 1,
 };
-
-/// An uncached read transfers this much per run, and the index in memory is under 1% of it.
-const BLOCK_BYTES: usize = 32 << 10;
-
-/// Bounds the memory of writing a run of any size.
-const PART_BYTES: usize = 8 << 20;
 
 /// Unique in a shard, because only one process wins each claim. Later runs have higher ids.
 #[derive(
@@ -60,28 +52,18 @@ impl RunId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RunReference {
     pub(super) id: RunId,
-    last_part: u32,
-    index_range: Range<u64>,
+    pub(super) last_part: u32,
+    pub(super) index_range: Range<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct BlockEntry {
-    first_page: PageKey,
-    last_page: PageKey,
-    filter: PageFilter,
+    pub(super) first_page: PageKey,
+    pub(super) last_page: PageKey,
+    /// Only versions up to 0.3.0 use it. They take an empty one to match every page.
+    pub(super) bloom_filter: Box<[u64]>,
     pub(super) part: u32,
     pub(super) range: Range<u64>,
-}
-
-impl BlockEntry {
-    pub(super) fn to_address(&self, shard: ShardId, run: RunId) -> BlockAddress {
-        BlockAddress {
-            shard,
-            run,
-            part: self.part,
-            range: self.range.clone(),
-        }
-    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -105,18 +87,70 @@ impl RunIndex {
             .ok()
     }
 
-    pub(super) fn find_block(&self, page: PageKey) -> Option<&BlockEntry> {
+    /// Returns the index of the block whose range includes `page`.
+    pub(super) fn find_block(&self, page: PageKey) -> Option<usize> {
         let index = self.blocks.partition_point(|block| block.last_page < page);
-        self.blocks
-            .get(index)
-            .filter(|block| block.first_page <= page && block.filter.may_contain(page))
+        (self.blocks.get(index)?.first_page <= page).then_some(index)
     }
+}
+
+/// What a run holds of one page.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct PageVersion {
+    pub(super) page_number: u32,
+    /// The page has not changed between this LSN and the run's position of its timeline.
+    pub(super) lsn: Lsn,
+    pub(super) is_image: bool,
+}
+
+/// Follows the [`RunIndex`] in its envelope, where versions up to 0.3.0 ignore it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum PageLists {
+    /// The run was written by a version up to 0.3.0.
+    Absent,
+    /// The pages of each of [`RunIndex::timelines`], in ascending order.
+    Version1(Vec<Vec<PageVersion>>),
 }
 
 #[derive(Debug)]
 pub(super) struct Run {
     pub(super) reference: RunReference,
     pub(super) index: RunIndex,
+    pub(super) page_lists: PageLists,
+}
+
+impl Run {
+    /// Returns `None` if the run has no delta of `page`.
+    pub(super) fn find_version(&self, page: PageKey) -> Option<PageVersion> {
+        let timeline_index = self.index.find_timeline_index(page.timeline)?;
+        let PageLists::Version1(lists) = &self.page_lists else {
+            let timeline = &self.index.timelines[timeline_index];
+            return (timeline.byte_count > 0).then_some(PageVersion {
+                page_number: page.page_number,
+                lsn: timeline.position.lsn,
+                is_image: false,
+            });
+        };
+        let versions = &lists[timeline_index];
+        let index = versions.binary_search_by_key(&page.page_number, |version| version.page_number);
+        Some(versions[index.ok()?])
+    }
+
+    /// Iterates in ascending order over the pages in `page_lists`.
+    pub(super) fn iter_listed_pages(&self) -> impl Iterator<Item = PageKey> + Send {
+        let lists = match &self.page_lists {
+            PageLists::Absent => &[][..],
+            PageLists::Version1(lists) => lists,
+        };
+        (0..lists.len()).flat_map(move |index| {
+            let (timeline, versions) =
+                (self.index.timelines[index].position.timeline, &lists[index]);
+            versions.iter().copied().map(move |version| PageKey {
+                timeline,
+                page_number: version.page_number,
+            })
+        })
+    }
 }
 
 impl RemoteStore {
@@ -129,144 +163,18 @@ impl RemoteStore {
         let part = self
             .read_part(&key, Some(reference.index_range.clone()))
             .await?;
-        let index = INDEX_ENVELOPE.decode_value(&key, &part.data)?;
-        Ok(Run { reference, index })
-    }
-}
-
-/// An object that the caller of [`RunBuilder`] stores.
-pub(super) struct Part {
-    pub(super) key: String,
-    pub(super) data: Bytes,
-}
-
-/// Encodes pages in ascending order into parts.
-pub(super) struct RunBuilder {
-    shard: ShardId,
-    id: RunId,
-    index: RunIndex,
-    /// Whether the shard has no older run.
-    is_base: bool,
-    merger: Box<DeltaMerger>,
-    /// The pages of the unfinished block, each with its range in `block_deltas`.
-    block_pages: Vec<(PageKey, Range<usize>)>,
-    block_deltas: Vec<u8>,
-    part_number: u32,
-    part_data: Vec<u8>,
-    /// The blocks that the caller has not taken yet.
-    pub(super) finished_blocks: Vec<(BlockAddress, Block)>,
-}
-
-impl RunBuilder {
-    pub(super) fn new<'a>(
-        shard: ShardId,
-        id: RunId,
-        is_base: bool,
-        positions: impl Iterator<Item = &'a ReplayPosition>,
-    ) -> Self {
-        let timelines = positions.cloned().map(|position| TimelineEntry {
-            position,
-            byte_count: 0,
-        });
-        Self {
-            shard,
-            id,
-            index: RunIndex {
-                timelines: timelines.collect(),
-                blocks: Vec::new(),
-            },
-            is_base,
-            merger: Box::default(),
-            block_pages: Vec::new(),
-            block_deltas: Vec::new(),
-            part_number: 0,
-            part_data: Vec::new(),
-            finished_blocks: Vec::new(),
-        }
-    }
-
-    /// Adds a page from its `deltas`, oldest first, unless its timeline has no position. Returns
-    /// the part that it completes.
-    pub(super) fn add_page(&mut self, page: PageKey, deltas: &[impl AsRef<[u8]>]) -> Option<Part> {
-        let timeline_index = self.index.find_timeline_index(page.timeline)?;
-        for delta in deltas {
-            self.merger.add_delta(delta.as_ref());
-        }
-        let start = self.block_deltas.len();
-        self.merger
-            .finish_delta(self.is_base, &mut self.block_deltas);
-        let range = start..self.block_deltas.len();
-        let entry_bytes = size_of::<PageKey>() + range.len();
-        self.index.timelines[timeline_index].byte_count += entry_bytes as u64;
-        self.block_pages.push((page, range));
-        if self.block_deltas.len() + self.block_pages.len() * size_of::<PageKey>() >= BLOCK_BYTES {
-            self.finish_block();
-        }
-        (self.part_data.len() >= PART_BYTES).then(|| self.take_part())
-    }
-
-    /// Returns about the size of the finished blocks.
-    pub(super) fn get_encoded_bytes(&self) -> u64 {
-        u64::from(self.part_number) * PART_BYTES as u64 + self.part_data.len() as u64
-    }
-
-    /// Returns the run and its last part.
-    pub(super) fn finish_run(mut self) -> (Run, Part) {
-        self.finish_block();
-        let index_range = self.append_bytes(&INDEX_ENVELOPE.encode_value(&self.index));
-        let reference = RunReference {
-            id: self.id,
-            last_part: self.part_number,
-            index_range,
+        let (index, extension) = INDEX_ENVELOPE.decode_prefix::<RunIndex>(&key, &part.data)?;
+        // The lists only save requests, so those of a later format can be ignored.
+        let page_lists = match postcard::from_bytes(extension) {
+            Ok(PageLists::Version1(lists)) if lists.len() == index.timelines.len() => {
+                PageLists::Version1(lists)
+            }
+            _ => PageLists::Absent,
         };
-        let part = self.take_part();
-        (
-            Run {
-                reference,
-                index: self.index,
-            },
-            part,
-        )
-    }
-
-    pub(super) fn finish_block(&mut self) {
-        let (Some(&(first_page, _)), Some(&(last_page, _))) =
-            (self.block_pages.first(), self.block_pages.last())
-        else {
-            return;
-        };
-        let deltas = Bytes::copy_from_slice(&self.block_deltas);
-        self.block_deltas.clear();
-        let entries: Vec<_> = self
-            .block_pages
-            .drain(..)
-            .map(|(page, range)| (page, deltas.slice(range)))
-            .collect();
-        let range = self.append_bytes(&BLOCK_ENVELOPE.encode_value(&entries));
-        let filter = PageFilter::new(entries.iter().map(|(page, _)| *page));
-        let entry = BlockEntry {
-            first_page,
-            last_page,
-            filter,
-            part: self.part_number,
-            range,
-        };
-        (self.finished_blocks).push((entry.to_address(self.shard, self.id), Block { entries }));
-        self.index.blocks.push(entry);
-    }
-
-    fn append_bytes(&mut self, data: &[u8]) -> Range<u64> {
-        let start = self.part_data.len() as u64;
-        self.part_data.extend_from_slice(data);
-        start..self.part_data.len() as u64
-    }
-
-    fn take_part(&mut self) -> Part {
-        let key = self.id.format_part_key(self.shard, self.part_number);
-        self.part_number += 1;
-        Part {
-            key,
-            data: std::mem::take(&mut self.part_data).into(),
-        }
+        Ok(Run {
+            reference,
+            index,
+            page_lists,
+        })
     }
 }

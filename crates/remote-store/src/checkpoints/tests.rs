@@ -14,9 +14,11 @@ use walbroker_core::page::{
 use walbroker_core::{CatalogVersion, Generation, Lsn, NodeId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::block::BLOCK_ENVELOPE;
+use super::block::{BLOCK_ENVELOPE, Block};
 use super::manifest::{MANIFEST_ENVELOPE, Manifest, format_manifest_key};
-use super::run::{INDEX_ENVELOPE, RunBuilder, RunId, RunIndex};
+use super::part::PartBuilder;
+use super::run::{INDEX_ENVELOPE, PageLists, RunId, RunIndex, RunReference};
+use super::run_writer::build_index;
 use super::*;
 use crate::{RemoteStore, StoreError, StoreSettings};
 
@@ -29,20 +31,20 @@ const CLAIMANT: Claimant = Claimant {
 };
 
 #[derive(Clone, Default)]
-struct WrittenBlocks(Arc<Mutex<HashMap<BlockAddress, Block>>>);
+struct CachedPages(Arc<Mutex<HashMap<PageKey, PageContent>>>);
 
-impl WriteObserver for WrittenBlocks {
+impl WriteContext for CachedPages {
     fn report_retry(&self, error: &StoreError) {
         panic!("{error}")
     }
 
-    fn handle_block(&self, address: BlockAddress, block: Block, _: u64) {
-        self.0.lock().insert(address, block);
+    fn find_cached_page(&self, page: PageKey) -> Option<PageContent> {
+        self.0.lock().get(&page).cloned()
     }
 }
 
 struct Fixture {
-    written_blocks: WrittenBlocks,
+    cached_pages: CachedPages,
     directory: TempDir,
     store: RemoteStore,
 }
@@ -52,7 +54,7 @@ impl Fixture {
         let directory = tempfile::tempdir().unwrap();
         let store = RemoteStore::open(&StoreSettings::from_directory(directory.path())).unwrap();
         Self {
-            written_blocks: WrittenBlocks::default(),
+            cached_pages: CachedPages::default(),
             directory,
             store,
         }
@@ -66,8 +68,11 @@ impl Fixture {
         &self,
         latest: ShardView,
     ) -> Result<(ShardWriter, ShardView), CheckpointError> {
-        let observer = Box::new(self.written_blocks.clone());
-        ShardWriter::claim_shard(self.store.clone(), latest, CLAIMANT, observer).await
+        let (budget, context) = (
+            TransferBudget::new(32 << 20),
+            Box::new(self.cached_pages.clone()),
+        );
+        ShardWriter::claim_shard(self.store.clone(), latest, CLAIMANT, &budget, context).await
     }
 
     async fn claim_shard(&self) -> (ShardWriter, ShardView) {
@@ -80,20 +85,12 @@ impl Fixture {
         timeline: u128,
         page_number: u32,
     ) -> Result<[u8; PAGE_SIZE], StoreError> {
-        let key = PageKey {
-            timeline: timeline.into(),
-            page_number,
-        };
+        let mut batch = PageBatch::new(view.clone());
+        batch.add_page(create_key(timeline, page_number), PageContent::default());
+        batch.fetch_blocks(&self.store).await?;
         let mut page = [0; PAGE_SIZE];
-        for address in view.find_blocks(key) {
-            apply_delta(
-                self.store
-                    .read_block(&address)
-                    .await?
-                    .find_delta(key)
-                    .unwrap_or_default(),
-                &mut page,
-            );
+        for delta in batch.iter_pages().flat_map(|(_, _, deltas)| deltas) {
+            apply_delta(delta, &mut page);
         }
         Ok(page)
     }
@@ -108,7 +105,23 @@ impl Fixture {
     }
 }
 
-/// Fills `pages` of each of `timelines` with `value`.
+fn create_key(timeline: u128, page_number: u32) -> PageKey {
+    PageKey {
+        timeline: timeline.into(),
+        page_number,
+    }
+}
+
+fn create_content(lsn: u64, page: &[u8]) -> PageContent {
+    let mut delta = PageDelta::default();
+    delta.push_patch(0, page);
+    PageContent {
+        lsn: Lsn(lsn),
+        delta: Bytes::copy_from_slice(delta.as_bytes()),
+    }
+}
+
+/// Fills `pages` of each of `timelines` with `value`, which is also their LSN.
 fn create_checkpoint(timelines: Range<u128>, pages: Range<u32>, value: u8) -> Checkpoint {
     let mut changes = PageChanges::default();
     for page_number in pages {
@@ -117,6 +130,7 @@ fn create_checkpoint(timelines: Range<u128>, pages: Range<u32>, value: u8) -> Ch
     let timelines = timelines.map(|timeline| TimelineCheckpoint {
         position: ReplayPosition {
             timeline: timeline.into(),
+            lsn: Lsn(value.into()),
             ..ReplayPosition::default()
         },
         pages: changes.clone(),
@@ -134,7 +148,7 @@ async fn pages_match_a_model_through_concurrent_compactions_and_claims() {
     let mut draw_number = |limit| numbers.next().unwrap() % limit;
     let (mut writer, _) = fixture.claim_shard().await;
     for round in 1..=60 {
-        let mut checkpoint = create_checkpoint(0..3, 0..0, 0);
+        let mut checkpoint = create_checkpoint(0..3, 0..0, round);
         for _ in 0..1 << draw_number(8) {
             let (timeline, page_number, offset) =
                 (draw_number(3), draw_number(8) as u32, draw_number(7000));
@@ -150,7 +164,20 @@ async fn pages_match_a_model_through_concurrent_compactions_and_claims() {
                 Lsn(0),
             );
         }
+        // Cached pages are absent, outdated, current or ahead of the last commit.
+        for (&(timeline, page_number), page) in &model {
+            let (key, mut cache) = (
+                create_key(timeline, page_number),
+                fixture.cached_pages.0.lock(),
+            );
+            match draw_number(4) {
+                0 => _ = cache.remove(&key),
+                1 => _ = cache.insert(key, create_content(round.into(), page)),
+                _ => {}
+            }
+        }
         tokio::try_join!(
+            writer.compact_runs(false),
             writer.compact_runs(false),
             writer.write_checkpoint(&checkpoint, VERSION),
             writer.delete_unused_objects()
@@ -201,7 +228,7 @@ async fn fenced_owner_commits_nothing_and_deletes_nothing_that_its_successor_nee
     let result = fixture.claim_after(stale_latest).await;
     assert!(matches!(result, Err(CheckpointError::Fenced)));
 
-    let view = successor.compact_runs(false).await.unwrap().unwrap();
+    let view = successor.compact_runs(false).await.unwrap().unwrap().view;
     successor.delete_unused_objects().await.unwrap();
     assert_eq!(fixture.list_run_sizes().await.len(), 1);
     assert!(fixture.read_page(&view, 0, 0).await.unwrap() == [1; PAGE_SIZE]);
@@ -221,7 +248,7 @@ async fn compaction_of_a_run_with_several_parts_drops_a_deleted_timeline() {
         .await
         .unwrap();
     writer
-        .write_checkpoint(&create_checkpoint(1..2, 0..0, 0), VERSION)
+        .write_checkpoint(&create_checkpoint(1..2, 0..0, 1), VERSION)
         .await
         .unwrap();
     writer.compact_runs(false).await.unwrap().unwrap();
@@ -235,19 +262,129 @@ async fn compaction_of_a_run_with_several_parts_drops_a_deleted_timeline() {
 }
 
 #[tokio::test]
-async fn follower_reads_the_new_blocks_that_the_writer_published_up_to_a_limit() {
+async fn read_requests_only_the_versions_after_its_base_and_the_last_image() {
+    let fixture = Fixture::new();
+    let (writer, mut view) = fixture.claim_shard().await;
+    for value in 1..=5 {
+        let mut checkpoint = create_checkpoint(0..1, 0..u32::from(value <= 3), value);
+        for page_number in [0, 2] {
+            checkpoint.timelines[0]
+                .pages
+                .push_patch(page_number, 0, &[value], Lsn(0));
+        }
+        view = writer.write_checkpoint(&checkpoint, VERSION).await.unwrap();
+    }
+    for (page_number, base_lsn, expected) in [(0, 0, 3), (0, 4, 1), (0, 5, 0), (1, 0, 0), (2, 0, 5)]
+    {
+        let mut batch = PageBatch::new(view.clone());
+        batch.add_page(create_key(0, page_number), create_content(base_lsn, &[]));
+        assert_eq!(batch.get_request_count(), expected);
+    }
+}
+
+#[tokio::test]
+async fn compaction_uses_cached_pages_unless_they_are_ahead_of_the_last_commit() {
     let fixture = Fixture::new();
     let (writer, _) = fixture.claim_shard().await;
-    let checkpoint = create_checkpoint(0..2, 0..10, 1);
-    let known = writer.write_checkpoint(&checkpoint, VERSION).await.unwrap();
-    fixture.written_blocks.0.lock().clear();
-    writer.write_checkpoint(&checkpoint, VERSION).await.unwrap();
-    let view = fixture.store.load_view(&known, 0).await.unwrap();
-    let read_blocks = |max_bytes| fixture.store.read_new_blocks(&view, &known, max_bytes);
-    let blocks = HashMap::from_iter(read_blocks(u64::MAX).await.unwrap());
-    assert!(blocks.len() == 5 && blocks == *fixture.written_blocks.0.lock());
-    assert!((view.iter_blocks_outside(&known)).all(|address| blocks.contains_key(&address)));
-    assert_eq!(read_blocks(70_000).await.unwrap().len(), 2);
+    for value in 1..=3 {
+        writer
+            .write_checkpoint(&create_checkpoint(0..1, 0..3, value), VERSION)
+            .await
+            .unwrap();
+    }
+    for page_number in 0..3 {
+        let content = create_content(2 + u64::from(page_number), &[9; PAGE_SIZE]);
+        fixture
+            .cached_pages
+            .0
+            .lock()
+            .insert(create_key(0, page_number), content);
+    }
+    let compaction = writer.compact_runs(false).await.unwrap().unwrap();
+    writer.delete_inputs(compaction).await.unwrap();
+    assert_eq!(fixture.list_run_sizes().await.len(), 1);
+    let view = fixture.find_latest().await;
+    for (page_number, expected) in [(0, 3), (1, 9), (2, 3)] {
+        assert!(fixture.read_page(&view, 0, page_number).await.unwrap() == [expected; PAGE_SIZE]);
+    }
+}
+
+#[tokio::test]
+async fn newer_runs_are_merged_and_cleaned_during_a_long_merge() {
+    let fixture = Fixture::new();
+    let (budget, context) = (
+        TransferBudget::new(1 << 30),
+        Box::new(CachedPages::default()),
+    );
+    let claim = ShardWriter::claim_shard(
+        fixture.store.clone(),
+        ShardView::new(SHARD),
+        CLAIMANT,
+        &budget,
+        context,
+    );
+    let (writer, _) = claim.await.unwrap();
+    for value in 1..=3 {
+        writer
+            .write_checkpoint(&create_checkpoint(0..1, 0..1100, value), VERSION)
+            .await
+            .unwrap();
+    }
+    let object_count = fixture.list_run_sizes().await.len();
+    let mut long_merge = std::pin::pin!(writer.compact_runs(false));
+    while fixture.list_run_sizes().await.len() == object_count {
+        assert!(futures::poll!(&mut long_merge).is_pending());
+    }
+    for value in 4..=12 {
+        writer
+            .write_checkpoint(&create_checkpoint(0..1, 0..1, value), VERSION)
+            .await
+            .unwrap();
+    }
+    assert_eq!(
+        writer
+            .compact_runs(false)
+            .await
+            .unwrap()
+            .unwrap()
+            .view
+            .get_run_count(),
+        4
+    );
+    writer.delete_unused_objects().await.unwrap();
+    let view = long_merge.await.unwrap().unwrap().view;
+    assert_eq!(view.get_run_count(), 2);
+    for (page_number, expected) in [(0, 12), (1, 3), (1099, 3)] {
+        assert!(fixture.read_page(&view, 0, page_number).await.unwrap() == [expected; PAGE_SIZE]);
+    }
+}
+
+#[tokio::test]
+async fn runs_without_page_lists_are_read_and_merged() {
+    let fixture = Fixture::new();
+    let (writer, _) = fixture.claim_shard().await;
+    for value in 1..=3 {
+        let pages = u32::from(value)..10 + u32::from(value);
+        writer
+            .write_checkpoint(&create_checkpoint(0..2, pages, value), VERSION)
+            .await
+            .unwrap();
+    }
+    let mut view = fixture.find_latest().await;
+    for run in &mut view.runs[1..] {
+        Arc::get_mut(run).unwrap().page_lists = PageLists::Absent;
+    }
+    let (writer, view) = fixture.claim_after(view).await.unwrap();
+    for view in [
+        view,
+        writer.compact_runs(false).await.unwrap().unwrap().view,
+    ] {
+        for (page_number, expected) in [(0, 0), (1, 1), (2, 2), (12, 3), (13, 0)] {
+            assert!(
+                fixture.read_page(&view, 1, page_number).await.unwrap() == [expected; PAGE_SIZE]
+            );
+        }
+    }
 }
 
 #[tokio::test]
@@ -302,20 +439,21 @@ proptest! {
     ) {
         let mut delta = PageDelta::default();
         delta.push_patch(5, &data);
-        let mut builder = RunBuilder::new(SHARD, RunId::default(), false, [ReplayPosition::default()].iter());
-        let page = PageKey { timeline: 0.into(), page_number: 1 };
+        let mut builder = PartBuilder::new(0, false, 0);
+        let page = create_key(0, 1);
         let delta = Bytes::copy_from_slice(delta.as_bytes());
-        builder.add_page(page, &[&delta]);
-        let (run, _) = builder.finish_run();
-        let manifest = Manifest { nonce: [0; 8], claimant: CLAIMANT, runs: vec![run.reference] };
+        builder.add_page(page, Lsn(1), &[&delta]);
+        let run_index = build_index(vec![builder.finish_part().0], vec![ReplayPosition::default()]);
+        let reference = RunReference { id: RunId::default(), last_part: 0, index_range: 50..90 };
+        let manifest = Manifest { nonce: [0; 8], claimant: CLAIMANT, runs: vec![reference] };
         let is_decodable = |encoded: &[u8]| {
-            Block::from_encoded("", encoded).is_ok()
+            Block::from_encoded("", &Bytes::copy_from_slice(encoded)).is_ok()
                 || INDEX_ENVELOPE.decode_value::<RunIndex>("", encoded).is_ok()
                 || MANIFEST_ENVELOPE.decode_value::<Manifest>("", encoded).is_ok()
         };
         for encoded in [
             BLOCK_ENVELOPE.encode_value(&vec![(page, delta)]),
-            INDEX_ENVELOPE.encode_value(&run.index),
+            INDEX_ENVELOPE.encode_value(&run_index),
             MANIFEST_ENVELOPE.encode_value(&manifest),
         ] {
             prop_assert!(is_decodable(&encoded));

@@ -3,13 +3,17 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use itertools::Itertools;
 use walbroker_core::page::{CheckpointView, ReplayPosition, RunSize};
-use walbroker_core::{CatalogVersion, ShardId, TimelineId};
+use walbroker_core::{CatalogVersion, Lsn, ShardId, TimelineId};
 
-use super::block::{Block, BlockAddress, PageKey};
+use super::block::PageKey;
 use super::manifest::Manifest;
-use super::run::Run;
+use super::run::{Run, RunId};
 use crate::{RemoteStore, StoreError};
+
+/// An iterator that a task can hold across an `await`.
+pub type PageIterator<'a> = Box<dyn Iterator<Item = PageKey> + Send + 'a>;
 
 /// The runs of one committed manifest, with their indexes.
 #[derive(Clone, Debug)]
@@ -91,25 +95,20 @@ impl RemoteStore {
         })
     }
 
-    /// Reads about `max_bytes` of the blocks that `view` has and `known` lacks, newest run first.
-    pub async fn read_new_blocks(
-        &self,
-        view: &ShardView,
-        known: &ShardView,
-        mut max_bytes: u64,
-    ) -> Result<Vec<(BlockAddress, Block)>, StoreError> {
-        let mut reads = Vec::new();
-        for run in view.iter_runs_outside(known).rev() {
-            for part_blocks in (run.index.blocks).chunk_by(|left, right| left.part == right.part) {
-                let blocks = &part_blocks
-                    [..part_blocks.partition_point(|block| block.range.end <= max_bytes)];
-                if let Some(last) = blocks.last() {
-                    max_bytes -= last.range.end;
-                    reads.push(self.read_blocks(view.shard, run.reference.id, blocks));
-                }
+    /// Reads and verifies the last block of each object of `view`.
+    pub async fn verify_runs(&self, view: &ShardView) -> Result<(), StoreError> {
+        let checks = view.runs.iter().map(async |run| {
+            for blocks in run
+                .index
+                .blocks
+                .chunk_by(|left, right| left.part == right.part)
+            {
+                self.read_blocks(view.shard, run.reference.id, &blocks[blocks.len() - 1..])
+                    .await?;
             }
-        }
-        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+            Ok(())
+        });
+        try_join_all(checks).await.map(drop)
     }
 }
 
@@ -129,26 +128,56 @@ impl ShardView {
         self.shard
     }
 
-    /// Iterates over the blocks of this view that `other` lacks.
-    pub fn iter_blocks_outside(&self, other: &Self) -> impl Iterator<Item = BlockAddress> {
-        self.iter_runs_outside(other).flat_map(|run| {
-            (run.index.blocks.iter()).map(|block| block.to_address(self.shard, run.reference.id))
-        })
+    /// Returns the number of runs.
+    pub fn get_run_count(&self) -> usize {
+        self.runs.len()
     }
 
-    /// Iterates over the last block of each object of this view.
-    pub fn iter_last_blocks(&self) -> impl Iterator<Item = BlockAddress> {
-        self.runs.iter().flat_map(|run| {
-            let parts = run
-                .index
-                .blocks
-                .chunk_by(|left, right| left.part == right.part);
-            parts.filter_map(|blocks| Some(blocks.last()?.to_address(self.shard, run.reference.id)))
-        })
+    /// Returns an LSN from which `page` is unchanged up to this view's position, or 0 if no run has it.
+    pub fn find_page_lsn(&self, page: PageKey) -> Lsn {
+        let version = self
+            .runs
+            .iter()
+            .rev()
+            .find_map(|run| run.find_version(page));
+        version.map_or(Lsn(0), |version| version.lsn)
     }
 
-    fn iter_runs_outside(&self, other: &Self) -> impl DoubleEndedIterator<Item = &Arc<Run>> {
-        (self.runs.iter()).filter(|run| {
+    /// Iterates in ascending order over the pages that have changed since `previous`. It omits those
+    /// of deleted timelines, and of runs without page lists.
+    pub fn iter_changed_pages<'a>(&'a self, previous: &'a Self) -> PageIterator<'a> {
+        let lists = self
+            .iter_runs_outside(previous)
+            .map(|run| run.iter_listed_pages());
+        Box::new(lists.kmerge().dedup().filter(|&page| {
+            let position = previous.find_position(page.timeline);
+            self.find_position(page.timeline).is_some()
+                && position.is_none_or(|position| self.find_page_lsn(page) > position.lsn)
+        }))
+    }
+
+    /// Iterates over the pages of the timelines that `next` lacks, with repetitions.
+    pub fn iter_deleted_pages(&self, next: &Self) -> impl Iterator<Item = PageKey> {
+        let is_deleted = |timeline| next.find_position(timeline).is_none();
+        let has_deletion = self
+            .iter_positions()
+            .any(|position| is_deleted(position.timeline));
+        let runs = self.runs.iter().filter(move |_| has_deletion);
+        runs.flat_map(|run| run.iter_listed_pages())
+            .filter(move |page| is_deleted(page.timeline))
+    }
+
+    /// Returns the bytes of log that this view covers beyond `previous`, in the timelines of both.
+    pub fn count_log_bytes_since(&self, previous: &Self) -> u64 {
+        let distances = self.iter_positions().filter_map(|position| {
+            let start = previous.find_position(position.timeline)?;
+            position.lsn.0.checked_sub(start.lsn.0)
+        });
+        distances.sum()
+    }
+
+    fn iter_runs_outside(&self, other: &Self) -> impl Iterator<Item = &Arc<Run>> {
+        self.runs.iter().filter(|run| {
             other
                 .runs
                 .iter()
@@ -156,19 +185,26 @@ impl ShardView {
         })
     }
 
-    /// Returns the blocks that may hold a delta of `page`, oldest first.
-    pub fn find_blocks(&self, page: PageKey) -> Vec<BlockAddress> {
-        let find_address = |run: &Arc<Run>| {
-            Some(
-                run.index
-                    .find_block(page)?
-                    .to_address(self.shard, run.reference.id),
-            )
-        };
-        self.runs.iter().filter_map(find_address).collect()
+    /// Returns the indexes of the runs and blocks that bring `page` from `base_lsn` to this view's
+    /// position, newest first.
+    pub(super) fn find_blocks(&self, page: PageKey, base_lsn: Lsn) -> Vec<(usize, usize)> {
+        let mut blocks = Vec::new();
+        for (run_index, run) in self.runs.iter().enumerate().rev() {
+            let Some(version) = run.find_version(page) else {
+                continue;
+            };
+            if version.lsn <= base_lsn {
+                break;
+            }
+            blocks.extend(run.index.find_block(page).map(|index| (run_index, index)));
+            if version.is_image {
+                break;
+            }
+        }
+        blocks
     }
 
-    pub(super) fn compute_run_sizes(&self) -> Vec<RunSize> {
+    pub(super) fn compute_run_sizes(&self, is_merging: impl Fn(RunId) -> bool) -> Vec<RunSize> {
         let compute_size = |run: &Arc<Run>| {
             let entries = run.index.timelines.iter();
             let deleted = entries
@@ -177,6 +213,7 @@ impl ShardView {
             RunSize {
                 total_bytes: entries.map(|entry| entry.byte_count).sum(),
                 deleted_bytes: deleted.map(|entry| entry.byte_count).sum(),
+                is_merging: is_merging(run.reference.id),
             }
         };
         self.runs.iter().map(compute_size).collect()

@@ -1,28 +1,20 @@
 //! The owner's side of a shard: claim, checkpoints, compaction and deletion of unused objects.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
-use backon::{ExponentialBuilder, Retryable};
-use bytes::Bytes;
+use backon::Retryable;
 use tokio::sync::{Mutex, watch};
-use tokio::task::coop::consume_budget;
+use walbroker_core::CatalogVersion;
 use walbroker_core::page::{Checkpoint, CheckpointView, plan_compaction};
-use walbroker_core::{CatalogVersion, ShardId};
 
-use super::block::{Block, BlockAddress, PageKey};
+use super::batch::PageContent;
+use super::block::PageKey;
 use super::manifest::{Claimant, MANIFEST_ENVELOPE, Manifest, format_manifest_key};
-use super::merge::RunMerger;
-use super::run::{Run, RunBuilder, RunId};
+use super::run::{Run, RunId, RunReference};
+use super::run_writer::{BACKOFF, RunWriter, ShardStore, TransferBudget, WriteContext};
 use super::view::ShardView;
 use crate::{ObjectReference, RemoteStore, StoreError};
-
-/// The jitter adds up to the delay itself, so a retry waits at most a second.
-const BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
-    .with_min_delay(Duration::from_micros(12_500))
-    .with_max_delay(Duration::from_millis(500))
-    .with_jitter()
-    .without_max_times();
 
 /// Why a shard's manifest was not committed.
 #[derive(Debug, thiserror::Error)]
@@ -33,13 +25,10 @@ pub enum CheckpointError {
     Store(#[from] StoreError),
 }
 
-/// Sees the work of a [`ShardWriter`].
-pub trait WriteObserver: Send + Sync {
-    /// Receives the error of each failed write, which is retried.
-    fn report_retry(&self, error: &StoreError);
-
-    /// Receives each block before it is stored. `run_bytes` is the size of its run so far.
-    fn handle_block(&self, address: BlockAddress, block: Block, run_bytes: u64);
+/// A committed merge.
+pub struct Compaction {
+    pub view: ShardView,
+    inputs: Vec<RunReference>,
 }
 
 struct ChainEnd {
@@ -50,24 +39,36 @@ struct ChainEnd {
     is_current: bool,
 }
 
-impl ChainEnd {
-    fn allocate_run(&mut self) -> RunId {
-        let id = self.next_run;
-        self.next_run.sequence += 1;
-        id
+/// Marks the output and the inputs of a checkpoint or merge as active until it is dropped.
+struct RunGuard<'a> {
+    active_runs: &'a parking_lot::Mutex<BTreeSet<RunId>>,
+    output: RunId,
+    inputs: Vec<RunReference>,
+}
+
+impl RunGuard<'_> {
+    fn iter_ids(&self) -> impl Iterator<Item = RunId> {
+        self.inputs
+            .iter()
+            .map(|input| input.id)
+            .chain([self.output])
     }
 }
 
-/// Extends the manifest chain of one shard under one claim. Checkpoints commit while a compaction
-/// runs. Writes are retried until they succeed or the shard is fenced.
+impl Drop for RunGuard<'_> {
+    fn drop(&mut self) {
+        let mut active_runs = self.active_runs.lock();
+        self.iter_ids().for_each(|id| _ = active_runs.remove(&id));
+    }
+}
+
+/// Extends the manifest chain of one shard under one claim. One checkpoint and any number of
+/// compactions may run at once. Writes are retried until they succeed or the shard is fenced.
 pub struct ShardWriter {
-    store: RemoteStore,
-    shard: ShardId,
-    /// Held for a whole checkpoint, and for the commit of a compaction.
+    objects: Arc<ShardStore>,
+    /// Held for a commit, and to add to `active_runs`.
     chain_end: Mutex<ChainEnd>,
-    /// Held for a whole compaction, and taken before `chain_end`.
-    compaction_lock: Mutex<()>,
-    observer: Box<dyn WriteObserver>,
+    active_runs: parking_lot::Mutex<BTreeSet<RunId>>,
     last_commit: watch::Sender<(ObjectReference, ShardView)>,
 }
 
@@ -79,7 +80,8 @@ impl ShardWriter {
         store: RemoteStore,
         latest: ShardView,
         claimant: Claimant,
-        observer: Box<dyn WriteObserver>,
+        budget: &TransferBudget,
+        context: Box<dyn WriteContext>,
     ) -> Result<(Self, ShardView), CheckpointError> {
         let (shard, claim) = (latest.shard, latest.manifest_number + 1);
         // A claim in a gap of the chain would succeed, and then delete the runs of later manifests.
@@ -116,12 +118,16 @@ impl ShardWriter {
             next_run: RunId { claim, sequence: 0 },
             is_current: true,
         };
+        let budget = budget.create_share();
         let writer = Self {
-            store,
-            shard,
+            objects: Arc::new(ShardStore {
+                store,
+                shard,
+                budget,
+                context,
+            }),
             chain_end: Mutex::new(chain_end),
-            compaction_lock: Mutex::default(),
-            observer,
+            active_runs: parking_lot::Mutex::default(),
             last_commit: watch::Sender::new((object, view.clone())),
         };
         Ok((writer, view))
@@ -138,115 +144,105 @@ impl ShardWriter {
         checkpoint: &Checkpoint,
         catalog_version: CatalogVersion,
     ) -> Result<ShardView, CheckpointError> {
+        let guard = self.allocate_run(&mut *self.chain_end.lock().await, &[]);
+        let writer = RunWriter::new(self.objects.clone(), guard.output, false);
+        let run = writer.write_checkpoint(checkpoint).await?;
         let mut chain_end = self.chain_end.lock().await;
-        let positions = checkpoint
-            .timelines
-            .iter()
-            .map(|timeline| &timeline.position);
-        let mut builder = RunBuilder::new(self.shard, chain_end.allocate_run(), false, positions);
-
-        for timeline in &checkpoint.timelines {
-            let entries = timeline.pages.list_deltas();
-            for page_entries in entries.chunk_by(|left, right| left.0 == right.0) {
-                let page = PageKey {
-                    timeline: timeline.position.timeline,
-                    page_number: page_entries[0].0,
-                };
-                let deltas: Vec<_> = page_entries.iter().map(|(_, delta)| delta).collect();
-                self.write_page(&mut builder, page, &deltas).await?;
-            }
-        }
         let mut runs = chain_end.view.runs.clone();
-        runs.push(self.finish_run(builder).await?);
+        runs.push(Arc::new(run));
         chain_end.claimant.catalog_version =
             catalog_version.max(chain_end.claimant.catalog_version);
         self.commit_runs(&mut chain_end, runs).await
     }
 
     /// Merges the runs that [`plan_compaction`] selects, and returns `None` if there are none. The
-    /// inputs stay in the store until [`Self::delete_unused_objects`].
+    /// inputs stay in the store until [`Self::delete_inputs`] or [`Self::delete_unused_objects`].
     pub async fn compact_runs(
         &self,
         is_purge_due: bool,
-    ) -> Result<Option<ShardView>, CheckpointError> {
-        let _compaction_guard = self.compaction_lock.lock().await;
-        let (view, id) = {
+    ) -> Result<Option<Compaction>, CheckpointError> {
+        let (inputs, latest, is_base, guard) = {
             let mut chain_end = self.chain_end.lock().await;
-            (chain_end.view.clone(), chain_end.allocate_run())
+            let latest = chain_end.view.clone();
+            let active_runs = self.active_runs.lock().clone();
+            let sizes = latest.compute_run_sizes(|id| active_runs.contains(&id));
+            let Some(range) = plan_compaction(&sizes, is_purge_due) else {
+                return Ok(None);
+            };
+            let inputs = ShardView {
+                runs: latest.runs[range.clone()].to_vec(),
+                ..latest
+            };
+            let guard = self.allocate_run(&mut chain_end, &inputs.runs);
+            (inputs, latest, range.start == 0, guard)
         };
-        let Some(start) = plan_compaction(&view.compute_run_sizes(), is_purge_due) else {
-            return Ok(None);
+        let is_committed = |page: PageKey, content: &PageContent| {
+            let (_, view) = &*self.last_commit.borrow();
+            view.find_position(page.timeline)
+                .is_some_and(|position| content.lsn <= position.lsn)
         };
-        let mut builder = RunBuilder::new(self.shard, id, start == 0, view.iter_positions());
-        let mut merger = RunMerger::new(&self.store, self.shard, &view.runs[start..]);
-        while let Some((page, deltas)) = merger.read_page().await? {
-            self.write_page(&mut builder, page, deltas).await?;
-        }
-        let merged = self.finish_run(builder).await?;
+        let writer = RunWriter::new(self.objects.clone(), guard.output, is_base);
+        let merged = writer.merge_runs(&inputs, &latest, is_committed).await?;
 
-        // Checkpoints only append, so the inputs are still at the same indexes.
         let mut chain_end = self.chain_end.lock().await;
-        let mut runs = chain_end.view.runs.clone();
-        runs.splice(start..view.runs.len(), [merged]);
-        self.commit_runs(&mut chain_end, runs).await.map(Some)
+        let (mut runs, inputs) = (chain_end.view.runs.clone(), guard.inputs.clone());
+        let start = runs.iter().position(|run| run.reference == inputs[0]);
+        let start = start.expect("no other merge takes an active run");
+        runs.splice(start..start + inputs.len(), [Arc::new(merged)]);
+        let view = self.commit_runs(&mut chain_end, runs).await?;
+        Ok(Some(Compaction { view, inputs }))
     }
 
-    /// Deletes superseded runs, and the uncommitted runs of this and earlier claims.
+    /// Deletes the runs that `compaction` has replaced, which no later manifest names. It needs no
+    /// listing, which on a versioned bucket slows down with each deletion.
+    pub async fn delete_inputs(&self, compaction: Compaction) -> Result<(), StoreError> {
+        let ShardStore { store, shard, .. } = &*self.objects;
+        let mut keys = Vec::new();
+        for input in compaction.inputs {
+            keys.extend((0..=input.last_part).map(|part| input.id.format_part_key(*shard, part)));
+        }
+        self.wait_for_manifest(compaction.view.manifest_number)
+            .await;
+        store.delete_objects(keys).await
+    }
+
+    /// Deletes superseded runs, and the abandoned runs of this and earlier claims.
     ///
     /// It is safe however late the deletions take effect, and after fencing: every later manifest
-    /// holds only runs of this writer's last one and runs with ids from `next_run` on.
+    /// holds only runs of this writer's last one, active runs and runs with ids from `next_run` on.
     pub async fn delete_unused_objects(&self) -> Result<(), CheckpointError> {
-        let (view, next_run) = {
-            // With both locks held, no run below `next_run` is still being written.
-            let _compaction_guard = self.compaction_lock.lock().await;
+        let (view, next_run, mut used_runs) = {
             let chain_end = self.chain_end.lock().await;
             if !chain_end.is_current {
                 return Err(CheckpointError::Fenced);
             }
-            (chain_end.view.clone(), chain_end.next_run)
+            (
+                chain_end.view.clone(),
+                chain_end.next_run,
+                self.active_runs.lock().clone(),
+            )
         };
-        let is_unused = |id| id < next_run && view.runs.iter().all(|run| run.reference.id != id);
-        let objects = self
-            .store
-            .list_objects(&RunId::format_prefix(self.shard))
-            .await?;
+        used_runs.extend(view.runs.iter().map(|run| run.reference.id));
+        let is_unused = |id| id < next_run && !used_runs.contains(&id);
+        let ShardStore { store, shard, .. } = &*self.objects;
+        let objects = store.list_objects(&RunId::format_prefix(*shard)).await?;
         let mut keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
         keys.retain(|key| RunId::parse_part_key(key).is_some_and(is_unused));
         if !keys.is_empty() {
             self.wait_for_manifest(view.manifest_number).await;
         }
-        Ok(self.store.delete_objects(keys).await?)
+        Ok(store.delete_objects(keys).await?)
     }
 
-    async fn write_page(
-        &self,
-        builder: &mut RunBuilder,
-        page: PageKey,
-        deltas: &[impl AsRef<[u8]>],
-    ) -> Result<(), CheckpointError> {
-        // Page reads and probes share the runtime.
-        consume_budget().await;
-        let part = builder.add_page(page, deltas);
-        self.publish_blocks(builder);
-        match part {
-            Some(part) => self.create_with_retries(&part.key, part.data).await,
-            None => Ok(()),
-        }
-    }
-
-    fn publish_blocks(&self, builder: &mut RunBuilder) {
-        let run_bytes = builder.get_encoded_bytes();
-        for (address, block) in builder.finished_blocks.drain(..) {
-            self.observer.handle_block(address, block, run_bytes);
-        }
-    }
-
-    async fn finish_run(&self, mut builder: RunBuilder) -> Result<Arc<Run>, CheckpointError> {
-        builder.finish_block();
-        self.publish_blocks(&mut builder);
-        let (run, part) = builder.finish_run();
-        self.create_with_retries(&part.key, part.data).await?;
-        Ok(Arc::new(run))
+    fn allocate_run(&self, chain_end: &mut ChainEnd, inputs: &[Arc<Run>]) -> RunGuard<'_> {
+        let guard = RunGuard {
+            active_runs: &self.active_runs,
+            output: chain_end.next_run,
+            inputs: inputs.iter().map(|run| run.reference.clone()).collect(),
+        };
+        chain_end.next_run.sequence += 1;
+        self.active_runs.lock().extend(guard.iter_ids());
+        guard
     }
 
     async fn commit_runs(
@@ -264,14 +260,14 @@ impl ShardWriter {
         };
         let manifest_number = chain_end.view.manifest_number + 1;
         let (key, data) = (
-            format_manifest_key(self.shard, manifest_number),
+            format_manifest_key(self.objects.shard, manifest_number),
             MANIFEST_ENVELOPE.encode_value(&manifest),
         );
         let object = ObjectReference::from_trailer(key, &data);
         self.wait_for_manifest(chain_end.view.manifest_number).await;
-        self.create_with_retries(&object.key, data).await?;
+        self.objects.create_with_retries(&object.key, data).await?;
         chain_end.view = ShardView {
-            shard: self.shard,
+            shard: self.objects.shard,
             manifest_number,
             catalog_version: chain_end.claimant.catalog_version,
             runs,
@@ -285,28 +281,17 @@ impl ShardWriter {
     /// Waits while the store lacks a manifest of this writer. In a restored store, the next one would
     /// leave a gap, and a deletion would remove runs that the restored chain needs.
     async fn wait_for_manifest(&self, number: u64) {
-        let key = format_manifest_key(self.shard, number);
+        let key = format_manifest_key(self.objects.shard, number);
         let find_manifest = || async {
-            if self.store.has_object(&key).await? {
+            if self.objects.store.has_object(&key).await? {
                 return Ok(());
             }
-            self.store.get_suspension().request_check();
+            self.objects.store.get_suspension().request_check();
             Err(StoreError::NotFound { key: key.clone() })
         };
         let retries = find_manifest.retry(BACKOFF);
         _ = retries
-            .notify(|error, _| self.observer.report_retry(error))
+            .notify(|error, _| self.objects.context.report_retry(error))
             .await;
-    }
-
-    /// A failed create may still take effect, so only repeating it with the same data settles it.
-    async fn create_with_retries(&self, key: &str, data: Bytes) -> Result<(), CheckpointError> {
-        (|| Box::pin(self.store.create_object(key, data.clone())))
-            .retry(BACKOFF)
-            .when(|error| !matches!(error, StoreError::Mismatch { .. }))
-            .notify(|error, _| self.observer.report_retry(error))
-            .await
-            .map(drop)
-            .map_err(|_| CheckpointError::Fenced)
     }
 }

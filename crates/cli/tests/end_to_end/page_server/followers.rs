@@ -1,13 +1,15 @@
 use std::time::Duration;
 
+use walbroker_core::page::PAGE_SIZE;
 use walbroker_core::{Lsn, NodeId};
 use walbroker_harness::cluster::{FIRST_PAGE_SERVER_ID, NodeName};
 use walbroker_harness::faults::{LinkConditions, Network};
 use walbroker_harness::store_service::{FaultRule, StoreFault};
+use walbroker_proto::v1::GetPageRequest;
 use walbroker_remote_store::keys::CATALOG_PREFIX;
 
 use super::fixture::{FIRST_SERVER_ID, Fixture, PAGE_COUNT, create_cluster};
-use super::shard_moves::{read_first_server, wait_for_shard_counts};
+use super::shard_moves::{call_first_server, read_first_server, wait_for_shard_counts};
 use crate::support::{TIMEOUT, wait_until};
 
 fn get_server(index: u32) -> NodeName {
@@ -33,6 +35,15 @@ async fn wait_for_followers(fixture: &Fixture, servers: std::ops::Range<u32>) {
     .await;
 }
 
+async fn verify_first_server(fixture: &Fixture) {
+    for timeline in &fixture.timelines {
+        for (expected, page_number) in timeline.pages.iter().zip(0..) {
+            let page = read_first_server(fixture, timeline, page_number, 0).await;
+            assert!(page.unwrap() == expected);
+        }
+    }
+}
+
 /// With the whole store down, no takeover is possible and no block can be fetched.
 #[tokio::test]
 async fn followers_serve_from_memory_through_two_failures_in_a_row() {
@@ -53,6 +64,69 @@ async fn followers_serve_from_memory_through_two_failures_in_a_row() {
         wait_for_shard_counts(&fixture, &shard_counts).await;
     }
     fixture.wait_until_trimmed().await;
+    fixture.verify_pages().await;
+}
+
+#[tokio::test]
+async fn pages_stay_cached_through_compactions_and_return_after_a_restart() {
+    let mut fixture = Fixture::start(|settings| settings.page_server_count = 2).await;
+    for _ in 0..12 {
+        wait_for_followers(&fixture, 0..2).await;
+        fixture.append_updates().await;
+        verify_first_server(&fixture).await;
+    }
+    wait_for_followers(&fixture, 0..2).await;
+    assert!(sum_metric(&fixture, 0..2, "compactions_total").await > 0.0);
+
+    fixture.crash_first_server().await;
+    wait_until("both servers cache the same pages", async || {
+        fixture.fetch_metric("cache_bytes").await == sum_metric(&fixture, 1..2, "cache_bytes").await
+    })
+    .await;
+    fixture.store.add_fault(FaultRule::new(StoreFault::Refusal));
+    verify_first_server(&fixture).await;
+    fixture.get_first_server().pause_process().unwrap();
+    fixture.verify_pages().await;
+}
+
+#[tokio::test]
+async fn repeatedly_written_page_enters_a_full_cache() {
+    let mut fixture = Fixture::start(|settings| {
+        settings
+            .page_server_arguments
+            .push("--cache-size=2MiB".to_owned());
+    })
+    .await;
+    let timeline = &mut fixture.timelines[0];
+    timeline.pages.resize(1024, vec![0; PAGE_SIZE]);
+    for page_numbers in Vec::from_iter(0..1024).chunks(64) {
+        let log = page_numbers
+            .iter()
+            .flat_map(|&number| timeline.update_page(number, 0, &[1; PAGE_SIZE]));
+        let log = Vec::from_iter(log);
+        timeline.writer.append(log).await.unwrap();
+    }
+    fixture.wait_until_trimmed().await;
+    let is_cached = async |fixture: &Fixture, page_number| {
+        let request = GetPageRequest {
+            page_number,
+            is_cache_only: true,
+            ..Default::default()
+        };
+        let response = call_first_server(fixture, &fixture.timelines[0], request).await;
+        !response.unwrap().is_uncached
+    };
+    let mut page_number = 0;
+    while is_cached(&fixture, page_number).await {
+        page_number += 1;
+    }
+    wait_until("the written page is cached", async || {
+        let record = fixture.timelines[0].update_page(page_number, 7, &[2]);
+        fixture.timelines[0].writer.append(record).await.unwrap();
+        fixture.wait_until_trimmed().await;
+        is_cached(&fixture, page_number).await
+    })
+    .await;
     fixture.verify_pages().await;
 }
 

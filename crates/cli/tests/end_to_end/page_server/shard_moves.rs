@@ -51,6 +51,20 @@ pub(super) async fn read_first_server(
     page_number: u32,
     timeout_ms: u32,
 ) -> Result<bytes::Bytes, tonic::Status> {
+    let request = v1::GetPageRequest {
+        page_number,
+        timeout_ms,
+        ..Default::default()
+    };
+    Ok(call_first_server(fixture, timeline, request).await?.data)
+}
+
+/// Sends `request` for the commit LSN of `timeline`.
+pub(super) async fn call_first_server(
+    fixture: &Fixture,
+    timeline: &ModelTimeline,
+    request: v1::GetPageRequest,
+) -> Result<v1::GetPageResponse, tonic::Status> {
     let address = fixture.cluster.get_node(FIRST_SERVER).address.to_string();
     let channel = fixture
         .client
@@ -58,13 +72,11 @@ pub(super) async fn read_first_server(
         .create_lazy_channel(&address, Identity::PageServer(FIRST_SERVER_ID));
     let request = v1::GetPageRequest {
         timeline: timeline.spec.id.to_string(),
-        page_number,
         min_lsn: timeline.get_commit_lsn().0,
-        timeout_ms,
-        is_cache_only: false,
+        ..request
     };
     let response = PagesClient::new(channel.unwrap()).get_page(request).await?;
-    Ok(response.into_inner().data)
+    Ok(response.into_inner())
 }
 
 #[tokio::test]

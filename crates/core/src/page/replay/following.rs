@@ -4,20 +4,28 @@
 //! anywhere at or below the checkpoint's position, provided that it ends at or above it. This lets a
 //! follower use its owner's checkpoints without knowing in advance where they end.
 
-use std::sync::Arc;
-
 use super::{Replay, SHARD_INVARIANT};
+use crate::ShardId;
 use crate::page::{PageChanges, ReplayPosition};
-use crate::{ShardId, TimelineId};
 
 impl Replay {
     /// Changes who checkpoints `shard`. A pending checkpoint is abandoned, whatever its outcome.
     pub(in crate::page) fn set_followed(&mut self, id: ShardId, is_followed: bool) {
-        self.abandon_checkpoint(id);
         let shard = self.shards.get_mut(&id).expect(SHARD_INVARIANT);
-        self.followed_bytes -= usize::from(shard.is_followed) * shard.active_bytes;
-        self.followed_bytes += usize::from(is_followed) * shard.active_bytes;
+        if shard.pending.take().is_some() {
+            shard.schedule.abandon_checkpoint();
+        }
+        self.memory.followed_bytes -= usize::from(shard.is_followed) * shard.memory_bytes;
+        self.memory.followed_bytes += usize::from(is_followed) * shard.memory_bytes;
         shard.is_followed = is_followed;
+    }
+
+    /// Gives a followed shard the memory limit of an owned one while `is_silent` holds. It ignores a
+    /// shard that was not added.
+    pub(in crate::page) fn set_owner_silent(&mut self, shard: ShardId, is_silent: bool) {
+        if let Some(shard) = self.shards.get_mut(&shard) {
+            shard.is_owner_silent = is_silent;
+        }
     }
 
     /// Makes `position`, from a committed checkpoint, the base of a followed timeline. Returns whether
@@ -31,12 +39,13 @@ impl Replay {
         }
         // A position decreases if the checkpoint has dropped a timeline whose deletion is unknown here.
         let is_covered = (previous_lsn..=timeline.position.lsn).contains(&position.lsn);
-        if is_covered {
-            timeline.pages.discard_changes(position.lsn);
-        } else {
-            (timeline.position, timeline.pages) = (position, PageChanges::default());
-        }
-        self.recount_memory(id);
+        self.update_timeline(id, |timeline| {
+            if !is_covered {
+                (timeline.position, timeline.pages) = (position, PageChanges::default());
+            }
+            timeline.pages.freeze_layer(timeline.position.lsn);
+            timeline.pages.discard_changes(timeline.durable_lsn);
+        });
         !is_covered
     }
 
@@ -44,39 +53,8 @@ impl Replay {
     pub(in crate::page) fn is_full(&self, shard: ShardId) -> bool {
         let shard = &self.shards[&shard];
         !shard.paused_timelines.is_empty()
-            || shard.active_bytes >= self.settings.checkpoint_bytes
-            || (self.followed_bytes >= self.settings.memory_limit_bytes / 8
-                && shard.active_bytes >= self.followed_bytes / self.shards.len())
-    }
-
-    /// Puts the deltas of the pending checkpoint back in front of the newer ones.
-    fn abandon_checkpoint(&mut self, id: ShardId) {
-        let shard = self.shards.get_mut(&id).expect(SHARD_INVARIANT);
-        let Some(checkpoint) = shard.pending.take() else {
-            return;
-        };
-        shard.schedule.abandon_checkpoint();
-        self.memory_bytes -= std::mem::take(&mut shard.pending_bytes);
-        for entry in Arc::unwrap_or_clone(checkpoint).timelines {
-            let Some(timeline) = self.timelines.get_mut(&entry.position.timeline) else {
-                continue;
-            };
-            timeline.pending_bytes = 0;
-            let newer = std::mem::replace(&mut timeline.pages, entry.pages);
-            timeline.pages.append_changes(newer);
-            self.recount_memory(entry.position.timeline);
-        }
-    }
-
-    fn recount_memory(&mut self, id: TimelineId) {
-        let timeline = self.timelines.get_mut(&id).expect("the timeline was added");
-        let byte_count = timeline.pages.get_memory_bytes();
-        let previous = std::mem::replace(&mut timeline.active_bytes, byte_count);
-        let shard = self.shards.get_mut(&timeline.shard).expect(SHARD_INVARIANT);
-        shard.active_bytes = shard.active_bytes + byte_count - previous;
-        self.memory_bytes = self.memory_bytes + byte_count - previous;
-        if shard.is_followed {
-            self.followed_bytes = self.followed_bytes + byte_count - previous;
-        }
+            || shard.memory_bytes >= self.settings.checkpoint_bytes
+            || (self.memory.followed_bytes >= self.memory.limit_bytes / 8
+                && shard.memory_bytes >= self.memory.followed_bytes / self.shards.len())
     }
 }

@@ -1,6 +1,7 @@
 //! The in-memory state of a page server: what it applied since each shard's last checkpoint.
 
 mod following;
+mod memory;
 mod schedule;
 #[cfg(test)]
 mod tests;
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use self::memory::MemoryUsage;
 pub(super) use self::schedule::CheckpointTicket;
 use self::schedule::Schedule;
 use super::{Checkpoint, PageChanges, Record, ReplayPosition, TimelineCheckpoint};
@@ -32,18 +34,6 @@ pub struct ReplaySettings {
     /// before a timeline was paused can exceed it.
     pub memory_limit_bytes: usize,
     pub jitter_seed: u64,
-}
-
-impl ReplaySettings {
-    /// Followed shards get at most half of the limit, so that a stalled peer leaves room for the
-    /// shards whose checkpoints depend on this server.
-    fn compute_free_bytes(&self, shard: &Shard, used_bytes: usize, followed_bytes: usize) -> usize {
-        let free_bytes = self.memory_limit_bytes.saturating_sub(used_bytes);
-        match shard.is_followed {
-            true => free_bytes.min((self.memory_limit_bytes / 2).saturating_sub(followed_bytes)),
-            false => free_bytes,
-        }
-    }
 }
 
 /// The effect of one chunk.
@@ -71,29 +61,19 @@ struct Timeline {
     position: ReplayPosition,
     durable_lsn: Lsn,
     pages: PageChanges,
-    /// The memory of `pages`.
-    active_bytes: usize,
-    /// The memory of this timeline's pages in [`Shard::pending`].
-    pending_bytes: usize,
-}
-
-impl Timeline {
-    fn get_memory_bytes(&self) -> usize {
-        self.active_bytes + self.pending_bytes
-    }
 }
 
 #[derive(Debug)]
 struct Shard {
     timelines: BTreeSet<TimelineId>,
     paused_timelines: BTreeSet<TimelineId>,
-    active_bytes: usize,
-    /// The checkpoint that is being written. Reads use it until it commits.
+    memory_bytes: usize,
+    /// The checkpoint that is being written.
     pending: Option<Arc<Checkpoint>>,
-    pending_bytes: usize,
     schedule: Schedule,
     /// Whether another server's checkpoints free the deltas. Then `pending` is `None`.
     is_followed: bool,
+    is_owner_silent: bool,
 }
 
 /// Applies log chunks to page deltas, and decides when to checkpoint and which streams to pause.
@@ -104,12 +84,11 @@ pub struct Replay {
     settings: ReplaySettings,
     timelines: FxHashMap<TimelineId, Timeline>,
     shards: FxHashMap<ShardId, Shard>,
-    memory_bytes: usize,
-    /// The part of `memory_bytes` in followed shards.
-    followed_bytes: usize,
+    memory: MemoryUsage,
 }
 
 const SHARD_INVARIANT: &str = "the shard was added";
+const TIMELINE_INVARIANT: &str = "a shard lists only added timelines";
 
 impl Replay {
     /// Creates a state without shards.
@@ -118,8 +97,10 @@ impl Replay {
             settings,
             timelines: FxHashMap::default(),
             shards: FxHashMap::default(),
-            memory_bytes: 0,
-            followed_bytes: 0,
+            memory: MemoryUsage {
+                limit_bytes: settings.memory_limit_bytes,
+                ..MemoryUsage::default()
+            },
         }
     }
 
@@ -129,11 +110,11 @@ impl Replay {
         let state = Shard {
             timelines: BTreeSet::new(),
             paused_timelines: BTreeSet::new(),
-            active_bytes: 0,
+            memory_bytes: 0,
             pending: None,
-            pending_bytes: 0,
             schedule: Schedule::new(now, self.settings.checkpoint_interval, jitter_seed),
             is_followed: false,
+            is_owner_silent: false,
         };
         assert!(self.shards.insert(shard, state).is_none());
     }
@@ -142,7 +123,7 @@ impl Replay {
     pub fn remove_shard(&mut self, shard: ShardId) -> BTreeSet<TimelineId> {
         self.set_followed(shard, false);
         let shard = self.shards.remove(&shard).expect(SHARD_INVARIANT);
-        self.memory_bytes -= shard.active_bytes + shard.pending_bytes;
+        self.memory.total_bytes -= shard.memory_bytes;
         for timeline in &shard.timelines {
             self.timelines.remove(timeline);
         }
@@ -174,10 +155,9 @@ impl Replay {
         let shard = self.shards.get_mut(&state.shard).expect(SHARD_INVARIANT);
         shard.timelines.remove(&timeline);
         shard.paused_timelines.remove(&timeline);
-        shard.active_bytes -= state.active_bytes;
         shard.schedule.record_change();
-        self.memory_bytes -= state.active_bytes;
-        self.followed_bytes -= usize::from(shard.is_followed) * state.active_bytes;
+        self.memory
+            .record_change(shard, state.pages.get_memory_bytes(), 0);
         true
     }
 
@@ -218,6 +198,7 @@ impl Replay {
         );
         let mut record_count = 0;
         let end_lsn = chunk.lsn + chunk.data.len() as u64;
+        let previous_bytes = timeline.pages.get_memory_bytes();
         let skipped_bytes = timeline
             .position
             .decoder
@@ -236,19 +217,15 @@ impl Replay {
             });
         timeline.position.lsn = end_lsn;
         timeline.position.term = chunk.term;
-        let added_bytes = timeline.pages.get_memory_bytes() - timeline.active_bytes;
-        timeline.active_bytes += added_bytes;
         let shard = self.shards.get_mut(&timeline.shard).expect(SHARD_INVARIANT);
-        shard.active_bytes += added_bytes;
         shard.schedule.record_change();
-        self.memory_bytes += added_bytes;
-        self.followed_bytes += usize::from(shard.is_followed) * added_bytes;
-
-        // A timeline may use as much memory as remains free. N busy timelines therefore stop at
-        // N / (N + 1) of the limit, and leave the rest to the quiet ones.
-        let free_bytes =
-            (self.settings).compute_free_bytes(shard, self.memory_bytes, self.followed_bytes);
-        let must_pause = timeline.get_memory_bytes() > free_bytes
+        let memory_bytes = timeline.pages.get_memory_bytes();
+        self.memory
+            .record_change(shard, previous_bytes, memory_bytes);
+        let must_pause = memory_bytes
+            > self
+                .memory
+                .compute_timeline_limit(shard, self.timelines.len())
             && shard.paused_timelines.insert(chunk.timeline);
         ApplyOutcome {
             record_count,
@@ -257,17 +234,19 @@ impl Replay {
         }
     }
 
-    /// Returns the paused timelines for which enough memory is free again.
-    pub fn take_resumable_timelines(&mut self) -> Vec<TimelineId> {
-        let mut timelines = Vec::new();
-        for shard in self.shards.values_mut() {
-            let free_bytes =
-                (self.settings).compute_free_bytes(shard, self.memory_bytes, self.followed_bytes);
-            timelines.extend(shard.paused_timelines.extract_if(.., |timeline| {
-                self.timelines[timeline].get_memory_bytes() < free_bytes / 2
-            }));
+    /// Returns, without copying them, the changes of `shard` since its committed checkpoint.
+    pub(super) fn freeze_changes(&mut self, shard: ShardId) -> Checkpoint {
+        let timelines = self.shards[&shard].timelines.iter().map(|id| {
+            let timeline = self.timelines.get_mut(id).expect(TIMELINE_INVARIANT);
+            timeline.pages.freeze_layer(timeline.position.lsn);
+            TimelineCheckpoint {
+                position: timeline.position.clone(),
+                pages: timeline.pages.share_frozen_layers(),
+            }
+        });
+        Checkpoint {
+            timelines: timelines.collect(),
         }
-        timelines
     }
 
     /// Returns whether `timeline` was paused.
@@ -298,17 +277,17 @@ impl Replay {
         self.shards[&shard].schedule.is_committed(ticket)
     }
 
-    /// Starts a checkpoint of `shard` if one is due. It moves the deltas without copying them.
+    /// Starts a checkpoint of shard `id` if one is due.
     /// `needs_checkpoint` tells whether a log node of a timeline is short of disk space.
     pub fn poll_checkpoint(
         &mut self,
         now: Instant,
-        shard: ShardId,
+        id: ShardId,
         needs_checkpoint: impl Fn(TimelineId) -> bool,
     ) -> Option<Arc<Checkpoint>> {
         let size_threshold = self.get_size_threshold();
-        let shard = self.shards.get_mut(&shard).expect(SHARD_INVARIANT);
-        let is_full = shard.active_bytes >= size_threshold || !shard.paused_timelines.is_empty();
+        let shard = self.shards.get_mut(&id).expect(SHARD_INVARIANT);
+        let is_full = shard.memory_bytes >= size_threshold || !shard.paused_timelines.is_empty();
         let is_needed_by_log_node = || {
             shard.timelines.iter().any(|id| {
                 needs_checkpoint(*id)
@@ -321,22 +300,9 @@ impl Replay {
         {
             return None;
         }
-        let timelines = shard.timelines.iter().map(|id| {
-            let timeline = self
-                .timelines
-                .get_mut(id)
-                .expect("a shard lists only added timelines");
-            timeline.pending_bytes = std::mem::take(&mut timeline.active_bytes);
-            TimelineCheckpoint {
-                position: timeline.position.clone(),
-                pages: timeline.pages.take_changes(),
-            }
-        });
-        shard.pending = Some(Arc::new(Checkpoint {
-            timelines: timelines.collect(),
-        }));
-        shard.pending_bytes = std::mem::take(&mut shard.active_bytes);
-        shard.pending.clone()
+        let checkpoint = Arc::new(self.freeze_changes(id));
+        self.shards.get_mut(&id).expect(SHARD_INVARIANT).pending = Some(checkpoint.clone());
+        Some(checkpoint)
     }
 
     /// From a quarter of the memory that followed shards leave, the larger shards are checkpointed
@@ -347,8 +313,9 @@ impl Replay {
             memory_limit_bytes,
             ..
         } = self.settings;
-        let owned_bytes = self.memory_bytes - self.followed_bytes;
-        if owned_bytes < (memory_limit_bytes.saturating_sub(self.followed_bytes) / 4).max(1) {
+        let owned_bytes = self.memory.total_bytes - self.memory.followed_bytes;
+        if owned_bytes < (memory_limit_bytes.saturating_sub(self.memory.followed_bytes) / 4).max(1)
+        {
             return checkpoint_bytes;
         }
         let owned_shards = self.shards.values().filter(|shard| !shard.is_followed);
@@ -361,12 +328,11 @@ impl Replay {
         let shard = self.shards.get_mut(&shard).expect(SHARD_INVARIANT);
         let checkpoint = shard.pending.take().expect("a checkpoint was started");
         shard.schedule.record_commit();
-        self.memory_bytes -= std::mem::take(&mut shard.pending_bytes);
         for TimelineCheckpoint { position, .. } in &checkpoint.timelines {
-            if let Some(timeline) = self.timelines.get_mut(&position.timeline) {
+            self.update_timeline(position.timeline, |timeline| {
                 timeline.durable_lsn = position.lsn;
-                timeline.pending_bytes = 0;
-            }
+                timeline.pages.discard_changes(position.lsn);
+            });
         }
         checkpoint
     }
@@ -374,12 +340,8 @@ impl Replay {
     /// Returns the changes to a page since the last committed checkpoint.
     pub fn get_recent_page(&self, timeline: TimelineId, page_number: u32) -> Option<RecentPage> {
         let state = self.timelines.get(&timeline)?;
-        let pending = self.shards[&state.shard].pending.as_ref();
-        let pending = pending.and_then(|checkpoint| checkpoint.find_changes(timeline));
         let mut delta = Vec::new();
-        for changes in pending.into_iter().chain([&state.pages]) {
-            changes.copy_delta(page_number, &mut delta);
-        }
+        state.pages.copy_delta(page_number, &mut delta);
         Some(RecentPage {
             delta,
             lsn: state.position.lsn,
@@ -398,7 +360,7 @@ impl Replay {
 
     /// Returns the memory of the deltas that are not in a committed checkpoint.
     pub fn get_memory_bytes(&self) -> usize {
-        self.memory_bytes
+        self.memory.total_bytes
     }
 
     /// Returns the number of timelines in followed shards, or in the others.

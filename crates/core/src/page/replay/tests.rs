@@ -16,16 +16,20 @@ fn create_replay() -> Replay {
         jitter_seed: 1,
     });
     replay.add_shard(Instant::ZERO, SHARD);
-    for timeline in [BUSY, QUIET] {
-        replay.add_timeline(
-            SHARD,
-            ReplayPosition {
-                timeline,
-                ..ReplayPosition::default()
-            },
-        );
-    }
+    add_timelines(&mut replay, 1..3);
     replay
+}
+
+fn add_timelines(replay: &mut Replay, ids: std::ops::Range<u128>) -> Vec<TimelineId> {
+    let timelines = Vec::from_iter(ids.map(TimelineId::from));
+    for &timeline in &timelines {
+        let position = ReplayPosition {
+            timeline,
+            ..ReplayPosition::default()
+        };
+        replay.add_timeline(SHARD, position);
+    }
+    timelines
 }
 
 fn encode_update(page_number: u32, data: &[u8]) -> Vec<u8> {
@@ -154,4 +158,49 @@ fn deletion_during_a_checkpoint_frees_memory_and_reaches_the_next_checkpoint() {
             .len(),
         1
     );
+}
+
+/// A server of the reference fleet, with the default limit, and 20 databases that write 2 MiB/s each.
+#[test]
+fn quiet_timelines_outlast_many_busy_ones_without_checkpoints() {
+    for (busy_count, min_seconds) in [(0, 200), (20, 40)] {
+        let mut replay = create_replay();
+        replay.memory.limit_bytes = 384 << 20;
+        let busy = add_timelines(&mut replay, 10..10 + busy_count);
+        let quiet = add_timelines(&mut replay, 100..7700);
+        for second in 0..min_seconds {
+            for &timeline in &busy {
+                for page_number in second * 256..(second + 1) * 256 {
+                    if !replay.shards[&SHARD].paused_timelines.contains(&timeline) {
+                        apply_bytes(
+                            &mut replay,
+                            timeline,
+                            &encode_update(page_number, &[1; PAGE_SIZE]),
+                        );
+                    }
+                }
+            }
+            let record = encode_update(second % 4, &[1; 120]);
+            for &timeline in &quiet {
+                let outcome = apply_bytes(&mut replay, timeline, &record);
+                assert!(!outcome.must_pause, "paused after {second} s");
+            }
+        }
+        assert_eq!(replay.get_paused_count(false), busy.len());
+    }
+}
+
+#[test]
+fn follower_has_the_whole_memory_limit_only_while_its_owner_is_silent() {
+    let mut replay = create_replay();
+    replay.set_followed(SHARD, true);
+    let mut records = (0..).map(|page_number| encode_update(page_number, &[1; PAGE_SIZE]));
+    records.find(|record| apply_bytes(&mut replay, BUSY, record).must_pause);
+    assert!(replay.get_memory_bytes() < MEMORY_LIMIT_BYTES / 2);
+    assert_eq!(replay.take_resumable_timelines(), []);
+
+    replay.set_owner_silent(SHARD, true);
+    assert_eq!(replay.take_resumable_timelines(), [BUSY]);
+    records.find(|record| apply_bytes(&mut replay, BUSY, record).must_pause);
+    assert!((MEMORY_LIMIT_BYTES * 3 / 4..MEMORY_LIMIT_BYTES).contains(&replay.get_memory_bytes()));
 }

@@ -2,8 +2,8 @@
 
 use super::{CheckpointView, Role, ShardCommand, ShardTable, Slot};
 use crate::ShardId;
-use crate::page::PageServerEvent;
 use crate::page::replay::CheckpointTicket;
+use crate::page::{Checkpoint, PageServerEvent};
 
 /// A caller's wait for a checkpoint: the claim under which it was requested, and its ticket.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,6 +56,15 @@ impl<V: CheckpointView> ShardTable<V> {
             }
         }
         are_committed
+    }
+
+    /// Returns the view of `shard` and every change since, which a follower keeps in its cache when a
+    /// later view frees them.
+    pub fn freeze_changes(&mut self, shard: ShardId) -> Option<(V, Checkpoint)> {
+        Some((
+            self.get_view(shard)?.clone(),
+            self.replay.freeze_changes(shard),
+        ))
     }
 
     pub(super) fn start_due_checkpoint(&mut self, shard: ShardId) {

@@ -26,7 +26,7 @@ pub use self::lag::ShardLags;
 use self::lifecycle::{Phase, Slot};
 pub use self::messages::{CheckpointView, PageLookup, ShardCommand, StoreTask, TaskEvent, TaskId};
 use self::suspension::Suspension;
-use super::{ApplyOutcome, Replay, ReplaySettings};
+use super::{ApplyOutcome, PROBE_INTERVAL, Replay, ReplaySettings};
 use crate::catalog::{Catalog, ConsumerSpec, TimelineSpec};
 use crate::consumer::Chunk;
 use crate::flow::TokenBucket;
@@ -35,6 +35,9 @@ use crate::{Generation, Instant, Lsn, NodeId, ShardId};
 /// How long a standby follows after its owner's last missed probe. It outlasts a takeover, and keeps
 /// an owner that misses a probe now and then from causing one replay after another.
 const STANDBY_DURATION: Duration = Duration::from_secs(10);
+
+/// After this long without a probe reply that shows a claim, only the follower keeps a shard current.
+const OWNER_SILENCE_TIMEOUT: Duration = PROBE_INTERVAL.saturating_add(Duration::from_millis(250));
 
 /// The identity and limits of a [`ShardTable`].
 #[derive(Clone, Copy, Debug)]
@@ -120,6 +123,10 @@ impl<V: CheckpointView> ShardTable<V> {
         self.apply_outdated_timelines();
         self.advance_suspension();
         self.advance_shards();
+        for (&shard, assignment) in &self.assignments {
+            let is_silent = now - assignment.hint_time >= OWNER_SILENCE_TIMEOUT;
+            self.replay.set_owner_silent(shard, is_silent);
+        }
         self.resume_streams();
     }
 

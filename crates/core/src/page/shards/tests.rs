@@ -79,19 +79,25 @@ fn follower_and_owner_change_roles_without_restarting_a_stream_or_missing_a_read
 
 #[test]
 fn follower_of_a_stalled_owner_pauses_within_its_limit_and_resumes_at_the_next_checkpoint() {
-    let mut fleet = Fleet::new(true);
-    for page_number in 0..PAGE_COUNT {
-        fleet.append_update(page_number, 0, &[1; 8000]);
-        fleet.run_servers(1..2, 1);
+    for (answers_probes, expected_bytes) in [
+        (true, 0..MEMORY_LIMIT_BYTES / 2),
+        (false, MEMORY_LIMIT_BYTES * 3 / 4..MEMORY_LIMIT_BYTES),
+    ] {
+        let mut fleet = Fleet::new(true);
+        for page_number in 0..PAGE_COUNT {
+            if answers_probes {
+                fleet.send_hint(1);
+            }
+            fleet.append_update(page_number, 0, &[1; 8000]);
+            fleet.run_servers(1..2, 1);
+        }
+        let follower = &fleet.servers[1];
+        assert!(follower.is_paused);
+        assert!(expected_bytes.contains(&follower.table.get_replay().get_memory_bytes()));
+        fleet.run_servers(0..2, 10);
+        assert!(is_current(&fleet, 1) && !fleet.servers[1].is_paused);
+        assert_eq!(fleet.servers[1].table.get_replay().get_memory_bytes(), 0);
     }
-    let follower = &fleet.servers[1];
-    assert!(
-        follower.is_paused
-            && follower.table.get_replay().get_memory_bytes() < MEMORY_LIMIT_BYTES / 2
-    );
-    fleet.run_servers(0..2, 10);
-    assert!(is_current(&fleet, 1) && !fleet.servers[1].is_paused);
-    assert_eq!(fleet.servers[1].table.get_replay().get_memory_bytes(), 0);
 }
 
 #[test]

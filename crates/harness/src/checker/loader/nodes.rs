@@ -168,6 +168,9 @@ impl Loader<'_> {
                 duration,
                 sample_count: 1,
             }));
+            if record.key.starts_with(CHECKPOINTS_PREFIX) {
+                store.checkpoint_traffic_bytes += record.byte_count;
+            }
             if record.method != RequestMethod::Put {
                 return;
             }

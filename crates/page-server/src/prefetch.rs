@@ -1,0 +1,122 @@
+//! Fetches the pages of a served shard before a read needs them.
+//!
+//! Replay keeps cached pages current. It cannot supply those that a newly loaded shard already has, or
+//! the changes that a lagging follower has skipped.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use tokio::sync::watch;
+use tokio::task::coop::consume_budget;
+use tokio::time::timeout;
+use walbroker_core::page::CheckpointView;
+use walbroker_remote_store::StoreError;
+use walbroker_remote_store::checkpoints::{PageBatch, PageContent, PageIterator, ShardView};
+
+use crate::page_cache::ContentBuilder;
+use crate::shared::Shared;
+
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// With a full cache, a checkpoint causes as many fetched bytes as it covers of the log, or this many.
+const MIN_REFRESH_BYTES: u64 = 256 << 10;
+
+/// Follows `views` until its sender is dropped, and then removes the shard's pages from the cache.
+pub(crate) async fn maintain_cache(shared: Arc<Shared>, mut views: watch::Receiver<ShardView>) {
+    let empty = ShardView::new(views.borrow().get_shard());
+    let (mut previous, mut prefetched) = (empty.clone(), empty.clone());
+    while views.has_changed().is_ok() {
+        let view = views.borrow_and_update().clone();
+        remove_deleted_pages(&shared, &previous, &view);
+        previous = view.clone();
+        let mut release = views.clone();
+        tokio::select! {
+            result = prefetch_pages(&shared, &prefetched, &view) => match result {
+                Ok(()) => prefetched = view,
+                Err(error) => tracing::debug!(%error, "a prefetch failed and will be retried"),
+            },
+            _ = release.wait_for(|_| false) => {}
+        }
+        let _ = timeout(RETRY_DELAY, views.changed()).await;
+    }
+    remove_deleted_pages(&shared, &previous, &empty);
+}
+
+fn remove_deleted_pages(shared: &Shared, previous: &ShardView, view: &ShardView) {
+    for page in previous.iter_deleted_pages(view) {
+        shared.page_cache.remove_page(page);
+    }
+}
+
+/// Fetches every changed page while the cache has space, and then only repeatedly changed ones.
+async fn prefetch_pages(
+    shared: &Shared,
+    previous: &ShardView,
+    view: &ShardView,
+) -> Result<(), StoreError> {
+    let cache = &shared.page_cache;
+    let mut pages = view.iter_changed_pages(previous);
+    while cache.has_free_space() {
+        if fetch_batch(shared, view, &mut pages, usize::MAX).await? == 0 {
+            return Ok(());
+        }
+    }
+    if previous.get_manifest_number() == 0 {
+        return Ok(());
+    }
+    let mut repeated = Vec::new();
+    for page in pages {
+        match cache.peek_page(page) {
+            // The entry marks the page, so that its next change fetches it.
+            None => cache.insert_page(page, PageContent::default()),
+            Some(_) => repeated.push(page),
+        }
+        consume_budget().await;
+    }
+    // Otherwise the lowest pages would always use up `remaining_bytes`.
+    let start = (0..repeated.len()).choose(&mut rand::rng()).unwrap_or(0);
+    repeated.rotate_left(start);
+    let mut pages: PageIterator = Box::new(repeated.into_iter());
+    let mut remaining_bytes = view.count_log_bytes_since(previous).max(MIN_REFRESH_BYTES) as usize;
+    while let byte_count @ 1.. = fetch_batch(shared, view, &mut pages, remaining_bytes).await? {
+        remaining_bytes = remaining_bytes.saturating_sub(byte_count);
+    }
+    Ok(())
+}
+
+/// Caches the next of `pages` whose entries are absent or outdated, and returns the fetched bytes.
+async fn fetch_batch(
+    shared: &Shared,
+    view: &ShardView,
+    pages: &mut PageIterator<'_>,
+    max_bytes: usize,
+) -> Result<usize, StoreError> {
+    let mut batch = PageBatch::new(view.clone());
+    while !batch.is_full()
+        && batch.get_request_bytes() < max_bytes
+        && let Some(page) = pages.next()
+    {
+        let cached = shared.page_cache.peek_page(page).unwrap_or_default();
+        if cached.lsn < view.find_page_lsn(page) {
+            batch.add_page(page, cached);
+        }
+        consume_budget().await;
+    }
+    if batch.is_empty() {
+        return Ok(0);
+    }
+    let byte_count = batch.get_request_bytes();
+    let _permit = shared.prefetch_permits.acquire().await;
+    let _reservation = shared.transfer_budget.reserve_bytes(byte_count).await;
+    batch.fetch_blocks(shared.catalog.get_store()).await?;
+    let mut builder = ContentBuilder::default();
+    for (page, lsn, deltas) in batch.iter_pages() {
+        shared
+            .page_cache
+            .insert_page(page, builder.build_content(lsn, &deltas));
+        consume_budget().await;
+    }
+    shared.metrics.prefetched_bytes.inc_by(byte_count as u64);
+    Ok(byte_count)
+}

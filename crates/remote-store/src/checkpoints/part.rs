@@ -1,0 +1,103 @@
+//! Encodes pages into the blocks of one object of a run.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use walbroker_core::page::{DeltaMerger, has_page_image};
+use walbroker_core::{Lsn, TimelineId};
+
+use super::block::{BLOCK_ENVELOPE, PageKey};
+use super::run::{BlockEntry, PageVersion};
+
+/// An uncached read transfers this much per run.
+const BLOCK_BYTES: usize = 32 << 10;
+
+/// The input of one part. It bounds the memory of writing a run of any size.
+pub(super) const PART_BYTES: usize = 8 << 20;
+
+/// What a part adds to the index of its run.
+#[derive(Default)]
+pub(super) struct PartIndex {
+    pub(super) number: u32,
+    pub(super) blocks: Vec<BlockEntry>,
+    /// Each page with its size.
+    pub(super) pages: Vec<(TimelineId, PageVersion, u32)>,
+}
+
+pub(super) struct PartBuilder {
+    index: PartIndex,
+    data: Vec<u8>,
+    /// Whether the shard has no older run.
+    is_base: bool,
+    merger: Box<DeltaMerger>,
+    /// The pages of the unfinished block, each with its range in `block_deltas`.
+    block_pages: Vec<(PageKey, Range<usize>)>,
+    block_deltas: Vec<u8>,
+}
+
+impl PartBuilder {
+    pub(super) fn new(number: u32, is_base: bool, capacity: usize) -> Self {
+        Self {
+            index: PartIndex {
+                number,
+                ..PartIndex::default()
+            },
+            data: Vec::with_capacity(capacity),
+            is_base,
+            merger: Box::default(),
+            block_pages: Vec::new(),
+            block_deltas: Vec::new(),
+        }
+    }
+
+    /// Adds a page above all added ones, from its `deltas`, oldest first. See [`PageVersion::lsn`].
+    pub(super) fn add_page(&mut self, page: PageKey, lsn: Lsn, deltas: &[&[u8]]) {
+        let start = self.block_deltas.len();
+        self.merger
+            .merge_deltas(deltas, self.is_base, &mut self.block_deltas);
+        let range = start..self.block_deltas.len();
+        let version = PageVersion {
+            page_number: page.page_number,
+            lsn,
+            is_image: has_page_image(&self.block_deltas[start..]),
+        };
+        let byte_count = size_of::<PageKey>() + range.len();
+        self.index
+            .pages
+            .push((page.timeline, version, byte_count as u32));
+        self.block_pages.push((page, range));
+        if self.block_deltas.len() + self.block_pages.len() * size_of::<PageKey>() >= BLOCK_BYTES {
+            self.finish_block();
+        }
+    }
+
+    pub(super) fn finish_part(mut self) -> (PartIndex, Vec<u8>) {
+        self.finish_block();
+        (self.index, self.data)
+    }
+
+    fn finish_block(&mut self) {
+        let (Some(&(first_page, _)), Some(&(last_page, _))) =
+            (self.block_pages.first(), self.block_pages.last())
+        else {
+            return;
+        };
+        // Unlike a slice, `Bytes` is serialized with one copy.
+        let deltas = Bytes::from(std::mem::take(&mut self.block_deltas));
+        let entries = self
+            .block_pages
+            .drain(..)
+            .map(|(page, range)| (page, deltas.slice(range)));
+        let start = self.data.len() as u64;
+        BLOCK_ENVELOPE.append_value(&Vec::from_iter(entries), &mut self.data);
+        self.index.blocks.push(BlockEntry {
+            first_page,
+            last_page,
+            bloom_filter: Box::default(),
+            part: self.index.number,
+            range: start..self.data.len() as u64,
+        });
+        self.block_deltas = deltas.into();
+        self.block_deltas.clear();
+    }
+}

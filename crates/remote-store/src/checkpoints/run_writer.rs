@@ -1,0 +1,284 @@
+//! Stores the parts of one run concurrently, in bounded memory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use backon::{ExponentialBuilder, Retryable};
+use bytes::Bytes;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::coop::consume_budget;
+use tokio::task::{JoinError, JoinSet};
+use walbroker_core::ShardId;
+use walbroker_core::page::{Checkpoint, ReplayPosition};
+
+use super::batch::PageContent;
+use super::block::PageKey;
+use super::part::{PART_BYTES, PartBuilder, PartIndex};
+use super::run::{INDEX_ENVELOPE, PageLists, Run, RunId, RunIndex, RunReference, TimelineEntry};
+use super::writer::CheckpointError;
+use crate::{RemoteStore, StoreError};
+
+/// The jitter adds up to the delay itself, so a retry waits at most a second.
+pub(super) const BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_micros(12_500))
+    .with_max_delay(Duration::from_millis(500))
+    .with_jitter()
+    .without_max_times();
+
+/// What a [`ShardWriter`](super::ShardWriter) needs of its process.
+pub trait WriteContext: Send + Sync {
+    /// Receives the error of each failed write, which is retried.
+    fn report_retry(&self, error: &StoreError);
+
+    /// Returns `page` at any LSN, so that a compaction need not read the changes below it.
+    fn find_cached_page(&self, page: PageKey) -> Option<PageContent>;
+}
+
+/// Limits the memory of the parts and blocks in transfer. Clones share the limit.
+#[derive(Clone)]
+pub struct TransferBudget {
+    /// The narrowest first.
+    semaphores: Vec<Arc<Semaphore>>,
+    capacity: usize,
+}
+
+impl TransferBudget {
+    /// Creates a budget of `byte_count`, or of 4 GiB if that is less.
+    pub fn new(byte_count: usize) -> Self {
+        let capacity = byte_count.min(u32::MAX as usize);
+        Self {
+            semaphores: vec![Arc::new(Semaphore::new(capacity))],
+            capacity,
+        }
+    }
+
+    /// Returns a budget within this one, so that a shard whose writes fail leaves room for others.
+    pub(super) fn create_share(&self) -> Self {
+        let mut share = Self::new(self.capacity - self.capacity / 4);
+        share.semaphores.extend_from_slice(&self.semaphores);
+        share
+    }
+
+    /// Waits in arrival order for `byte_count`, or for the whole budget if that is less. A task must
+    /// not wait while it holds a reservation.
+    pub async fn reserve_bytes(&self, byte_count: usize) -> Vec<OwnedSemaphorePermit> {
+        let mut permits = Vec::new();
+        for semaphore in &self.semaphores {
+            let permit = semaphore
+                .clone()
+                .acquire_many_owned(byte_count.min(self.capacity) as u32);
+            permits.push(permit.await.expect("the semaphore is never closed"));
+        }
+        permits
+    }
+}
+
+/// The access of one claim to its shard's objects.
+pub(super) struct ShardStore {
+    pub(super) store: RemoteStore,
+    pub(super) shard: ShardId,
+    pub(super) budget: TransferBudget,
+    pub(super) context: Box<dyn WriteContext>,
+}
+
+impl ShardStore {
+    /// A failed create may still take effect, so only repeating it with the same data settles it.
+    pub(super) async fn create_with_retries(
+        &self,
+        key: &str,
+        data: Bytes,
+    ) -> Result<(), CheckpointError> {
+        (|| Box::pin(self.store.create_object(key, data.clone())))
+            .retry(BACKOFF)
+            .when(|error| !matches!(error, StoreError::Mismatch { .. }))
+            .notify(|error, _| self.context.report_retry(error))
+            .await
+            .map(drop)
+            .map_err(|_| CheckpointError::Fenced)
+    }
+}
+
+/// A part with the reservation of its memory.
+pub(super) struct Part {
+    pub(super) builder: PartBuilder,
+    reservation: Vec<OwnedSemaphorePermit>,
+}
+
+/// Dropping it cancels the uploads.
+pub(super) struct RunWriter {
+    pub(super) objects: Arc<ShardStore>,
+    id: RunId,
+    pub(super) is_base: bool,
+    part_count: u32,
+    uploads: JoinSet<Result<PartIndex, CheckpointError>>,
+    stored_parts: Vec<PartIndex>,
+}
+
+impl RunWriter {
+    /// `is_base` states that the shard has no older run.
+    pub(super) fn new(objects: Arc<ShardStore>, id: RunId, is_base: bool) -> Self {
+        Self {
+            objects,
+            id,
+            is_base,
+            part_count: 0,
+            uploads: JoinSet::new(),
+            stored_parts: Vec::new(),
+        }
+    }
+
+    pub(super) async fn write_checkpoint(
+        mut self,
+        checkpoint: &Checkpoint,
+    ) -> Result<Run, CheckpointError> {
+        let timelines = &checkpoint.timelines;
+        // A change takes about as much space in a run as in memory.
+        let mut remaining_bytes: usize = timelines
+            .iter()
+            .map(|timeline| timeline.pages.get_memory_bytes())
+            .sum();
+        let (mut part, mut part_bytes) = (
+            self.start_part(remaining_bytes.min(PART_BYTES), 0).await?,
+            0,
+        );
+        for timeline in timelines {
+            let entries = timeline.pages.list_deltas();
+            for page_entries in entries.chunk_by(|left, right| left.0 == right.0) {
+                let page = PageKey {
+                    timeline: timeline.position.timeline,
+                    page_number: page_entries[0].0,
+                };
+                let deltas = Vec::from_iter(page_entries.iter().map(|(_, delta)| *delta));
+                let page_bytes = 2 * size_of::<PageKey>()
+                    + deltas.iter().map(|delta| delta.len()).sum::<usize>();
+                if part_bytes + page_bytes > PART_BYTES {
+                    self.upload_part(std::future::ready(Ok(part)));
+                    remaining_bytes =
+                        remaining_bytes.saturating_sub(std::mem::take(&mut part_bytes));
+                    part = self.start_part(remaining_bytes.min(PART_BYTES), 0).await?;
+                }
+                part_bytes += page_bytes;
+                part.builder.add_page(page, timeline.position.lsn, &deltas);
+                // Page reads and probes share the runtime.
+                consume_budget().await;
+            }
+        }
+        let positions = timelines
+            .iter()
+            .map(|timeline| timeline.position.clone())
+            .collect();
+        self.finish_run(part, positions).await
+    }
+
+    /// Waits for the memory of the next part, which takes about `output_bytes` and is built from
+    /// `fetched_bytes`. It fails if an earlier part has failed.
+    pub(super) async fn start_part(
+        &mut self,
+        output_bytes: usize,
+        fetched_bytes: usize,
+    ) -> Result<Part, CheckpointError> {
+        let reservation = self
+            .objects
+            .budget
+            .reserve_bytes(output_bytes + fetched_bytes)
+            .await;
+        while let Some(result) = self.uploads.try_join_next() {
+            self.record_upload(result)?;
+        }
+        let builder = PartBuilder::new(self.part_count, self.is_base, output_bytes);
+        self.part_count += 1;
+        Ok(Part {
+            builder,
+            reservation,
+        })
+    }
+
+    /// Stores a part other than the last in the background.
+    pub(super) fn upload_part(
+        &mut self,
+        part: impl Future<Output = Result<Part, StoreError>> + Send + 'static,
+    ) {
+        let (objects, id) = (self.objects.clone(), self.id);
+        self.uploads.spawn(async move {
+            let Part {
+                builder,
+                reservation: _reservation,
+            } = part.await?;
+            let (index, data) = builder.finish_part();
+            let key = id.format_part_key(objects.shard, index.number);
+            objects.create_with_retries(&key, data.into()).await?;
+            Ok(index)
+        });
+    }
+
+    /// Stores `last_part` with the index. `positions` are in id order, and include every page's timeline.
+    pub(super) async fn finish_run(
+        mut self,
+        last_part: Part,
+        positions: Vec<ReplayPosition>,
+    ) -> Result<Run, CheckpointError> {
+        while let Some(result) = self.uploads.join_next().await {
+            self.record_upload(result)?;
+        }
+        let (part_index, mut data) = last_part.builder.finish_part();
+        let (part_number, index_start) = (part_index.number, data.len() as u64);
+        self.stored_parts.push(part_index);
+        let (index, page_lists) = build_index(self.stored_parts, positions);
+        INDEX_ENVELOPE.append_value(&(&index, &page_lists), &mut data);
+        let reference = RunReference {
+            id: self.id,
+            last_part: part_number,
+            index_range: index_start..data.len() as u64,
+        };
+        let key = self.id.format_part_key(self.objects.shard, part_number);
+        self.objects.create_with_retries(&key, data.into()).await?;
+        Ok(Run {
+            reference,
+            index,
+            page_lists,
+        })
+    }
+
+    fn record_upload(
+        &mut self,
+        result: Result<Result<PartIndex, CheckpointError>, JoinError>,
+    ) -> Result<(), CheckpointError> {
+        match result {
+            Ok(part) => self.stored_parts.push(part?),
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down, which ends the claim.
+            Err(_) => return Err(CheckpointError::Fenced),
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn build_index(
+    mut parts: Vec<PartIndex>,
+    positions: Vec<ReplayPosition>,
+) -> (RunIndex, PageLists) {
+    let mut lists = vec![Vec::new(); positions.len()];
+    let timelines = positions.into_iter().map(|position| TimelineEntry {
+        position,
+        byte_count: 0,
+    });
+    let mut index = RunIndex {
+        timelines: timelines.collect(),
+        blocks: Vec::new(),
+    };
+    parts.sort_unstable_by_key(|part| part.number);
+    for part in parts {
+        index.blocks.extend(part.blocks);
+        for pages in part.pages.chunk_by(|left, right| left.0 == right.0) {
+            let timeline_index = index
+                .find_timeline_index(pages[0].0)
+                .expect("every page has a position");
+            lists[timeline_index].extend(pages.iter().map(|(_, version, _)| version));
+            index.timelines[timeline_index].byte_count += pages
+                .iter()
+                .map(|&(_, _, byte_count)| u64::from(byte_count))
+                .sum::<u64>();
+        }
+    }
+    (index, PageLists::Version1(lists))
+}
