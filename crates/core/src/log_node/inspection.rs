@@ -48,7 +48,7 @@ impl LogNode {
             configured_budget_bytes: statistics.load.disk_budget_bytes,
             stalled_write_duration: stall_start.map(|start| now - start),
             max_upload_wait: statistics.max_upload_wait,
-            is_upload_limited: context.uploads.get_limit().is_some(),
+            is_upload_limited: context.uploads.is_limit_exceeded(),
             replica_problems,
             replicas: (timelines.iter())
                 .filter_map(|timeline| Some(self.replicas.get_replica(*timeline)?.build_detail()))

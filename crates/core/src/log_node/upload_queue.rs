@@ -74,6 +74,8 @@ pub(super) struct UploadQueue {
     success_expiry: Instant,
     /// The result of the last [`Self::update_limit`].
     limit: Option<UploadLimit>,
+    /// The largest backlog at that time.
+    max_backlog_bytes: u64,
     /// Until this time, `limit` outlasts an empty queue.
     limit_expiry: Instant,
 }
@@ -94,6 +96,7 @@ impl UploadQueue {
             failure_count: 0,
             success_expiry: Instant::ZERO,
             limit: None,
+            max_backlog_bytes: 0,
             limit_expiry: Instant::ZERO,
         }
     }
@@ -111,6 +114,12 @@ impl UploadQueue {
         self.limit
     }
 
+    /// Returns whether a writer is slowed. There is a limit whenever a segment waits, however briefly.
+    pub(super) fn is_limit_exceeded(&self) -> bool {
+        self.limit
+            .is_some_and(|limit| self.max_backlog_bytes > limit.backlog_bytes)
+    }
+
     pub(super) fn iter_waiting_timelines(&self) -> impl Iterator<Item = TimelineId> {
         self.waiting.iter().map(|upload| upload.0.timeline)
     }
@@ -121,17 +130,21 @@ impl UploadQueue {
 
     /// Returns the timeline that may start one upload now.
     pub(super) fn pop_admissible(&mut self) -> Option<TimelineId> {
-        let byte_count = self.waiting.peek()?.0.byte_count;
-        if self.active.len() >= MAX_UPLOAD_COUNT {
-            return None;
-        }
-        // The largest upload is exempt, so that any size proceeds, and small ones pass beside it.
-        let excess_bytes = (self.active_bytes + byte_count).saturating_sub(self.window_bytes);
-        let mut sizes = self.active.values().map(|upload| upload.byte_count);
-        if byte_count < excess_bytes && sizes.all(|size| size < excess_bytes) {
+        if !self.is_next_admissible() {
             return None;
         }
         self.waiting.pop().map(|upload| upload.0.timeline)
+    }
+
+    fn is_next_admissible(&self) -> bool {
+        let Some(&Reverse(WaitingUpload { byte_count, .. })) = self.waiting.peek() else {
+            return false;
+        };
+        // The largest upload is exempt, so that any size proceeds, and small ones pass beside it.
+        let excess_bytes = (self.active_bytes + byte_count).saturating_sub(self.window_bytes);
+        let mut sizes = self.active.values().map(|upload| upload.byte_count);
+        self.active.len() < MAX_UPLOAD_COUNT
+            && (byte_count >= excess_bytes || sizes.any(|size| size >= excess_bytes))
     }
 
     pub(super) fn start_upload(
@@ -207,8 +220,16 @@ impl UploadQueue {
     /// There is none while uploads fail: slower writers would not end an outage, and the disk
     /// budget limits them.
     pub(super) fn update_limit(&mut self, now: Instant, backlogs: Vec<u64>) {
+        // A segment that the current tick has queued may not have to wait at all.
+        let is_saturated = !self.is_next_admissible();
+        self.max_backlog_bytes = backlogs
+            .iter()
+            .copied()
+            .max()
+            .filter(|_| is_saturated)
+            .unwrap_or(0);
         let is_failing = self.failure_count > u32::from(now < self.success_expiry);
-        if is_failing || backlogs.is_empty() {
+        if is_failing || self.max_backlog_bytes == 0 {
             self.limit
                 .take_if(|_| is_failing || now >= self.limit_expiry);
             return;
@@ -356,6 +377,19 @@ mod tests {
                 "{byte_count} {bandwidth}: {rate} {max_duration:?}"
             );
         }
+    }
+
+    #[test]
+    fn segment_that_can_start_at_once_sets_no_limit() {
+        let mut queue = UploadQueue::new(TRANSFER_BYTES);
+        queue.push_upload(WaitingUpload {
+            follows_upload: false,
+            commit_time: Instant::ZERO,
+            timeline: TimelineId::from(0),
+            byte_count: 1024,
+        });
+        queue.update_limit(Instant::ZERO, vec![1024]);
+        assert!(queue.get_limit().is_none() && !queue.is_limit_exceeded());
     }
 
     #[test]
