@@ -182,6 +182,7 @@ impl Samples {
                 membership_version,
                 epoch: lease.epoch,
                 is_probe: self.get_flag(0),
+                is_renewal: self.get_flag(1),
                 incarnation: self.build_incarnation(),
             }),
             RequestBody::Reserve(Reserve {

@@ -13,6 +13,9 @@ struct Arguments {
     first_seed: u64,
     #[arg(long, default_value_t = 1000)]
     seed_count: usize,
+    /// The difference between successive seeds. With 8, all of them run the same kind of faults
+    #[arg(long, default_value = "1")]
+    seed_step: NonZeroUsize,
     #[arg(long, default_value = "4")]
     thread_count: NonZeroUsize,
     /// Run only the first seed, and print each of its steps
@@ -26,7 +29,8 @@ fn main() -> ExitCode {
         print!("{}", run_seed(arguments.first_seed, true));
         return ExitCode::SUCCESS;
     }
-    let seeds = Vec::from_iter((arguments.first_seed..).take(arguments.seed_count));
+    let seeds = (arguments.first_seed..).step_by(arguments.seed_step.get());
+    let seeds = Vec::from_iter(seeds.take(arguments.seed_count));
     let results = run_seeds(&seeds, arguments.thread_count.get());
     print!("{}", results.coverage);
     for (seed, message) in &results.failures {

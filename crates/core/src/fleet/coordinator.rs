@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::replacement::{compute_free_bytes, is_excluded};
-use super::{FleetGoal, FleetProgress, FleetStatus, MoveLimits, iter_log_nodes};
+use super::{FleetGoal, FleetProgress, FleetStatus, MoveLimits, UploadBarrier, iter_log_nodes};
 use crate::catalog::{Catalog, CatalogError, Change, NodeState, PlannedMove};
 use crate::progress::{NodeLoad, Progress};
 use crate::{Instant, Lsn, MembershipVersion, NodeId, TimelineId};
@@ -44,6 +44,7 @@ struct ActiveMove {
     advance_time: Instant,
     flush_lsn: Lsn,
     retained_bytes: u64,
+    barrier: UploadBarrier,
 }
 
 /// Drives one [`FleetGoal`], and ends every move in the catalog, whoever began it.
@@ -215,6 +216,7 @@ impl Coordinator {
                     advance_time: now,
                     flush_lsn: spec.start_lsn,
                     retained_bytes: 0,
+                    barrier: UploadBarrier::new(replacement.leaving, spec.segment_size),
                 });
             }
         }
@@ -238,7 +240,9 @@ impl Coordinator {
             {
                 active.retained_bytes = progress.flush_lsn - progress.start_lsn;
                 if progress.is_verified {
-                    changes.push(Change::FinishMove { timeline, version });
+                    if active.barrier.may_finish_move(now, progress) {
+                        changes.push(Change::FinishMove { timeline, version });
+                    }
                     continue;
                 }
                 if progress.flush_lsn > active.flush_lsn {

@@ -9,6 +9,7 @@ mod lost_disks;
 mod replacement;
 #[cfg(test)]
 mod tests;
+mod upload_barrier;
 
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::time::Duration;
@@ -20,6 +21,7 @@ pub use lost_disks::{LostDiskDetector, is_waiting_for_node};
 pub use replacement::{
     Outage, ReplacementBlocker, ReplacementSettings, ReplacementStatus, Replacer, find_outage,
 };
+pub use upload_barrier::UploadBarrier;
 
 use crate::NodeId;
 use crate::catalog::{Catalog, CatalogError, Change, NodeSpec, NodeState};

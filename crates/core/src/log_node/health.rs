@@ -21,9 +21,8 @@ pub(super) struct PeerProcess {
     pub(super) upload_limit: Option<UploadLimit>,
     /// The newest process that has sent a heartbeat or a lease request.
     incarnation: Option<Incarnation>,
-    /// When the peer last restarted or sent no `upload_limit`. Since then, it has been uploading as
-    /// fast as its store allows.
-    pub(super) interruption_time: Instant,
+    /// When this node last saw the peer replace one process by another.
+    pub(super) restart_time: Option<Instant>,
 }
 
 impl PeerProcess {
@@ -37,8 +36,8 @@ impl PeerProcess {
         is_draining: bool,
     ) {
         self.is_draining &= self.incarnation.is_some();
-        if incarnation > self.incarnation || self.upload_limit.is_none() {
-            self.interruption_time = now;
+        if self.incarnation.is_some() && incarnation > self.incarnation {
+            self.restart_time = Some(now);
         }
         (self.incarnation, self.is_draining) =
             (self.incarnation, self.is_draining).max((incarnation, is_draining));
@@ -51,6 +50,8 @@ pub(super) struct StoreHealth {
     successes: Option<(Instant, Instant)>,
     probe_start_time: Option<Instant>,
     probe_duration: Duration,
+    /// When a probe or an upload last failed.
+    pub(super) failure_time: Option<Instant>,
     pub(super) is_suspended: bool,
     next_probe_time: Instant,
 }
@@ -70,6 +71,9 @@ impl StoreHealth {
 
     pub(super) fn finish_probe(&mut self, now: Instant, is_writable: bool) {
         self.probe_duration = now - self.probe_start_time.take().unwrap_or(now);
+        if !is_writable {
+            self.failure_time = Some(now);
+        }
         self.successes = is_writable.then(|| (self.successes.map_or(now, |(first, _)| first), now));
     }
 
@@ -78,9 +82,9 @@ impl StoreHealth {
         self.probe_duration
     }
 
-    /// Returns since when the store is known to have accepted this node's writes.
-    pub(super) fn get_healthy_time(&self) -> Option<Instant> {
-        self.successes.map(|(first, _)| first)
+    /// Returns whether the last probe has succeeded.
+    pub(super) fn is_writable(&self) -> bool {
+        self.successes.is_some()
     }
 
     /// Returns for how long the store is known to have accepted this node's writes.

@@ -167,6 +167,8 @@ pub struct LeaseRequest {
     pub epoch: LeaseEpoch,
     /// Asks whether the request would be granted, without a promise.
     pub is_probe: bool,
+    /// A quorum has granted `epoch` to the candidate before.
+    pub is_renewal: bool,
     /// The candidate's process. Version 0.1.0 sends none.
     pub incarnation: Option<Incarnation>,
 }

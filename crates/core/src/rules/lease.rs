@@ -53,6 +53,11 @@ impl LeaseGrantor {
             .ok()
     }
 
+    /// Returns for how long no grant has been valid.
+    pub fn get_expired_duration(&self, now: Instant) -> Duration {
+        now - self.grant_expiry
+    }
+
     /// Returns whether `candidate` would be granted `epoch`. It promises nothing, so a candidate
     /// with a wrong view cannot disturb the holder.
     pub fn answer_probe(
@@ -80,13 +85,15 @@ impl LeaseGrantor {
     }
 
     /// Returns whether `candidate` is granted `epoch`. The candidate counts `duration` from when
-    /// it sent the request.
+    /// it sent the request. `is_renewal` says that it has had a quorum for `epoch`, which has ended
+    /// every earlier lease.
     pub fn grant_lease(
         &mut self,
         now: Instant,
         duration: Duration,
         candidate: NodeId,
         epoch: LeaseEpoch,
+        is_renewal: bool,
     ) -> bool {
         let promise = LeasePromise {
             epoch,
@@ -95,7 +102,7 @@ impl LeaseGrantor {
         self.learn_promise(promise);
         let is_granted = self.promise == promise
             && now >= self.withdrawal_expiry
-            && self.is_available(now, candidate);
+            && (is_renewal || self.is_available(now, candidate));
         if is_granted {
             self.grantee = Some(candidate);
             self.grant_expiry = now + add_drift_margin(duration);

@@ -119,7 +119,7 @@ generate_structs! {
     Subscribe { epoch, lsn, term, max_copy_rate }
     Read { request_id, lsn, max_bytes }
     Fetch { history, commit_lsn, end_lsn, max_bytes }
-    LeaseRequest { request_id, membership_version, epoch, is_probe, incarnation }
+    LeaseRequest { request_id, membership_version, epoch, is_probe, is_renewal, incarnation }
     TermStart { term, lsn }
     TermPromise { term, writer }
     StreamEpoch { claim, counter }

@@ -173,6 +173,7 @@ impl Leases {
             LEASE_DURATION,
             NodeId(node as u32),
             round.epoch,
+            state.holders.contains(&(round.epoch, node)),
         );
         state
             .holders

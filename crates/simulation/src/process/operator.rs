@@ -1,13 +1,15 @@
 //! A client that finishes replica moves, reads random ranges back from every replica, and runs a reader.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use walbroker_core::catalog::Change;
+use walbroker_core::fleet::UploadBarrier;
 use walbroker_core::links::Links;
 use walbroker_core::protocol::{Read, ReplyBody, RequestBody, Response};
-use walbroker_core::{Lsn, NodeId, TimelineId};
+use walbroker_core::{Lsn, MembershipVersion, NodeId, TimelineId};
 
 use super::reader::ReaderDriver;
 use super::sessions::SessionPool;
@@ -19,6 +21,7 @@ pub(crate) struct OperatorProcess {
     links: Links,
     sessions: SessionPool,
     reader: ReaderDriver,
+    barriers: BTreeMap<(TimelineId, MembershipVersion), UploadBarrier>,
 }
 
 impl OperatorProcess {
@@ -31,6 +34,7 @@ impl OperatorProcess {
             links,
             sessions: SessionPool::for_client(),
             reader: ReaderDriver::new(),
+            barriers: BTreeMap::new(),
         }
     }
 
@@ -63,32 +67,42 @@ impl OperatorProcess {
                 .send_request(node, spec.id, RequestBody::Read(read));
         }
     }
-}
 
-fn handle_response(world: &mut World, node: NodeId, response: Response) {
-    match response {
-        Response::Reply {
-            timeline,
-            body: ReplyBody::Read(reply),
-        } if !reply.data.is_empty() => {
-            world.check_committed("a read", timeline, Lsn(reply.request_id), &reply.data);
-        }
-        Response::Reply {
-            timeline,
-            body: ReplyBody::State(state),
-        } if state.progress.is_verified => {
-            let replacement = world
-                .catalog
-                .get_timeline(timeline)
-                .and_then(|spec| spec.membership.replacement);
-            if replacement.is_some_and(|replacement| replacement.joining == node) {
-                world.commit_change(Change::FinishMove {
-                    timeline,
-                    version: state.membership_version,
-                });
+    fn handle_response(
+        &mut self,
+        environment: &mut Environment<'_>,
+        node: NodeId,
+        response: Response,
+    ) {
+        let world = &mut *environment.world;
+        match response {
+            Response::Reply {
+                timeline,
+                body: ReplyBody::Read(reply),
+            } if !reply.data.is_empty() => {
+                world.check_committed("a read", timeline, Lsn(reply.request_id), &reply.data);
             }
+            Response::Reply {
+                timeline,
+                body: ReplyBody::State(state),
+            } if state.progress.is_verified => {
+                if let Some(spec) = world.catalog.get_timeline(timeline)
+                    && let Some(replacement) = spec.membership.replacement
+                    && replacement.joining == node
+                    && self
+                        .barriers
+                        .entry((timeline, spec.membership.version))
+                        .or_insert(UploadBarrier::new(replacement.leaving, spec.segment_size))
+                        .may_finish_move(environment.now, &state.progress)
+                {
+                    world.commit_change(Change::FinishMove {
+                        timeline,
+                        version: state.membership_version,
+                    });
+                }
+            }
+            _ => {}
         }
-        _ => {}
     }
 }
 
@@ -110,7 +124,7 @@ impl Process for OperatorProcess {
             self.send_requests(environment.world);
         }
         for (node, response) in responses {
-            handle_response(environment.world, node, response);
+            self.handle_response(environment, node, response);
         }
         self.sessions.execute_commands(environment, &mut self.links);
     }

@@ -9,6 +9,7 @@ mod operations;
 mod runner;
 mod store_faults;
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -26,6 +27,9 @@ pub use self::store_faults::FIRST_STORE_FAULT_SEED;
 use self::store_faults::STORE_OPERATIONS;
 use crate::{Coverage, Fault, LOG_NODES, SEGMENT_BYTES, Simulation, SimulationSettings, WRITERS};
 
+/// These always draw the least upload memory, the most faults and the most appends.
+const STRESS_SEEDS: Range<u64> = 1 << 31..1 << 32;
+
 struct RandomRun {
     simulation: Simulation,
     /// Separate from the world's generator, so that a change in the number of packets does not
@@ -34,6 +38,7 @@ struct RandomRun {
     /// The only log node with faults, in a run that checks deadlines.
     faulty_node: Option<NodeId>,
     repairs: Vec<(Duration, Repair)>,
+    is_stressed: bool,
     has_store_faults: bool,
     catalog_backups: Vec<Rc<Catalog>>,
 }
@@ -45,15 +50,20 @@ struct RandomRun {
 pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let faulty_node = (seed % 4 == 3).then_some(LOG_NODES[0]);
-    let settings = SimulationSettings {
+    let mut settings = SimulationSettings {
         is_traced,
         ..draw_settings(&mut rng, faulty_node.is_none())
     };
+    let is_stressed = STRESS_SEEDS.contains(&seed);
+    if is_stressed {
+        settings.log_node.transfer_bytes = 4 * SEGMENT_BYTES;
+    }
     let mut run = RandomRun {
         simulation: Simulation::new(settings),
         rng,
         faulty_node,
         repairs: Vec::new(),
+        is_stressed,
         has_store_faults: seed >= FIRST_STORE_FAULT_SEED && faulty_node.is_none(),
         catalog_backups: Vec::new(),
     };
@@ -125,8 +135,10 @@ impl RandomRun {
         if self.has_store_faults {
             operations.extend(STORE_OPERATIONS);
         }
-        let steps_per_operation = self.draw_item(&[4, 12, 40]);
-        let steps_per_append = self.draw_item(&[1, 2, 20]);
+        let (steps_per_operation, steps_per_append) = match self.is_stressed {
+            true => (4, 1),
+            false => (self.draw_item(&[4, 12, 40]), self.draw_item(&[1, 2, 20])),
+        };
         let duration = Duration::from_secs(if self.faulty_node.is_some() { 45 } else { 20 });
         let mut deadlines = Deadlines::default();
         while self.simulation.world.now < duration {

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
-use walbroker_core::{LeaseEpoch, Lsn, NodeId, SegmentIndex};
+use walbroker_core::catalog::Change;
+use walbroker_core::{LeaseEpoch, Lsn, NodeId, Replacement, SegmentIndex};
 use walbroker_simulation::*;
 
 use crate::scenario::*;
@@ -210,6 +211,111 @@ fn joined_replica_presumes_only_the_grants_that_its_peers_report() {
     simulation.wait_until(2, |simulation| {
         simulation.get_stored_lsn(TIMELINE) == end_lsn
     });
+}
+
+/// Returns a timeline with `segment_count` waiting segments, of which its holder stores two a second.
+fn start_backlog(seed: u64, segment_count: u64) -> (Simulation, Lsn) {
+    let mut settings = SimulationSettings {
+        seed,
+        ..SimulationSettings::default()
+    };
+    settings.log_node.transfer_bytes = 4 * SEGMENT_BYTES;
+    let mut simulation = start_scenario_with(settings);
+    simulation.add_fault(Fault::SlowStore {
+        latency: Duration::from_secs(2),
+        bytes_per_second: 2 * SEGMENT_BYTES,
+    });
+    let end_lsn = simulation.commit_bytes(segment_count * SEGMENT_BYTES);
+    (simulation, end_lsn)
+}
+
+/// Calls `step` every `period_ms`, and expects `end_lsn` to be stored within the 30 s of P2.
+#[track_caller]
+fn expect_upload(
+    simulation: &mut Simulation,
+    end_lsn: Lsn,
+    period_ms: u64,
+    step: impl Fn(&mut Simulation),
+) {
+    for _ in 0..30_000 / period_ms {
+        step(simulation);
+        simulation.run_for(Duration::from_millis(period_ms));
+    }
+    assert_eq!(simulation.get_stored_lsn(TIMELINE), end_lsn);
+}
+
+/// Unless a move is in progress, begins one of the first member other than `dead_node` that is the
+/// lease holder, or is not.
+fn move_member(simulation: &mut Simulation, is_holder: bool, dead_node: Option<NodeId>) {
+    let members = simulation.get_spec(TIMELINE).membership.members;
+    let reports = members
+        .iter()
+        .filter_map(|&node| simulation.get_progress(node, TIMELINE));
+    let holder = reports
+        .max_by_key(|report| report.lease.epoch)
+        .and_then(|report| report.lease.holder);
+    let nodes = LOG_NODES
+        .into_iter()
+        .filter(|&node| Some(node) != dead_node);
+    let (members, spares): (Vec<_>, Vec<_>) = nodes.partition(|node| members.contains(node));
+    if let Some(leaving) = members
+        .into_iter()
+        .find(|&node| (Some(node) == holder) == is_holder)
+    {
+        simulation.commit_change(Change::BeginMove {
+            timeline: TIMELINE,
+            replacement: Replacement {
+                leaving,
+                joining: spares[0],
+            },
+        });
+    }
+}
+
+#[test]
+fn moves_of_every_holder_delay_no_segment() {
+    let (mut simulation, end_lsn) = start_backlog(0, 40);
+    expect_upload(&mut simulation, end_lsn, 100, |simulation| {
+        move_member(simulation, true, None)
+    });
+    assert_eq!(simulation.get_count("store.duplicate_upload"), 0);
+    simulation.check_convergence();
+    assert!(simulation.get_count("catalog.FinishMove") > 0);
+}
+
+/// Each joined replica presumes an unexpired grant, and does not know to whom.
+#[test]
+fn holder_renews_its_lease_while_its_only_live_peer_keeps_moving() {
+    for seed in 0..8 {
+        let (mut simulation, end_lsn) = start_backlog(seed, 36);
+        simulation.stop_node(MEMBERS[0], Shutdown::Crash);
+        simulation.wait_until(10, |simulation| simulation.get_count("lease.takeover") == 1);
+        // The members report the new holder.
+        simulation.run_seconds(2);
+        expect_upload(&mut simulation, end_lsn, 100, |simulation| {
+            move_member(simulation, false, Some(MEMBERS[0]))
+        });
+        assert!(simulation.get_count("catalog.FinishMove") > 10);
+    }
+}
+
+#[test]
+fn holder_in_a_crash_loop_leaves_most_of_the_time_to_its_successor() {
+    for loss in [None, Some(DiskLoss::Wipe)] {
+        let (mut simulation, end_lsn) = start_backlog(0, 30);
+        expect_upload(&mut simulation, end_lsn, 1500, |simulation| {
+            simulation.stop_node(MEMBERS[0], Shutdown::Crash);
+            loss.inspect(|&loss| _ = simulation.lose_disk(MEMBERS[0], loss));
+            simulation.start_node(MEMBERS[0]);
+        });
+    }
+}
+
+#[test]
+fn holder_whose_uploads_fail_leaves_most_of_the_time_to_its_successor() {
+    let (mut simulation, end_lsn) = start_backlog(0, 30);
+    simulation.add_fault(Fault::Store(MEMBERS[0], StoreFault::Refusal));
+    simulation.wait_for_upload(end_lsn);
 }
 
 /// The holder stores a segment in each period, so it never stalls, but it cannot keep up.

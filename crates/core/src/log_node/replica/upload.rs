@@ -25,6 +25,9 @@ impl Replica {
         segment: SegmentIndex,
         outcome: UploadOutcome,
     ) {
+        if outcome == UploadOutcome::Failed {
+            context.store.failure_time = Some(context.now);
+        }
         let segment_size = self.spec.segment_size;
         let Some(lsn) = (self.uploader).finish_upload(context.now, segment_size, segment, outcome)
         else {

@@ -21,6 +21,7 @@ fn takeover_includes_the_term_and_lease_promises_of_the_partner() {
             membership_version: MembershipVersion(1),
             epoch: LeaseEpoch(2),
             is_probe: false,
+            is_renewal: false,
             incarnation: None,
         };
         cluster.send_request(session, RequestBody::Lease(request));

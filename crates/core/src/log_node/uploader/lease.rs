@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::{ReplicaView, Uploader};
 use crate::log_node::context::Context;
 use crate::log_node::disk_queue::Output;
-use crate::log_node::{Action, Event, SessionId};
+use crate::log_node::{Action, Event, SessionId, TICK_INTERVAL};
 use crate::progress::LeasePromise;
 use crate::protocol::{LeaseReply, LeaseRequest, ReplyBody, RequestBody};
 use crate::rules::{HolderStatus, LeaseGrantor, Reconciliation};
@@ -22,6 +22,9 @@ pub(super) struct LeaseRound {
     request: LeaseRequest,
     start_time: Instant,
     grantors: SmallVec<[NodeId; Membership::MAX_NODE_COUNT]>,
+    /// The peers that have refused a renewal, each with the time at which it is asked again. After a
+    /// membership change, their catalogs lag by much less than the round's timeout.
+    retries: SmallVec<[(NodeId, Instant); Membership::MAX_NODE_COUNT]>,
     /// A peer has promised the requested epoch to another node.
     is_contested: bool,
 }
@@ -102,6 +105,8 @@ impl Uploader {
         ) = (round.request, round.start_time);
         if reply.is_granted {
             round.grantors.push(peer);
+        } else if round.request.is_renewal {
+            round.retries.push((peer, context.now + TICK_INTERVAL));
         }
         round.is_contested |=
             reply.promise.epoch == epoch && reply.promise.holder != Some(context.node);
@@ -139,8 +144,20 @@ impl Uploader {
         let Some(backlog) = &mut self.backlog else {
             return;
         };
-        if let Some(round) = &backlog.round {
+        if let Some(round) = &mut backlog.round {
             if context.now - round.start_time < context.settings.lease_duration / 3 {
+                while let Some(index) = round
+                    .retries
+                    .iter()
+                    .position(|&(_, time)| time <= context.now)
+                {
+                    let (peer, _) = round.retries.swap_remove(index);
+                    context.writer.links_mut().send_request(
+                        peer,
+                        replica.spec.id,
+                        RequestBody::Lease(round.request),
+                    );
+                }
                 return;
             }
             let contested = LeasePromise {
@@ -219,36 +236,48 @@ impl Uploader {
     }
 
     fn may_take_over(&self, context: &mut Context, replica: &ReplicaView<'_>) -> bool {
-        let (timeline, stall_timeout) = (replica.spec.id, context.settings.upload_stall_timeout);
-        let wait = (self.get_holder_delay(context.now)).max(self.get_upload_wait(context.now));
-        if wait >= stall_timeout / 2 && context.store.start_probe(context.now) {
+        let (now, stall_timeout) = (context.now, context.settings.upload_stall_timeout);
+        if self.get_upload_wait(now) >= context.settings.lease_duration * 2 / 3
+            && context.store.start_probe(now)
+        {
             context.actions.push_back(Action::ProbeStore);
         }
         if self.classify_holder(context, replica, Duration::ZERO) == HolderStatus::Healthy {
             return false;
         }
-        let candidates = replica
-            .spec
-            .membership
-            .iter_nodes()
-            .filter(|&node| Some(node) != self.grantor.promise.holder);
-        let rank = candidates
-            .filter(|&node| timeline.hash_with_node(node) > timeline.hash_with_node(context.node))
-            .count();
-        let delay = context.settings.lease_duration / 2 * rank as u32;
+        let delay = self.compute_candidate_delay(context, replica);
         match self.classify_holder(context, replica, delay) {
             HolderStatus::Healthy => false,
-            // After an outage that hit everyone, the holder has this long to catch up.
+            // An outage that hits everyone moves nothing, and the holder has time to resume after it.
             HolderStatus::Stalled => {
-                let is_unreliable = (self.find_holder_interruption(context, delay))
-                    .zip(context.store.get_healthy_time())
-                    .is_some_and(|(time, healthy_time)| time - healthy_time >= stall_timeout / 3);
-                let is_late = self.get_holder_delay(context.now) >= stall_timeout + delay;
-                context.store.get_healthy_duration() >= stall_timeout / 3
-                    && (is_unreliable || (is_late && !self.is_holder_store_bound(context)))
+                let is_store_reliable = context.store.is_writable()
+                    && context
+                        .store
+                        .failure_time
+                        .is_none_or(|time| now - time >= stall_timeout / 2);
+                is_store_reliable
+                    && (self.is_holder_interrupted(context, delay)
+                        || !self.is_holder_store_bound(context))
             }
             HolderStatus::Absent | HolderStatus::Released => true,
         }
+    }
+
+    /// Staggers the candidates. Those that may soon lose the lease again come last.
+    fn compute_candidate_delay(&self, context: &Context, replica: &ReplicaView<'_>) -> Duration {
+        let (timeline, membership) = (replica.spec.id, replica.spec.membership);
+        let rank = membership
+            .iter_nodes()
+            .filter(|&node| Some(node) != self.grantor.promise.holder)
+            .filter(|&node| timeline.hash_with_node(node) > timeline.hash_with_node(context.node))
+            .count();
+        let fault_time = context
+            .resume_time
+            .max(context.store.failure_time.unwrap_or_default());
+        let is_unreliable = context.now - fault_time < context.settings.upload_stall_timeout / 2
+            || !membership.members.contains(&context.node);
+        let lease_duration = context.settings.lease_duration;
+        lease_duration / 2 * rank as u32 + lease_duration * u32::from(is_unreliable)
     }
 
     /// Classifies the promised holder, as failed only if it has been so for `delay`.
@@ -258,9 +287,8 @@ impl Uploader {
         replica: &ReplicaView<'_>,
         delay: Duration,
     ) -> HolderStatus {
-        let is_unreliable = self.find_holder_interruption(context, delay).is_some();
         let wait = self.get_holder_delay(context.now);
-        if wait < delay && !is_unreliable {
+        if wait < delay {
             return HolderStatus::Healthy;
         }
         let Some(holder) = self
@@ -271,33 +299,31 @@ impl Uploader {
         else {
             return HolderStatus::Absent;
         };
-        let peer = context.peers.get_details(holder);
+        let stall_timeout = match self.is_holder_interrupted(context, delay) {
+            true => context.settings.lease_duration,
+            false => context.settings.upload_stall_timeout,
+        };
         if holder != context.node
             && context.peers.get_silence(context.now, holder)
                 >= context.settings.lease_duration + delay
         {
             HolderStatus::Absent
-        } else if peer.is_draining {
+        } else if context.peers.get_details(holder).is_draining {
             HolderStatus::Released
-        } else if is_unreliable || wait >= context.settings.upload_stall_timeout + delay {
+        } else if wait >= stall_timeout + delay {
             HolderStatus::Stalled
         } else {
             HolderStatus::Healthy
         }
     }
 
-    /// Returns when the holder last restarted or stopped uploading at its store's rate, if that was
-    /// recent and a segment is overdue by `delay`. A holder in a crash loop, or with a store that
-    /// mostly fails, stores a segment often enough never to look stalled.
-    fn find_holder_interruption(&self, context: &Context, delay: Duration) -> Option<Instant> {
-        let holder = (self.grantor.promise.holder).filter(|&holder| holder != context.node)?;
-        let time = context.peers.get_details(holder).interruption_time;
-        let stall_timeout = context.settings.upload_stall_timeout;
-        // The result outlasts the expiry of the holder's grants, so that a takeover completes.
-        (self.get_upload_wait(context.now) >= stall_timeout + delay
-            && time - self.backlog.as_ref()?.lease_time >= stall_timeout / 2
-            && context.now - time < context.settings.lease_duration * 2)
-            .then_some(time)
+    /// Returns whether the holder has restarted while the oldest segment waited, or has let its grant
+    /// expire. A holder with a valid log, a working disk and a working store keeps renewing it.
+    fn is_holder_interrupted(&self, context: &Context, delay: Duration) -> bool {
+        let (now, holder) = (context.now, self.grantor.promise.holder);
+        let restart_time = holder.and_then(|holder| context.peers.get_details(holder).restart_time);
+        restart_time.is_some_and(|time| now - time < self.get_holder_delay(now))
+            || self.grantor.get_expired_duration(now) >= context.settings.lease_duration / 6 + delay
     }
 
     /// Returns whether a candidate's judgement replaces this replica's own stall timeout. That holds
@@ -324,6 +350,7 @@ impl Uploader {
             membership_version: membership.version,
             epoch,
             is_probe,
+            is_renewal: self.held_lease.0 == epoch,
             incarnation: Some(context.incarnation),
         };
         let is_granted = self.decide_lease(context, replica, node, request);
@@ -350,6 +377,7 @@ impl Uploader {
                 request,
                 start_time: context.now,
                 grantors,
+                retries: SmallVec::new(),
                 is_contested: false,
             });
         }
@@ -384,7 +412,7 @@ impl Uploader {
                 .answer_probe(now, duration, candidate, request.epoch, status)
         } else {
             self.update_grantor(context, replica, |grantor| {
-                grantor.grant_lease(now, duration, candidate, request.epoch)
+                grantor.grant_lease(now, duration, candidate, request.epoch, request.is_renewal)
             })
         }
     }
@@ -405,7 +433,7 @@ impl Uploader {
             && let Some(backlog) = &mut self.backlog
         {
             backlog.record_progress(context.now);
-            (backlog.upload_target, backlog.lease_time) = (None, context.now);
+            (backlog.is_inherited, backlog.lease_time) = (true, context.now);
         }
         result
     }

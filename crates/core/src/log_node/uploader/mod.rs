@@ -21,8 +21,6 @@ use crate::{Instant, LeaseEpoch, Lsn, SegmentIndex, SegmentSize};
 /// How far a timeline's uploads may run ahead of its first segment that is not stored.
 const MAX_SEGMENTS_AHEAD: u64 = 1024;
 const FAILURE_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// A mismatch lasts until an operator removes the wrong object.
-const MISMATCH_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// The state of a replica that has a segment waiting.
 #[derive(Debug, Default)]
@@ -33,9 +31,10 @@ struct Backlog {
     lease_time: Instant,
     /// The replica joined after `progress_time` began on its peers, so the wait may be longer.
     has_unknown_wait: bool,
-    /// A time, and the end of the segments that were waiting then. It exposes a holder that advances
-    /// but falls behind. `None` after an outage or a lease move, whose backlog any holder would have.
-    upload_target: Option<(Instant, Lsn)>,
+    /// An outage or a lease move has delayed the backlog, so any holder would be late with it.
+    is_inherited: bool,
+    /// An upload has failed since `progress_time`, under the current confirmation of the lease.
+    has_failed: bool,
     retry_time: Instant,
     round: Option<LeaseRound>,
     /// The last epoch for which this replica abandoned its probe in favour of another candidate.
@@ -54,7 +53,7 @@ struct Backlog {
 
 impl Backlog {
     fn record_progress(&mut self, now: Instant) {
-        (self.progress_time, self.has_unknown_wait) = (now, false);
+        (self.progress_time, self.has_unknown_wait, self.has_failed) = (now, false, false);
     }
 }
 
@@ -135,9 +134,12 @@ impl Uploader {
         }
         match outcome {
             UploadOutcome::Stored => drop(backlog.stored_segments.insert(segment)),
-            UploadOutcome::Failed => backlog.retry_time = now + FAILURE_RETRY_DELAY,
+            UploadOutcome::Failed => {
+                (backlog.retry_time, backlog.has_failed) = (now + FAILURE_RETRY_DELAY, true)
+            }
             UploadOutcome::Mismatch => {
-                backlog.retry_time = now + MISMATCH_RETRY_DELAY;
+                // It lasts until an operator removes the wrong object.
+                backlog.retry_time = self.held_lease.1;
                 backlog.mismatched_segment = backlog.mismatched_segment.max(Some(segment));
             }
         }
@@ -161,14 +163,8 @@ impl Uploader {
         let next_segment = replica.spec.segment_size.get_index(lsn);
         let stall_timeout = context.settings.upload_stall_timeout;
         // A stall during which this node could write to the store was the holder's own.
-        let was_outage = context.now - backlog.progress_time >= stall_timeout
+        backlog.is_inherited |= context.now - backlog.progress_time >= stall_timeout
             && context.store.get_healthy_duration() < stall_timeout / 3;
-        let complete_lsn = replica.spec.segment_size.round_down(replica.witnessed_lsn);
-        backlog.upload_target = match backlog.upload_target {
-            _ if was_outage => None,
-            Some((_, target_lsn)) if lsn >= target_lsn => Some((context.now, complete_lsn)),
-            target => target,
-        };
         backlog.record_progress(context.now);
         // If the next segment is listed too, it is confirmed again by its upload.
         if backlog.stored_segments.contains(&next_segment) {
@@ -192,13 +188,13 @@ impl Uploader {
             .map_or(Duration::ZERO, |backlog| now - backlog.progress_time)
     }
 
-    /// Returns the time that counts toward the holder's `upload_stall_timeout`.
+    /// Returns for how long the oldest segment has waited for the current holder.
     fn get_holder_delay(&self, now: Instant) -> Duration {
-        let target = self
+        let lease_time = self
             .backlog
             .as_ref()
-            .and_then(|backlog| backlog.upload_target);
-        target.map_or(self.get_idle_duration(now), |(time, _)| now - time)
+            .map_or(now, |backlog| backlog.lease_time);
+        self.get_upload_wait(now).min(now - lease_time)
     }
 
     pub(super) fn maintain_upload(&mut self, context: &mut Context, replica: &mut ReplicaView<'_>) {
@@ -230,14 +226,11 @@ impl Uploader {
             self.backlog = None;
             return None;
         }
+        let epoch = self.get_valid_epoch(context.now);
         let commit_lsn = replica.witnessed_lsn.max(replica.commit_lsn);
         let backlog = self.backlog.get_or_insert_with(|| {
             Box::new(Backlog {
                 progress_time: context.now,
-                upload_target: Some((
-                    context.now,
-                    replica.spec.segment_size.round_down(replica.witnessed_lsn),
-                )),
                 ..Backlog::default()
             })
         });
@@ -252,8 +245,10 @@ impl Uploader {
             return None;
         }
         // A queued timeline confirms its lease too, or it would lose its turn to the round trip.
-        let epoch = self.get_valid_epoch(context.now);
-        if epoch.is_none() {
+        if epoch.is_none() && std::mem::take(&mut backlog.has_failed) {
+            // The grants expire meanwhile, so a peer whose store works can take over at once.
+            backlog.retry_time = context.now + context.settings.lease_duration;
+        } else if epoch.is_none() {
             self.acquire_lease(context, replica);
         }
         epoch

@@ -21,7 +21,7 @@ convert_structs! {
     Subscribe => log_request::Subscribe { epoch, lsn, term, max_copy_rate }
     Read => log_request::Read { request_id, lsn, max_bytes }
     Fetch => log_request::Fetch { history, commit_lsn, end_lsn, max_bytes }
-    LeaseRequest => log_request::Lease { request_id, membership_version, epoch, is_probe, incarnation }
+    LeaseRequest => log_request::Lease { request_id, membership_version, epoch, is_probe, is_renewal, incarnation }
 }
 
 convert_variants! {
