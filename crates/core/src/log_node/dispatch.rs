@@ -72,7 +72,18 @@ impl LogNode {
             }
             _ => {}
         }
-        context.sessions.insert_session(now, session, hello);
+        if context.is_return_expected() && !matches!(hello.role, SessionRole::Peer { .. }) {
+            context.sessions.deferred_hellos.insert(session, *hello);
+        } else {
+            self.start_session(session, hello);
+        }
+        Ok(())
+    }
+
+    /// Sends the first responses, which bind `session` to this node's current generation.
+    pub(super) fn start_session(&mut self, session: SessionId, hello: &Hello) {
+        let context = &mut self.context;
+        context.sessions.insert_session(context.now, session, hello);
         context.sessions.send_response(
             session,
             Response::Generations(context.writer.get_generations().to_entries()),
@@ -81,11 +92,11 @@ impl LogNode {
         if matches!(hello.role, SessionRole::Consumer { .. }) {
             self.send_heartbeats();
         }
-        Ok(())
     }
 
     /// Forgets a session and ends its streams.
     pub fn close_session(&mut self, session: SessionId) {
+        self.context.sessions.deferred_hellos.remove(&session);
         self.context.admission.remove_session(session);
         if self
             .context
@@ -102,6 +113,13 @@ impl LogNode {
     /// Handles a batch of requests from an open session.
     pub fn handle_requests(&mut self, now: Instant, session: SessionId, requests: Vec<Request>) {
         self.context.now = now;
+        // A client need not wait for the first response.
+        if let Some(hello) = self.context.sessions.deferred_hellos.remove(&session) {
+            self.start_session(session, &hello);
+        }
+        if self.context.exclusion.has_expired_sessions {
+            return;
+        }
         self.apply_requested_timelines(&requests);
         let Some(state) = self.context.sessions.get_session_mut(session) else {
             return;

@@ -295,6 +295,7 @@ impl LogNode {
     pub fn start_iteration(&mut self, now: Instant) {
         let context = &mut self.context;
         context.now = now;
+        context.check_session_expiry();
         context.admission.start_iteration(now, &context.disk);
     }
 

@@ -1,6 +1,6 @@
 //! Incoming sessions and their unsent responses.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -33,6 +33,8 @@ pub(super) struct Session {
 pub(super) struct Sessions {
     sessions: FxHashMap<SessionId, Session>,
     ready_sessions: VecDeque<SessionId>,
+    /// Accepted sessions whose first response waits for the node's return.
+    pub(super) deferred_hellos: BTreeMap<SessionId, Hello>,
     /// Requests for timelines that the node does not yet know, with their arrival times.
     pub(super) early_requests: Vec<(Instant, SessionId, Request)>,
 }
@@ -61,7 +63,7 @@ impl Sessions {
     }
 
     pub(super) fn get_session_count(&self) -> usize {
-        self.sessions.len()
+        self.sessions.len() + self.deferred_hellos.len()
     }
 
     pub(super) fn iter_roles(&self) -> impl Iterator<Item = (SessionId, SessionRole)> {

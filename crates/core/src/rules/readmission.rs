@@ -35,6 +35,17 @@ impl Readmission {
         (self.confirmations).insert(peer, Confirmation { peer_disk, stored });
     }
 
+    /// Returns whether the disk of `peer` at `peer_generation` has confirmed that it holds `stored`.
+    pub fn has_confirmed(
+        &self,
+        peer: NodeId,
+        peer_generation: Generation,
+        stored: Generation,
+    ) -> bool {
+        let peer_disk = peer_generation.get_disk_generation();
+        self.confirmations.get(&peer) == Some(&Confirmation { peer_disk, stored })
+    }
+
     /// Returns whether the catalog admits this node's `generation`, and thus all its replicas.
     pub fn is_admitted_by_catalog(&self, generation: Generation) -> bool {
         !generation.is_excluded() && generation.get_exclusion_epoch() <= self.catalog_epoch
@@ -48,10 +59,7 @@ impl Readmission {
         get_generation: impl Fn(NodeId) -> Generation,
     ) -> bool {
         let stored = get_generation(node);
-        let has_confirmed = |peer| {
-            let peer_disk = get_generation(peer).get_disk_generation();
-            self.confirmations.get(&peer) == Some(&Confirmation { peer_disk, stored })
-        };
+        let has_confirmed = |peer| self.has_confirmed(peer, get_generation(peer), stored);
         self.is_admitted_by_catalog(stored)
             || (!stored.is_excluded() && membership.iter_peers(node).all(has_confirmed))
     }

@@ -4,3 +4,4 @@ mod fencing;
 mod fixture;
 mod fleet;
 mod overload;
+mod pauses;

@@ -1,5 +1,6 @@
 use super::fixture::*;
-use crate::catalog::{Change, TimelineRequest};
+use crate::catalog::{AdmissionChange, Change, TimelineRequest};
+use crate::log_node::SessionId;
 use crate::protocol::{LeaseRequest, ReplyBody, RequestBody, Response, SessionRole};
 use crate::{Generation, LeaseEpoch, Lsn, MembershipVersion, NodeId, Term};
 
@@ -146,5 +147,66 @@ fn only_a_timeline_created_during_an_exclusion_starts_with_its_takeover() {
             cluster.fetch_state(FIRST, timeline).takeover.is_none(),
             is_created_first
         );
+    }
+}
+
+/// Returns a client's session with [`ABSENT`], which has just learned of its exclusion.
+fn connect_to_excluded_node() -> (Cluster, SessionId, Generation) {
+    let mut cluster = Cluster::start();
+    cluster.isolate_nodes(&[ABSENT]);
+    let generation = cluster.exclude_node(ABSENT);
+    cluster.deliver_catalog(&NODES);
+    let session = cluster.open_client(ABSENT);
+    (cluster, session, generation)
+}
+
+fn find_stated_generation(responses: &[Response]) -> Option<Generation> {
+    match responses.first()? {
+        Response::Generations(entries) => Some(entries[ABSENT.0 as usize].1),
+        response => panic!("expected generations first, but received {response:?}"),
+    }
+}
+
+#[test]
+fn new_client_session_starts_with_the_admission_that_ends_a_return() {
+    for is_admitted_by_catalog in [false, true] {
+        let (mut cluster, session, excluded) = connect_to_excluded_node();
+        cluster.isolate_nodes(&[]);
+        cluster.held_syncs.insert(FIRST);
+        cluster.run_millis(500);
+        assert_eq!(cluster.take_responses(session), []);
+        let (node, generation) = (ABSENT, excluded.to_admitted());
+        if is_admitted_by_catalog {
+            let change = AdmissionChange::Admit { generation };
+            let admission = Change::ChangeAdmission { node, change };
+            cluster.catalog.apply_changes([admission]).unwrap();
+            cluster.deliver_catalog(&NODES);
+        } else {
+            cluster.held_syncs.clear();
+            cluster.run_millis(200);
+        }
+        let responses = cluster.take_responses(session);
+        assert_eq!(find_stated_generation(&responses), Some(generation));
+        cluster.send_request(session, build_vote(1));
+        assert!(matches!(
+            cluster.take_replies(session)[..],
+            [ReplyBody::Voted(_)]
+        ));
+    }
+}
+
+#[test]
+fn node_that_stays_excluded_starts_a_session_at_its_first_request_or_after_two_seconds() {
+    let (mut cluster, silent_session, excluded) = connect_to_excluded_node();
+    let voting_session = cluster.open_client(ABSENT);
+    cluster.send_request(voting_session, build_vote(1));
+    assert!(matches!(
+        cluster.take_replies(voting_session)[..],
+        [ReplyBody::Refused(_)]
+    ));
+    for (millis, expected) in [(1950, None), (50, Some(excluded))] {
+        cluster.run_millis(millis);
+        let responses = cluster.take_responses(silent_session);
+        assert_eq!(find_stated_generation(&responses), expected);
     }
 }
