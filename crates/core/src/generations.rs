@@ -1,6 +1,6 @@
 //! Disk generations, which decide whose votes and acknowledgements still count.
 
-use std::collections::BTreeMap;
+use rustc_hash::FxHashMap;
 
 use crate::{Generation, NodeId};
 
@@ -52,8 +52,8 @@ impl Generation {
 /// The highest known generation of each log node, and the generation behind each open link.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct GenerationTable {
-    known: BTreeMap<NodeId, Generation>,
-    links: BTreeMap<NodeId, Generation>,
+    known: FxHashMap<NodeId, Generation>,
+    links: FxHashMap<NodeId, Generation>,
 }
 
 impl GenerationTable {
@@ -62,10 +62,9 @@ impl GenerationTable {
     }
 
     pub(crate) fn to_entries(&self) -> Vec<(NodeId, Generation)> {
-        self.known
-            .iter()
-            .map(|(&node, &generation)| (node, generation))
-            .collect()
+        let mut entries = Vec::from_iter(self.known.clone());
+        entries.sort_unstable();
+        entries
     }
 
     /// Merges `generation` into the known one, and returns the result if it has changed.

@@ -6,7 +6,6 @@ use super::admission::RequestCounts;
 use super::context::Context;
 use super::disk_queue::{BatchNumber, Output};
 use super::replica::Replica;
-use super::replica_table::Slice;
 use super::{LogNode, SessionId};
 use crate::catalog::{Catalog, ConsumerSpec};
 use crate::links::LinkEvent;
@@ -104,9 +103,18 @@ impl LogNode {
             .remove_session(session)
             .is_some_and(|closed| matches!(closed.role, SessionRole::Consumer { .. }))
         {
-            self.update_all_replicas(|replica, context| {
-                replica.handle_consumer_exit(context, session)
-            });
+            self.context.sessions.closed_consumers.insert(session);
+        }
+    }
+
+    /// Ends the streams of all closed sessions in one pass over the replicas.
+    pub(super) fn end_closed_streams(&mut self) {
+        let sessions = std::mem::take(&mut self.context.sessions.closed_consumers);
+        if !sessions.is_empty() {
+            self.replicas.update_matching(
+                |replica| replica.has_any_consumer(&sessions),
+                |replica| replica.handle_consumer_exits(&mut self.context, &sessions),
+            );
         }
     }
 
@@ -244,10 +252,7 @@ impl LogNode {
         if is_opened {
             // A returning peer waits for the report that it is alive.
             self.context.exclusion.expire_status();
-            let indexes = self.replicas.list_unsettled(Slice::WHOLE);
-            (self.replicas).update_each(&indexes, |replica| {
-                replica.maintain_election(&mut self.context)
-            });
+            self.has_new_peer_link = true;
         }
         if !responses.is_empty() {
             self.context.peers.record_response(now, peer);
@@ -283,6 +288,16 @@ impl LogNode {
             self.update_replica(timeline, |replica, context| {
                 replica.finish_tail_recovery(context, &event)
             });
+        }
+    }
+
+    /// Repeats the requests of the pending elections after a link to a peer has opened.
+    pub(super) fn resume_elections(&mut self) {
+        if std::mem::take(&mut self.has_new_peer_link) {
+            self.replicas
+                .update_matching(Replica::has_election, |replica| {
+                    replica.maintain_election(&mut self.context)
+                });
         }
     }
 

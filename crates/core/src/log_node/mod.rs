@@ -91,6 +91,7 @@ pub struct LogNode {
     deferred_reports: FxHashMap<(TimelineId, NodeId), Report>,
     /// When each page server lost a shard. It streams on until its successor has claimed the shard.
     former_owners: FxHashMap<(ConsumerSpec, NodeId), Instant>,
+    has_new_peer_link: bool,
     sweep: Sweep,
     offloader: Offloader,
 }
@@ -190,6 +191,8 @@ impl LogNode {
         if let Some(action) = self.close_superseded_sessions() {
             return Some(action);
         }
+        self.end_closed_streams();
+        self.resume_elections();
         self.admit_transfers();
         let needs_catalog = std::mem::take(&mut self.context.needs_catalog);
         self.context

@@ -75,6 +75,7 @@ impl LogNode {
             catalog_batch_id: metadata.catalog_batch_id,
             deferred_reports: Default::default(),
             former_owners: Default::default(),
+            has_new_peer_link: false,
             sweep: Sweep::default(),
             offloader: Offloader::new(now, settings.transfer_bytes),
         };

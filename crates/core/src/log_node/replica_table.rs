@@ -33,11 +33,6 @@ pub(super) struct Slice {
 }
 
 impl Slice {
-    pub(super) const WHOLE: Self = Self {
-        number: 0,
-        count: 1,
-    };
-
     /// Returns the part whose turn it is at `step` of an endless rotation.
     pub(super) fn new(step: usize, count: usize) -> Self {
         Self {
@@ -180,6 +175,17 @@ impl ReplicaTable {
         for position in 0..self.replicas.len() {
             self.update_at(ReplicaIndex(position as u32), &mut update);
         }
+    }
+
+    /// Updates the replicas that satisfy `predicate`. The others cost far less than an update.
+    pub(super) fn update_matching(
+        &mut self,
+        predicate: impl Fn(&Replica) -> bool,
+        update: impl FnMut(&mut Replica),
+    ) {
+        let entries = (0..).map(ReplicaIndex).zip(&self.replicas);
+        let matches = entries.filter(|(_, replica)| replica.as_deref().is_some_and(&predicate));
+        self.update_each(&Vec::from_iter(matches.map(|(index, _)| index)), update);
     }
 
     /// Starts to load the replicas that follow `indexes[position]`. A node's replicas do not fit

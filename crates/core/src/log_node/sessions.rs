@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::SessionId;
 use crate::protocol::{Heartbeat, Hello, Request, Response, STREAM_WINDOW_BYTES, SessionRole};
@@ -35,6 +35,8 @@ pub(super) struct Sessions {
     ready_sessions: VecDeque<SessionId>,
     /// Accepted sessions whose first response waits for the node's return.
     pub(super) deferred_hellos: BTreeMap<SessionId, Hello>,
+    /// Closed sessions whose streams the replicas still list.
+    pub(super) closed_consumers: FxHashSet<SessionId>,
     /// Requests for timelines that the node does not yet know, with their arrival times.
     pub(super) early_requests: Vec<(Instant, SessionId, Request)>,
 }

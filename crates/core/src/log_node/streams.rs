@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::SessionId;
@@ -181,6 +182,18 @@ impl Streams {
         epoch: StreamEpoch,
     ) {
         self.remove_stream(context, |it| (it.session, it.epoch) == (session, epoch));
+    }
+
+    /// Returns one of `sessions` that has a stream or holds the epoch.
+    pub(super) fn find_session(&self, sessions: &FxHashSet<SessionId>) -> Option<SessionId> {
+        let holder = match self.epoch_holder {
+            EpochHolder::Session(session) => Some(session),
+            EpochHolder::Absent { .. } => None,
+        };
+        let subscribers = self.streams.iter().map(|stream| stream.session);
+        subscribers
+            .chain(holder)
+            .find(|session| sessions.contains(session))
     }
 
     pub(super) fn close_session(&mut self, context: &mut Context, session: SessionId) {

@@ -46,6 +46,7 @@ fn subscribe_once(
     }
     let (_, mut responses) = log_node.poll_responses().unwrap();
     log_node.close_session(session);
+    while log_node.poll_action().is_some() {}
     match responses.pop().unwrap() {
         Response::Reply {
             body: ReplyBody::Data(_),

@@ -261,6 +261,10 @@ impl Replica {
         }
     }
 
+    pub(in crate::log_node) fn has_election(&self) -> bool {
+        self.election.is_some()
+    }
+
     pub(super) fn review_election(&mut self, context: &mut Context) {
         let Some(pending) = &self.election else {
             return;

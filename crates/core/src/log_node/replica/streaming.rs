@@ -1,6 +1,7 @@
 //! Which bytes of the log the replica's streams may send.
 
 use bytes::Bytes;
+use rustc_hash::FxHashSet;
 
 use super::Replica;
 use crate::catalog::ConsumerSpec;
@@ -72,12 +73,18 @@ impl Replica {
         self.streams.close_stream(context, session, epoch);
     }
 
-    pub(in crate::log_node) fn handle_consumer_exit(
+    pub(in crate::log_node) fn has_any_consumer(&self, sessions: &FxHashSet<SessionId>) -> bool {
+        self.streams.find_session(sessions).is_some()
+    }
+
+    pub(in crate::log_node) fn handle_consumer_exits(
         &mut self,
         context: &mut Context,
-        session: SessionId,
+        sessions: &FxHashSet<SessionId>,
     ) {
-        self.streams.close_session(context, session);
+        while let Some(session) = self.streams.find_session(sessions) {
+            self.streams.close_session(context, session);
+        }
     }
 
     pub(in crate::log_node) fn get_stream_count(&self) -> usize {
