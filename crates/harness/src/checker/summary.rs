@@ -217,9 +217,10 @@ pub(super) fn build_series(windows: &Windows, tally: &Tally) -> DeliverySeries {
     let points = tally
         .delivery_series
         .iter()
-        .map(|(interval, delays)| SeriesPoint {
+        .map(|(interval, [delays, commits])| SeriesPoint {
             time_seconds: (interval * windows.get_series_interval()) as f64 / 1e6,
             record_count: delays.get_sample_count(),
+            commit_p99_ms: commits.get_quantile_ms(0.99).unwrap_or(0.0),
             delays_ms: [0.5, 0.99, 1.0]
                 .map(|quantile| delays.get_quantile_ms(quantile).unwrap_or(0.0)),
         });

@@ -116,8 +116,8 @@ pub(super) struct Tally {
     pub(super) delays: enum_map::EnumMap<Delay, Distribution>,
     /// By the indexes of the class and of the phase.
     pub(super) classes: BTreeMap<(usize, usize), ClassTally>,
-    /// Delivery delays by the interval of the load in which the record was acknowledged.
-    pub(super) delivery_series: BTreeMap<u64, Distribution>,
+    /// Delivery delays and commit latencies by the interval of the load in which the record was acknowledged.
+    pub(super) delivery_series: BTreeMap<u64, [Distribution; 2]>,
     /// The streams of each log node just before the fault with an index is healed, or as the load ends.
     pub(super) stream_counts: BTreeMap<(Option<usize>, NodeId), u64>,
     /// The untrimmed bytes of each log node at each of the windows' `disk_sample_times`.
@@ -133,11 +133,10 @@ impl Tally {
         for (key, distribution) in &other.delays {
             self.delays[key].merge_from(distribution);
         }
-        for (&interval, distribution) in &other.delivery_series {
-            self.delivery_series
-                .entry(interval)
-                .or_default()
-                .merge_from(distribution);
+        for (&interval, [deliveries, commits]) in &other.delivery_series {
+            let totals = self.delivery_series.entry(interval).or_default();
+            totals[0].merge_from(deliveries);
+            totals[1].merge_from(commits);
         }
         for (&key, class) in &other.classes {
             self.classes.entry(key).or_default().merge_from(class);

@@ -16,6 +16,7 @@ pub struct SeriesPoint {
     pub record_count: u64,
     /// The median, the 99th percentile and the maximum.
     pub delays_ms: [f64; 3],
+    pub commit_p99_ms: f64,
 }
 
 /// Delivery delay over the course of a run.
@@ -37,11 +38,12 @@ impl DeliverySeries {
                 .filter(|fault| fault.contains(&point.time_seconds))
                 .count();
             format!(
-                "{},{},{p50},{p99},{max},{fault_count}\n",
-                point.time_seconds, point.record_count
+                "{},{},{p50},{p99},{max},{fault_count},{}\n",
+                point.time_seconds, point.record_count, point.commit_p99_ms
             )
         });
-        "time_s,records,p50_ms,p99_ms,max_ms,active_faults\n".to_owned() + &rows.collect::<String>()
+        "time_s,records,p50_ms,p99_ms,max_ms,active_faults,commit_p99_ms\n".to_owned()
+            + &rows.collect::<String>()
     }
 
     /// Plots the delays on a logarithmic axis, with the faults shaded.

@@ -93,11 +93,9 @@ impl TimelineCheck<'_> {
         }
         let delay = period.end - period.start;
         let interval = (record.time - self.windows.load.start) / self.windows.get_series_interval();
-        self.tally
-            .delivery_series
-            .entry(interval)
-            .or_default()
-            .add_sample(delay);
+        let [deliveries, commits] = self.tally.delivery_series.entry(interval).or_default();
+        deliveries.add_sample(delay);
+        commits.add_sample(record.time.saturating_sub(record.due_time));
         if let Some(tally) = self.get_class_tally(record.due_time) {
             tally.delivery_delays.add_sample(delay);
         }
