@@ -1,0 +1,46 @@
+# Every catalog answer rests on a verified batch
+
+## Problem
+
+In 0.3.0 the committer and the relay decided in asynchronous drivers, which no simulation ran. Outside tests found four faults:
+
+| Fault | Cause |
+|---|---|
+| Every node exited, and the store lacked an acknowledged timeline | Two proposals cancelled each other. Their batch was empty, so it was not stored, but it was applied and relayed. |
+| A refused deletion later deleted a live timeline | A refusal left no trace, and a late copy of the request was judged on a later catalog. |
+| A committer whose store name led to a copy ended the healthy nodes | They applied its relayed batch, and then missed it in their store. |
+| `timeline list` was empty after an acknowledged creation of 600,000 timelines | The node answered from its head while the batch was still spreading. |
+
+## Options
+
+Options marked "argued" were not built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Late copies | Make a proposal conflict with changes of everything that its validation has read | Argued: each kind of change needs its own read set, and one omission is silent. |
+| | Store the ids of rejected proposals too | Built. A refusal now costs one store write. It also removes the empty batch that was not stored. |
+| A committer on a copy | Each node reads each batch from its own store | Argued: 420 nodes would read 8.4 GB for one batch of 20 MB, and a node without the store would learn nothing. |
+| | A batch counts once a second node has read it | Built. A commit costs one more store round trip, and only the committer's six or so peers read. |
+| Cold start | Verify registrations too | Argued: the first node has no peer. A node's own registration is exempt. |
+
+A node must not trust its own batch when it reads that back, after a restart or after a PUT that landed late. The upper half of
+a batch id therefore identifies its author.
+
+## The simulation
+
+`core::catalog::chain` now has the committer, the relay and the store reader. `crates/simulation/tests/catalog` runs them with
+false 404s, lost replies, late PUTs, late copies of proposals, pauses, restarts, a node on a copy of the store, and a second fleet
+on that copy. It found two faults in the new code:
+
+- A log node that restarted on the copy applied the batch that it had left there.
+- A conditional proposal conflicted with a shard move of the same batch, and a third proposal moved the shard back. The conflict
+  was not recorded, on the argument that every later copy would see the same change. 130 of 100,000 seeds failed, and none of
+  the first 400.
+
+## What it does not cover
+
+- Two false 404s in a row make a process take a stale version for the latest. No commit rests on that, but a lookup does.
+- A node and a `--store` client that both use the copy: the node applies that client's batches. The simulation checks only that
+  the other nodes are unaffected.
+- Two nodes whose store name leads to the same copy verify each other.
+- A node of 0.3.0 still applies what another one pushes, and records no rejection.
