@@ -389,3 +389,32 @@ async fn first_request_wakes_the_server() {
     let wait = tokio::time::timeout(Duration::from_secs(60), server.sessions.wait_for_input());
     wait.await.unwrap();
 }
+
+#[tokio::test]
+async fn running_client_uses_replaced_tls_files() {
+    let [old_directory, new_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let client = create_transport(old_directory.path(), Identity::Admin);
+    create_transport(new_directory.path(), Identity::Admin);
+    let mut server = TestServer::start(create_transport(new_directory.path(), SERVER), true).await;
+    let channel = client.create_lazy_channel(&server.address, SERVER).unwrap();
+    let is_answered = async || {
+        let mut health = tonic_health::pb::health_client::HealthClient::new(channel.clone());
+        health
+            .check(tonic_health::pb::HealthCheckRequest::default())
+            .await
+            .is_ok()
+    };
+    assert!(!is_answered().await);
+
+    let get_path = |directory: &tempfile::TempDir, name| directory.path().join("admin").join(name);
+    for name in ["ca.pem", "cert.pem", "key.pem"] {
+        std::fs::copy(
+            get_path(&new_directory, name),
+            get_path(&old_directory, name),
+        )
+        .unwrap();
+    }
+    assert!(is_answered().await);
+    std::fs::write(get_path(&old_directory, "key.pem"), "").unwrap();
+    server.connect(&client, CLIENT_ROLE).await;
+}

@@ -1,12 +1,15 @@
 //! The files of a TLS directory.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+use rustls::ClientConfig;
+use rustls::client::Resumption;
 use rustls_pki_types::CertificateDer;
 use rustls_pki_types::pem::PemObject;
-use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Server, ServerTlsConfig};
+use tonic::transport::{Certificate, Server, ServerTlsConfig};
 
 use super::socket_configs::SocketConfigs;
 use super::verifier::NodeVerifier;
@@ -15,6 +18,9 @@ use super::{CONNECT_TIMEOUT, Identity, TransportError};
 pub(super) const AUTHORITY_FILE: &str = "ca.pem";
 pub(super) const CERTIFICATE_FILE: &str = "cert.pem";
 pub(super) const KEY_FILE: &str = "key.pem";
+
+/// The contents of the certificate, authority and key files.
+type TlsFiles = [Vec<u8>; 3];
 
 /// Has no `Debug` implementation, because it holds a private key.
 pub(super) struct Credentials {
@@ -25,21 +31,37 @@ pub(super) struct Credentials {
     chain: Vec<CertificateDer<'static>>,
     authority: Certificate,
     certified_key: tonic::transport::Identity,
+    directory: PathBuf,
+    files: TlsFiles,
+    /// The last usable files that have replaced these.
+    replacement: Mutex<Option<Arc<Self>>>,
 }
 
 impl Credentials {
     pub(super) fn load(directory: &Path) -> Result<Self, TransportError> {
-        let read_file = |name| {
-            let path = directory.join(name);
-            fs::read(&path).map_err(|source| TransportError::ReadFile { path, source })
-        };
-        let certificate = read_file(CERTIFICATE_FILE)?;
+        Self::parse(directory, read_files(directory)?)
+    }
+
+    /// Returns the credentials for an outgoing connection, so that a client needs no restart for a
+    /// rotation. Files that are unusable, as while they are copied, or of another identity are ignored.
+    pub(super) fn reload_files(self: &Arc<Self>) -> Arc<Self> {
+        let mut replacement = self.replacement.lock();
+        if let Ok(files) = read_files(&self.directory)
+            && files != replacement.as_ref().unwrap_or(self).files
+            && let Ok(credentials) = Self::parse(&self.directory, files)
+            && credentials.identity == self.identity
+        {
+            *replacement = Some(Arc::new(credentials));
+        }
+        replacement.as_ref().unwrap_or(self).clone()
+    }
+
+    fn parse(directory: &Path, files: TlsFiles) -> Result<Self, TransportError> {
+        let [certificate, authority, key] = files.clone();
         let identity = CertificateDer::from_pem_slice(&certificate)
             .ok()
             .and_then(|certificate| Identity::from_certificate(&certificate))
             .ok_or_else(|| TransportError::NoIdentity(directory.join(CERTIFICATE_FILE)))?;
-        let authority = read_file(AUTHORITY_FILE)?;
-        let key = read_file(KEY_FILE)?;
         let chain = Vec::from_iter(CertificateDer::pem_slice_iter(&certificate).flatten());
         let build_error = |source| TransportError::InvalidCredentials {
             directory: directory.to_owned(),
@@ -54,6 +76,9 @@ impl Credentials {
             chain,
             authority: Certificate::from_pem(authority),
             certified_key: tonic::transport::Identity::from_pem(certificate, key),
+            directory: directory.to_owned(),
+            files,
+            replacement: Mutex::default(),
         };
         // Reports an unusable key or authority at startup instead of at the first connection.
         Server::builder()
@@ -76,27 +101,33 @@ impl Credentials {
         verifier.verify_chain(&self.chain, self.identity)
     }
 
-    /// Makes `endpoint` accept any log node or page server.
-    pub(super) fn configure_node_tls(
-        &self,
-        endpoint: Endpoint,
-    ) -> Result<Endpoint, tonic::transport::Error> {
-        let verifier = NodeVerifier::new(self.authority.get_ref())
-            .expect("`load` has validated the authority");
-        let config = ClientTlsConfig::new()
-            .identity(self.certified_key.clone())
-            .domain_name("node.walbroker.internal")
-            .timeout(CONNECT_TIMEOUT);
-        endpoint.tls_config_with_verifier(config, Arc::new(verifier))
+    /// With `accepts_any_node`, the server may be any log node or page server.
+    pub(super) fn build_grpc_config(&self, accepts_any_node: bool) -> ClientConfig {
+        let mut config = ClientConfig::clone(&self.socket_configs.client);
+        config.alpn_protocols = vec![b"h2".to_vec()];
+        // A resumed connection would not verify that the certificates are still valid.
+        config.resumption = Resumption::disabled();
+        if accepts_any_node {
+            let verifier = NodeVerifier::new(self.authority.get_ref())
+                .expect("`load` has validated the authority");
+            config
+                .dangerous()
+                .set_certificate_verifier(Arc::new(verifier));
+        }
+        config
     }
+}
 
-    pub(super) fn build_client_config(&self, server: Identity) -> ClientTlsConfig {
-        ClientTlsConfig::new()
-            .identity(self.certified_key.clone())
-            .ca_certificate(self.authority.clone())
-            .domain_name(server.to_dns_name())
-            .timeout(CONNECT_TIMEOUT)
-    }
+fn read_files(directory: &Path) -> Result<TlsFiles, TransportError> {
+    let read_file = |name| {
+        let path = directory.join(name);
+        fs::read(&path).map_err(|source| TransportError::ReadFile { path, source })
+    };
+    Ok([
+        read_file(CERTIFICATE_FILE)?,
+        read_file(AUTHORITY_FILE)?,
+        read_file(KEY_FILE)?,
+    ])
 }
 
 fn iter_expiries(pem: &[u8]) -> impl Iterator<Item = i64> {

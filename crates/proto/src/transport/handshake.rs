@@ -6,18 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use hyper_util::client::legacy::connect::HttpConnector;
 use rustls_pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 use tonic::Status;
-use tonic::codegen::Service;
 use walbroker_core::NodeId;
 
+use super::connector::connect_tcp;
 use super::handshake_queue::MAX_QUEUE_DURATION;
-use super::{CONNECT_TIMEOUT, Identity, Socket, Transport, format_error_chain};
+use super::{Identity, Socket, Transport, format_error_chain};
 use crate::v1::IdentifyProcessRequest;
 use crate::v1::node_client::NodeClient;
 
@@ -54,7 +53,10 @@ impl Transport {
         address: &str,
         server: Identity,
     ) -> io::Result<Option<Handshake>> {
-        let mut stream = connect_stream(address).await?;
+        let uri = format!("http://{address}").parse();
+        let mut stream = connect_tcp(uri.map_err(io::Error::other)?)
+            .await
+            .map_err(|error| io::Error::other(format_error_chain(&*error)))?;
         stream.write_all(self.get_preface()).await?;
         let preface = tokio::select! {
             biased;
@@ -70,7 +72,8 @@ impl Transport {
             return Ok(Some(Either::Left(stream)));
         };
         let name = ServerName::try_from(server.to_dns_name()).expect("an identity is a DNS name");
-        let connector = TlsConnector::from(credentials.socket_configs.client.clone());
+        let connector =
+            TlsConnector::from(credentials.reload_files().socket_configs.client.clone());
         let stream = connector.connect(name, stream).await?;
         Ok(Some(Either::Right(Box::new(stream.into()))))
     }
@@ -116,18 +119,6 @@ impl Transport {
             None => PLAINTEXT_PREFACE,
             Some(_) => TLS_PREFACE,
         }
-    }
-}
-
-/// Uses the connector of gRPC channels, so both reach the same addresses of a host name.
-async fn connect_stream(address: &str) -> io::Result<TcpStream> {
-    let mut connector = HttpConnector::new();
-    connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-    connector.set_nodelay(true);
-    let uri = format!("http://{address}").parse();
-    match connector.call(uri.map_err(io::Error::other)?).await {
-        Ok(stream) => Ok(stream.into_inner()),
-        Err(error) => Err(io::Error::other(format_error_chain(&error))),
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod accept;
 mod authority;
+mod connector;
 mod credentials;
 mod handshake;
 mod handshake_queue;
@@ -20,7 +21,7 @@ use std::time::Duration;
 use std::{fmt, io, iter};
 
 use serde::{Deserialize, Serialize};
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::{Channel, Endpoint, Uri};
 use walbroker_core::flow::{MemoryBudget, MemoryOwner};
 
 pub use accept::accept_connection;
@@ -183,9 +184,8 @@ impl Transport {
         address: &str,
         server: Identity,
     ) -> Result<Channel, TransportError> {
-        let endpoint = self.build_endpoint(address, server)?;
-        endpoint
-            .connect()
+        self.build_endpoint(address)?
+            .connect_with_connector(self.create_connector(Some(server)))
             .await
             .map_err(|source| TransportError::Connect {
                 server,
@@ -200,51 +200,37 @@ impl Transport {
         address: &str,
         server: Identity,
     ) -> Result<Channel, TransportError> {
-        Ok(self.build_endpoint(address, server)?.connect_lazy())
+        let endpoint = self.build_endpoint(address)?;
+        Ok(endpoint.connect_with_connector_lazy(self.create_connector(Some(server))))
     }
 
     /// Like [`Self::create_lazy_channel`], but accepts any log node or page server at `address`.
     pub fn create_node_channel(&self, address: &str) -> Result<Channel, TransportError> {
-        let mut endpoint = self.configure_endpoint(address)?;
-        if let Some(credentials) = &self.credentials {
-            endpoint = (credentials.configure_node_tls(endpoint))
-                .map_err(|_| TransportError::InvalidAddress(address.to_owned()))?;
-        }
-        Ok(endpoint.connect_lazy())
+        let endpoint = self.build_endpoint(address)?;
+        Ok(endpoint.connect_with_connector_lazy(self.create_connector(None)))
     }
 
-    fn configure_endpoint(&self, address: &str) -> Result<Endpoint, TransportError> {
+    fn build_endpoint(&self, address: &str) -> Result<Endpoint, TransportError> {
         let scheme = if self.credentials.is_some() {
             "https"
         } else {
             "http"
         };
-        let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))
-            .ok()
-            .filter(|endpoint| endpoint.uri().port().is_some() && !address.contains('/'))
-            .ok_or_else(|| TransportError::InvalidAddress(address.to_owned()))?
-            .connect_timeout(CONNECT_TIMEOUT)
-            .tcp_nodelay(true)
+        let parse_uri = |scheme| {
+            Uri::try_from(format!("{scheme}://{address}"))
+                .ok()
+                .filter(|uri| uri.port().is_some() && !address.contains('/'))
+                .ok_or_else(|| TransportError::InvalidAddress(address.to_owned()))
+        };
+        // The connector adds TLS, so only the requests name the scheme.
+        let endpoint = Endpoint::from(parse_uri("http")?)
+            .origin(parse_uri(scheme)?)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
             .keep_alive_timeout(KEEPALIVE_TIMEOUT)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(MAX_FRAME_BYTES);
         Ok(endpoint)
-    }
-
-    fn build_endpoint(&self, address: &str, server: Identity) -> Result<Endpoint, TransportError> {
-        let endpoint = self.configure_endpoint(address)?;
-        match &self.credentials {
-            None => Ok(endpoint),
-            Some(credentials) => endpoint
-                .tls_config(credentials.build_client_config(server))
-                .map_err(|source| TransportError::Connect {
-                    server,
-                    address: address.to_owned(),
-                    source,
-                }),
-        }
     }
 }
 

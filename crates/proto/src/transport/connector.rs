@@ -1,0 +1,58 @@
+//! The TCP and TLS handshakes of outgoing connections.
+
+use std::error::Error;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioIo;
+use rustls_pki_types::ServerName;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_util::either::Either;
+use tonic::transport::Uri;
+use tower::{Service, service_fn};
+
+use super::{CONNECT_TIMEOUT, Handshake, Identity, Transport};
+
+type BoxError = Box<dyn Error + Send + Sync>;
+type Connecting = BoxFuture<'static, Result<TokioIo<Handshake>, BoxError>>;
+
+/// Tries every address of the host name.
+pub(super) async fn connect_tcp(uri: Uri) -> Result<TcpStream, BoxError> {
+    let mut connector = HttpConnector::new();
+    connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    connector.set_nodelay(true);
+    Ok(connector.call(uri).await?.into_inner())
+}
+
+impl Transport {
+    /// Returns the connector of a gRPC channel to `server`, or to any log node or page server. Unlike
+    /// that of `tonic`, it uses the current TLS files for each reconnection.
+    pub(super) fn create_connector(
+        &self,
+        server: Option<Identity>,
+    ) -> impl Service<Uri, Response = TokioIo<Handshake>, Error = BoxError, Future = Connecting> + use<>
+    {
+        let credentials = self.credentials.clone();
+        service_fn(move |uri| -> Connecting {
+            let credentials = credentials.clone();
+            Box::pin(async move {
+                let stream = connect_tcp(uri).await?;
+                let Some(credentials) = credentials else {
+                    return Ok(TokioIo::new(Either::Left(stream)));
+                };
+                let config = credentials
+                    .reload_files()
+                    .build_grpc_config(server.is_none());
+                let name = server.map_or("node.walbroker.internal".into(), Identity::to_dns_name);
+                let handshake = TlsConnector::from(Arc::new(config))
+                    .connect(ServerName::try_from(name)?, stream);
+                let stream = tokio::time::timeout(CONNECT_TIMEOUT, handshake)
+                    .await
+                    .map_err(|_| "the TLS handshake timed out")??;
+                Ok(TokioIo::new(Either::Right(Box::new(stream.into()))))
+            })
+        })
+    }
+}
