@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::context::Context;
 use super::fetches::TAKEOVER_SLOT_COUNT;
+use crate::coverage::mark_branch;
 use crate::protocol::{Fetch, RequestBody};
 use crate::timeouts::RECOVERY_ELECTION_TIMEOUT;
 use crate::{Instant, Lsn, Membership, NodeId, TimelineId};
@@ -210,6 +211,8 @@ impl CatchUp {
     }
 
     pub(super) fn reset_answer_counts(&mut self) {
+        let has_counts = self.short_answer_counts.iter().any(|&count| count > 0);
+        mark_branch("short_answers_discarded", has_counts);
         self.short_answer_counts = Default::default();
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::Instant;
+use crate::coverage::mark_branch;
 use crate::progress::Incarnation;
 use crate::protocol::UploadLimit;
 
@@ -36,6 +37,10 @@ impl PeerProcess {
         is_draining: bool,
     ) {
         self.is_draining &= self.incarnation.is_some();
+        mark_branch(
+            "late_draining_ignored",
+            is_draining && incarnation < self.incarnation,
+        );
         if self.incarnation.is_some() && incarnation > self.incarnation {
             self.restart_time = Some(now);
         }

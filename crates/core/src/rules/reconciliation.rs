@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Acceptor, Exclusion};
+use crate::coverage::mark_branch;
 use crate::protocol::ReplicaState;
 use crate::{Generation, LogPosition, Lsn, Membership, NodeId, Term};
 
@@ -139,6 +140,7 @@ impl Reconciliation {
             is_verified,
         });
         let is_replaced = (is_verified && !answer.is_verified) || position < answer.position;
+        mark_branch("reconciliation_target_lowered", position < answer.position);
         if is_replaced {
             (answer.position, answer.is_verified) = (position, is_verified);
         }

@@ -17,6 +17,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use walbroker_core::catalog::Catalog;
+use walbroker_core::coverage::take_branch_counts;
 use walbroker_core::log_node::LogNodeSettings;
 use walbroker_core::{NodeId, TimelineId};
 
@@ -48,6 +49,8 @@ struct RandomRun {
 /// # Panics
 /// If a promise is violated.
 pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
+    // A failed seed has left its counts on this thread.
+    take_branch_counts();
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let faulty_node = (seed % 4 == 3).then_some(LOG_NODES[0]);
     let mut settings = SimulationSettings {
@@ -77,6 +80,9 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
     run.heal_fleet();
     run.simulation.check_convergence();
     let mut world = run.simulation.world;
+    for (branch, count) in take_branch_counts() {
+        world.coverage.add_count(&format!("branch.{branch}"), count);
+    }
     world.coverage.add_count("run.events", world.event_count);
     world.coverage.add_count("run.seconds", world.now.as_secs());
     world.coverage

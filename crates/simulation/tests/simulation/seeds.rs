@@ -52,12 +52,18 @@ const REQUIRED_PATHS: &[&str] = &[
     "writer.Sealed",
 ];
 
-/// Seeds beyond the fixed set that have failed. `journal/simulation.md` gives the causes.
-const REGRESSION_SEEDS: &[u64] = &[
-    1549, 1594, 2042, 3101, 4436, 4640, 5054, 5487, 5540, 5542, 6748, 7532, 9018, 10400, 11289,
-    12264, 12289, 12294, 13598, 15126, 16096, 17672, 19205, 19514, 20098, 20482, 21736, 21995,
-    22508, 23713, 26428, 27996, 29014, 30407, 35014, 41798, 42759, 52455, 76590, 78174, 81042,
-    82414, 88852, 88916, 195103, 310563, 355069, 793455,
+/// The coverage marks of the fixes for seeds that have failed. `journal/simulation.md` gives the
+/// causes. A seed's schedule changes with the code, so the seed itself tests nothing for long.
+const REGRESSION_BRANCHES: &[&str] = &[
+    "branch.lease_probe_yielded",
+    "branch.presumed_grant_shortened",
+    "branch.reconciliation_target_lowered",
+    "branch.recovery_staggered_from_silence",
+    "branch.recovery_term_ranked",
+    "branch.short_answers_discarded",
+    "branch.stall_claim_accepted",
+    "branch.tail_exceeds_reserve",
+    "branch.unverified_lease_answer",
 ];
 
 #[test]
@@ -90,9 +96,16 @@ fn store_fault_seeds_pass() {
 }
 
 #[test]
-fn regression_seeds_pass() {
-    let failures = run_seeds(REGRESSION_SEEDS, THREAD_COUNT).failures;
-    assert!(failures.is_empty(), "{failures:#?}");
+fn further_seeds_pass_until_each_regression_branch_is_reached() {
+    let (mut missing_branches, mut first_seed) = (REGRESSION_BRANCHES.to_vec(), 1000);
+    while !missing_branches.is_empty() {
+        // About one seed in a thousand reaches the rarest branch.
+        assert!(first_seed < 20_000, "no seed reached {missing_branches:?}");
+        let results = run_seeds(&Vec::from_iter(first_seed..first_seed + 50), THREAD_COUNT);
+        assert!(results.failures.is_empty(), "{:#?}", results.failures);
+        missing_branches.retain(|branch| results.coverage.get_count(branch) == 0);
+        first_seed += 50;
+    }
 }
 
 #[test]

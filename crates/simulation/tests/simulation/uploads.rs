@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use walbroker_core::catalog::Change;
+use walbroker_core::coverage::take_branch_counts;
 use walbroker_core::{LeaseEpoch, Lsn, NodeId, Replacement, SegmentIndex};
 use walbroker_simulation::*;
 
@@ -361,6 +362,7 @@ fn late_heartbeat_of_a_drained_process_releases_no_lease_of_its_successor() {
             check_upload_after_late_heartbeat(seed, Duration::from_millis(delay_ms));
         }
     }
+    assert!(take_branch_counts().contains_key("late_draining_ignored"));
 }
 
 fn check_upload_after_late_heartbeat(seed: u64, heartbeat_delay: Duration) {

@@ -2,6 +2,7 @@
 
 use super::Replica;
 use crate::Lsn;
+use crate::coverage::mark_branch;
 use crate::log_node::context::Context;
 use crate::protocol::{Refusal, TrimBlocker};
 use crate::rules::{
@@ -98,6 +99,10 @@ impl Replica {
                 used_bytes,
                 context.disk_usage.budget_bytes,
                 missing_bytes.saturating_sub(added_bytes),
+            );
+            mark_branch(
+                "tail_exceeds_reserve",
+                missing_bytes > 0 && available_bytes == 0,
             );
             return self.get_retained_bytes() + available_bytes;
         }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Replica;
+use crate::coverage::mark_branch;
 use crate::log_node::Event;
 use crate::log_node::context::Context;
 use crate::protocol::{Alarm, Candidacy, ReplicaState};
@@ -60,10 +61,8 @@ impl Replica {
             .find_index(context.node)
             .unwrap_or_default() as u32;
         let stagger = context.settings.tail_recovery_timeout * rank / 3;
-        let is_abandoned = !peer.is_writer_active
-            && self
-                .get_writer_absence(context)
-                .is_some_and(|absence| absence >= stagger);
+        let absence = self.get_writer_absence(context);
+        let is_abandoned = !peer.is_writer_active && absence >= Some(stagger);
         if is_abandoned
             && self.is_verified()
             && peer.progress.is_verified
@@ -77,6 +76,14 @@ impl Replica {
                 .term
                 .max(peer.promise.term)
                 .max(self.witnessed.term);
+            let idle_duration = context.now - self.last_writer_time.max(context.resume_time);
+            let timeline_absence =
+                idle_duration.checked_sub(context.settings.tail_recovery_timeout);
+            mark_branch(
+                "recovery_staggered_from_silence",
+                absence < timeline_absence,
+            );
+            mark_branch("recovery_term_ranked", rank > 0);
             // Replicas that stand at once choose different terms, so they cannot split the vote.
             let known_term = Term(known_term.0.saturating_add(rank.into()));
             let writer = WriterId(context.allocate_id());

@@ -8,6 +8,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::{ReplicaView, Uploader};
+use crate::coverage::mark_branch;
 use crate::log_node::context::Context;
 use crate::log_node::disk_queue::Output;
 use crate::log_node::{Action, Event, SessionId, TICK_INTERVAL};
@@ -205,6 +206,7 @@ impl Uploader {
         let duration = peer_grant_expiry.map_or(lease_duration, |expiry| {
             lease_duration.min(expiry - context.now)
         });
+        mark_branch("presumed_grant_shortened", duration < lease_duration);
         self.grantor = LeaseGrantor::new(self.grantor.promise, context.now, duration);
     }
 
@@ -230,6 +232,7 @@ impl Uploader {
             && backlog.yielded_epoch != Some(epoch)
             && backlog.round.take_if(is_rival).is_some()
         {
+            mark_branch("lease_probe_yielded", true);
             backlog.yielded_epoch = Some(epoch);
             backlog.retry_time = context.now + context.settings.lease_duration / 3;
         }
@@ -403,9 +406,13 @@ impl Uploader {
             return false;
         }
         let (now, duration) = (context.now, context.settings.lease_duration);
+        mark_branch("unverified_lease_answer", replica.reconciliation.is_some());
         if request.is_probe {
             let status = match self.classify_holder(context, replica, Duration::ZERO) {
-                HolderStatus::Healthy if self.accepts_stall_claim(context) => HolderStatus::Stalled,
+                HolderStatus::Healthy if self.accepts_stall_claim(context) => {
+                    mark_branch("stall_claim_accepted", true);
+                    HolderStatus::Stalled
+                }
                 status => status,
             };
             self.grantor
