@@ -25,6 +25,7 @@ use bytesize::ByteSize;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_client::internal::{StoreGuard, add_catalog_services};
+use walbroker_core::Backoff;
 use walbroker_core::admission::AdmissionError;
 use walbroker_core::health::Cause;
 use walbroker_core::progress::NodeRole;
@@ -43,9 +44,8 @@ pub use crate::store_recovery::{StoreRecovery, recover_store};
 
 /// What a node of the reference fleet may use. Bulk appends need more.
 const MIN_MEMORY: ByteSize = ByteSize::mib(256);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// Each attempt to start on a full, unverified disk commits a generation to the catalog.
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(10));
 
 /// Runs a log node until `context.shutdown` is cancelled and the node has drained.
 pub async fn run_log_node(
@@ -57,7 +57,7 @@ pub async fn run_log_node(
     directories::prepare_directories(&settings)?;
     let metrics = Arc::new(Metrics::new(&mut context.metrics.lock()));
     let _memory_task = AbortOnDropHandle::new(tokio::spawn(memory::release_free_memory()));
-    let mut retry_delay = MIN_RETRY_DELAY;
+    let mut backoff = RETRY_BACKOFF;
     loop {
         let result = run_incarnation(&settings, &context, &metrics).await;
         context.readiness.set_ready(false);
@@ -72,11 +72,10 @@ pub async fn run_log_node(
                     .is_some_and(StoreError::is_out_of_space) =>
             {
                 tracing::error!(%error, "waiting for disk space");
-                let delay = tokio::time::sleep(retry_delay);
+                let delay = tokio::time::sleep(backoff.next_delay());
                 if context.shutdown.run_until_cancelled(delay).await.is_none() {
                     return Ok(());
                 }
-                retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
             }
             Err(error) if matches!(error.downcast_ref(), Some(AdmissionError::Displaced(_))) => {
                 let file = RegistrationFile::new(&settings.data_directory, settings.fleet.id);

@@ -1,6 +1,7 @@
 //! Retries of refused requests, and the throttle of a timeline that retains too much.
 
 use super::{Throttle, TimelineWriter};
+use crate::Backoff;
 use crate::protocol::Refusal;
 use crate::writer::{Context, WriterError, WriterEvent};
 
@@ -37,8 +38,9 @@ impl TimelineWriter {
                 {
                     self.replicas[index].limited.get_or_insert_default();
                 }
-                let delay = context.settings.min_retry_delay * (1 << self.retry_count.min(16));
-                self.set_timer(context, delay.min(context.settings.max_retry_delay));
+                let settings = &context.settings;
+                let backoff = Backoff::new(settings.min_retry_delay, settings.max_retry_delay);
+                self.set_timer(context, backoff.get_delay(self.retry_count.into()));
                 if matches!(refusal, Refusal::RetentionExceeded { .. }) && !self.buffer.is_empty() {
                     self.escalate_throttle(context, refusal);
                 }
