@@ -18,7 +18,7 @@ pub(super) fn prefetch_spare_capacity(buffer: &[u8]) {
 
 /// Starts loading every cache line of `value`, but not what it points to.
 #[inline]
-pub(crate) fn prefetch_object<T: ?Sized>(value: &T) {
+pub fn prefetch_object<T: ?Sized>(value: &T) {
     let (start, size) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
     for offset in (0..size).step_by(CACHE_LINE_BYTES) {
         prefetch_address(start.wrapping_add(offset));

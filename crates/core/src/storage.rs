@@ -37,6 +37,7 @@ pub enum WriteOperation {
 
 impl WriteOperation {
     /// Returns `None` for an operation on the node.
+    #[inline]
     pub fn get_timeline_id(&self) -> Option<TimelineId> {
         match *self {
             Self::Reset { timeline, .. }
@@ -51,6 +52,7 @@ impl WriteOperation {
 
     /// Returns a timeline's range after this operation, or the precondition that it violates. A
     /// timeline that does not exist has no range.
+    #[inline]
     pub fn apply_to_range(&self, range: Option<Range<Lsn>>) -> Result<Option<Range<Lsn>>, String> {
         use WriteOperation::*;
         Ok(Some(match (self, range) {

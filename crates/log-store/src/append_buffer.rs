@@ -9,11 +9,14 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use walbroker_core::Lsn;
+use walbroker_core::prefetch::prefetch_object;
 
 /// Below the allocator's `mmap` threshold, so that a chunk is reused without page faults.
 const CHUNK_SIZE: usize = 64 << 10;
 /// The LSN, the length, and the distance back to the previous record.
 const HEADER_SIZE: usize = 16;
+/// Fits the second-level cache.
+const MAX_PREFETCH_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct AppendBuffer {
@@ -65,6 +68,33 @@ impl AppendBuffer {
         self.start_position += (snapshot.sealed_chunks.len() * CHUNK_SIZE) as u64;
     }
 
+    /// Returns the bytes from `position` to the end of its chunk.
+    fn get_bytes(&self, position: u64) -> &[u8] {
+        let offset = (position - self.start_position) as usize;
+        let chunk = self.sealed_chunks.get(offset / CHUNK_SIZE);
+        &chunk.map_or(&self.open_chunk[..], |chunk| chunk)[offset % CHUNK_SIZE..]
+    }
+
+    /// Loads the records of several timelines, each from a position back to an LSN, into the
+    /// processor's cache. Following their links in turn overlaps the cache misses.
+    pub(crate) fn prefetch_records(&self, mut chains: Vec<(u64, Lsn)>) {
+        let mut byte_count = 0;
+        while chains.len() > 1 && byte_count < MAX_PREFETCH_BYTES {
+            chains.retain_mut(|(position, start_lsn)| {
+                let mut record = self.get_bytes(*position);
+                let (lsn, length) = (Lsn(record.get_u64_le()), record.get_u32_le() as usize);
+                *position -= u64::from(record.get_u32_le());
+                prefetch_object(&record[..length]);
+                byte_count += HEADER_SIZE + length;
+                let has_previous = lsn > *start_lsn;
+                if has_previous {
+                    prefetch_object(&self.get_bytes(*position)[..HEADER_SIZE]);
+                }
+                has_previous
+            });
+        }
+    }
+
     /// Appends `range` to `output`, following the records back from `position`. Where records
     /// overlap after a truncation, the later one applies.
     pub(crate) fn read_range(
@@ -76,12 +106,7 @@ impl AppendBuffer {
         let output_start = output.len();
         output.resize(output_start + (range.end - range.start) as usize, 0);
         while !range.is_empty() {
-            let offset = (position - self.start_position) as usize;
-            let chunk = self
-                .sealed_chunks
-                .get(offset / CHUNK_SIZE)
-                .map_or(&self.open_chunk[..], |chunk| chunk);
-            let mut record = &chunk[offset % CHUNK_SIZE..];
+            let mut record = self.get_bytes(position);
             let (lsn, length) = (Lsn(record.get_u64_le()), record.get_u32_le() as usize);
             position -= u64::from(record.get_u32_le());
             let start_lsn = lsn.max(range.start);

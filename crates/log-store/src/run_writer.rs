@@ -21,6 +21,7 @@ pub(crate) const WRITE_BLOCK_COUNT: usize = 64;
 const READAHEAD_BLOCK_COUNT: usize = 32;
 /// The input windows are dropped at this count, which bounds their memory to 8 MiB.
 const MAX_WINDOW_COUNT: usize = MAX_MERGE_RUN_COUNT + 16;
+const PREFETCH_TIMELINE_COUNT: usize = 16;
 /// Compaction that is not urgent sleeps this many times as long as it works.
 const SLEEP_FACTOR: u32 = 3;
 const MAX_SLEEP_DURATION: Duration = Duration::from_millis(20);
@@ -224,7 +225,18 @@ pub(crate) fn write_run(
     };
     let work_start = &Cell::new(Instant::now());
     let mut outputs = [(); 2].map(|()| Output::new(shared, target, work_start));
-    for selection in selections {
+    for (selection_index, selection) in selections.iter().enumerate() {
+        if selection_index % PREFETCH_TIMELINE_COUNT == 0 {
+            let next = selections[selection_index..]
+                .iter()
+                .take(PREFETCH_TIMELINE_COUNT);
+            let extents = next.flat_map(|selection| &selection.extents);
+            let chains = extents.filter_map(|extent| match extent.location {
+                Location::Buffer(position) => Some((position, extent.lsn)),
+                Location::File(_) => None,
+            });
+            buffer.prefetch_records(chains.collect());
+        }
         for extents in selection
             .extents
             .chunk_by(|left, right| left.get_end_lsn() == right.lsn)
