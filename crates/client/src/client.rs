@@ -3,13 +3,17 @@
 use std::time::Duration;
 
 use walbroker_core::catalog::{CatalogScope, TimelineSpec};
-use walbroker_core::{Lsn, TimelineId};
+use walbroker_core::consumer::ConsumerSettings;
+use walbroker_core::progress::{Incarnation, NodeRole};
+use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
 use walbroker_proto::{Transport, TransportSettings};
 use walbroker_remote_store::{CatalogClient, CatalogQuery, RemoteStore, StoreSettings};
 
 use crate::catalog::{connect_catalog_relay, connect_to_nodes};
+use crate::progress::Reporter;
 use crate::{
-    BatchWriter, ClientError, LogReader, LogWriter, PageReader, TimelineWriter, WriterOptions,
+    BatchWriter, ClientError, ConsumerError, LogConsumer, LogReader, LogWriter, PageReader,
+    TimelineWriter, WriterOptions,
 };
 
 /// How a [`Client`] reaches a cluster.
@@ -193,6 +197,33 @@ impl Client {
     pub fn create_page_reader(&self) -> PageReader {
         PageReader::new(self.transport.clone(), self.catalog.subscribe())
             .with_lookups(&self.catalog)
+    }
+
+    /// Creates the external consumer `id`, without timelines. `claim` must exceed that of every
+    /// earlier process with this id. Pass it to [`LogConsumer::add_timeline`] too.
+    pub fn create_consumer(
+        &self,
+        broker_addresses: &[String],
+        id: NodeId,
+        claim: u64,
+    ) -> Result<LogConsumer, ConsumerError> {
+        let reporter = Reporter {
+            node: id,
+            role: NodeRole::PageServer,
+            rack: String::new(),
+            incarnation: Incarnation {
+                generation: Generation(claim),
+                boot_count: 0,
+            },
+        };
+        let (transport, catalog) = (self.transport.clone(), self.catalog.subscribe());
+        LogConsumer::start(
+            transport,
+            catalog,
+            broker_addresses,
+            reporter,
+            ConsumerSettings::default(),
+        )
     }
 
     /// Closes every writer of this client and its clones: see [`LogWriter::close`].

@@ -16,6 +16,8 @@ mod demo;
 mod deployment;
 mod environment;
 mod fleet_changes;
+mod guide;
+pub mod guide_code;
 mod health;
 mod log_bench;
 mod main_job;
