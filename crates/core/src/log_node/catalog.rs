@@ -3,9 +3,11 @@
 //! A large change is applied over many ticks, so that it delays no commit. A request first applies
 //! the change of its own timeline, so no client or peer sees the difference.
 
+use rustc_hash::FxHashMap;
+
 use super::LogNode;
 use super::replica::Replica;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, ConsumerSpec};
 use crate::protocol::{Request, RequestBody};
 use crate::timeouts::HANDOVER_TIMEOUT;
 use crate::{Instant, TimelineId};
@@ -49,7 +51,17 @@ impl LogNode {
     }
 
     fn apply_consumers(&mut self, catalog: &Catalog) {
-        self.replicas.update_all(|replica| {
+        // The catalog's own lookup is too slow to repeat for every replica.
+        let owners: FxHashMap<_, _> = catalog
+            .iter_shards()
+            .map(|shard| (ConsumerSpec::Shard(shard.id), shard.owner))
+            .collect();
+        let may_be_outdated = |replica: &Replica| {
+            replica
+                .consumer_node
+                .is_none_or(|node| owners.get(&replica.spec.consumer) != Some(&node))
+        };
+        self.replicas.update_matching(may_be_outdated, |replica| {
             let (consumer, previous) = (replica.spec.consumer, replica.consumer_node);
             replica.consumer_node = catalog.get_consumer_node(consumer);
             if let Some(node) = previous.filter(|_| previous != replica.consumer_node) {
