@@ -143,7 +143,7 @@ impl Prober {
             None => None,
         };
         let (reply, lags) = oneshot::channel();
-        let _ = self.commands.send(Command::ListLags(reply)).await;
+        let _ = self.commands.send(Command::MeasureLags(reply)).await;
         let Ok(Ok(lags)) = lags.await else {
             return;
         };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 use walbroker_core::page::CheckpointView;
@@ -15,6 +15,7 @@ use walbroker_remote_store::StoreError;
 use walbroker_remote_store::checkpoints::{PageBatch, PageContent, PageIterator, ShardView};
 
 use crate::page_cache::ContentBuilder;
+use crate::server::Command;
 use crate::shared::Shared;
 
 const RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -23,7 +24,11 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 const MIN_REFRESH_BYTES: u64 = 256 << 10;
 
 /// Follows `views` until its sender is dropped, and then removes the shard's pages from the cache.
-pub(crate) async fn maintain_cache(shared: Arc<Shared>, mut views: watch::Receiver<ShardView>) {
+pub(crate) async fn maintain_cache(
+    shared: Arc<Shared>,
+    mut views: watch::Receiver<ShardView>,
+    commands: mpsc::Sender<Command>,
+) {
     let empty = ShardView::new(views.borrow().get_shard());
     let (mut previous, mut prefetched) = (empty.clone(), empty.clone());
     while views.has_changed().is_ok() {
@@ -33,10 +38,13 @@ pub(crate) async fn maintain_cache(shared: Arc<Shared>, mut views: watch::Receiv
         let mut release = views.clone();
         tokio::select! {
             result = prefetch_pages(&shared, &prefetched, &view) => match result {
-                Ok(()) => prefetched = view,
+                Ok(()) => {
+                    let _ = commands.send(Command::ReportPrefetch(view.get_shard())).await;
+                    prefetched = view;
+                }
                 Err(error) => tracing::debug!(%error, "a prefetch failed and will be retried"),
             },
-            _ = release.wait_for(|_| false) => {}
+            () = async { _ = release.wait_for(|_| false).await } => {}
         }
         let _ = timeout(RETRY_DELAY, views.changed()).await;
     }

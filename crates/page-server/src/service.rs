@@ -186,7 +186,7 @@ impl Pages for PageService {
             self.shared.catalog.request_refresh();
         }
         let shards = self.send_command(Command::ListShards).await?;
-        let lags = self.send_command(Command::ListLags).await?;
+        let lags = self.send_command(Command::MeasureLags).await?;
         let reachable_peers = self.shared.reachable_peers.borrow();
         Ok(Response::new(v1::ProbeServerResponse {
             cluster: catalog.get_cluster_id().to_string(),

@@ -164,9 +164,9 @@ impl LogConsumer {
         self.consumer.get_source(timeline)
     }
 
-    /// Returns the highest commit LSN that the timeline's sources have sent, or `None` if all have failed.
-    pub fn get_commit_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
-        self.consumer.get_commit_lsn(timeline)
+    /// Iterates over the timelines that may lack committed bytes: see [`Consumer::iter_backlog`].
+    pub fn iter_backlog(&self) -> impl Iterator<Item = (TimelineId, Option<Lsn>)> {
+        self.consumer.iter_backlog()
     }
 
     /// Returns how many timelines lack a source: see [`Consumer::get_missing_sources`].

@@ -277,13 +277,19 @@ impl Consumer {
         leases.map(|lease| lease.node)
     }
 
-    /// Returns the highest commit LSN that the timeline's sources have sent, or `None` if all have failed.
-    pub fn get_commit_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
-        let leases = self.streams.get_stream(timeline)?.iter_leases();
-        leases
-            .filter(|lease| self.context.nodes.get_node(lease.node).status != LinkStatus::Failed)
-            .map(|lease| lease.commit_lsn)
-            .max()
+    /// Iterates over the timelines that are behind the highest commit LSN of their sources, with that
+    /// LSN, and over those without a working source.
+    pub fn iter_backlog(&self) -> impl Iterator<Item = (TimelineId, Option<Lsn>)> {
+        self.streams.as_slice().iter().filter_map(|stream| {
+            let commit_lsn = stream
+                .iter_leases()
+                .filter(|lease| self.context.is_responsive(lease.node))
+                .map(|lease| lease.commit_lsn)
+                .max();
+            commit_lsn
+                .is_none_or(|lsn| lsn > stream.lsn)
+                .then_some((stream.timeline, commit_lsn))
+        })
     }
 
     /// Returns how many timelines lack a source, at most two report intervals ago.

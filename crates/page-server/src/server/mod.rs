@@ -41,7 +41,8 @@ pub(crate) enum Command {
     CheckpointShard(ShardId, Reply<()>),
     /// Returns the claimed shards and their latest manifests.
     ListShards(Reply<Vec<(ShardId, u64)>>),
-    ListLags(Reply<ShardLags>),
+    MeasureLags(Reply<ShardLags>),
+    ReportPrefetch(ShardId),
     /// See [`ShardTable::freeze_changes`].
     FreezeChanges(ShardId, oneshot::Sender<Option<(ShardView, Checkpoint)>>),
     ReportTask(TaskId, TaskEvent<ShardView>),
@@ -186,7 +187,14 @@ impl Server {
             Command::ListShards(reply) => {
                 _ = reply.send(Ok(self.shards.iter_served_shards(true).collect()))
             }
-            Command::ListLags(reply) => _ = reply.send(Ok(self.shards.list_lags())),
+            Command::MeasureLags(reply) => {
+                // The backlog must include the streams of a shard that has just been loaded.
+                self.execute_shard_commands();
+                _ = reply.send(Ok(self
+                    .shards
+                    .measure_lags(now, self.consumer.iter_backlog())));
+            }
+            Command::ReportPrefetch(shard) => self.shards.handle_prefetch(shard),
             Command::FreezeChanges(shard, reply) => {
                 _ = reply.send(self.shards.freeze_changes(shard))
             }
@@ -205,8 +213,6 @@ impl Server {
         self.applied_log.flush_ranges();
         self.expire_reads();
         (self.shards).handle_tick(self.clock.now(), self.consumer.get_checkpoint_requesters());
-        self.shards
-            .measure_lags(|timeline| self.consumer.get_commit_lsn(timeline));
         self.answer_checkpoint_waiters();
         self.publish_status();
     }

@@ -52,7 +52,11 @@ impl Server {
         let sender = self.views.entry(shard).or_insert_with(|| {
             let (sender, views) = watch::channel(view.clone());
             self.shared
-                .spawn_task(maintain_cache(self.shared.clone(), views))
+                .spawn_task(maintain_cache(
+                    self.shared.clone(),
+                    views,
+                    self.command_sender.clone(),
+                ))
                 .detach();
             sender
         });

@@ -3,75 +3,93 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
+
 use super::{CheckpointView, ShardTable};
+use crate::catalog::ConsumerSpec;
 use crate::{Instant, Lsn, ShardId, TimelineId};
 
-/// A timeline lags if it has not reached the commit LSN that was sampled this long ago.
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A timeline lags if it has not reached the commit LSN that was measured this long ago.
+const LAG_TIMEOUT: Duration = Duration::from_millis(500);
 
-const MIN_CALLS_PER_SAMPLE: usize = 16;
+/// The longest time for which an unfinished prefetch counts as lag. A large cache takes longer to fill
+/// than a peer can delay its exit.
+const PREFETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The number of lagging timelines in each loaded shard. A server has caught up if it has no more of
-/// them than the server that it replaces, so a timeline that no server can stream blocks nothing.
+/// The number of lagging timelines in each loaded shard, plus one during its first prefetch. A server
+/// has caught up if its number is at most that of the server that it replaces, so a timeline that no
+/// server can stream blocks nothing.
 pub type ShardLags = BTreeMap<ShardId, u32>;
 
-/// The commit LSNs that timelines have yet to reach. `None` stands for the first one that a source sends.
-type Targets = BTreeMap<TimelineId, Option<Lsn>>;
+#[derive(Clone, Copy, Debug)]
+struct Target {
+    /// `None` stands for the first commit LSN that a source sends.
+    lsn: Option<Lsn>,
+    deadline: Instant,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct LagTracker {
-    sample_time: Option<Instant>,
-    recent: Targets,
-    /// The first sample is overdue at once.
-    overdue: Targets,
+    /// When the shard was first measured. The targets of that measurement are overdue at once.
+    start_time: Option<Instant>,
+    targets: FxHashMap<TimelineId, Target>,
 }
 
 impl<V: CheckpointView> ShardTable<V> {
-    /// Updates [`Self::list_lags`]. `get_commit_lsn` returns the highest commit LSN that a timeline's
-    /// sources have announced, or `None` without a source.
-    pub fn measure_lags(&mut self, get_commit_lsn: impl Fn(TimelineId) -> Option<Lsn>) {
-        let is_pending = |timeline, target: Option<Lsn>| {
-            target.is_none() || self.replay.get_applied_lsn(timeline) < target
-        };
-        // Sampling all shards in one call would delay live records by milliseconds.
-        let mut sample_budget = 0..self.slots.len().div_ceil(MIN_CALLS_PER_SAMPLE);
-        for (&shard, slot) in self
-            .slots
-            .iter_mut()
-            .filter(|(_, slot)| slot.view.is_some())
-        {
-            let lag = &mut slot.lag;
-            if lag.sample_time.is_none_or(|time| {
-                self.now - time >= SAMPLE_INTERVAL && sample_budget.next().is_some()
-            }) {
-                let timelines = self.replay.list_timelines(shard).into_iter();
-                let sample = timelines
-                    .map(|timeline| (timeline, get_commit_lsn(timeline)))
-                    .filter(|&(timeline, target)| is_pending(timeline, target))
-                    .collect();
-                lag.overdue = match lag.sample_time.replace(self.now) {
-                    Some(_) => std::mem::replace(&mut lag.recent, sample),
-                    None => {
-                        lag.recent.clone_from(&sample);
-                        sample
-                    }
-                };
-            }
-            lag.overdue.retain(|&timeline, target| {
-                *target = target.or_else(|| get_commit_lsn(timeline));
-                is_pending(timeline, *target)
-            });
+    /// `backlog` is [`crate::consumer::Consumer::iter_backlog`].
+    pub fn measure_lags(
+        &mut self,
+        now: Instant,
+        backlog: impl Iterator<Item = (TimelineId, Option<Lsn>)>,
+    ) -> ShardLags {
+        let mut targets = BTreeMap::<_, FxHashMap<_, _>>::new();
+        for (timeline, commit_lsn) in backlog {
+            let consumer = self
+                .catalog
+                .get_timeline(timeline)
+                .map(|spec| spec.consumer);
+            let Some(ConsumerSpec::Shard(shard)) = consumer else {
+                continue;
+            };
+            let Some(tracker) = self.slots.get(&shard).map(|slot| &slot.lag) else {
+                continue;
+            };
+            let applied_lsn = self.replay.get_applied_lsn(timeline);
+            let (lsn, deadline) = match tracker.targets.get(&timeline) {
+                Some(target) if target.lsn.is_none() || applied_lsn < target.lsn => {
+                    (target.lsn.or(commit_lsn), target.deadline)
+                }
+                _ => (
+                    commit_lsn,
+                    tracker.start_time.map_or(now, |_| now + LAG_TIMEOUT),
+                ),
+            };
+            targets
+                .entry(shard)
+                .or_default()
+                .insert(timeline, Target { lsn, deadline });
         }
+        let mut lags = ShardLags::new();
+        for (&shard, slot) in &mut self.slots {
+            if slot.view.is_some() && slot.suspension.is_none() {
+                let tracker = &mut slot.lag;
+                tracker.targets = targets.remove(&shard).unwrap_or_default();
+                let age = now - *tracker.start_time.get_or_insert(now);
+                let is_prefetching = !slot.is_prefetched && age < PREFETCH_TIMEOUT;
+                let overdue = tracker
+                    .targets
+                    .values()
+                    .filter(|target| target.deadline <= now);
+                lags.insert(shard, overdue.count() as u32 + u32::from(is_prefetching));
+            }
+        }
+        lags
     }
 
-    /// Returns the result of the last [`Self::measure_lags`].
-    pub fn list_lags(&self) -> ShardLags {
-        let measured = self
-            .slots
-            .iter()
-            .filter(|(_, slot)| slot.lag.sample_time.is_some());
-        measured
-            .map(|(&shard, slot)| (shard, slot.lag.overdue.len() as u32))
-            .collect()
+    /// Records that the cache has the pages of `shard`, as far as they fit.
+    pub fn handle_prefetch(&mut self, shard: ShardId) {
+        if let Some(slot) = self.slots.get_mut(&shard) {
+            slot.is_prefetched = true;
+        }
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::lag::LagTracker;
+use super::suspension::Suspension;
 use super::{
     CheckpointRequest, CheckpointView, Role, ShardCommand, ShardTable, StoreTask, TaskEvent, TaskId,
 };
@@ -43,6 +44,8 @@ pub(super) struct Slot<V> {
     /// The timelines whose creation or deletion the replay may lack. The last is next.
     pub(super) outdated_timelines: Vec<TimelineId>,
     pub(super) lag: LagTracker,
+    pub(super) is_prefetched: bool,
+    pub(super) suspension: Option<Suspension>,
     pub(super) final_checkpoint: CheckpointRequest,
     poll_time: Instant,
     retry_time: Instant,
@@ -57,6 +60,8 @@ impl<V> Slot<V> {
             view: None,
             outdated_timelines: Vec::new(),
             lag: LagTracker::default(),
+            is_prefetched: false,
+            suspension: None,
             final_checkpoint: CheckpointRequest::default(),
             poll_time: Instant::ZERO,
             retry_time: Instant::ZERO,
@@ -89,6 +94,9 @@ impl<V: CheckpointView> ShardTable<V> {
         else {
             return;
         };
+        // If the load has failed, the streams continue at their old positions.
+        let ends_suspension =
+            matches!(slot.phase, Phase::Loading) && slot.suspension == Some(Suspension::Checkpoint);
         match (slot.phase, event) {
             (Phase::Loading, TaskEvent::Loaded(view)) => self.handle_load(shard, view),
             (Phase::Claiming, TaskEvent::Claimed(view)) => self.handle_claim(shard, view),
@@ -104,6 +112,9 @@ impl<V: CheckpointView> ShardTable<V> {
             // The task was cancelled after it had sent the event.
             _ => {}
         }
+        if ends_suspension {
+            self.set_suspension(shard, None);
+        }
         self.advance_shard(shard);
     }
 
@@ -118,7 +129,7 @@ impl<V: CheckpointView> ShardTable<V> {
         match (role, self.slots.get(&shard).map(|slot| slot.phase)) {
             // No other server may be left, so nothing delays the load.
             (Role::Owner, None | Some(Phase::RequestingCheckpoint)) => {
-                self.slots.insert(shard, Slot::new());
+                self.slots.entry(shard).or_insert_with(Slot::new).phase = Phase::Idle;
             }
             (Role::Follower { owner }, None) => {
                 if self.try_start_change(shard) {
@@ -132,6 +143,7 @@ impl<V: CheckpointView> ShardTable<V> {
             (_, Some(Phase::Claimed(_))) => self.start_due_checkpoint(shard),
             _ => {}
         }
+        self.advance_suspension(shard, role);
         if self.needs_load(shard, role) {
             let is_promotion = role == Role::Owner && self.slots[&shard].view.is_some();
             if is_promotion && !self.try_start_change(shard) {
@@ -148,7 +160,7 @@ impl<V: CheckpointView> ShardTable<V> {
     }
 
     /// Paces the role changes that no read waits for.
-    fn try_start_change(&mut self, shard: ShardId) -> bool {
+    pub(super) fn try_start_change(&mut self, shard: ShardId) -> bool {
         let budget = &mut self.role_change_budget;
         let is_due = budget.refill_tokens(self.now, ROLE_CHANGE_RATE, ROLE_CHANGE_BURST) > 0.0;
         if is_due {
@@ -175,6 +187,9 @@ impl<V: CheckpointView> ShardTable<V> {
         let (slot, assignment) = (&self.slots[&shard], &self.assignments[&shard]);
         if !matches!(slot.phase, Phase::Idle) || self.now < slot.retry_time {
             return false;
+        }
+        if let Some(suspension) = slot.suspension {
+            return suspension == Suspension::Checkpoint;
         }
         let (Some(view), Role::Follower { .. }) = (&slot.view, role) else {
             return true;

@@ -25,7 +25,6 @@ pub use self::checkpoints::{CheckpointRequest, CheckpointStatus};
 pub use self::lag::ShardLags;
 use self::lifecycle::{Phase, Slot};
 pub use self::messages::{CheckpointView, PageLookup, ShardCommand, StoreTask, TaskEvent, TaskId};
-use self::suspension::Suspension;
 use super::{ApplyOutcome, PROBE_INTERVAL, Replay, ReplaySettings};
 use crate::catalog::{Catalog, ConsumerSpec, TimelineSpec};
 use crate::consumer::Chunk;
@@ -79,7 +78,7 @@ pub struct ShardTable<V> {
     replay: Replay,
     /// The log nodes that are short of disk space.
     checkpoint_requesters: BTreeSet<NodeId>,
-    suspension: Suspension,
+    tick_time: Option<Instant>,
     role_change_budget: TokenBucket,
     task_count: u64,
     commands: Vec<ShardCommand<V>>,
@@ -96,7 +95,7 @@ impl<V: CheckpointView> ShardTable<V> {
             slots: BTreeMap::new(),
             replay: Replay::new(settings.replay),
             checkpoint_requesters: BTreeSet::new(),
-            suspension: Suspension::default(),
+            tick_time: None,
             role_change_budget: TokenBucket::default(),
             task_count: 0,
             commands: Vec::new(),
@@ -121,7 +120,7 @@ impl<V: CheckpointView> ShardTable<V> {
         self.now = now;
         self.checkpoint_requesters.clone_from(checkpoint_requesters);
         self.apply_outdated_timelines();
-        self.advance_suspension();
+        self.detect_pause();
         self.advance_shards();
         for (&shard, assignment) in &self.assignments {
             let is_silent = now - assignment.hint_time >= OWNER_SILENCE_TIMEOUT;

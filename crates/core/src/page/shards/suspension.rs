@@ -1,59 +1,66 @@
 //! What a server does when its process continues after a long pause.
 //!
-//! Its shards have probably moved. Resuming all streams at their old positions would make the log
-//! nodes send the whole gap at once. It loads their latest checkpoints instead, like a restarted server.
+//! Other servers have probably taken its shards. Resuming all streams at their old positions would make
+//! the log nodes send the whole gap at once. Each followed shard continues at a fresh checkpoint instead.
 
 use std::time::Duration;
 
 use super::lag::LagTracker;
-use super::{CheckpointView, Role, ShardCommand, ShardTable};
-use crate::Instant;
+use super::{CheckpointView, Phase, Role, ShardCommand, ShardTable, StoreTask};
+use crate::{Instant, ShardId};
 
 /// After a shorter pause the shards have not moved, and the gap is small.
 const MIN_PAUSE_DURATION: Duration = Duration::from_secs(4);
 
 /// Enough to fetch the catalog. If that fails, the streams resume all the same.
-const SUSPENSION_DURATION: Duration = Duration::from_millis(500);
+const CATALOG_TIMEOUT: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Suspension {
-    tick_time: Option<Instant>,
-    end_time: Option<Instant>,
+/// What the paused streams of a shard wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Suspension {
+    Catalog { deadline: Instant },
+    Checkpoint,
 }
 
 impl<V: CheckpointView> ShardTable<V> {
-    pub(super) fn advance_suspension(&mut self) {
+    pub(super) fn detect_pause(&mut self) {
         let now = self.now;
-        let tick_time = self.suspension.tick_time.replace(now).unwrap_or(now);
-        if now - tick_time >= MIN_PAUSE_DURATION {
-            self.suspension.end_time = Some(now + SUSPENSION_DURATION);
+        if now - self.tick_time.replace(now).unwrap_or(now) >= MIN_PAUSE_DURATION {
             self.commands.push(ShardCommand::RefreshCatalog);
-            self.set_all_paused(true);
-            for slot in self.slots.values_mut() {
-                slot.lag = LagTracker::default();
-            }
-        } else if self
-            .suspension
-            .end_time
-            .take_if(|time| now >= *time)
-            .is_some()
-        {
+            let deadline = now + CATALOG_TIMEOUT;
             for shard in Vec::from_iter(self.slots.keys().copied()) {
-                if self.get_role(shard) != Some(Role::Owner) {
-                    self.release_shard(shard);
-                }
+                self.set_suspension(shard, Some(Suspension::Catalog { deadline }));
             }
-            self.set_all_paused(false);
+        }
+    }
+
+    pub(super) fn advance_suspension(&mut self, shard: ShardId, role: Role) {
+        let slot = &self.slots[&shard];
+        match (slot.suspension, role, slot.phase) {
+            (Some(Suspension::Catalog { deadline }), ..) if self.now < deadline => {}
+            (Some(_), Role::Owner, _) => self.set_suspension(shard, None),
+            (Some(Suspension::Catalog { .. }), Role::Follower { owner }, Phase::Idle)
+                if self.try_start_change(shard) =>
+            {
+                self.get_slot_mut(shard).suspension = Some(Suspension::Checkpoint);
+                let task = StoreTask::RequestCheckpoint(owner);
+                self.start_task(shard, Phase::RequestingCheckpoint, task);
+            }
+            _ => {}
         }
     }
 
     /// A timeline that was paused for memory is paused again by its next chunk.
-    fn set_all_paused(&mut self, is_paused: bool) {
-        for (&shard, _) in self.slots.iter().filter(|(_, slot)| slot.view.is_some()) {
-            for timeline in self.replay.list_timelines(shard) {
-                self.replay.clear_pause(timeline);
-                (self.commands).push(ShardCommand::SetPaused(timeline, is_paused));
-            }
+    pub(super) fn set_suspension(&mut self, shard: ShardId, suspension: Option<Suspension>) {
+        let slot = self.get_slot_mut(shard);
+        if slot.view.is_none() {
+            return;
+        }
+        (slot.suspension, slot.lag) = (suspension, LagTracker::default());
+        for timeline in self.replay.list_timelines(shard) {
+            self.replay.clear_pause(timeline);
+            self.commands
+                .push(ShardCommand::SetPaused(timeline, suspension.is_some()));
         }
     }
 }

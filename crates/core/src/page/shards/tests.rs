@@ -167,3 +167,51 @@ fn follower_that_is_still_applying_a_mass_creation_drops_no_checkpointed_timelin
     assert!(fleet.servers[1].claim > Some(0) && is_current(&fleet, 1));
     assert_eq!(fleet.manifest.position, position);
 }
+
+#[test]
+fn follower_that_was_paused_continues_at_a_checkpoint_and_keeps_its_shard_loaded() {
+    let mut fleet = Fleet::new(true);
+    fleet.append_update(0, 0, b"data");
+    fleet.run_servers(0..1, 60);
+    fleet.handle_tick(1);
+    assert_eq!(measure_lag(&mut fleet, None), None);
+    for _ in 0..10 {
+        fleet.run_servers(0..2, 1);
+        assert!(fleet.verify_page(1, 0, 0).is_some());
+    }
+    assert!(is_current(&fleet, 1) && !fleet.servers[1].is_paused);
+    assert_eq!(fleet.servers[1].stream_start_count, 2);
+}
+
+/// Returns the follower's lag. Its sources have announced `commit_lsn`, or it has none.
+fn measure_lag(fleet: &mut Fleet, commit_lsn: Option<usize>) -> Option<u32> {
+    let table = &mut fleet.servers[1].table;
+    let timeline = table.replay.list_timelines(fleet.shard)[0];
+    let commit_lsn = commit_lsn.map(|lsn| Lsn(lsn as u64));
+    let is_behind = commit_lsn != table.replay.get_applied_lsn(timeline);
+    let backlog = is_behind.then_some((timeline, commit_lsn));
+    table
+        .measure_lags(table.now, backlog.into_iter())
+        .get(&fleet.shard)
+        .copied()
+}
+
+#[test]
+fn loaded_shard_lags_until_it_is_prefetched_and_has_reached_an_announced_commit() {
+    let mut fleet = Fleet::new(true);
+    let append_and_measure = |fleet: &mut Fleet| {
+        fleet.append_update(0, 0, b"data");
+        measure_lag(fleet, Some(fleet.log.len()))
+    };
+    assert_eq!(measure_lag(&mut fleet, None), Some(2));
+    fleet.servers[1].table.handle_prefetch(fleet.shard);
+    assert_eq!(append_and_measure(&mut fleet), Some(1));
+    // A busy timeline always has bytes in flight.
+    for _ in 0..20 {
+        fleet.run_servers(0..2, 1);
+        assert_eq!(append_and_measure(&mut fleet), Some(0));
+    }
+    fleet.advance_time(Duration::from_secs(1));
+    fleet.handle_tick(1);
+    assert_eq!(append_and_measure(&mut fleet), Some(1));
+}
