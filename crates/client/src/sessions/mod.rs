@@ -33,6 +33,9 @@ const MAX_EVENT_COUNT: usize = 128;
 /// The limit on what one iteration reads of one session.
 const MAX_READ_BYTES: usize = 2 << 20;
 
+/// After cancelled waits of this duration, the next one reads the sockets without yielding.
+const MAX_CANCELLED_DURATION: Duration = Duration::from_millis(1);
+
 /// The checks within one silence timeout. Each follows a read of the sockets.
 const SILENCE_CHECK_COUNT: u32 = 8;
 
@@ -77,6 +80,8 @@ pub struct SessionPool {
     clock: Clock,
     /// Whether commands were executed since the last iteration.
     has_flushed: bool,
+    /// The start of the first wait since the last iteration.
+    wait_start_time: Option<Instant>,
     peers: PeerTable,
     silence_check_time: Instant,
     /// Created by the first wait, so that it belongs to the waiting thread's runtime.
@@ -119,6 +124,7 @@ impl SessionPool {
             peers: PeerTable::new(clock.now(), timeouts),
             clock,
             has_flushed: false,
+            wait_start_time: None,
             silence_check_time: Instant::now(),
             timer: None,
             tasks: JoinSet::new(),
@@ -194,7 +200,22 @@ impl SessionPool {
         if !self.events.is_empty() {
             return;
         }
+        // A saturated caller always has another future ready, and so cancels every wait.
         let deadline = self.pacer.get_deadline();
+        let start_time = *self.wait_start_time.get_or_insert_with(Instant::now);
+        if deadline
+            .map_or(start_time, |time| time.max(start_time))
+            .elapsed()
+            < MAX_CANCELLED_DURATION
+        {
+            self.wait_for_iteration(deadline).await;
+        }
+        (self.has_flushed, self.wait_start_time) = (false, None);
+        self.pacer.start_iteration(Instant::now());
+        self.receive_events();
+    }
+
+    async fn wait_for_iteration(&mut self, deadline: Option<Instant>) {
         if deadline.map_or(self.sockets.has_ready_sessions(), |it| it <= Instant::now()) {
             // The runtime's other tasks must run although input never ends.
             tokio::task::yield_now().await;
@@ -210,9 +231,6 @@ impl SessionPool {
                 () = timer, if !self.sessions.is_empty() => {}
             }
         }
-        self.has_flushed = false;
-        self.pacer.start_iteration(Instant::now());
-        self.receive_events();
     }
 
     /// Receives what has arrived, without waiting, for [`Self::try_next_event`].

@@ -395,6 +395,13 @@ impl TimelineWriter {
             self.retry_count = 0;
         }
         replica.flush_lsn = replica.flush_lsn.max(Some(flush_lsn));
+        // A refusing replica that advances has found space.
+        if has_advanced
+            && replica.is_suspended
+            && replica.refusal.as_deref() == Some(&Refusal::Backpressure)
+        {
+            self.set_timer(context, context.settings.min_retry_delay);
+        }
         // The last acknowledgement of each append changes nothing.
         if flush_lsn <= self.commit_lsn && self.is_established() {
             return;
