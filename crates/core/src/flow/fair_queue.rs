@@ -92,6 +92,8 @@ impl<Key: Copy + Ord + Hash, Value> FairQueue<Key, Value> {
         self.dequeue_flow(key);
         let flow = self.flows.entry(key).or_default();
         (flow.tag, flow.tenant) = (flow.tag.max(self.virtual_time), Some(tenant));
+        // New flows are served in order of arrival, and their insertions share a cached node.
+        self.virtual_time += u64::from(flow.tag == self.virtual_time);
         self.waiting.insert((flow.tag, key), value);
         *self.waiting_counts.entry(tenant).or_default() += 1;
     }
@@ -117,7 +119,9 @@ impl<Key: Copy + Ord + Hash, Value> FairQueue<Key, Value> {
     pub fn charge_flow(&mut self, key: Key, tenant: TenantId, cost: u64) {
         let duration = cost.saturating_mul(self.get_flow_count(tenant));
         let flow = self.flows.entry(key).or_default();
-        let value = self.waiting.remove(&(flow.tag, key));
+        let value = flow
+            .tenant
+            .and_then(|_| self.waiting.remove(&(flow.tag, key)));
         flow.tag = flow.tag.max(self.virtual_time).saturating_add(duration);
         self.waiting
             .extend(value.map(|value| ((flow.tag, key), value)));
@@ -158,5 +162,8 @@ mod tests {
         queue.enqueue_flow(9, TenantId(1), ());
         assert_eq!(queue.get_lead(9), 0);
         assert_eq!(queue.compute_share(TenantId(1), 800), 100);
+        queue.enqueue_flow(8, TenantId(1), ());
+        let keys = queue.iter_after(None).map(|((_, key), _)| key);
+        assert!(keys.filter(|&key| key >= 8).eq([9, 8]));
     }
 }

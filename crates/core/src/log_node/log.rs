@@ -15,6 +15,7 @@ use super::{Action, Event, ReadPart, ReadPlan, SessionId};
 use crate::catalog::TimelineSpec;
 use crate::protocol::Flushed;
 use crate::storage::WriteOperation;
+use crate::timeouts::CACHE_DURATION;
 use crate::{Lsn, SegmentSize, TimelineId};
 
 #[derive(Debug)]
@@ -135,6 +136,10 @@ impl Log {
         let timeline = self.timeline;
         context.disk.open_batch.byte_count += data.len() as u64 + ENTRY_OVERHEAD_BYTES;
         (context.cache).push_chunk(context.now, &mut self.cache_cursor, lsn, data.clone());
+        // Otherwise a tick's appends would exceed the limit, and be freed in one pause.
+        context
+            .cache
+            .evict_entries(context.now, context.settings.cache_bytes, CACHE_DURATION);
         self.queue_write(
             context,
             WriteOperation::Append {

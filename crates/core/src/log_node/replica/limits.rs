@@ -38,9 +38,11 @@ impl Replica {
         }
         self.last_writer_time = context.now;
         let start_lsn = lsn.max(self.get_received_lsn());
-        let reserved_lsn = match start_lsn < end_lsn {
+        // Bytes below the end of a gap passed the limits before, and only the writer may have them.
+        let fills_gap = lsn.max(self.acceptor.end_lsn) < start_lsn;
+        let reserved_lsn = match start_lsn < end_lsn && !fills_gap {
             true => self.reserve_range(context, start_lsn..end_lsn, first_end_lsn)?,
-            false => end_lsn,
+            false => start_lsn.min(end_lsn),
         };
         let reserved = Reserved {
             term,

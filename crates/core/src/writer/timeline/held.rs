@@ -59,22 +59,16 @@ impl TimelineWriter {
         // shares of the rate, so that all backlogs commit in about the same time.
         let queue = &mut context.flow.queue;
         let share_bytes = (MAX_BACKLOG_BYTES / queue.get_flow_count(self.tenant)).max(cost);
-        queue.charge_flow(
-            self.id,
-            self.tenant,
-            (cost * share_bytes).div_ceil(held.byte_count.max(share_bytes)),
-        );
-        while held
-            .chunks
-            .pop_front_if(|next| next.0 < self.end_lsn)
-            .is_some()
-        {}
+        let cost = (cost * share_bytes).div_ceil(held.byte_count.max(share_bytes));
         held.byte_count -= self.end_lsn - start_lsn;
         if held.byte_count > 0 {
+            let sent_count = held.chunks.partition_point(|chunk| chunk.0 < self.end_lsn);
+            held.chunks.drain(..sent_count);
             self.held = Some(held);
         } else {
             queue.dequeue_flow(self.id);
         }
+        queue.charge_flow(self.id, self.tenant, cost);
     }
 
     pub(super) fn get_route(&self) -> Route {

@@ -15,21 +15,20 @@ pub(super) fn merge_chunks<'a>(
     let mut chunks = chunks.peekable();
     std::iter::from_fn(move || {
         let (lsn, first) = chunks.next()?;
-        let (mut parts, mut byte_count) = (vec![&first[..]], first.len());
-        while let Some((_, data)) =
-            chunks.next_if(|(_, data)| byte_count + data.len() <= MAX_MERGED_BYTES)
+        let mut joined = Vec::new();
+        while let Some((_, data)) = chunks
+            .next_if(|(_, data)| joined.len().max(first.len()) + data.len() <= MAX_MERGED_BYTES)
         {
-            parts.push(data);
-            byte_count += data.len();
+            if joined.is_empty() {
+                joined.reserve(2 * (first.len() + data.len()));
+                joined.extend_from_slice(first);
+            }
+            joined.extend_from_slice(data);
         }
-        Some((
-            *lsn,
-            if parts.len() == 1 {
-                first.clone()
-            } else {
-                parts.concat().into()
-            },
-        ))
+        Some(match joined.is_empty() {
+            true => (*lsn, first.clone()),
+            false => (*lsn, joined.into()),
+        })
     })
 }
 
