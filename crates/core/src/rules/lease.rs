@@ -53,11 +53,6 @@ impl LeaseGrantor {
             .ok()
     }
 
-    /// Returns for how long no grant has been valid.
-    pub fn get_expired_duration(&self, now: Instant) -> Duration {
-        now - self.grant_expiry
-    }
-
     /// Returns whether `candidate` would be granted `epoch`. It promises nothing, so a candidate
     /// with a wrong view cannot disturb the holder.
     pub fn answer_probe(

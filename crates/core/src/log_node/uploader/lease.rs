@@ -61,6 +61,12 @@ impl Uploader {
         let peer = context.peers.get_details_mut(candidate);
         peer.record_process(context.now, request.incarnation, false);
         let is_granted = self.decide_lease(context, replica, candidate, request);
+        if !request.is_probe
+            && self.grantor.promise.holder == Some(candidate)
+            && let Some(backlog) = &mut self.backlog
+        {
+            backlog.request_time = context.now;
+        }
         if is_granted && request.is_probe {
             self.yield_to_candidate(context, replica, candidate, request.epoch);
         }
@@ -320,13 +326,15 @@ impl Uploader {
         }
     }
 
-    /// Returns whether the holder has restarted while the oldest segment waited, or has let its grant
-    /// expire. A holder with a valid log, a working disk and a working store keeps renewing it.
+    /// Returns whether the holder has restarted while the oldest segment waited, or has stopped
+    /// asking for its lease, as it does without a valid log, a working disk or a working store.
     fn is_holder_interrupted(&self, context: &Context, delay: Duration) -> bool {
         let (now, holder) = (context.now, self.grantor.promise.holder);
         let restart_time = holder.and_then(|holder| context.peers.get_details(holder).restart_time);
         restart_time.is_some_and(|time| now - time < self.get_holder_delay(now))
-            || self.grantor.get_expired_duration(now) >= context.settings.lease_duration / 6 + delay
+            || self.backlog.as_ref().is_some_and(|backlog| {
+                now - backlog.request_time >= context.settings.lease_duration * 5 / 4 + delay
+            })
     }
 
     /// Returns whether a candidate's judgement replaces this replica's own stall timeout. That holds
@@ -375,6 +383,9 @@ impl Uploader {
             );
         }
         if let Some(backlog) = &mut self.backlog {
+            if !is_probe {
+                backlog.request_time = context.now;
+            }
             let grantors = is_granted.then_some(node).into_iter().collect();
             backlog.round = Some(LeaseRound {
                 request,

@@ -29,6 +29,8 @@ struct Backlog {
     progress_time: Instant,
     /// When the lease last moved, if it has since the backlog began.
     lease_time: Instant,
+    /// When the backlog began, or the promised holder last asked for the lease.
+    request_time: Instant,
     /// The replica joined after `progress_time` began on its peers, so the wait may be longer.
     has_unknown_wait: bool,
     /// An outage or a lease move has delayed the backlog, so any holder would be late with it.
@@ -231,6 +233,7 @@ impl Uploader {
         let backlog = self.backlog.get_or_insert_with(|| {
             Box::new(Backlog {
                 progress_time: context.now,
+                request_time: context.now,
                 ..Backlog::default()
             })
         });
