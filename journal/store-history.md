@@ -1,5 +1,7 @@
 # One store, one history
 
+Version 0.4.0 replaced marks and witnesses by [object verification](object-verification.md).
+
 ## The problem
 
 Trimming trusts `uploaded_lsn` and `page_durable_lsn`, which are facts about one store. Version 0.2.0 checked only that the
