@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::lag::LagTracker;
+use super::pacing::RoleChange;
 use super::suspension::Suspension;
 use super::{
     CheckpointRequest, CheckpointView, Role, ShardCommand, ShardTable, StoreTask, TaskEvent, TaskId,
@@ -18,11 +19,6 @@ const FAST_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// How often a follower reads the chain while its owner's probe replies name no manifest.
 const SLOW_POLL_INTERVAL: Duration = Duration::from_secs(3);
-
-/// The timelines per second that change their role, at two subscriptions each. A restart changes all of
-/// a server's timelines, which would delay live records if it happened at once.
-const ROLE_CHANGE_RATE: f64 = 5000.0;
-const ROLE_CHANGE_BURST: Duration = Duration::from_millis(20);
 
 /// What the shard's task does.
 #[derive(Clone, Copy, Debug)]
@@ -121,7 +117,8 @@ impl<V: CheckpointView> ShardTable<V> {
     /// Takes the steps that are due for `shard`.
     pub(super) fn advance_shard(&mut self, shard: ShardId) {
         let Some(role) = self.get_role(shard) else {
-            if self.slots.contains_key(&shard) && self.try_start_change(shard) {
+            if self.slots.contains_key(&shard) && self.try_start_change(shard, RoleChange::Streams)
+            {
                 self.release_shard(shard);
             }
             return;
@@ -132,12 +129,14 @@ impl<V: CheckpointView> ShardTable<V> {
                 self.slots.entry(shard).or_insert_with(Slot::new).phase = Phase::Idle;
             }
             (Role::Follower { owner }, None) => {
-                if self.try_start_change(shard) {
+                if self.try_start_change(shard, RoleChange::Streams) {
                     self.start_following(shard, owner);
                 }
                 return;
             }
-            (Role::Follower { .. }, Some(Phase::Claimed(_))) if self.try_start_change(shard) => {
+            (Role::Follower { .. }, Some(Phase::Claimed(_)))
+                if self.try_start_change(shard, RoleChange::Streams) =>
+            {
                 self.lose_claim(shard);
             }
             (_, Some(Phase::Claimed(_))) => self.start_due_checkpoint(shard),
@@ -146,7 +145,10 @@ impl<V: CheckpointView> ShardTable<V> {
         self.advance_suspension(shard, role);
         if self.needs_load(shard, role) {
             let is_promotion = role == Role::Owner && self.slots[&shard].view.is_some();
-            if is_promotion && !self.try_start_change(shard) {
+            if is_promotion
+                && !self.replay.is_full(shard)
+                && !self.try_start_change(shard, RoleChange::Claim)
+            {
                 return;
             }
             let (now, slot) = (self.now, self.get_slot_mut(shard));
@@ -157,16 +159,6 @@ impl<V: CheckpointView> ShardTable<V> {
             };
             self.start_task(shard, Phase::Loading, task);
         }
-    }
-
-    /// Paces the role changes that no read waits for.
-    pub(super) fn try_start_change(&mut self, shard: ShardId) -> bool {
-        let budget = &mut self.role_change_budget;
-        let is_due = budget.refill_tokens(self.now, ROLE_CHANGE_RATE, ROLE_CHANGE_BURST) > 0.0;
-        if is_due {
-            budget.take_tokens(self.catalog.get_shard_timeline_count(shard) as f64);
-        }
-        is_due
     }
 
     /// A fresh checkpoint leaves almost no log to replay, which the log nodes would read from disk. A

@@ -11,6 +11,7 @@ mod fixture;
 mod lag;
 mod lifecycle;
 mod messages;
+mod pacing;
 mod streams;
 mod suspension;
 #[cfg(test)]
@@ -25,10 +26,10 @@ pub use self::checkpoints::{CheckpointRequest, CheckpointStatus};
 pub use self::lag::ShardLags;
 use self::lifecycle::{Phase, Slot};
 pub use self::messages::{CheckpointView, PageLookup, ShardCommand, StoreTask, TaskEvent, TaskId};
+use self::pacing::ChangeBudgets;
 use super::{ApplyOutcome, PROBE_INTERVAL, Replay, ReplaySettings};
 use crate::catalog::{Catalog, ConsumerSpec, TimelineSpec};
 use crate::consumer::Chunk;
-use crate::flow::TokenBucket;
 use crate::{Generation, Instant, Lsn, NodeId, ShardId};
 
 /// How long a standby follows after its owner's last missed probe. It outlasts a takeover, and keeps
@@ -79,7 +80,7 @@ pub struct ShardTable<V> {
     /// The log nodes that are short of disk space.
     checkpoint_requesters: BTreeSet<NodeId>,
     tick_time: Option<Instant>,
-    role_change_budget: TokenBucket,
+    change_budgets: ChangeBudgets,
     task_count: u64,
     commands: Vec<ShardCommand<V>>,
 }
@@ -96,7 +97,7 @@ impl<V: CheckpointView> ShardTable<V> {
             replay: Replay::new(settings.replay),
             checkpoint_requesters: BTreeSet::new(),
             tick_time: None,
-            role_change_budget: TokenBucket::default(),
+            change_budgets: ChangeBudgets::default(),
             task_count: 0,
             commands: Vec::new(),
         }
