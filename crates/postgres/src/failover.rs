@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use walbroker_client::Client;
-use walbroker_core::catalog::{Catalog, Change, TimelineRequest, TimelineSpec};
+use walbroker_core::catalog::{Catalog, Change, ConsumerSpec, TimelineRequest, TimelineSpec};
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::connection::Connection;
@@ -25,7 +25,8 @@ const REPLAY_SLACK: Duration = Duration::from_secs(5);
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Seals `timeline`, waits until the standby has replayed all of it, promotes the standby, and
-/// returns its new, linked timeline. After an error it can be repeated, with any standby.
+/// returns its new, linked timeline and whether the standby was the consumer. After an error it can
+/// be repeated, with any standby.
 ///
 /// It calls `pg_promote` in `database`, and fails if replay stands still for about `timeout`.
 pub async fn fail_over(
@@ -34,10 +35,16 @@ pub async fn fail_over(
     database: &str,
     timeline: TimelineId,
     timeout: Duration,
-) -> Result<TimelineSpec, PostgresError> {
+) -> Result<(TimelineSpec, bool), PostgresError> {
     require_administrator(client)?;
     let spec = client.find_timeline(timeline).await?;
     let mut session = Connection::open_session(standby, database).await?;
+    let cleanup_command = session
+        .query_row("SHOW archive_cleanup_command")
+        .await?
+        .concat();
+    let was_consumer =
+        spec.consumer != ConsumerSpec::NONE && cleanup_command.contains("report-durable");
     // The promotion's checkpoint would remove WAL that the new timeline needs.
     let mut wal_reservation = Connection::open_replication(standby).await?;
     if is_in_recovery(&mut session).await? {
@@ -50,17 +57,23 @@ pub async fn fail_over(
         check_standby(client, standby, &mut session, &spec, timeout).await?;
         promote_standby(&mut session).await?;
     }
+    // A primary reports no restart point. With TLS, the id is also what lets other servers read.
+    let keeps_consumer =
+        !was_consumer || client.get_transport().get_certificate_seconds().is_some();
     let successor = Successor {
         client,
         predecessor: spec,
         tenant: spec.tenant,
-        consumer: spec.consumer,
+        consumer: if keeps_consumer {
+            spec.consumer
+        } else {
+            ConsumerSpec::NONE
+        },
         may_branch: false,
         may_seal: true,
     };
-    successor
-        .link_server(standby, Server::connect(standby).await?)
-        .await
+    let server = Server::connect(standby).await?;
+    Ok((successor.link_server(standby, server).await?, was_consumer))
 }
 
 /// Finds what would stop the promotion, so that a mistake seals nothing.

@@ -19,7 +19,10 @@ const LINK_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The result of a restore.
 pub enum WalFile {
+    /// A history file, or a padded segment.
     Content(Bytes),
+    /// A complete segment, and the name of the next one.
+    Complete(Bytes, String),
     /// The server's own file at this path already has the content.
     Unchanged(PathBuf),
 }
@@ -28,7 +31,9 @@ impl WalFile {
     /// Makes `output_path` a file with the content.
     pub fn write_to(&self, output_path: &Path) -> io::Result<()> {
         match self {
-            Self::Content(content) => std::fs::write(output_path, content),
+            Self::Content(content) | Self::Complete(content, _) => {
+                std::fs::write(output_path, content)
+            }
             // PostgreSQL removes this name before it uses it again, so nothing overwrites the link.
             Self::Unchanged(path)
                 if output_path.ends_with("RECOVERYXLOG")
@@ -42,8 +47,7 @@ impl WalFile {
 }
 
 /// Returns the segment or history file `name` from the lineage of `timeline`, for the server in
-/// `data_directory`. It waits up to `timeout` for a segment's timeline to be linked. After a
-/// complete segment, it fills the server's [`PrefetchDirectory`].
+/// `data_directory`. It waits up to `timeout` for a segment's timeline to be linked.
 ///
 /// PostgreSQL ends recovery at a missing file. So `None` is returned only if the catalog or a quorum
 /// shows that none of the file was acknowledged. Any other outcome is an error.
@@ -113,10 +117,14 @@ async fn read_segment(
         prefix = [known, &prefix].concat().into();
     }
     if prefix.len() == segment_bytes {
-        if let Some(directory) = directory {
-            directory.fetch_segments(client, spec, range.end).await;
-        }
-        return Ok(Some(WalFile::Content(prefix)));
+        let next = WalFileName {
+            postgres_timeline: spec.id.get_postgres_timeline(),
+            segment: spec.segment_size.get_index(range.end),
+        };
+        return Ok(Some(WalFile::Complete(
+            prefix,
+            next.format_name(spec.segment_size),
+        )));
     }
     if let Some(directory) = directory.filter(|_| prefix.len() > known.len()) {
         directory.record_committed_prefix(spec.id, range.start, &prefix);

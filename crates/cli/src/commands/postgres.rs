@@ -1,5 +1,6 @@
 //! `walbroker postgres`
 
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -8,8 +9,9 @@ use anyhow::Context;
 use backon::{ConstantBuilder, Retryable};
 use walbroker_client::{Client, ClientSettings};
 use walbroker_core::TimelineId;
+use walbroker_core::catalog::ConsumerSpec;
 use walbroker_postgres::{
-    PostgresError, PrefetchDirectory, PrimarySettings, TimelineSettings, format_lsn,
+    PostgresError, PrefetchDirectory, PrimarySettings, TimelineSettings, WalFile, format_lsn,
 };
 use walbroker_service::{LogFormat, initialize_logging, listen_for_shutdown};
 
@@ -19,6 +21,8 @@ use crate::runtime::run_client;
 
 /// PostgreSQL aborts recovery only for an exit code above 125.
 const FATAL_RESTORE_CODE: u8 = 200;
+
+const PREFETCH_VARIABLE: &str = "WALBROKER_PREFETCH";
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -76,6 +80,9 @@ pub(crate) struct RestoreArguments {
     file_name: String,
     /// Path to write it to: %p
     output_path: PathBuf,
+    /// Prefetch the following files instead
+    #[arg(long, hide = true, env = PREFETCH_VARIABLE)]
+    prefetch: bool,
     #[command(flatten)]
     client: ClientSettings,
 }
@@ -178,7 +185,19 @@ async fn fail_over(arguments: FailoverArguments) -> anyhow::Result<()> {
         walbroker_postgres::fail_over(&client, &standby, &pg_database, timeline, settings.timeout)
             .await;
     client.close().await;
-    output.print_value(&result?, |spec| spec.id.to_string())
+    let (spec, was_consumer) = result?;
+    match spec.consumer {
+        _ if !was_consumer => {}
+        ConsumerSpec::NONE => {
+            eprintln!("note: the promoted server was the consumer, so the new timeline has none")
+        }
+        _ => eprintln!(
+            "warning: the promoted server was the consumer. The log nodes retain all WAL until another standby runs \
+             `postgres report-durable`, or you run `walbroker timeline set-consumer {} --no-consumer`",
+            spec.id
+        ),
+    }
+    output.print_value(&spec, |spec| spec.id.to_string())
 }
 
 async fn ingest_wal(arguments: IngestArguments) -> anyhow::Result<()> {
@@ -204,18 +223,36 @@ async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
         timeline,
         file_name,
         output_path,
+        prefetch,
         client: settings,
     } = arguments;
     // An unwinding panic would exit with 101, which PostgreSQL takes for a missing file.
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print_panic(panic);
-        std::process::exit(FATAL_RESTORE_CODE.into());
+        std::process::exit(if prefetch {
+            0
+        } else {
+            FATAL_RESTORE_CODE.into()
+        });
     }));
     // PostgreSQL runs the command in its data directory.
     let (data_directory, timeout) = (Path::new("."), settings.timeout);
-    let prefetched = PrefetchDirectory::find(data_directory, timeline);
-    if prefetched.is_some_and(|directory| directory.take_file(&file_name, &output_path)) {
+    let directory = PrefetchDirectory::find(data_directory, timeline);
+    if prefetch {
+        // A postmaster with process id 1 would take another exit code for a crash.
+        if let Some(directory) = directory
+            && let Ok(client) = Client::connect_to_timeline(&settings, timeline).await
+        {
+            _ = directory
+                .fetch_segments(&client, timeline, &file_name)
+                .await;
+        }
+        return Ok(());
+    }
+    if let Some(directory) = &directory
+        && directory.take_file(&file_name, &output_path)
+    {
         return Ok(());
     }
     let content = retry_operation(timeout, || async {
@@ -224,9 +261,16 @@ async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
             .await
     })
     .await?;
-    content
-        .ok_or(MissingFile(file_name))?
-        .write_to(&output_path)
+    let file = content.ok_or(MissingFile(file_name))?;
+    if let (WalFile::Complete(_, next_name), Some(directory)) = (&file, directory) {
+        let mut command = std::process::Command::new("/proc/self/exe");
+        command
+            .arg0("walbroker")
+            .args(std::env::args_os().skip(1))
+            .env(PREFETCH_VARIABLE, "true");
+        _ = directory.start_process(next_name, command);
+    }
+    file.write_to(&output_path)
         .with_context(|| format!("cannot write {}", output_path.display()))
 }
 

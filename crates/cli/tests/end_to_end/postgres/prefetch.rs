@@ -80,19 +80,29 @@ async fn complete_segments_are_prefetched_from_the_store_and_from_trimmed_replic
             true => format!("--nodes={}", cluster.get_log_node_addresses().join(",")),
             false => "--timeout=60s".to_owned(),
         };
-        let mut prefetched_count = 0;
-        for (index, expected) in log.chunks_exact(SEGMENT_LENGTH).enumerate() {
-            assert!(
-                restore_segment(&cluster, index, &flag).await.0 == expected,
-                "segment {index}"
-            );
-            let mut directories =
-                fs::read_dir(cluster.get_directory().join("base/pgsql_tmp")).unwrap();
-            let directory = directories.next().unwrap().unwrap().path();
-            prefetched_count += directory.join(format_file_name(index as u64 + 1)).exists() as u32;
-            assert!(!directory.join(format_file_name(12)).exists());
+        let find_inode = |index: usize| {
+            let mut entries = fs::read_dir(cluster.get_directory().join("base/pgsql_tmp")).ok()?;
+            let path = entries
+                .next()?
+                .ok()?
+                .path()
+                .join(format_file_name(index as u64));
+            Some(fs::metadata(path).ok()?.ino())
+        };
+        let mut expected_inode = None;
+        for (index, expected) in log.chunks(SEGMENT_LENGTH).enumerate() {
+            let (content, inode) = restore_segment(&cluster, index, &flag).await;
+            assert!(content.starts_with(expected), "segment {index}");
+            assert!(expected_inode.is_none_or(|expected| inode == expected));
+            if index < 11 {
+                wait_until("the next segment is prefetched", async || {
+                    find_inode(index + 1).is_some()
+                })
+                .await;
+            }
+            expected_inode = find_inode(index + 1);
+            assert_eq!(find_inode(12), None);
         }
-        assert!(prefetched_count > 0);
     }
 }
 
