@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use walbroker_client::Client;
 use walbroker_core::catalog::{Catalog, Change, ConsumerSpec, TimelineRequest, TimelineSpec};
 use walbroker_core::{Lsn, TimelineId};
+use walbroker_proto::Identity;
 
 use crate::connection::Connection;
 use crate::lineage::Lineage;
@@ -59,7 +60,7 @@ pub async fn fail_over(
     }
     // A primary reports no restart point. With TLS, the id is also what lets other servers read.
     let keeps_consumer =
-        !was_consumer || client.get_transport().get_certificate_seconds().is_some();
+        !was_consumer || client.get_transport().get_own_identity() != Identity::Unrestricted;
     let successor = Successor {
         client,
         predecessor: spec,

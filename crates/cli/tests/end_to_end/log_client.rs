@@ -1,5 +1,7 @@
 //! The writers and the reader of `walbroker-client`.
 
+mod consumer_moves;
+
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;

@@ -360,9 +360,11 @@ impl BatchWriter {
         let now = self.clock.now();
         for (timeline, spec) in latest.iter_timeline_changes(&self.catalog) {
             match spec {
-                Some(spec) => self
-                    .writer
-                    .update_membership(now, timeline, spec.membership),
+                Some(spec) => {
+                    self.writer
+                        .update_membership(now, timeline, spec.membership);
+                    self.writer.update_consumer(timeline, spec.consumer);
+                }
                 None => self.writer.handle_deletion(timeline),
             }
         }

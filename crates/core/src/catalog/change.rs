@@ -55,6 +55,12 @@ pub enum Change {
         timeline: TimelineId,
         link: TimelineLink,
     },
+    /// Replaces an external consumer, or none, with the external consumer `node` or none. Trimmed log
+    /// stays readable, so the new one may start at any LSN.
+    SetConsumer {
+        timeline: TimelineId,
+        node: Option<NodeId>,
+    },
     /// Makes the timeline's quorums joint.
     BeginMove {
         timeline: TimelineId,
@@ -139,6 +145,7 @@ impl Catalog {
             Change::ChangeFollowers(change) => self.change_followers(change),
             Change::CreateTimeline(spec) => self.create_timeline(spec),
             Change::LinkTimeline { timeline, link } => self.link_timeline(timeline, link),
+            Change::SetConsumer { timeline, node } => self.set_consumer(timeline, node),
             Change::DeleteTimeline(timeline) => {
                 self.require_no_successor(timeline)?;
                 self.apply_change(Change::DeletePredecessor(timeline))
@@ -295,6 +302,23 @@ impl Catalog {
                 Ok(())
             }
         }
+    }
+
+    fn set_consumer(
+        &mut self,
+        timeline: TimelineId,
+        node: Option<NodeId>,
+    ) -> Result<(), CatalogError> {
+        let spec = *self.require_timeline(timeline)?;
+        if matches!(spec.consumer, ConsumerSpec::Shard(_)) {
+            return Err(CatalogError::ShardConsumer(timeline));
+        }
+        if let Some(node) = node.filter(|&node| self.get_node(node).is_some()) {
+            return Err(CatalogError::ConsumerIdInUse(node));
+        }
+        let consumer = node.map_or(ConsumerSpec::NONE, ConsumerSpec::External);
+        self.put_timeline(TimelineSpec { consumer, ..spec });
+        Ok(())
     }
 
     fn begin_move(

@@ -78,6 +78,10 @@ pub enum CatalogError {
     InvalidMembership(TimelineId),
     #[error("external consumer id {0} belongs to a registered node")]
     ConsumerIdInUse(NodeId),
+    #[error(
+        "the fleet's page servers hold the pages of timeline {0}, so its consumer cannot change"
+    )]
+    ShardConsumer(TimelineId),
     #[error("nodes {} and {} are both in rack {rack:?}, but replicas need 3 different racks", .nodes[0], .nodes[1])]
     SharedRack { nodes: [NodeId; 2], rack: String },
     #[error("replicas need active log nodes in 3 racks, but only {rack_count} racks have one")]

@@ -85,7 +85,7 @@ impl ConsumerSpec {
     }
 }
 
-/// A timeline. Only `membership` changes after creation.
+/// A timeline. Only `membership` and an external `consumer` change after creation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TimelineSpec {
     pub id: TimelineId,

@@ -137,6 +137,14 @@ impl LogNode {
         let spec = catalog
             .get_timeline(timeline)
             .filter(|spec| spec.membership.contains(context.node));
+        if let (Some(spec), Some(replica)) = (spec, self.replicas.get_replica(timeline))
+            && replica.spec.consumer != spec.consumer
+        {
+            let node = catalog.get_consumer_node(spec.consumer);
+            self.replicas.update_replica(timeline, |replica| {
+                replica.change_consumer(context, spec.consumer, node)
+            });
+        }
         match (spec, self.replicas.get_replica(timeline)) {
             (None, None) => return,
             (None, Some(_)) => {

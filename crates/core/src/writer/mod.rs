@@ -19,7 +19,7 @@ pub use self::capacity::MAX_BUFFER_BYTES;
 use self::flow::FlowControl;
 use self::table::{TimelineIndex, TimelineTable};
 use self::timeline::TimelineWriter;
-use crate::catalog::TimelineSpec;
+use crate::catalog::{ConsumerSpec, TimelineSpec};
 use crate::generations::GenerationTable;
 use crate::links::{LinkEvent, Links};
 use crate::protocol::{Candidacy, Refusal, Response};
@@ -197,6 +197,13 @@ impl Writer {
         self.context.now = now;
         if let Some(timeline) = self.timelines.get_timeline_mut(timeline) {
             timeline.update_membership(&mut self.context, membership);
+        }
+    }
+
+    /// Makes `timeline` wait for the credit of `consumer` instead of that of its previous one.
+    pub fn update_consumer(&mut self, timeline: TimelineId, consumer: ConsumerSpec) {
+        if let Some(timeline) = self.timelines.get_timeline_mut(timeline) {
+            timeline.update_consumer(&mut self.context, consumer);
         }
     }
 

@@ -1,4 +1,4 @@
-//! `timeline create`, `list` and `delete`, which need only the catalog.
+//! `timeline create`, `list`, `set-consumer` and `delete`, which need only the catalog.
 
 use anyhow::{anyhow, ensure};
 use bytesize::ByteSize;
@@ -65,6 +65,24 @@ pub(crate) struct DeleteArguments {
     /// Delete a PostgreSQL timeline that has a successor; base backups taken on it become useless
     #[arg(long)]
     discard_predecessor: bool,
+    #[command(flatten)]
+    client: ClientSettings,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct SetConsumerArguments {
+    /// Ids of the timelines, which move atomically
+    #[arg(required = true)]
+    timelines: Vec<TimelineId>,
+    /// Node id of the program that consumes the log from now on
+    #[arg(long, value_name = "ID", value_parser = ConsumerSpec::parse_external_id)]
+    #[arg(required_unless_present = "no_consumer")]
+    external_consumer: Option<NodeId>,
+    /// Stream to nobody, and trim each segment once it is in the object store
+    #[arg(long, conflicts_with = "external_consumer")]
+    no_consumer: bool,
     #[command(flatten)]
     client: ClientSettings,
     #[command(flatten)]
@@ -171,6 +189,20 @@ pub(super) async fn list_timelines(arguments: ListArguments) -> anyhow::Result<(
             "TIMELINE\tTENANT\tSEGMENT\tREPLICAS\tPAGE SERVER",
             entries.iter().map(TimelineEntry::format_row),
         )
+    })
+}
+
+pub(super) async fn set_consumer(arguments: SetConsumerArguments) -> anyhow::Result<()> {
+    let (timelines, node) = (&arguments.timelines, arguments.external_consumer);
+    let build_change = |&timeline| Change::SetConsumer { timeline, node };
+    open_catalog_as_administrator(&arguments.client)
+        .await?
+        .commit_unconditionally(timelines.iter().map(build_change).collect())
+        .await?;
+    let summary = json!({"timelines": timelines, "consumer_node": node});
+    arguments.output.print_value(&summary, |_| match node {
+        Some(node) => format!("the consumer is {node}"),
+        None => "there is no consumer".to_owned(),
     })
 }
 

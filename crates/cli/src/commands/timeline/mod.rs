@@ -29,6 +29,8 @@ pub(crate) enum Command {
     Status(status::Arguments),
     /// Print progress reports as the broker delivers them, until Ctrl-C
     Watch(watch::Arguments),
+    /// Move timelines to another external consumer, or to none; this fences the current one
+    SetConsumer(catalog::SetConsumerArguments),
     /// Delete timelines and all their data, irreversibly
     Delete(catalog::DeleteArguments),
     /// List the timelines that retain or lag the most
@@ -56,6 +58,7 @@ pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Read(arguments) => data::read_data(arguments).await,
         Command::Status(arguments) => status::print_status(arguments).await,
         Command::Watch(arguments) => watch::watch_timelines(arguments).await,
+        Command::SetConsumer(arguments) => catalog::set_consumer(arguments).await,
         Command::Delete(arguments) => catalog::delete_timelines(arguments).await,
         Command::Repair(arguments) => repair::repair_timeline(arguments).await,
         Command::Top(arguments) => top::print_ranking(arguments).await,

@@ -1,5 +1,6 @@
 //! Seals, failovers, and recovery across them.
 
+use walbroker_core::catalog::ConsumerSpec;
 use walbroker_harness::cluster::Signal;
 use walbroker_harness::postgres::{LocalPostgres, read_output};
 
@@ -236,4 +237,21 @@ async fn server_without_every_commit_is_linked_only_on_request() {
     fixture.insert_rows(1000).await;
     fixture.destroy_primary().await;
     assert_eq!(recover_rows(backup, "").await, "1011");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn promoted_standby_is_no_longer_the_consumer() {
+    let mut fixture = Fixture::start().await;
+    let command = fixture.format_shell_command("report-durable", "%r");
+    let settings = format!("archive_cleanup_command = {command}");
+    let standby = fixture.start_standby("standby", &settings).await;
+    let timeline = read_output(&mut fixture.build_failover_command(&standby))
+        .await
+        .unwrap();
+    let spec = fixture
+        .client
+        .find_timeline(timeline.parse().unwrap())
+        .await;
+    assert_eq!(spec.unwrap().consumer, ConsumerSpec::NONE);
 }

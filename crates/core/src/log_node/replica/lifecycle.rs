@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::{Replica, Witness};
-use crate::catalog::TimelineSpec;
+use crate::catalog::{ConsumerSpec, TimelineSpec};
 use crate::log_node::Action;
 use crate::log_node::context::Context;
 use crate::log_node::disk_queue::Output;
@@ -17,7 +17,7 @@ use crate::log_node::uploader::Uploader;
 use crate::progress::LeasePromise;
 use crate::protocol::{Alarm, Refusal};
 use crate::rules::{Acceptor, Reconciliation, Takeover, UnverifiedCause};
-use crate::{LeaseEpoch, Lsn, Membership};
+use crate::{LeaseEpoch, Lsn, Membership, NodeId, StreamEpoch};
 
 impl Replica {
     /// Creates the replica of a timeline that the disk does not hold.
@@ -165,6 +165,25 @@ impl Replica {
                 catch_up.reset_peer_grants(Some(context.now));
             }
         }
+    }
+
+    /// Ends the previous consumer's stream as a higher claim would. Its later requests are unauthorized.
+    pub(in crate::log_node) fn change_consumer(
+        &mut self,
+        context: &mut Context,
+        consumer: ConsumerSpec,
+        node: Option<NodeId>,
+    ) {
+        (self.spec.consumer, self.consumer_node) = (consumer, node);
+        let claim = self.streams.get_epoch().claim.saturating_add(1);
+        let refusal = Refusal::StaleEpoch(StreamEpoch { claim, counter: 0 });
+        self.streams.end_streams(context, self.spec.id, &refusal);
+        // Until now, the previous consumer could raise the claim above that of the new one.
+        self.streams = Streams::new(context.now, 0);
+        self.save_positions(context);
+        context.save_metadata();
+        self.request_review();
+        self.trim_log(context);
     }
 
     /// Releases everything that the replica holds.

@@ -150,11 +150,20 @@ impl TimelineWriter {
     pub(super) fn update_membership(&mut self, context: &mut Context, membership: Membership) {
         if membership.version > self.membership.version {
             self.membership = membership;
-            if let Some(route) = context.flow.queue.get_value_mut(self.id) {
-                (*route, context.flow.is_dirty) = (self.get_route(), true);
-            }
+            self.update_route(context);
             self.unanimity = Unanimity::Impossible;
             self.reset_replicas(context);
+        }
+    }
+
+    pub(super) fn update_consumer(&mut self, context: &mut Context, consumer: ConsumerSpec) {
+        self.consumer = consumer;
+        self.update_route(context);
+    }
+
+    fn update_route(&self, context: &mut Context) {
+        if let Some(route) = context.flow.queue.get_value_mut(self.id) {
+            (*route, context.flow.is_dirty) = (self.get_route(), true);
         }
     }
 
