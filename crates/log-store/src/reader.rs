@@ -18,8 +18,8 @@ use crate::{OpenMode, ReadError, StoreError};
 /// Shorter extents of sealed files are read through the page cache, and longer ones directly.
 const MIN_DIRECT_LENGTH: u32 = 64 << 10;
 /// A buffered read loads the aligned range of this size around it. Catch-up reads a little of
-/// every timeline, which then costs a few large device reads instead of one for each extent.
-const PREFETCH_SIZE: u64 = 256 << 10;
+/// every timeline, which then costs fewer device reads than extents. Larger ones delay syncs.
+const PREFETCH_SIZE: u64 = 64 << 10;
 
 /// The space and the traffic of a store.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
