@@ -28,6 +28,7 @@ impl Server {
         match self.capture_snapshot(&read).transpose() {
             Some(result) => _ = read.reply.send(result),
             None => {
+                self.shards.apply_timeline(read.page.timeline);
                 self.read_count += 1;
                 self.waiting_reads
                     .insert((read.page.timeline, read.min_lsn, self.read_count), read);
