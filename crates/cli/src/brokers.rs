@@ -49,10 +49,9 @@ impl BrokerAddresses {
         let query_broker = async |address: &String| {
             let exchange = async {
                 let channel = transport.connect_channel(address, Identity::Broker).await?;
-                query(channel).await.map_err(|status| match status.code() {
-                    tonic::Code::Unimplemented => anyhow!("broker {address} runs an older release"),
-                    _ => anyhow!("broker {address}: {}", status.message()),
-                })
+                query(channel)
+                    .await
+                    .map_err(|status| anyhow!("broker {address}: {}", status.message()))
             };
             tokio::time::timeout(QUERY_TIMEOUT, exchange)
                 .await

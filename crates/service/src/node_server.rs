@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
-use tonic::{Code, Request, Response, Status};
+use tonic::{Request, Response, Status};
 use walbroker_core::admission::ProbeResult;
 use walbroker_core::catalog::NodeRegistration;
 use walbroker_core::{ClusterId, NodeId};
@@ -101,7 +101,6 @@ impl NodeServer {
 
     /// Finds who answers at `address`.
     pub(crate) async fn probe_address(&self, address: &str) -> ProbeResult {
-        let id = self.registration.id;
         if self.is_bound_address && address == self.registration.address {
             return ProbeResult::ThisProcess;
         }
@@ -118,8 +117,6 @@ impl NodeServer {
                 answer if answer.is_stalled => ProbeResult::Silent,
                 answer => ProbeResult::Node(NodeId(answer.node)),
             },
-            // Version 0.2.0 lacks the service, so its id is taken to be the one that was sought.
-            Ok(Some(Err(status))) if status.code() == Code::Unimplemented => ProbeResult::Node(id),
             _ => ProbeResult::Silent,
         }
     }

@@ -7,9 +7,6 @@ use walbroker_core::consumer::ConsumerSettings;
 /// The failover flags of a program that embeds a [`super::LogConsumer`].
 #[derive(Clone, Debug, clap::Args)]
 pub struct ConsumerArguments {
-    /// Has no effect. Settings files of version 0.2.0 may name it
-    #[arg(long, hide = true, value_parser = ["fixed", "adaptive"])]
-    source_detection: Option<String>,
     /// Idle time after which a log node sends a heartbeat
     #[arg(long, value_name = "DURATION", default_value_t = ConsumerSettings::default().heartbeat_interval.into())]
     source_heartbeat_interval: humantime::Duration,

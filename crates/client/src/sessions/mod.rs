@@ -41,7 +41,7 @@ const SILENCE_CHECK_COUNT: u32 = 8;
 
 enum Connection {
     Framed(Socket),
-    /// For log nodes of version 0.2.0.
+    /// For a log node behind an HTTP/2 proxy.
     Grpc(BatchSender<Request>),
 }
 

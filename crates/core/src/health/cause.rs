@@ -112,7 +112,7 @@ define_causes! {
     "Issue a new one with `walbroker certs create`, and restart the process.";
     NotReporting, "not_reporting", Unknown,
     "the node's health is unknown, because its report is missing",
-    "If this lasts, check the node's broker setting and its route to the broker. Version 0.2.0 sends no report.";
+    "If this lasts, check the node's broker setting and its route to the broker.";
     NoBroker, "no_broker", Unknown,
     "the fleet's health is unknown, because no broker gives a diagnosis",
     "Start a broker of this release. Without a broker, commits and streams continue, but trimming pauses.";

@@ -8,7 +8,7 @@ use crate::catalog::Catalog;
 #[derive(Clone, Debug)]
 pub enum NodeContact {
     Reported(Box<NodeReport>),
-    /// The node runs, but gave no report, as version 0.2.0 does not.
+    /// The node runs, but gave no report.
     Answered,
     /// With the error.
     Silent(String),

@@ -179,7 +179,7 @@ fn diagnose_member(
     findings
 }
 
-/// Judges a node that sends no report, as those of version 0.2.0 do.
+/// Judges a node that sends no report, such as a host's own log node.
 fn diagnose_load(load: Option<NodeLoad>) -> Vec<Finding> {
     let load = load.unwrap_or_default();
     let detail = match load.alarm_count {

@@ -85,7 +85,7 @@ pub(super) async fn inspect_timeline(
             NodeContact::Reported(report) => report.list_timeline_findings(spec.id),
             _ => Vec::new(),
         };
-        // Version 0.2.0 sends no report, and a tenant's has no timelines.
+        // A tenant's report has no timelines.
         let alarm = (state.as_ref().and_then(|state| state.alarm)).map(Cause::from);
         let alarm = alarm.filter(|&cause| !own_findings.iter().any(|it| it.has_cause(cause)));
         own_findings.extend(alarm.map(|cause| Finding::new(cause, "")));
@@ -140,7 +140,6 @@ async fn contact_node(
         match response.and_then(|it| it.get_ref().parse_value::<NodeReport>()) {
             Ok(report) if report.node == node => NodeContact::Reported(Box::new(report)),
             Ok(report) => NodeContact::Silent(format!("node {} has its address", report.node)),
-            Err(status) if status.code() == tonic::Code::Unimplemented => NodeContact::Answered,
             Err(status) => NodeContact::Silent(status.message().to_owned()),
         }
     };
