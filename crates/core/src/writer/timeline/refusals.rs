@@ -18,11 +18,7 @@ impl TimelineWriter {
                 writer_promise,
             } => return self.handle_stale_term(context, promised_term, writer_promise),
             Refusal::StaleMembership(membership) => self.update_membership(context, membership),
-            Refusal::PermissionDenied | Refusal::TooLarge { .. } => {
-                return Err(WriterError::Refused(refusal));
-            }
-            // A log node of version 0.2.0 finds a sealed term malformed. The others may be a quorum.
-            Refusal::Malformed(_) if !self.term.is_sealed() => {
+            Refusal::PermissionDenied | Refusal::TooLarge { .. } | Refusal::Malformed(_) => {
                 return Err(WriterError::Refused(refusal));
             }
             // The requests that were in flight behind a refused one are refused as its consequence.
