@@ -8,6 +8,7 @@ pub mod fixture;
 pub mod support;
 
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -23,7 +24,7 @@ use walbroker_harness::store_service::RequestMethod;
 use walbroker_proto::Identity;
 
 use crate::fixture::Fixture;
-use crate::support::{BINARY, TIMEOUT, create_timelines};
+use crate::support::{BINARY, TIMEOUT, create_timelines, expect_success};
 
 const STORE_LATENCY: Duration = Duration::from_millis(25);
 const APPEND_INTERVAL: Duration = Duration::from_millis(20);
@@ -43,6 +44,9 @@ struct Arguments {
     /// Timelines of the burst. With 0, only the fleet's first creation is measured
     #[arg(long, default_value_t = 200_000)]
     timelines: usize,
+    /// How many of them are woken, 20,000 at a time
+    #[arg(long, default_value_t = usize::MAX)]
+    woken_timelines: usize,
     /// Executable of the nodes
     #[arg(long, default_value = BINARY)]
     binary: PathBuf,
@@ -187,20 +191,31 @@ impl Observer<'_> {
 async fn main() {
     let arguments = Arguments::parse();
     let fixture = Fixture::start_with_latency(STORE_LATENCY, |settings| {
-        settings.binary = arguments.binary;
+        settings.binary = arguments.binary.clone();
         settings.log_node_count = arguments.log_nodes;
         settings.page_server_count = arguments.page_servers;
         settings.rack_count = if arguments.log_nodes % 6 == 0 { 6 } else { 3 };
     })
     .await;
     let (addresses, start_time) = (fixture.cluster.get_log_node_addresses(), Instant::now());
-    let administrator = fixture.connect_to_nodes(Identity::Admin, &addresses).await;
-    let probed_timelines = create_timeline_ids(&administrator, PROBED_TIMELINE_COUNT).await;
+    // The command, because the way in which a client proposes a creation differs between releases.
+    let mut command = Command::new(&arguments.binary);
+    command.args([
+        "timeline",
+        "create",
+        "--nodes",
+        &addresses.join(","),
+        "--timeout",
+        "90s",
+    ]);
+    expect_success(command, b"").await;
     println!("the fleet's first creation: {:.1?}", start_time.elapsed());
     if arguments.timelines == 0 {
         return;
     }
 
+    let administrator = fixture.connect_to_nodes(Identity::Admin, &addresses).await;
+    let probed_timelines = create_timeline_ids(&administrator, PROBED_TIMELINE_COUNT).await;
     let connections = addresses
         .chunks(1)
         .map(|address| fixture.connect_to_nodes(Identity::Admin, address));
@@ -216,7 +231,9 @@ async fn main() {
     let timelines = observer.measure_phase("creation", creation).await;
     let wakes = async {
         let mut durations = Vec::new();
-        for timelines in timelines.chunks(WAKE_COUNT) {
+        for timelines in
+            timelines[..arguments.woken_timelines.min(timelines.len())].chunks(WAKE_COUNT)
+        {
             durations.push(wake_timelines(&fixture, timelines).await.as_millis());
         }
         println!("each wake of {WAKE_COUNT} timelines: {durations:?} ms");
