@@ -6,10 +6,12 @@ use crate::TimelineId;
 /// A writer accepts appends while it has fewer uncommitted bytes than this.
 pub const MAX_BUFFER_BYTES: u64 = 96 << 20;
 
-/// A timeline accepts appends while it has fewer uncommitted bytes than this, and than the fraction
-/// below of the free buffer. Timelines that cannot commit therefore leave space for the others.
+/// A timeline accepts appends while it has fewer uncommitted bytes than this.
 const MAX_TIMELINE_BYTES: u64 = 8 << 20;
-const FREE_BUFFER_DIVISOR: u64 = 4;
+
+/// In the last third of the buffer, a timeline may hold only this fraction of what is free. Timelines
+/// that cannot commit therefore leave space for the others.
+const FREE_BUFFER_DIVISOR: u64 = 64;
 
 /// What the timelines that wait for credit share. It is small enough to commit soon after an overload.
 pub(super) const MAX_BACKLOG_BYTES: u64 = 32 << 20;
@@ -27,10 +29,11 @@ impl Writer {
         let (queue, timeline_bytes) = (&self.context.flow.queue, state.get_buffered_bytes());
         let is_within_backlog = buffered_bytes < MAX_BACKLOG_BYTES
             || state.get_held_bytes() <= queue.compute_share(state.tenant, MAX_BACKLOG_BYTES);
+        let free_bytes = MAX_BUFFER_BYTES.saturating_sub(buffered_bytes);
         is_within_backlog
-            && match MAX_BUFFER_BYTES.saturating_sub(buffered_bytes) / FREE_BUFFER_DIVISOR {
-                MAX_TIMELINE_BYTES.. => timeline_bytes < MAX_TIMELINE_BYTES,
-                limit_bytes => timeline_bytes + byte_count as u64 <= limit_bytes,
+            && match free_bytes > MAX_BUFFER_BYTES / 3 {
+                true => timeline_bytes < MAX_TIMELINE_BYTES,
+                false => timeline_bytes + byte_count as u64 <= free_bytes / FREE_BUFFER_DIVISOR,
             }
     }
 }
