@@ -12,7 +12,7 @@ use crate::links::{LinkEvent, Links};
 use crate::protocol::{
     MAX_CHUNK_BYTES, Read, ReadReply, ReplyBody, RequestBody, RequestTag, Response,
 };
-use crate::{Generation, Lsn, NodeId, TimelineId};
+use crate::{Generation, Instant, Lsn, NodeId, TimelineId};
 
 /// The limit on the replies of one kind that are outstanding from one log node.
 const WINDOW_BYTES: u32 = 16 << 20;
@@ -82,6 +82,8 @@ struct Session {
     sent: FxHashMap<(TimelineId, RequestTag), VecDeque<Call>>,
     generations: Arc<BTreeMap<NodeId, Generation>>,
     last_request_id: u64,
+    /// The operation that last received data, and when.
+    last_read: Option<(OperationId, Instant)>,
 }
 
 impl Session {
@@ -206,7 +208,23 @@ impl Calls {
         nodes.filter(|&node| !self.links.is_open(node))
     }
 
-    pub(super) fn poll_reply(&mut self) -> Option<Reply> {
-        self.replies.pop_front()
+    pub(super) fn poll_reply(&mut self, now: Instant) -> Option<Reply> {
+        let reply = self.replies.pop_front()?;
+        if matches!(&reply.result, Ok(Answer::Read(read)) if !read.data.is_empty())
+            && let Some(session) = self.sessions.get_mut(&reply.node)
+        {
+            session.last_read = Some((reply.call.operation, now));
+        }
+        Some(reply)
+    }
+
+    /// Returns when `node` last sent data, if that was for an operation before `operation`.
+    pub(super) fn find_earlier_read(
+        &self,
+        node: NodeId,
+        operation: OperationId,
+    ) -> Option<Instant> {
+        let (earlier, time) = self.sessions.get(&node)?.last_read?;
+        (earlier < operation).then_some(time)
     }
 }

@@ -250,7 +250,7 @@ impl Reader {
     /// Continues every operation that has a reply or is due. `catalog` must have the timeline of each
     /// that is not a query.
     pub fn advance_operations(&mut self, now: Instant, catalog: &Catalog) {
-        while let Some(reply) = self.calls.poll_reply() {
+        while let Some(reply) = self.calls.poll_reply(now) {
             self.advance_operation(now, catalog, reply.call.operation, Some(reply));
         }
         while let Some(&(deadline, id)) = self.timers.first()

@@ -69,6 +69,12 @@ impl RangeRead {
                 parts => parts.concat().into(),
             }));
         }
+        // A busy node serves its clients in turn. A read advances in its session's queue meanwhile.
+        for &node in &self.attempt.pending {
+            if let Some(time) = context.calls.find_earlier_read(node, context.state.id) {
+                context.state.progress_time = context.state.progress_time.max(time);
+            }
+        }
         if self.attempt.deadline <= context.now {
             match self.attempt.awaited {
                 Some(node) if !self.attempt.has_probed => self.send_probe(context, node),

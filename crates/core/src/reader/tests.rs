@@ -110,6 +110,25 @@ fn read_of_a_responsive_replica_is_hedged_only_when_it_is_slow() {
 }
 
 #[test]
+fn read_times_out_only_after_the_earlier_ones_have_stopped_arriving() {
+    let mut fixture = Fixture::new(Operation::ReadRange(Lsn(0)..Lsn(1)));
+    let later = Operation::ReadRange(Lsn(1)..Lsn(2));
+    fixture
+        .reader
+        .start_operation(fixture.now, fixture.timeline, later);
+    let first = fixture.run_millis(4000).remove(0);
+    fixture.send_data(first, "a");
+    assert!(matches!(fixture.take_result(), Some(Ok(_))));
+    fixture.run_millis(4900);
+    assert!(fixture.take_result().is_none());
+    fixture.run_millis(200);
+    assert!(matches!(
+        fixture.take_result(),
+        Some(Err(ReadError::Timeout(_)))
+    ));
+}
+
+#[test]
 fn silent_replica_does_not_keep_the_others_from_being_asked_again() {
     let mut fixture = Fixture::new(Operation::ReadRange(Lsn(0)..Lsn(1)));
     let [_, _, second] = fixture.expect_requests(8);

@@ -4,9 +4,10 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use walbroker_core::flow::{Account, MemoryBudget, MemoryOwner};
+use walbroker_core::links::LinkEvent;
 use walbroker_core::log_node::{SessionId, TenantLimits};
-use walbroker_core::protocol::{Read, ReplyBody, Request, RequestBody, Response, SessionRole};
-use walbroker_core::{TenantId, TimelineId};
+use walbroker_core::protocol::*;
+use walbroker_core::{Lsn, MembershipVersion, TenantId, Term, TimelineId};
 
 use crate::fixture::{LOG_NODES, build_hello};
 use crate::fleet::{DISK_BYTES, Fleet, Timeline};
@@ -291,4 +292,85 @@ fn unread_responses_stop_the_pipelined_reads_of_only_their_tenant() {
         }
     }
     assert_eq!(send_queues.map(|queue| queue.get_size() >> 20), [30, 5]);
+}
+
+#[test]
+fn limited_writer_may_always_fill_a_gap() {
+    let mut fleet = start_fleet([(1, 0)]);
+    let (now, node) = (fleet.now, &mut fleet.nodes[0].state);
+    node.set_tenant_limits(TenantLimits {
+        default_rate: NonZeroU64::new(1),
+        ..Default::default()
+    });
+    let (membership_version, term, timeline) = (MembershipVersion(1), Term(1), TimelineId::from(0));
+    let bodies = [
+        RequestBody::Append(Append {
+            membership_version,
+            term,
+            lsn: Lsn(100),
+            commit_lsn: Lsn(100),
+            data: "record".into(),
+        }),
+        RequestBody::Reserve(Reserve {
+            membership_version,
+            term,
+            lsn: Lsn(0),
+            first_end_lsn: Lsn(100),
+            end_lsn: Lsn(500),
+        }),
+    ];
+    node.handle_requests(
+        now,
+        SessionId(3),
+        bodies.map(|body| Request { timeline, body }).into(),
+    );
+    let body = ReplyBody::Reserved(Reserved {
+        term,
+        end_lsn: Lsn(106),
+        is_limited: true,
+    });
+    assert_eq!(
+        node.poll_responses(),
+        Some((SessionId(3), vec![Response::Reply { timeline, body }]))
+    );
+}
+
+#[test]
+fn writer_ends_its_backoff_when_a_refusing_replica_advances() {
+    let mut fleet = start_fleet([(1, 0)]);
+    fleet.append_record(0, 100);
+    let (mut now, writer, term) = (fleet.now, &mut fleet.writers[0], Term(1));
+    let build_event = |body| {
+        LinkEvent::Responses(vec![Response::Reply {
+            timeline: TimelineId::from(0),
+            body,
+        }])
+    };
+    for _ in 0..6 {
+        now = now + Duration::from_secs(10);
+        writer.handle_tick(now);
+        let refused = Refused {
+            tag: RequestTag::Write(term),
+            refusal: Refusal::Backpressure,
+        };
+        writer.handle_link_event(
+            now,
+            LOG_NODES[0],
+            build_event(ReplyBody::Refused(refused.into())),
+        );
+    }
+    assert_eq!(
+        writer.get_next_deadline(),
+        Some(now + Duration::from_millis(640))
+    );
+    let flushed = Flushed {
+        membership_version: MembershipVersion(1),
+        term,
+        flush_lsn: Lsn(50),
+    };
+    writer.handle_link_event(now, LOG_NODES[0], build_event(ReplyBody::Flushed(flushed)));
+    assert_eq!(
+        writer.get_next_deadline(),
+        Some(now + Duration::from_millis(20))
+    );
 }
