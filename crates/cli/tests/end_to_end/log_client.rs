@@ -118,6 +118,20 @@ async fn commit_lsn_includes_a_commit_that_the_writer_never_announced() {
 }
 
 #[tokio::test]
+async fn batch_writer_commits_although_its_caller_cancels_every_wait() {
+    let (_cluster, client, timeline) = start_cluster().await;
+    let (mut writer, _) = commit_record(&client, timeline).await;
+    writer.append_data(timeline, "record".into()).unwrap();
+    // This thread never yields, so the runtime cannot report that a socket is readable.
+    let is_committed = (0..6000).any(|_| {
+        std::thread::sleep(Duration::from_millis(10));
+        futures::FutureExt::now_or_never(writer.wait_for_input());
+        writer.get_buffered_bytes() == 0
+    });
+    assert!(is_committed);
+}
+
+#[tokio::test]
 async fn commit_is_announced_although_the_writer_is_not_polled_again() {
     let (mut cluster, client, timeline) = start_cluster().await;
     let (_writer, end_lsn) = commit_record(&client, timeline).await;
