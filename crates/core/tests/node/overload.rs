@@ -189,7 +189,7 @@ fn slow_consumer_slows_only_its_own_timelines_and_stops_none() {
 
 #[test]
 fn compaction_debt_slows_heavy_timelines_and_no_quiet_one() {
-    for (debt, expected_mib) in [(0.0, 220..250), (0.75, 15..45), (1.0, 18..24)] {
+    for (debt, expected_mib) in [(0.5, 220..250), (0.875, 15..45), (1.0, 18..24)] {
         let mut fleet = start_fleet([(1, 0), (1, 1)]);
         for node in &mut fleet.nodes {
             node.state.set_compaction_debt(debt);

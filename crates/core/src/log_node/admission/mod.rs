@@ -34,6 +34,8 @@ pub(super) const SMALL_APPEND_BYTES: u64 = 16 << 10;
 const ITERATION_COST: u64 = 4 << 20;
 /// Sessions within their share may exceed a budget, but thousands of them only by this factor.
 const MAX_EXCESS_FACTOR: u64 = 2;
+/// Compaction yields the disk to commits until it has some debt, so that much is normal under load.
+const TOLERATED_DEBT: f64 = 0.5;
 /// Neither compaction nor a slow consumer stops commits.
 const MIN_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
 
@@ -195,7 +197,7 @@ impl AdmissionController {
         let cost = compute_cost(counts.request_count, counts.byte_count);
         self.node_scheduler
             .charge_session(session, client.tenant, cost);
-        if self.compaction_debt > 0.0 {
+        if self.compaction_debt > TOLERATED_DEBT {
             self.compaction_tokens.take_tokens(counts.byte_count as f64);
         }
         if let byte_count @ 1.. = totals.slow_consumer_bytes {
@@ -270,7 +272,8 @@ impl AdmissionController {
             .get_write_start()
             .map_or(self.batch_limit.last_delay, |start| now - start);
         let limit_bytes = self.batch_limit.get_limit(now, write_duration);
-        let rate = self.batch_limit.bytes_per_second * (1.0 - self.compaction_debt).powi(2);
+        let rate_share = (1.0 - self.compaction_debt) / (1.0 - TOLERATED_DEBT);
+        let rate = self.batch_limit.bytes_per_second * rate_share.powi(2);
         limit_bytes
             .saturating_sub(disk.open_batch.byte_count)
             .min(refill_bytes(&mut self.compaction_tokens, now, rate))
