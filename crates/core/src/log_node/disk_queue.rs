@@ -22,6 +22,8 @@ pub(super) struct BatchNumber(u64);
 pub(super) struct Batch {
     pub(super) operations: Vec<WriteOperation>,
     pub(super) replicas: Vec<ReplicaIndex>,
+    /// Those of `replicas` whose metadata has changed.
+    pub(super) metadata_replicas: Vec<ReplicaIndex>,
     pub(super) outputs: Vec<Output>,
     pub(super) byte_count: u64,
 }
@@ -69,7 +71,7 @@ impl DiskQueue {
             operations: Vec::with_capacity(get_capacity(self.open_batch.operations.len())),
             replicas: Vec::with_capacity(get_capacity(self.open_batch.replicas.len())),
             outputs: Vec::with_capacity(get_capacity(self.open_batch.outputs.len())),
-            byte_count: 0,
+            ..Batch::default()
         };
         let mut batch = std::mem::replace(&mut self.open_batch, next_batch);
         let operations = std::mem::take(&mut batch.operations);

@@ -26,8 +26,9 @@ pub(super) struct Log {
     start_lsn: Lsn,
     extents: Vec<TailExtent>,
     flush_lsn: Lsn,
-    /// What `flush_lsn` becomes when the batch being written is durable.
+    /// What `flush_lsn` becomes when the batches before `batch` are durable.
     sealed_lsn: Lsn,
+    end_lsn: Lsn,
     /// Changes whenever uncommitted bytes may have been replaced.
     version: u64,
     /// The newest batch that changes this replica.
@@ -61,6 +62,7 @@ impl Log {
             extents,
             flush_lsn: range.end,
             sealed_lsn: range.end,
+            end_lsn: range.end,
             version: context.allocate_id(),
             batch: BatchNumber::default(),
             acknowledgement_position: 0,
@@ -90,20 +92,25 @@ impl Log {
         self.is_stored
     }
 
-    /// Notes that the open batch, which takes the log to `end_lsn`, is about to be written. Returns
-    /// whether the caller must add the replica's metadata to it.
-    pub(super) fn seal_batch(&mut self, end_lsn: Lsn) -> bool {
-        self.sealed_lsn = end_lsn;
+    /// Returns whether the caller must add the replica's metadata to the open batch.
+    pub(super) fn take_metadata_change(&mut self) -> bool {
         std::mem::take(&mut self.is_metadata_dirty)
     }
 
-    pub(super) fn finish_batch(&mut self) {
-        self.flush_lsn = self.sealed_lsn;
+    /// Notes that every batch before the open one is durable. `end_lsn` is the acceptor's.
+    pub(super) fn finish_batch(&mut self, context: &Context, end_lsn: Lsn) {
+        debug_assert_eq!(self.end_lsn, end_lsn);
+        self.flush_lsn = match self.batch == context.disk.get_open_number() {
+            true => self.sealed_lsn,
+            false => self.end_lsn,
+        };
     }
 
     pub(super) fn save_metadata(&mut self, context: &mut Context) {
         self.join_batch(context);
-        self.is_metadata_dirty = true;
+        if !std::mem::replace(&mut self.is_metadata_dirty, true) {
+            context.disk.open_batch.metadata_replicas.push(self.index);
+        }
     }
 
     /// Returns whether everything that has changed this replica or the node's metadata is durable.
@@ -133,7 +140,7 @@ impl Log {
 
     /// Adds `data` at `lsn`, which is the log's end.
     pub(super) fn append_data(&mut self, context: &mut Context, lsn: Lsn, data: Bytes) {
-        let timeline = self.timeline;
+        let (timeline, end_lsn) = (self.timeline, lsn + data.len() as u64);
         context.disk.open_batch.byte_count += data.len() as u64 + ENTRY_OVERHEAD_BYTES;
         (context.cache).push_chunk(context.now, &mut self.cache_cursor, lsn, data.clone());
         // Otherwise a tick's appends would exceed the limit, and be freed in one pause.
@@ -148,6 +155,7 @@ impl Log {
                 data,
             },
         );
+        self.end_lsn = end_lsn;
     }
 
     /// Invalidates the uncommitted bytes of the reads in flight.
@@ -272,13 +280,14 @@ impl Log {
         let (number, batch) = (context.disk.get_open_number(), &mut context.disk.open_batch);
         if std::mem::replace(&mut self.batch, number) != number {
             batch.replicas.push(self.index);
+            self.sealed_lsn = self.end_lsn;
         }
         if !std::mem::replace(&mut self.is_stored, true) {
-            self.is_metadata_dirty = true;
             let (timeline, lsn) = (self.timeline, self.start_lsn);
             batch
                 .operations
                 .push(WriteOperation::Reset { timeline, lsn });
+            self.save_metadata(context);
         }
     }
 
@@ -291,6 +300,7 @@ impl Log {
     fn invalidate_suffix(&mut self, lsn: Lsn) {
         self.flush_lsn = self.flush_lsn.min(lsn);
         self.sealed_lsn = self.sealed_lsn.min(lsn);
+        self.end_lsn = lsn;
         self.cache_cursor = CacheCursor::default();
     }
 }

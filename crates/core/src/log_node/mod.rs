@@ -118,7 +118,7 @@ impl LogNode {
                 .push(WriteOperation::SetNodeMetadata { metadata });
         }
         let batch = &mut context.disk.open_batch;
-        (self.replicas).update_each(&batch.replicas, |replica| {
+        (self.replicas).update_each(&batch.metadata_replicas, |replica| {
             batch.operations.extend(replica.seal_batch())
         });
         Some(context.disk.seal_batch(context.now))
