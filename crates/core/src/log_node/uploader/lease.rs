@@ -308,9 +308,12 @@ impl Uploader {
         else {
             return HolderStatus::Absent;
         };
-        let stall_timeout = match self.is_holder_interrupted(context, delay) {
-            true => context.settings.lease_duration,
-            false => context.settings.upload_stall_timeout,
+        let is_stalled = match self.is_holder_interrupted(context, delay) {
+            true => wait >= context.settings.lease_duration + delay,
+            false => {
+                self.get_stall_duration(context.now)
+                    >= context.settings.upload_stall_timeout + delay
+            }
         };
         if holder != context.node
             && context.peers.get_silence(context.now, holder)
@@ -319,7 +322,7 @@ impl Uploader {
             HolderStatus::Absent
         } else if context.peers.get_details(holder).is_draining {
             HolderStatus::Released
-        } else if wait >= stall_timeout + delay {
+        } else if is_stalled {
             HolderStatus::Stalled
         } else {
             HolderStatus::Healthy

@@ -52,11 +52,7 @@ impl Uploader {
     pub(super) fn is_holder_store_bound(&self, context: &Context) -> bool {
         // The backlog from before the limit took effect can exceed the ordinary timeout.
         let timeout = context.settings.upload_stall_timeout * 3 / 2;
-        let is_late = self.get_holder_delay(context.now) >= timeout
-            && self
-                .backlog
-                .as_ref()
-                .is_some_and(|backlog| !backlog.is_inherited);
+        let is_late = self.get_stall_duration(context.now) >= timeout;
         // Something else may block this timeline, while the holder uploads others.
         let may_be_blocked = self.get_idle_duration(context.now) >= timeout;
         self.get_holder_limit(context).is_some_and(|limit| {

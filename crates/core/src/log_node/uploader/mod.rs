@@ -199,6 +199,14 @@ impl Uploader {
         self.get_upload_wait(now).min(now - lease_time)
     }
 
+    /// Returns the time that counts toward the holder's `upload_stall_timeout`.
+    fn get_stall_duration(&self, now: Instant) -> Duration {
+        match &self.backlog {
+            Some(backlog) if backlog.is_inherited => self.get_idle_duration(now),
+            _ => self.get_holder_delay(now),
+        }
+    }
+
     pub(super) fn maintain_upload(&mut self, context: &mut Context, replica: &mut ReplicaView<'_>) {
         if self.prepare_upload(context, replica).is_some()
             && let Some(segment) = self.find_next_segment(context, replica)
