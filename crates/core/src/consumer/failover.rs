@@ -206,13 +206,18 @@ impl Stream {
     /// false suspicion moves only the timelines whose delivery was delayed.
     fn review_requests(&mut self, context: &mut Context, is_starved: bool) {
         for index in 0..self.members.len() {
-            let request = self.members[index].request.as_deref().copied();
-            let Some(request) = request.filter(|request| request.is_confirmed) else {
+            let Some(request) = self.members[index].request.as_deref().copied() else {
                 continue;
             };
             let node = request.lease.node;
             let replaced = self.leases[request.slot].as_ref();
-            if replaced.is_none_or(|lease| find_fault(context, lease).is_some())
+            if !request.is_confirmed {
+                // Heartbeats do not show that the node receives this session's requests.
+                if context.now - request.send_time >= context.settings.stall_timeout {
+                    self.cancel_request(context, node);
+                    self.record_failure(context, node);
+                }
+            } else if replaced.is_none_or(|lease| find_fault(context, lease).is_some())
                 || request.reason == ChangeReason::Balance
             {
                 self.promote_request(context, node);

@@ -23,6 +23,7 @@ pub(super) struct Request {
     pub(super) slot: usize,
     pub(super) reason: ChangeReason,
     pub(super) is_confirmed: bool,
+    pub(super) send_time: Instant,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -273,6 +274,7 @@ impl Stream {
                 slot,
                 reason,
                 is_confirmed: false,
+                send_time: context.now,
             }));
         }
     }

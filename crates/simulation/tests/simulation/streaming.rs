@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use walbroker_core::Lsn;
 use walbroker_simulation::*;
 
 use crate::scenario::*;
@@ -7,6 +8,30 @@ use crate::scenario::*;
 /// Counts the leases after the first two, except those that only change a source's role.
 fn count_source_changes(simulation: &Simulation) -> u64 {
     simulation.get_count("consumer.SourceChanged") - simulation.get_count("source.Role") - 2
+}
+
+/// The member's heartbeats keep arriving, so its session looks healthy.
+#[test]
+fn unanswered_subscription_is_repeated_at_another_member() {
+    for member in MEMBERS {
+        let mut simulation = start_scenario(0);
+        for from in PAGE_SERVERS {
+            simulation.add_fault(Fault::Cut { from, to: member });
+        }
+        let timelines = [(); 8].map(|()| simulation.create_timeline(MEMBERS, Lsn(0)));
+        for timeline in timelines {
+            simulation.open_timeline(WRITER, timeline);
+        }
+        simulation.run_seconds(2);
+        for timeline in timelines {
+            simulation.append_bytes(WRITER, timeline, 100);
+        }
+        simulation.wait_until(10, |simulation| {
+            timelines
+                .iter()
+                .all(|&timeline| simulation.get_applied_lsn(timeline) == Some(Lsn(100)))
+        });
+    }
 }
 
 #[test]
