@@ -57,3 +57,40 @@ dropped all windows for each timeline, so that a 2 KiB extent cost a read of 128
 commits, and an earlier run with 5 GiB had 11.5 ms without the limit. The evictions were found by reading, not counted.
 
 During the closed-loop fill, the p99 is about 280 ms: a writer that outruns merging waits for whole checkpoints.
+
+## Version 0.4.0
+
+The targets are 2,000,000 small appends/s on an 8-core node, and 75% of the disk for bulk appends. Both are missed.
+
+| Change | Its own effect | Kept |
+|---|---|---|
+| Merges have their own thread, and admission follows the compaction debt | A batch no longer waits for a merge. Not timed alone. | Yes |
+| A checkpoint follows the records of 16 timelines in turn | User time of the store's benchmark: 7.1, 7.6, 8.0 s → 5.1, 5.6, 5.9 s | Yes |
+| Prefetching only the next record, overlapped index lookups, and hot fields first | The same benchmark: 7.0, 7.8, 7.5 s. An earlier series had shown 3% to 21% less. | No |
+| A checkpoint per 32 MiB instead of 16 | Write amplification over 600 to 800 MiB: 2.5 → 2.1 to 2.2, in builds that differ by other commits too | Yes |
+| A large frame is read with the length of the next one | User-space copies in a bulk profile of the event loop: 26% → 2%. The first profile also covers reads. | Yes |
+| A batch is confirmed before it is indexed, and sealed without visiting its replicas | Not timed alone | Yes |
+
+The store's benchmark ran alternately on a busy machine, as `--directory /dev/shm --appends 6000000 --batch-size 4000 --reads 1
+--skewed-fraction 0`. Prefetching 16 timelines had gained nothing with the smaller buffer, which probably stayed in the processor's cache.
+
+`RecordCache` and `AppendBuffer` both hold recent bytes, but only the second is a copy: the first refers to receive buffers. The store
+could refer to them too, but one small record would then keep up to 128 KiB alive until the next checkpoint. That was not built.
+
+Single runs on a quiet 32-vCPU machine, with the node on 8 vCPUs, its peers on tmpfs, a disk of 1,800 to 2,650 MiB/s, no link-time
+optimization, and before the change to sealing. Utilization is sampled over one second.
+
+| Load | Result | Event loop | Disk thread | Checkpoints | Disk busy | Peak MiB |
+|---|---|---|---|---|---|---|
+| 200 bytes, 4 writers, 16,000 in flight, 3 s | 1,207,000/s | 79% | 52% | 45% | 40% | 203 |
+| The same with 8 writers | 1,040,000/s | 91% | 48% | 47% | 46% | 193 |
+| 8 writers, 64,000 in flight | 917,000/s | 50% | 20% | 27% | 30% | 215 |
+| Bulk, 4 writers | 549 MiB/s, 21% | 61% | | | 69% | 274 |
+| Bulk, 8 writers | 720 MiB/s, 32% | 70% | | | 82% | 253 |
+
+The event loop limits small appends. Its profile is flat and mostly cache misses, since 6,667 replicas take 4 MB. So the target needs
+several loops. With 64,000 in flight nothing is saturated; the suspect is the credit window, which falls to about 200 appends per
+session after a deferral. A sustained 2,000,000/s would also need about 1.6 GB/s of the disk: the log, a checkpoint, and a merge's read and write.
+
+For bulk appends, 75% of this disk is 1,700 MiB/s. The loop needs 0.7 s per GiB, mostly for the kernel's copy from the socket, which
+allows 1,400 MiB/s, and uploads read a third of the bytes back.
