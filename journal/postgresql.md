@@ -84,5 +84,16 @@ main future only after all ready tasks. Ingest is now a task. Five alternating p
 
 That is about 5% with one client, and within the noise with eight.
 
-Not tried: writing from the log node's event loop when it is idle would save two wake-ups, but a stalled disk would then
-stop its reads and streams. Delaying commit announcements would halve the requests, at the cost of delivery delay.
+At 7984d25 a log node writes small batches on its loop, and an announcement waits 2 ms for an append to carry it. `perf trace`
+then showed no thread hand-off, and four wake-ups (ingest, log node, ingest, WAL sender) against two. A fifth occurs when the
+two acknowledgements arrive apart. Each log node makes three non-blocking `epoll_wait` calls before its read, and the profile is
+flat. Of 348 writes, 340 also wrote metadata, as did 270 of 294 syncs of `pg_receivewal`. Log files have since been filled with zeros.
+
+Three alternating runs of 3 s at 78e3383, at a load average of 110 to 205, remain below the target of 1.0:
+
+| Clients | `pg_receivewal`, TPS | walbroker, TPS | Ratio of medians |
+|---|---|---|---|
+| 1 | 104, 118, 111 | 80, 143, 104 | 0.94 |
+| 8 | 855, 633, 630 | 592, 567, 433 | 0.90 |
+
+Not tried: polling in ingest would save two wake-ups, at the cost of a core for each busy database.

@@ -1,0 +1,40 @@
+# Log nodes read trimmed log ahead, and restores prefetch in the background
+
+## Problem
+
+A stream read 1 MiB per store request, one at a time: 26 MiB/s on a store with 25 ms at the median and 200 ms at p99.
+`timeline read` had eight such requests in flight, and each `restore_command` loaded the catalog and then one segment.
+
+## Streams and range reads
+
+Several reads per stream would need reordering and more credit, and would not help `timeline read`. `ReadAhead` sits below
+both: it recognizes adjacent reads of a timeline, and needs no protocol change, so older clients use it too.
+
+Five reads of 512 MiB per row, at a load average of 72 to 87 on 32 cores. `timeline read` includes loading the catalog.
+
+| Window, MiB | Requests per window | Stream, MiB/s | `timeline read`, MiB/s | Node's peak, MiB |
+|---|---|---|---|---|
+| 32 | 8 | 252 to 311 | 192 to 270 | 91 |
+| 64 | 64 | 213 to 272 | 192 to 248 | 125 |
+| 64 | 16 | 259 to 381 | 262 to 293 | 127 |
+| **64** | **8** | 307 to 388 | 237 to 286 | 128 |
+
+Bytes leave in order, so a window takes as long as its slowest request, and more requests are slower. A window of 2, 4 or 16
+times the bytes read so far made no difference beyond the noise. A model of the latency distribution predicts 500 MiB/s on idle
+cores, which was not measured, and a quarter more with hedging, which was not built.
+
+## Restores
+
+64 runs of `restore-wal` for 1 GiB, without replay. The rows were not alternated, and the load average was 110 to 205.
+
+| Design | `--store`, MiB/s | `--nodes`, MiB/s |
+|---|---|---|
+| The command fetches the next 256 MiB before it returns (`035dcdd`) | 93, 105, 112 | 132, 207 |
+| **A background process stays 256 MiB ahead** | 144, 165, 214, 255 | 126, 156, 178, 281 |
+
+A batch cannot overlap with replay, and pays for the catalog and for fresh buffers each time. Neither design reached the target
+of 300 MiB/s under that load. Starting the command for a prefetched segment took about 30 of the 53 ms that the target allows. In the
+runs of the second row, streams reached 180 to 382 MiB/s and `timeline read` 144 to 371.
+
+A standby also polls its incomplete segment. With a checksum of the committed prefix and a hard link to the server's own file,
+ten idle polls write 20 KB instead of 168 MB.
