@@ -6,6 +6,7 @@
 use rustc_hash::FxHashMap;
 
 use super::LogNode;
+use super::disk_queue::BatchNumber;
 use super::replica::Replica;
 use crate::catalog::{Catalog, ConsumerSpec};
 use crate::protocol::{Request, RequestBody};
@@ -14,6 +15,15 @@ use crate::{Instant, TimelineId};
 
 /// With the registrations and reports that they cause, these take about 10 ms.
 pub(super) const MAX_CHANGES_PER_TICK: usize = 1024;
+
+/// The timelines whose replica, or its absence, may differ from the catalog.
+#[derive(Debug, Default)]
+pub(super) struct OutdatedTimelines {
+    /// The last is next, so a small change does not wait for a large one.
+    timelines: Vec<TimelineId>,
+    /// The write that holds the last applied part.
+    batch: BatchNumber,
+}
 
 impl LogNode {
     /// Creates, updates and deletes replicas to match `catalog`.
@@ -84,27 +94,25 @@ impl LogNode {
                 .filter(|spec| spec.membership.contains(self.identity.node))
                 .map(|spec| spec.id),
         );
-        self.replicas
-            .outdated_timelines
-            .extend(timelines.into_iter().rev());
+        self.outdated.timelines.extend(timelines.into_iter().rev());
     }
 
     /// Applies the next part of a large change, once the previous one is durable. The deletions of
     /// many parts would otherwise share one write with the commits.
     pub(super) fn continue_catalog_change(&mut self) {
-        let context = &mut self.context;
-        let is_durable = context
+        let is_durable = self
+            .context
             .disk
-            .find_waiting_outputs(context.metadata_batch)
+            .find_waiting_outputs(self.outdated.batch)
             .is_none();
-        if is_durable && !self.replicas.outdated_timelines.is_empty() {
+        if is_durable && !self.outdated.timelines.is_empty() {
             self.apply_outdated_timelines(MAX_CHANGES_PER_TICK);
         }
     }
 
     /// Applies the outstanding changes of the timelines that `requests` name.
     pub(super) fn apply_requested_timelines(&mut self, requests: &[Request]) {
-        if !self.replicas.outdated_timelines.is_empty() {
+        if !self.outdated.timelines.is_empty() {
             for request in requests {
                 // Consumers send it for all timelines of a mass deletion.
                 if !matches!(request.body, RequestBody::Unsubscribe(_)) {
@@ -116,16 +124,17 @@ impl LogNode {
 
     fn apply_outdated_timelines(&mut self, max_count: usize) {
         for _ in 0..max_count {
-            let Some(timeline) = self.replicas.outdated_timelines.pop() else {
+            let Some(timeline) = self.outdated.timelines.pop() else {
                 break;
             };
             self.apply_timeline(timeline);
         }
-        if self.replicas.outdated_timelines.is_empty()
+        self.outdated.batch = self.context.metadata_batch;
+        if self.outdated.timelines.is_empty()
             && let Some(catalog) = &self.applied_catalog
         {
             self.context.apply_catalog_nodes(catalog);
-            self.replicas.release_spare_capacity();
+            self.outdated.timelines.shrink_to_fit();
         }
     }
 

@@ -40,6 +40,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::actions::*;
 pub use self::admission::TenantLimits;
+use self::catalog::OutdatedTimelines;
 use self::catch_up::Priority;
 use self::context::Context;
 pub use self::inspection::RefusalCounts;
@@ -83,8 +84,9 @@ pub struct LogNode {
     identity: NodeIdentity,
     context: Context,
     replicas: ReplicaTable,
-    /// The catalog that `replicas` match, unless this process has applied none.
+    /// The catalog that `replicas` match apart from `outdated`, unless this process has applied none.
     applied_catalog: Option<Catalog>,
+    outdated: OutdatedTimelines,
     catalog_version: CatalogVersion,
     catalog_batch_id: Option<BatchId>,
     /// Reports of page servers that the known catalog does not list as the timeline's consumer.

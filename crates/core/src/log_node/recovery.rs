@@ -71,6 +71,7 @@ impl LogNode {
             context: Context::new(settings, identity, now, disk_usage, first_id),
             replicas: Default::default(),
             applied_catalog: None,
+            outdated: Default::default(),
             catalog_version: metadata.catalog_version,
             catalog_batch_id: metadata.catalog_batch_id,
             deferred_reports: Default::default(),

@@ -48,9 +48,6 @@ pub(super) struct ReplicaTable {
     /// It gives a replica's address without reading its memory, and a deletion frees that memory.
     replicas: Vec<Option<Box<Replica>>>,
     vacant_positions: Vec<usize>,
-    /// The timelines whose replica, or its absence, may differ from the catalog. The last is next,
-    /// so a small change does not wait for a large one.
-    pub(super) outdated_timelines: Vec<TimelineId>,
     /// The replicas that have a timeout or a retry to run.
     unsettled: FixedBitSet,
     /// The replicas whose progress has changed since their last report.
@@ -119,17 +116,14 @@ impl ReplicaTable {
     pub(super) fn remove_replica(&mut self, timeline: TimelineId) -> Option<Replica> {
         let position = self.indexes.remove(&timeline)?.0 as usize;
         let replica = self.replicas[position].take()?;
+        if self.indexes.capacity() > 8 * self.indexes.len() {
+            self.indexes.shrink_to_fit();
+        }
         self.vacant_positions.push(position);
         self.retained_bytes -= replica.get_retained_bytes();
         self.unsettled.remove(position);
         self.unreported.remove(position);
         Some(*replica)
-    }
-
-    /// Frees what a mass creation or deletion has left. Otherwise it does nothing.
-    pub(super) fn release_spare_capacity(&mut self) {
-        self.outdated_timelines.shrink_to_fit();
-        self.indexes.shrink_to(2 * self.indexes.len());
     }
 
     /// Returns `None` if `index` names no replica.
