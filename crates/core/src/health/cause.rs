@@ -53,11 +53,8 @@ define_causes! {
     StoreFailing, "store_failing", Critical,
     "requests to the object store fail",
     "Check the store, the route to it and the node's credentials. Uploads and trimming then resume by themselves.";
-    StoreUnconfirmed, "store_unconfirmed", Critical,
-    "uploads and checkpoints wait, because no other log node confirms this node's object store",
-    "Give every node the same store and store_endpoint, and start the log nodes that are down.";
     WrongStore, "wrong_store", Critical,
-    "the node exits, because its object store is a copy or was restored from a backup",
+    "the node stores and trims nothing, because its object store is a copy or was restored from a backup",
     "Correct the node's store and store_endpoint, or follow 'Recover from a restored bucket' in docs/operations.md.";
     ClockSkew, "clock_skew", Critical,
     "the object store refuses requests, because the node's clock is too far off",
@@ -98,6 +95,9 @@ define_causes! {
     DiskPressure, "disk_pressure", Degraded,
     "the log uses over 60% of its disk budget, so the node is close to refusing writers",
     "Run `walbroker timeline top`, then `walbroker timeline status` on the largest timelines.";
+    StoreUnconfirmed, "store_unconfirmed", Degraded,
+    "the node's uploads and checkpoints do not count, because no other log node verifies them",
+    "Start the log nodes that are down. In an upgrade from 0.3.0, upgrade a second one.";
     StoreSlow, "store_slow", Degraded,
     "the object store is slower than the writers, which are slowed to its rate",
     "Raise the bandwidth to the store, or add log nodes.";
