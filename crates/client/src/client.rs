@@ -17,21 +17,25 @@ use crate::{
 };
 
 /// How a [`Client`] reaches a cluster.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug)]
+#[cfg_attr(feature = "clap", derive(clap::Args))]
 pub struct ClientSettings {
     /// Addresses of some log nodes, which replace --store and its credentials
-    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    #[cfg_attr(
+        feature = "clap",
+        arg(long, value_name = "HOST:PORT", value_delimiter = ',')
+    )]
     pub nodes: Vec<String>,
 
     /// The object store that holds the catalog. It is not used if `nodes` is set.
-    #[command(flatten)]
+    #[cfg_attr(feature = "clap", command(flatten))]
     pub store: StoreSettings,
 
-    #[command(flatten)]
+    #[cfg_attr(feature = "clap", command(flatten))]
     pub transport: TransportSettings,
 
     /// How long one operation retries unavailable replicas before it fails
-    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
+    #[cfg_attr(feature = "clap", arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration))]
     pub timeout: Duration,
 }
 

@@ -11,11 +11,12 @@ mod page_reader;
 pub mod progress;
 mod reader;
 mod sessions;
-mod store_guard;
 mod writer;
 
 pub use client::{Client, ClientSettings};
-pub use consumer::{ConsumerArguments, ConsumerBatch, ConsumerError, LogConsumer};
+#[cfg(feature = "clap")]
+pub use consumer::ConsumerArguments;
+pub use consumer::{ConsumerBatch, ConsumerError, LogConsumer};
 pub use error::{ClientError, ReplicaError, ReplicaErrors};
 pub use page_reader::{Page, PageReadError, PageReader};
 pub use reader::{LogReader, ReplicaStates};
@@ -40,9 +41,11 @@ use self::internal::{Clock, Pacer, SessionOptions, SessionPool, reset_timer};
 /// What walbroker's own nodes share with the clients. Any release may change it.
 #[doc(hidden)]
 pub mod internal {
-    pub use crate::catalog::add_catalog_services;
+    pub use crate::catalog::{
+        ChainLink, MAX_INLINE_TIMELINES, connect_catalog_relay, identify_store, receive_update,
+        run_work,
+    };
     pub use crate::clock::{Clock, reset_timer};
     pub use crate::pacer::Pacer;
     pub use crate::sessions::{SessionOptions, SessionPool};
-    pub use crate::store_guard::{ObjectVerifier, StoreGuard};
 }

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Sleep;
-use walbroker_client::internal::{Clock, ObjectVerifier, Pacer, SessionPool, reset_timer};
+use walbroker_client::internal::{Clock, Pacer, SessionPool, reset_timer};
 use walbroker_client::progress::{Participant, ProgressClient, Reporter};
 use walbroker_core::admission::AdmissionError;
 use walbroker_core::catalog::Catalog;
@@ -22,7 +22,7 @@ use walbroker_core::{Instant, TimelineId};
 use walbroker_log_store::StoreError;
 use walbroker_proto::log::{BatchItem, ServerEvent, SessionServer};
 use walbroker_remote_store::CatalogClient;
-use walbroker_service::{Inspection, ServiceContext};
+use walbroker_service::{Inspection, ObjectVerifier, ServiceContext};
 
 use crate::LogNodeSettings;
 use crate::disk::{Disk, InlineWrite};

@@ -24,7 +24,6 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
-use walbroker_client::internal::{StoreGuard, add_catalog_services};
 use walbroker_core::Backoff;
 use walbroker_core::admission::AdmissionError;
 use walbroker_core::health::Cause;
@@ -33,7 +32,9 @@ use walbroker_log_store::StoreError;
 use walbroker_proto::Routes;
 use walbroker_proto::log::SessionServer;
 use walbroker_remote_store::HistoryFile;
-use walbroker_service::{HealthMonitor, NodeServer, ServiceContext, check_memory_limit};
+use walbroker_service::{
+    HealthMonitor, NodeServer, ServiceContext, StoreGuard, add_catalog_services, check_memory_limit,
+};
 
 use crate::event_loop::EventLoop;
 use crate::metrics::Metrics;

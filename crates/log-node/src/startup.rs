@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use tokio::task::spawn_blocking;
-use walbroker_client::internal::{Clock, StoreGuard};
+use walbroker_client::internal::Clock;
 use walbroker_core::ClusterId;
 use walbroker_core::admission::DiskState;
 use walbroker_core::catalog::CatalogScope;
@@ -16,7 +16,7 @@ use walbroker_log_store::{
     LogStore, LogStoreSettings, OsFileSystem, Recovery, Verification, read_identity,
 };
 use walbroker_remote_store::{CatalogClient, HistoryFile, RemoteStore, retry_transient};
-use walbroker_service::NodeServer;
+use walbroker_service::{NodeServer, StoreGuard};
 
 use crate::LogNodeSettings;
 use crate::disk::{Disk, measure_usage};

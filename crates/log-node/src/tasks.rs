@@ -8,7 +8,6 @@ use std::time::UNIX_EPOCH;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, Semaphore};
-use walbroker_client::internal::ObjectVerifier;
 use walbroker_core::catalog::{AdmissionChange, Change};
 use walbroker_core::log_node::{
     Completion, NodeIdentity, ReadPart, ReadPlan, TaskId, UploadOutcome, WrittenSegment,
@@ -21,6 +20,7 @@ use walbroker_remote_store::keys::format_segment_key;
 use walbroker_remote_store::{
     CatalogClient, ObjectReference, RemoteStore, StoreError, compute_segment_digest,
 };
+use walbroker_service::ObjectVerifier;
 
 use crate::peer_reader::{PeerReader, read_from_peers};
 use crate::read_ahead::PrefetchedBlocks;

@@ -7,11 +7,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
-use walbroker_client::internal::ObjectVerifier;
 use walbroker_core::{Generation, NodeId};
 use walbroker_remote_store::CatalogClient;
 use walbroker_remote_store::checkpoints::TransferBudget;
-use walbroker_service::ServiceContext;
+use walbroker_service::{ObjectVerifier, ServiceContext};
 
 use crate::metrics::Metrics;
 use crate::page_cache::PageCache;

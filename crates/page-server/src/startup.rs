@@ -5,7 +5,6 @@ use std::sync::Arc;
 use tokio::runtime::{Handle, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_client::LogConsumer;
-use walbroker_client::internal::{StoreGuard, add_catalog_services};
 use walbroker_client::progress::Reporter;
 use walbroker_core::admission::{AdmissionError, DiskState};
 use walbroker_core::catalog::CatalogScope;
@@ -14,7 +13,9 @@ use walbroker_core::progress::{Incarnation, NodeRole};
 use walbroker_proto::Routes;
 use walbroker_proto::v1::pages_server::PagesServer;
 use walbroker_remote_store::{CatalogClient, RemoteStore, make_path_private, retry_transient};
-use walbroker_service::{HealthMonitor, NodeServer, ServiceContext};
+use walbroker_service::{
+    HealthMonitor, NodeServer, ServiceContext, StoreGuard, add_catalog_services,
+};
 
 use crate::PageServerSettings;
 use crate::applied_log::AppliedLog;

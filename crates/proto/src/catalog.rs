@@ -1,5 +1,6 @@
 //! Conversions for `catalog.proto`.
 
+#[cfg(feature = "server")]
 mod request_filter;
 
 use std::fmt::Display;
@@ -14,6 +15,7 @@ use walbroker_core::{
     BatchId, CatalogVersion, ClusterId, Lsn, NodeId, SegmentSize, ShardId, TenantId,
 };
 
+#[cfg(feature = "server")]
 pub use self::request_filter::{RequestFilter, grow_reservation};
 use crate::v1;
 

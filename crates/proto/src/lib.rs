@@ -1,5 +1,8 @@
 //! The wire protocol of walbroker: gRPC messages, their conversions, and the [`Transport`].
 
+// Frames, queues and handshakes have both ends in one module.
+#![cfg_attr(not(feature = "server"), allow(dead_code))]
+
 pub mod broker;
 
 pub mod catalog;

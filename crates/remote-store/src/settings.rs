@@ -17,23 +17,24 @@ use crate::connections::ConnectionPools;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The location of the object store.
-#[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "clap", derive(clap::Args))]
 pub struct StoreSettings {
     /// The object store: a directory, or s3://BUCKET/PREFIX with credentials from AWS_* variables
-    #[arg(long, value_name = "LOCATION")]
+    #[cfg_attr(feature = "clap", arg(long, value_name = "LOCATION"))]
     pub store: Option<String>,
 
     /// The URL of an S3-compatible service other than AWS
-    #[arg(long, value_name = "URL")]
+    #[cfg_attr(feature = "clap", arg(long, value_name = "URL"))]
     pub store_endpoint: Option<String>,
 
     /// The timeout of a store request, plus as much again per 16 MiB of its body [default: 5s]
-    #[arg(long, value_name = "DURATION")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[cfg_attr(feature = "clap", arg(long, value_name = "DURATION"))]
+    #[cfg_attr(feature = "clap", arg(value_parser = humantime::parse_duration))]
     pub store_timeout: Option<Duration>,
 
     /// Replaces the environment's credentials. No flag or file sets it.
-    #[arg(skip)]
+    #[cfg_attr(feature = "clap", arg(skip))]
     pub credentials: Option<StoreCredentials>,
 }
 

@@ -1,9 +1,10 @@
-//! Settings, logging, metrics and health endpoints shared by all nodes.
+//! What all nodes share: settings, logging, metrics, health, the catalog service and object verification.
 //!
 //! A node declares each setting once, as a field of a [`clap::Args`] struct that flattens
 //! [`NodeSettings`]. [`load_settings`] derives the environment variable and the TOML key from it.
 
 pub mod ambiguity;
+mod catalog;
 mod context;
 mod endpoints;
 mod event_log;
@@ -19,7 +20,9 @@ mod profile;
 mod registration;
 mod settings;
 mod shutdown;
+mod store_guard;
 
+pub use catalog::add_catalog_services;
 pub use context::{Readiness, ServiceContext};
 pub use event_log::{EventLog, EventRecord, get_monotonic_nanos};
 pub use health::{HealthMonitor, Inspection, ProcessHealth};
@@ -31,3 +34,4 @@ pub use node_server::NodeServer;
 pub use profile::{DEFAULT_CLUSTER_DIRECTORY, PROFILE_FILE_NAME, Profile};
 pub use settings::{FleetSettings, NodeSettings};
 pub use shutdown::listen_for_shutdown;
+pub use store_guard::{ObjectVerifier, StoreGuard};

@@ -23,7 +23,7 @@ pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_QUEUED_MESSAGES: usize = 2048;
 
 /// A link whose peer has not yet introduced itself.
-pub(super) struct ChainLink {
+pub struct ChainLink {
     follower: Arc<CatalogFollower>,
     store: String,
     messages: mpsc::Sender<LinkMessage>,
@@ -33,7 +33,7 @@ pub(super) struct ChainLink {
 
 impl ChainLink {
     /// Also returns the messages to send. They end when the link does.
-    pub(super) fn new(
+    pub fn new(
         follower: Arc<CatalogFollower>,
         store: String,
     ) -> (Self, impl Stream<Item = ChainUpdate> + Send + use<>) {
@@ -63,7 +63,7 @@ impl ChainLink {
     }
 
     /// Handles the `updates` that follow `hello`. `may_be_node` is false for an administrator.
-    pub(super) async fn handle_updates(
+    pub async fn handle_updates(
         self,
         hello: ChainUpdate,
         updates: Streaming<ChainUpdate>,
@@ -84,9 +84,8 @@ impl ChainLink {
     }
 }
 
-pub(super) async fn receive_update(
-    updates: &mut Streaming<ChainUpdate>,
-) -> Result<ChainUpdate, Status> {
+/// Fails if the link ends or is silent.
+pub async fn receive_update(updates: &mut Streaming<ChainUpdate>) -> Result<ChainUpdate, Status> {
     let result = timeout(SILENCE_TIMEOUT, updates.message()).await;
     let update = result.map_err(|_| Status::unavailable("the link is silent"))??;
     update.ok_or_else(|| Status::unavailable("the link has ended"))

@@ -4,25 +4,24 @@ mod calls;
 mod link;
 mod lookups;
 mod relay;
-mod service;
 mod watch;
 
 use std::sync::Arc;
 
 use walbroker_core::catalog::Catalog;
 
+pub use self::link::{ChainLink, receive_update};
 pub(crate) use self::lookups::TimelineLookups;
-pub(crate) use self::relay::connect_catalog_relay;
-pub use self::service::add_catalog_services;
+pub use self::relay::{connect_catalog_relay, identify_store};
 pub(crate) use self::watch::connect_to_nodes;
 
 /// Work on more timelines than this would delay the other tasks of the caller's thread.
-const MAX_INLINE_TIMELINES: usize = 1000;
+pub const MAX_INLINE_TIMELINES: usize = 1000;
 /// The approximate size of a timeline in a stored batch.
 const ENCODED_TIMELINE_BYTES: usize = 32;
 
 /// Runs `work` on about `timeline_count` timelines, on a blocking thread if they are many.
-async fn run_work<T: Send + 'static>(
+pub async fn run_work<T: Send + 'static>(
     timeline_count: usize,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {

@@ -33,7 +33,7 @@ const RECONNECT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), MAX_R
 const CLIENT_RING_COUNT: usize = 2;
 
 /// Returns a name that differs between a store and its copies, whose catalogs list the same nodes.
-pub(super) fn identify_store(settings: &StoreSettings) -> String {
+pub fn identify_store(settings: &StoreSettings) -> String {
     let location = settings.store.as_deref().unwrap_or_default();
     let directory = std::fs::canonicalize(location).map(|path| path.display().to_string());
     let location = directory.as_deref().unwrap_or(location);
@@ -47,7 +47,7 @@ pub(super) fn identify_store(settings: &StoreSettings) -> String {
 
 /// Makes `catalog`, which was opened on `store`, follow and commit through the nodes. The store
 /// remains its fallback. `node` is `None` for an administrator.
-pub(crate) fn connect_catalog_relay(
+pub fn connect_catalog_relay(
     catalog: &CatalogClient,
     transport: &Transport,
     store: &StoreSettings,

@@ -1,5 +1,6 @@
 //! Streams committed bytes from two log nodes at once.
 
+#[cfg(feature = "clap")]
 mod arguments;
 
 use std::collections::BTreeSet;
@@ -16,6 +17,7 @@ use walbroker_core::consumer::{
 use walbroker_core::{Lsn, NodeId, Term, TimelineId};
 use walbroker_proto::{Transport, TransportError};
 
+#[cfg(feature = "clap")]
 pub use self::arguments::ConsumerArguments;
 use crate::progress::{Participant, ProgressClient, Reporter, Updates};
 use crate::{Clock, SessionPool, reset_timer};

@@ -25,7 +25,7 @@ impl Coordinator {
         self.report_progress(&format!("creating {} timelines", timelines.clone().count()));
         let start_time = get_time();
         let specs = self.create_timelines(timelines).await?;
-        // A node applies a catalog version at once, so one replica stands for all of its replicas.
+        // A node that has the version creates each replica on demand, so one stands for all.
         let mut last_timelines = BTreeMap::new();
         for spec in &specs {
             last_timelines.extend(spec.membership.iter_nodes().map(|node| (node, spec.id)));

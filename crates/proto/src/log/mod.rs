@@ -7,8 +7,10 @@ mod convert;
 mod frame;
 mod opening;
 mod queue;
+#[cfg(feature = "server")]
 mod server;
 mod session_memory;
+#[cfg(feature = "server")]
 mod session_server;
 mod socket_set;
 
@@ -18,6 +20,8 @@ pub use convert::{Convert, MalformedMessage};
 pub use frame::{FrameItem, decode_frames, encode_frames};
 pub use opening::{OpenError, open_framed_session};
 pub use queue::{BatchSender, SessionClosed};
+#[cfg(feature = "server")]
 pub use server::{LogService, ResponseSender, SessionEvent, SessionEvents, create_log_service};
+#[cfg(feature = "server")]
 pub use session_server::{PendingInput, ServerEvent, SessionRoutes, SessionServer};
 pub use socket_set::{Received, SocketSet};

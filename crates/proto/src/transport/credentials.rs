@@ -26,6 +26,7 @@ type TlsFiles = [Vec<u8>; 3];
 pub(super) struct Credentials {
     pub(super) identity: Identity,
     /// When the certificate's chain or the last of the authorities expires.
+    #[cfg(feature = "server")]
     pub(super) expiry_unix_seconds: Option<i64>,
     pub(super) socket_configs: SocketConfigs,
     chain: Vec<CertificateDer<'static>>,
@@ -70,6 +71,7 @@ impl Credentials {
         let credentials = Self {
             socket_configs: SocketConfigs::new(&authority, &chain, &key).map_err(build_error)?,
             identity,
+            #[cfg(feature = "server")]
             expiry_unix_seconds: (iter_expiries(&certificate))
                 .chain(iter_expiries(&authority).max())
                 .min(),
@@ -130,6 +132,7 @@ fn read_files(directory: &Path) -> Result<TlsFiles, TransportError> {
     ])
 }
 
+#[cfg(feature = "server")]
 fn iter_expiries(pem: &[u8]) -> impl Iterator<Item = i64> {
     CertificateDer::pem_slice_iter(pem).filter_map(|certificate| {
         let certificate = certificate.ok()?;

@@ -15,11 +15,12 @@ use tonic::Status;
 use walbroker_core::NodeId;
 
 use super::connector::connect_tcp;
-use super::handshake_queue::MAX_QUEUE_DURATION;
 use super::{Identity, Socket, Transport, format_error_chain};
 use crate::v1::IdentifyProcessRequest;
 use crate::v1::node_client::NodeClient;
 
+/// A connection that has waited this long is refused, well before its client would time out.
+pub(super) const MAX_QUEUE_DURATION: Duration = Duration::from_secs(1);
 /// The first byte of both prefaces. Neither HTTP/2 nor TLS starts with it.
 pub(super) const PREFACE_START: u8 = b'W';
 const PLAINTEXT_PREFACE: &[u8; 8] = b"WALBRK1P";

@@ -1,17 +1,14 @@
 //! Starts the handshakes of a burst of connections a few at a time. See `journal/overload.md`.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio_util::task::LocalPoolHandle;
 
 use super::FramedAcceptor;
-use super::handshake::refuse_framed;
+use super::handshake::{MAX_QUEUE_DURATION, refuse_framed};
 
-/// A connection that has waited this long is refused, well before its client would time out.
-pub(super) const MAX_QUEUE_DURATION: Duration = Duration::from_secs(1);
 /// The handshakes that start between two polls of the runtime's other tasks.
 const BATCH_SIZE: u64 = 16;
 /// Handshakes may take half of the cores, and at most this many.

@@ -1,13 +1,18 @@
 //! Connections between processes: plaintext or mutual TLS, with one set of HTTP/2 parameters.
 
+#[cfg(feature = "server")]
 mod accept;
+#[cfg(feature = "server")]
 mod authority;
 mod connector;
 mod credentials;
 mod handshake;
+#[cfg(feature = "server")]
 mod handshake_queue;
 mod identity;
+#[cfg(feature = "server")]
 mod routes;
+#[cfg(feature = "server")]
 mod server;
 mod socket;
 mod socket_configs;
@@ -24,12 +29,15 @@ use serde::{Deserialize, Serialize};
 use tonic::transport::{Channel, Endpoint, Uri};
 use walbroker_core::flow::{MemoryBudget, MemoryOwner};
 
+#[cfg(feature = "server")]
 pub use accept::accept_connection;
+#[cfg(feature = "server")]
 pub use authority::{AuthorityError, CertificateAuthority};
 use credentials::Credentials;
 pub use handshake::FramedAcceptor;
 pub(crate) use handshake::{Handshake, finish_handshake};
 pub use identity::{Identity, ParseIdentityError};
+#[cfg(feature = "server")]
 pub use routes::{DeferredRoutes, GrpcService, Routes};
 pub use socket::Socket;
 
@@ -48,15 +56,19 @@ const CONNECTION_WINDOW_BYTES: u32 = 2 * STREAM_WINDOW_BYTES;
 const MAX_FRAME_BYTES: u32 = 256 << 10;
 
 /// How a process secures its connections.
-#[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "clap", derive(clap::Args))]
 #[serde(default)]
 pub struct TransportSettings {
     /// Enables mutual TLS with this directory's ca.pem, cert.pem and key.pem (see `certs create`)
-    #[arg(long, env = "WALBROKER_TLS_DIRECTORY", value_name = "DIRECTORY")]
+    #[cfg_attr(
+        feature = "clap",
+        arg(long, env = "WALBROKER_TLS_DIRECTORY", value_name = "DIRECTORY")
+    )]
     pub tls_directory: Option<PathBuf>,
 
     /// Allows listening beyond loopback without TLS: anyone who reaches the port gets full access
-    #[arg(long, env = "WALBROKER_ALLOW_INSECURE")]
+    #[cfg_attr(feature = "clap", arg(long, env = "WALBROKER_ALLOW_INSECURE"))]
     pub allow_insecure: bool,
 }
 
@@ -151,6 +163,7 @@ impl Transport {
     }
 
     /// Returns for how many more seconds this process's certificate is valid, or `None` without TLS.
+    #[cfg(feature = "server")]
     pub fn get_certificate_seconds(&self) -> Option<i64> {
         let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
         Some(self.credentials.as_ref()?.expiry_unix_seconds? - now.as_secs() as i64)

@@ -11,6 +11,9 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
+use walbroker_client::internal::{
+    ChainLink, connect_catalog_relay, identify_store, receive_update,
+};
 use walbroker_core::flow::{Account, Reservation};
 use walbroker_core::{NodeId, TenantId};
 use walbroker_proto::catalog::{MAX_BULK_BYTES, MAX_REQUEST_BYTES, RequestFilter};
@@ -24,8 +27,6 @@ use walbroker_proto::{Identity, Routes, Transport};
 use walbroker_remote_store::{CatalogClient, CatalogFollower, StoreSettings};
 
 use self::changes::{ChangeRoute, MAX_PROPOSAL_COUNT};
-use super::link::{ChainLink, receive_update};
-use super::relay::{connect_catalog_relay, identify_store};
 
 type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
 

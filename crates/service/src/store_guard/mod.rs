@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use tokio::time::{Instant, sleep, timeout};
+use walbroker_client::internal::Clock;
 use walbroker_core::catalog::CatalogPosition;
 use walbroker_core::health::Cause;
 use walbroker_core::store_verification::{
@@ -24,7 +25,6 @@ use walbroker_remote_store::{
 
 pub use self::verifier::ObjectVerifier;
 use self::verifier::{ROUND_TIMEOUT, VERIFICATION_TIMEOUT};
-use crate::clock::Clock;
 
 /// How soon a new catalog position is compared with the store, or a missed object causes a check.
 const POLL_INTERVAL: Duration = Duration::from_secs(10);
