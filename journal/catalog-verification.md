@@ -44,3 +44,9 @@ on that copy. It found two faults in the new code:
   the other nodes are unaffected.
 - Two nodes whose store name leads to the same copy verify each other.
 - A node of 0.3.0 still applies what another one pushes, and records no rejection.
+
+## Cost on a starved machine
+
+`scenarios/small/new-timelines-without-store.toml` creates timelines one commit after another, so slow commits accumulate. At a load
+average above 200 on 32 cores it failed on both releases, side by side: the worst first commit took 6.5 s on 0.3.0, and 18 s with
+verification.
