@@ -1,5 +1,7 @@
 # Overload and fairness
 
+Credit has since replaced the writer's windows: see [admission-credit.md](admission-credit.md).
+
 ## Problem
 
 A log node read every client until 32 MiB waited for the disk, and a writer queued up to 96 MiB in its sessions. All of it
