@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use tokio::task::coop::consume_budget;
-use walbroker_core::page::{CheckpointView, ReplayPosition, has_page_image};
+use walbroker_core::page::{CheckpointView, PAGE_SIZE, ReplayPosition, has_page_image};
 
 use super::batch::{PageBatch, PageContent};
 use super::block::PageKey;
@@ -51,8 +51,12 @@ impl RunWriter {
                 batch.add_page(page, cached.unwrap_or_default());
                 consume_budget().await;
             }
+            let image_bytes = batch.pages.len() * (PAGE_SIZE + 2 * size_of::<PageKey>());
             let mut part = self
-                .start_part(batch.get_input_bytes(), batch.get_request_bytes())
+                .start_part(
+                    batch.get_input_bytes().min(image_bytes),
+                    batch.get_request_bytes(),
+                )
                 .await?;
             let store = self.objects.store.clone();
             let part = async move {

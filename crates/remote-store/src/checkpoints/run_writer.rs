@@ -202,9 +202,13 @@ impl RunWriter {
         self.uploads.spawn(async move {
             let Part {
                 builder,
-                reservation: _reservation,
+                mut reservation,
             } = part.await?;
             let (index, data) = builder.finish_part();
+            // The fetched blocks are freed, so the next part need not wait for this upload.
+            for permit in &mut reservation {
+                drop(permit.split(permit.num_permits().saturating_sub(data.len())));
+            }
             let key = id.format_part_key(objects.shard, index.number);
             objects.create_with_retries(&key, data.into()).await?;
             Ok(index)
