@@ -1,7 +1,7 @@
 //! The page server: replays timelines into pages, serves them, and checkpoints them by shard.
 //!
-//! The caller's thread runs the event loop, which applies the log and answers cached reads. A
-//! background runtime makes all store requests and probes, so that they never delay applying.
+//! The caller's thread runs the event loop, which applies the log. A second thread serves gRPC and
+//! builds pages, and a background runtime makes all store requests and probes.
 
 mod applied_log;
 mod metrics;

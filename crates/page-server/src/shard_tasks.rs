@@ -210,6 +210,8 @@ impl Worker {
                 .apply_changes(&base, &checkpoint)
                 .await;
             base = view.clone();
+            // The event loop reuses the buffers of an unshared checkpoint.
+            drop(checkpoint);
             self.send_event(TaskEvent::Checkpointed(view)).await;
             run_added.notify_one();
         }

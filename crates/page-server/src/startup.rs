@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tokio::net::TcpListener;
 use tokio::runtime::{Handle, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_client::LogConsumer;
@@ -30,10 +31,10 @@ const BACKGROUND_THREAD_COUNT: usize = 2;
 struct BackgroundRuntime(Option<Runtime>);
 
 impl BackgroundRuntime {
-    fn start() -> std::io::Result<(Self, Handle)> {
+    fn start(name: &str, thread_count: usize) -> std::io::Result<(Self, Handle)> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(BACKGROUND_THREAD_COUNT)
-            .thread_name("page-store")
+            .worker_threads(thread_count)
+            .thread_name(name)
             .enable_all()
             .build()?;
         let handle = runtime.handle().clone();
@@ -49,6 +50,17 @@ impl Drop for BackgroundRuntime {
     }
 }
 
+/// By default glibc moves buffers of a recurring size into each thread's arena, which then keeps its
+/// peak beyond `memory_limit`. See `journal/page-memory.md`.
+fn unmap_freed_transfer_buffers() {
+    // SAFETY: `mallopt` only sets thresholds, which affect no allocated memory.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
+    }
+}
+
 /// Runs a page server until `context.shutdown` is cancelled and its shards are handed over or
 /// checkpointed. Dropping the future stops the server at once, like a crash.
 pub async fn run_page_server(
@@ -59,6 +71,7 @@ pub async fn run_page_server(
     let consumer_settings = settings.consumer.to_settings();
     consumer_settings.validate_timeouts()?;
     let memory = settings.resolve_memory_sizes()?;
+    unmap_freed_transfer_buffers();
     let store = RemoteStore::open(&settings.store)?;
     store.restrict_access()?;
     let (node, role, rack) = (
@@ -69,11 +82,15 @@ pub async fn run_page_server(
     (settings.applied_log.as_deref()).map_or(Ok(()), make_path_private)?;
     let applied_log = AppliedLog::open(settings.applied_log.as_deref(), node)?;
     let transport = context.transport.clone();
-    let listener = transport.bind_listener(settings.node.listen).await?;
+    let (_grpc_runtime, grpc) = BackgroundRuntime::start("page-grpc", 1)?;
+    let listener = transport
+        .bind_listener(settings.node.listen)
+        .await?
+        .into_std()?;
     let registration = (settings.fleet).build_registration(role, listener.local_addr()?)?;
     let address = registration.address.clone();
 
-    let (_runtime, background) = BackgroundRuntime::start()?;
+    let (_runtime, background) = BackgroundRuntime::start("page-store", BACKGROUND_THREAD_COUNT)?;
     let opening = background.spawn(async move {
         retry_transient(|| CatalogClient::open(store.clone(), CatalogScope::All, None)).await
     });
@@ -91,13 +108,17 @@ pub async fn run_page_server(
                 node,
             )
         };
-        let server = NodeServer::start(
-            transport.clone(),
-            listener,
-            cluster,
-            registration,
-            early_routes,
-        );
+        let server = {
+            let _runtime_guard = grpc.enter();
+            let listener = TcpListener::from_std(listener)?;
+            NodeServer::start(
+                transport.clone(),
+                listener,
+                cluster,
+                registration,
+                early_routes,
+            )
+        };
         let mut guard = StoreGuard::new(node, transport.clone(), catalog.clone(), None);
         guard.check_before_commit(&address).await?;
         let generation = server

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{PAGE_SIZE, Record, RecordDecoder};
 use crate::consumer::Chunk;
+use crate::prefetch::prefetch_object;
 use crate::{Lsn, NodeId, StreamEpoch, Term, TimelineId};
 
 /// Version 1 lacks [`Entry::Swap`].
@@ -124,6 +125,10 @@ impl AppliedLogEncoder {
         let elapsed_nanos = monotonic_nanos.wrapping_sub(self.monotonic_nanos);
         self.monotonic_nanos = monotonic_nanos;
         self.push_entry(&Entry::Time { elapsed_nanos });
+        let states = chunks
+            .iter()
+            .filter_map(|chunk| self.streams.get(&chunk.timeline));
+        states.for_each(prefetch_object);
         for chunk in chunks {
             let mut state = self.streams.get(&chunk.timeline).copied();
             if let Some(state) = &mut state

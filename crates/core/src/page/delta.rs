@@ -11,6 +11,8 @@ const PATCH_HEADER_BYTES: usize = 4;
 /// A delta of this size is merged instead of grown, which bounds a hot page's memory and read time.
 const MERGE_THRESHOLD_BYTES: usize = PAGE_SIZE + PAGE_SIZE / 4;
 
+const GROWTH_BYTES: usize = 512;
+
 /// The updates of one page since a checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PageDelta {
@@ -49,8 +51,11 @@ impl PageDelta {
             merger.finish_delta(false, &mut self.encoded);
         }
         // Spare capacity counts against `memory_limit`, so it does not double.
-        self.encoded
-            .reserve_exact(byte_count + self.encoded.len() / 8);
+        let capacity = match self.encoded.len() {
+            0 => byte_count,
+            length => (length + byte_count).next_multiple_of(GROWTH_BYTES),
+        };
+        self.encoded.reserve_exact(capacity - self.encoded.len());
     }
 
     /// Returns the encoded delta.

@@ -39,12 +39,12 @@ impl Replay {
         }
         // A position decreases if the checkpoint has dropped a timeline whose deletion is unknown here.
         let is_covered = (previous_lsn..=timeline.position.lsn).contains(&position.lsn);
-        self.update_timeline(id, |timeline| {
+        self.update_timeline(id, |timeline, pool| {
             if !is_covered {
                 (timeline.position, timeline.pages) = (position, PageChanges::default());
             }
             timeline.pages.freeze_layer(timeline.position.lsn);
-            timeline.pages.discard_changes(timeline.durable_lsn);
+            timeline.pages.discard_changes(pool, timeline.durable_lsn);
         });
         !is_covered
     }

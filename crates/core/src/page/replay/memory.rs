@@ -1,6 +1,6 @@
 //! Accounts for the memory of changes, and decides which timelines pause.
 
-use super::{Replay, SHARD_INVARIANT, Shard, Timeline};
+use super::{BufferPool, Replay, SHARD_INVARIANT, Shard, Timeline};
 use crate::TimelineId;
 
 /// This fraction of a limit is reserved for timelines with few changes.
@@ -72,10 +72,14 @@ impl Replay {
     }
 
     /// Runs `update`, and accounts for the memory that it frees.
-    pub(super) fn update_timeline(&mut self, id: TimelineId, update: impl FnOnce(&mut Timeline)) {
+    pub(super) fn update_timeline(
+        &mut self,
+        id: TimelineId,
+        update: impl FnOnce(&mut Timeline, &mut BufferPool),
+    ) {
         if let Some(timeline) = self.timelines.get_mut(&id) {
             let previous_bytes = timeline.pages.get_memory_bytes();
-            update(timeline);
+            update(timeline, &mut self.pool);
             let shard = self.shards.get_mut(&timeline.shard).expect(SHARD_INVARIANT);
             self.memory
                 .record_change(shard, previous_bytes, timeline.pages.get_memory_bytes());

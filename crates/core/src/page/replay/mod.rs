@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use self::memory::MemoryUsage;
 pub(super) use self::schedule::CheckpointTicket;
 use self::schedule::Schedule;
+use super::changes::BufferPool;
 use super::{Checkpoint, PageChanges, Record, ReplayPosition, TimelineCheckpoint};
 use crate::consumer::Chunk;
 use crate::prefetch::prefetch_object;
@@ -22,6 +23,9 @@ use crate::{Instant, Lsn, ShardId, TimelineId};
 
 /// A server whose checkpoint is pending for this long receives no more shards.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The pool keeps up to this fraction of the memory limit, which covers several checkpoints.
+const POOL_DIVISOR: usize = 24;
 
 /// The limits of a [`Replay`].
 #[derive(Clone, Copy, Debug)]
@@ -85,6 +89,7 @@ pub struct Replay {
     timelines: FxHashMap<TimelineId, Timeline>,
     shards: FxHashMap<ShardId, Shard>,
     memory: MemoryUsage,
+    pool: BufferPool,
 }
 
 const SHARD_INVARIANT: &str = "the shard was added";
@@ -97,6 +102,7 @@ impl Replay {
             settings,
             timelines: FxHashMap::default(),
             shards: FxHashMap::default(),
+            pool: BufferPool::new(settings.memory_limit_bytes / POOL_DIVISOR),
             memory: MemoryUsage {
                 limit_bytes: settings.memory_limit_bytes,
                 ..MemoryUsage::default()
@@ -172,14 +178,11 @@ impl Replay {
 
     /// Starts loading the state that `chunks` change into the processor's cache.
     pub fn prefetch_timelines(&self, chunks: &[Chunk]) {
-        let timelines: Vec<_> = (chunks
+        let timelines = chunks
             .iter()
-            .filter_map(|chunk| self.timelines.get(&chunk.timeline)))
-        .inspect(|timeline| prefetch_object(*timeline))
-        .collect();
-        for timeline in timelines {
-            timeline.pages.prefetch_buffer();
-        }
+            .filter_map(|chunk| self.timelines.get(&chunk.timeline));
+        timelines.clone().for_each(prefetch_object);
+        timelines.for_each(|timeline| timeline.pages.prefetch_buffer());
     }
 
     /// Applies the records that end in `chunk`.
@@ -210,9 +213,13 @@ impl Replay {
                     data,
                 } = record
                 {
-                    timeline
-                        .pages
-                        .push_patch(page_number, offset, data, end_lsn);
+                    timeline.pages.push_pooled_patch(
+                        &mut self.pool,
+                        page_number,
+                        offset,
+                        data,
+                        end_lsn,
+                    );
                 }
             });
         timeline.position.lsn = end_lsn;
@@ -323,16 +330,24 @@ impl Replay {
     }
 
     /// Records that the manifest of the started checkpoint is committed, and returns that
-    /// checkpoint. Only its positions may be reported as durable.
+    /// checkpoint, whose pages are no longer valid. Only its positions may be reported as durable.
     pub fn handle_commit(&mut self, shard: ShardId) -> Arc<Checkpoint> {
         let shard = self.shards.get_mut(&shard).expect(SHARD_INVARIANT);
-        let checkpoint = shard.pending.take().expect("a checkpoint was started");
+        let mut checkpoint = shard.pending.take().expect("a checkpoint was started");
         shard.schedule.record_commit();
         for TimelineCheckpoint { position, .. } in &checkpoint.timelines {
-            self.update_timeline(position.timeline, |timeline| {
+            self.update_timeline(position.timeline, |timeline, pool| {
                 timeline.durable_lsn = position.lsn;
-                timeline.pages.discard_changes(position.lsn);
+                timeline.pages.discard_changes(pool, position.lsn);
             });
+        }
+        for entry in Arc::get_mut(&mut checkpoint)
+            .into_iter()
+            .flat_map(|unshared| &mut unshared.timelines)
+        {
+            entry
+                .pages
+                .recycle_buffers(&mut self.pool, entry.position.lsn);
         }
         checkpoint
     }
