@@ -135,3 +135,96 @@ impl PageCache {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+    use walbroker_core::page::{TimelineCheckpoint, apply_delta};
+    use walbroker_core::{CatalogVersion, Generation, NodeId, ShardId, TimelineId};
+    use walbroker_remote_store::checkpoints::{
+        Claimant, ShardWriter, TransferBudget, WriteContext,
+    };
+    use walbroker_remote_store::{RemoteStore, StoreSettings};
+
+    use super::*;
+
+    const END_LSN: u64 = 12;
+
+    struct NoCache;
+
+    impl WriteContext for NoCache {
+        fn report_retry(&self, error: &StoreError) {
+            panic!("{error}")
+        }
+
+        fn find_cached_page(&self, _: PageKey) -> Option<PageContent> {
+            None
+        }
+    }
+
+    /// The record that ends at LSN N writes N to bytes 0 and N of page 0.
+    fn create_changes(lsns: Range<u64>) -> Checkpoint {
+        let mut timeline = TimelineCheckpoint::default();
+        timeline.position.lsn = Lsn(lsns.end);
+        for lsn in lsns.start + 1..=lsns.end {
+            for offset in [0, lsn as u16] {
+                timeline.pages.push_patch(0, offset, &[lsn as u8], Lsn(lsn));
+            }
+        }
+        Checkpoint {
+            timelines: vec![timeline],
+        }
+    }
+
+    #[tokio::test]
+    async fn entry_is_exact_after_overlapping_skipped_and_reordered_changes() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = RemoteStore::open(&StoreSettings::from_directory(directory.path())).unwrap();
+        let catalog_version = CatalogVersion(1);
+        let claimant = Claimant {
+            node: NodeId(1),
+            generation: Generation(1),
+            catalog_version,
+        };
+        let (empty, budget) = (ShardView::new(ShardId(0)), TransferBudget::new(1 << 20));
+        let claim = ShardWriter::claim_shard(store, empty, claimant, &budget, Box::new(NoCache));
+        let (writer, view) = claim.await.unwrap();
+        let mut views = vec![view];
+        for lsn in 0..END_LSN {
+            let changes = create_changes(lsn..lsn + 1);
+            views.push(
+                writer
+                    .write_checkpoint(&changes, catalog_version)
+                    .await
+                    .unwrap(),
+            );
+        }
+        let page = PageKey {
+            timeline: TimelineId::default(),
+            page_number: 0,
+        };
+        for mut random in (0..200).map(SmallRng::seed_from_u64) {
+            let (cache, mut expected_lsn) = (PageCache::new(1 << 20), 0);
+            for _ in 0..40 {
+                let start = random.random_range(0..END_LSN);
+                let end = END_LSN.min(start + random.random_range(1..5));
+                cache
+                    .apply_changes(&views[start as usize], &create_changes(start..end))
+                    .await;
+                if (start..end).contains(&expected_lsn) {
+                    expected_lsn = end;
+                }
+                let (content, mut actual) =
+                    (cache.get_page(page).unwrap_or_default(), [0; PAGE_SIZE]);
+                apply_delta(&content.delta, &mut actual);
+                let mut expected = Vec::from_iter(0..=expected_lsn as u8);
+                expected[0] = expected_lsn as u8;
+                expected.resize(PAGE_SIZE, 0);
+                assert!(content.lsn == Lsn(expected_lsn) && actual[..] == expected);
+            }
+        }
+    }
+}

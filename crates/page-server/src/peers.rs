@@ -18,8 +18,8 @@ use walbroker_core::page::{
 };
 use walbroker_core::{Generation, NodeId, ShardId};
 use walbroker_proto::Identity;
-use walbroker_proto::v1::ProbeServerRequest;
 use walbroker_proto::v1::pages_client::PagesClient;
+use walbroker_proto::v1::{HotPage, ProbeServerRequest};
 
 use crate::server::Command;
 use crate::shared::Shared;
@@ -203,18 +203,22 @@ async fn probe_peers(
         .iter()
         .filter_map(|&peer| catalog.get_node(peer))
         .collect();
-    let send_probe = |node, channel| probe_peer(catalog, node, channel);
+    let needs_hot_pages = !shared.page_cache.has_free_space();
+    let send_probe = |node, channel| probe_peer(catalog, node, channel, needs_hot_pages);
     let (mut replies, mut manifests) = (BTreeMap::new(), Vec::new());
-    for (peer, (reply, peer_manifests)) in
+    let mut hot_pages = Vec::new();
+    for (peer, (reply, peer_manifests, peer_pages)) in
         probe_nodes(shared, channels, specs, probe_timeout, send_probe).await
     {
         replies.insert(peer, reply);
         manifests.extend(peer_manifests);
+        hot_pages.extend(peer_pages);
     }
     let silent_peers = peers
         .into_iter()
         .filter(|peer| !replies.get(peer).is_some_and(|reply| reply.accepts_shards));
     for command in std::iter::once(Command::ReportManifests(manifests))
+        .chain(needs_hot_pages.then_some(Command::ReportHotPages(hot_pages)))
         .chain(silent_peers.map(Command::ReportSilentPeer))
     {
         // The event loop aborts its tasks when it ends.
@@ -261,8 +265,10 @@ async fn probe_peer(
     catalog: &Catalog,
     node: NodeId,
     channel: Channel,
-) -> Option<(ProbeReply, Vec<(ShardId, u64)>)> {
+    needs_hot_pages: bool,
+) -> Option<(ProbeReply, Vec<(ShardId, u64)>, Vec<HotPage>)> {
     let request = ProbeServerRequest {
+        needs_hot_pages,
         catalog_version: catalog.get_version().0,
     };
     let response = PagesClient::new(channel)
@@ -298,7 +304,7 @@ async fn probe_peer(
         has_store_failure: response.has_store_failure,
         reachable_peers: response.reachable_peers.into_iter().map(NodeId).collect(),
     };
-    is_expected_node.then(|| (reply, manifests.collect()))
+    is_expected_node.then(|| (reply, manifests.collect(), response.hot_pages))
 }
 
 async fn probe_log_node(channel: Channel) -> Option<()> {

@@ -1,7 +1,7 @@
 //! Fetches the pages of a served shard before a read needs them.
 //!
-//! Replay keeps cached pages current. It cannot supply those that a newly loaded shard already has, or
-//! the changes that a lagging follower has skipped.
+//! Replay keeps cached pages current. It cannot supply those that a newly loaded shard already has,
+//! those that are read only from another server, or the changes that a lagging follower has skipped.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,8 +11,11 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 use walbroker_core::page::CheckpointView;
+use walbroker_proto::v1::HotPage;
 use walbroker_remote_store::StoreError;
-use walbroker_remote_store::checkpoints::{PageBatch, PageContent, PageIterator, ShardView};
+use walbroker_remote_store::checkpoints::{
+    PageBatch, PageContent, PageIterator, PageKey, ShardView,
+};
 
 use crate::page_cache::ContentBuilder;
 use crate::server::Command;
@@ -49,6 +52,32 @@ pub(crate) async fn maintain_cache(
         let _ = timeout(RETRY_DELAY, views.changed()).await;
     }
     remove_deleted_pages(&shared, &previous, &empty);
+}
+
+/// Caches those of `hot_pages` that belong to one of `views`, and protects them from eviction.
+pub(crate) async fn prefetch_hot_pages(
+    shared: Arc<Shared>,
+    views: Vec<ShardView>,
+    hot_pages: Vec<HotPage>,
+) {
+    for view in views {
+        let mut pages = Vec::new();
+        for hot_page in hot_pages
+            .iter()
+            .filter(|page| page.shard == view.get_shard().0)
+        {
+            if let Ok(timeline) = hot_page.timeline.parse() {
+                let page = PageKey {
+                    timeline,
+                    page_number: hot_page.page_number,
+                };
+                shared.page_cache.get_page(page);
+                pages.push(page);
+            }
+        }
+        let mut pages: PageIterator = Box::new(pages.into_iter());
+        while let Ok(1..) = fetch_batch(&shared, &view, &mut pages, usize::MAX).await {}
+    }
 }
 
 fn remove_deleted_pages(shared: &Shared, previous: &ShardView, view: &ShardView) {

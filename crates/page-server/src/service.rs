@@ -1,9 +1,11 @@
 //! The gRPC service: authorization, limits and timeouts.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 use tonic::{Request, Response, Status};
@@ -23,11 +25,16 @@ pub(crate) const MAX_CONCURRENT_READS: usize = 16_384;
 const DEFAULT_READ_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_READ_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Also the most pages that a peer prefetches for one probe.
+const MAX_HOT_PAGES: usize = 256;
+
 pub(crate) struct PageService {
     shared: Arc<Shared>,
     commands: mpsc::Sender<Command>,
     loader: PageLoader,
     read_permits: Semaphore,
+    /// The last cache hits, oldest first.
+    hot_pages: Mutex<VecDeque<(ShardId, PageKey)>>,
 }
 
 impl PageService {
@@ -36,6 +43,7 @@ impl PageService {
             loader: PageLoader::new(shared.clone()),
             shared,
             commands,
+            hot_pages: Mutex::default(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
         }
     }
@@ -105,7 +113,14 @@ impl PageService {
             })
             .await?;
         let base = match snapshot.find_base(&self.shared.page_cache) {
-            Some(base) => base,
+            Some(base) => {
+                let mut hot_pages = self.hot_pages.lock();
+                if hot_pages.len() == MAX_HOT_PAGES {
+                    hot_pages.pop_front();
+                }
+                hot_pages.push_back((snapshot.view.get_shard(), page));
+                base
+            }
             None if request.is_cache_only => {
                 return Ok(v1::GetPageResponse {
                     is_uncached: true,
@@ -129,6 +144,16 @@ impl PageService {
             page_durable_lsn: snapshot.recent.durable_lsn.0,
             is_uncached: false,
         })
+    }
+
+    fn list_hot_pages(&self) -> Vec<v1::HotPage> {
+        let pages = BTreeSet::from_iter(self.hot_pages.lock().iter().copied());
+        let encode_page = |(shard, page): (ShardId, PageKey)| v1::HotPage {
+            shard: shard.0,
+            timeline: page.timeline.to_string(),
+            page_number: page.page_number,
+        };
+        pages.into_iter().map(encode_page).collect()
     }
 
     fn convert_store_error(&self, shard: ShardId, error: &StoreError) -> Status {
@@ -195,6 +220,10 @@ impl Pages for PageService {
             has_store_failure: self.shared.has_store_failure.load(Ordering::Relaxed),
             reachable_peers: reachable_peers.iter().map(|peer| peer.0).collect(),
             shards: shards.iter().map(|(shard, _)| shard.0).collect(),
+            hot_pages: match request.get_ref().needs_hot_pages {
+                true => self.list_hot_pages(),
+                false => Vec::new(),
+            },
             manifest_numbers: shards.iter().map(|(_, number)| *number).collect(),
             generation: Some(self.shared.generation.0),
             shard_lags: lags

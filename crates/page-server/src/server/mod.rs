@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use walbroker_client::internal::Clock;
 use walbroker_client::{ConsumerBatch, LogConsumer};
@@ -19,6 +20,7 @@ use walbroker_core::page::{Checkpoint, ShardLags, ShardSettings, ShardTable, Tas
 use walbroker_core::progress::NodeLoad;
 use walbroker_core::timeouts::PAGE_SERVER_DRAIN_TIMEOUT;
 use walbroker_core::{Instant, NodeId, ShardId};
+use walbroker_proto::v1::HotPage;
 use walbroker_remote_store::checkpoints::ShardView;
 use walbroker_service::Inspection;
 
@@ -48,6 +50,7 @@ pub(crate) enum Command {
     ReportTask(TaskId, TaskEvent<ShardView>),
     /// A peer's answer to [`Self::ListShards`].
     ReportManifests(Vec<(ShardId, u64)>),
+    ReportHotPages(Vec<HotPage>),
     ReportSilentPeer(NodeId),
     ReportMissingObject(ShardId),
 }
@@ -62,6 +65,7 @@ pub(crate) struct Server {
     tasks: BTreeMap<ShardId, ShardTask>,
     /// The current view of each served shard, for [`crate::prefetch::maintain_cache`].
     views: BTreeMap<ShardId, watch::Sender<ShardView>>,
+    hot_page_prefetch: Option<AbortOnDropHandle<()>>,
     command_sender: mpsc::Sender<Command>,
     commands: mpsc::Receiver<Command>,
     followed_owners: watch::Sender<BTreeSet<NodeId>>,
@@ -88,6 +92,7 @@ impl Server {
             applied_log,
             tasks: BTreeMap::new(),
             views: BTreeMap::new(),
+            hot_page_prefetch: None,
             command_sender,
             commands,
             followed_owners: watch::Sender::default(),
@@ -156,7 +161,9 @@ impl Server {
             metrics.applied_bytes.inc_by(chunk.data.len() as u64);
             metrics.applied_records.inc_by(outcome.record_count as u64);
             metrics.skipped_bytes.inc_by(outcome.skipped_bytes as u64);
-            self.resume_reads(chunk.timeline, chunk.lsn + chunk.data.len() as u64);
+            if !self.waiting_reads.is_empty() {
+                self.resume_reads(chunk.timeline, chunk.lsn + chunk.data.len() as u64);
+            }
         }
         self.applied_log.record_chunks(&batch.chunks);
         for event in &batch.events {
@@ -204,6 +211,7 @@ impl Server {
                     self.shards.handle_manifest_hint(now, shard, number);
                 }
             }
+            Command::ReportHotPages(pages) => self.handle_hot_pages(pages),
             Command::ReportSilentPeer(peer) => self.shards.handle_silent_peer(now, peer),
             Command::ReportMissingObject(shard) => self.shards.handle_missing_object(now, shard),
         }

@@ -6,10 +6,11 @@ use walbroker_core::ShardId;
 use walbroker_core::page::{
     CheckpointRequest, CheckpointStatus, PageServerEvent, ShardCommand, TaskEvent, TaskId,
 };
+use walbroker_proto::v1::HotPage;
 use walbroker_remote_store::checkpoints::ShardView;
 
 use super::{Reply, Server};
-use crate::prefetch::maintain_cache;
+use crate::prefetch::{maintain_cache, prefetch_hot_pages};
 use crate::shard_tasks::ShardTask;
 
 /// The limit on the callers that wait for one shard's checkpoint.
@@ -61,6 +62,23 @@ impl Server {
             sender
         });
         sender.send_replace(view.clone());
+    }
+
+    /// Drops `pages` while earlier ones are being fetched. A page that stays hot is reported again.
+    pub(super) fn handle_hot_pages(&mut self, pages: Vec<HotPage>) {
+        if self
+            .hot_page_prefetch
+            .as_ref()
+            .is_none_or(|task| task.is_finished())
+        {
+            let views = self
+                .views
+                .values()
+                .map(|view| view.borrow().clone())
+                .collect();
+            let prefetch = prefetch_hot_pages(self.shared.clone(), views, pages);
+            self.hot_page_prefetch = Some(self.shared.spawn_task(prefetch));
+        }
     }
 
     pub(super) fn find_max_run_count(&self) -> usize {

@@ -89,14 +89,30 @@ async fn pages_stay_cached_through_compactions_and_return_after_a_restart() {
     fixture.verify_pages().await;
 }
 
-#[tokio::test]
-async fn repeatedly_written_page_enters_a_full_cache() {
+async fn is_cached(fixture: &Fixture, page_number: u32) -> bool {
+    let request = GetPageRequest {
+        page_number,
+        is_cache_only: true,
+        ..Default::default()
+    };
+    let response = call_first_server(fixture, &fixture.timelines[0], request).await;
+    !response.unwrap().is_uncached
+}
+
+/// Returns a page of the first timeline that the first server, its follower, has no space to cache.
+async fn overfill_follower_cache() -> (Fixture, u32) {
     let mut fixture = Fixture::start(|settings| {
+        settings.page_server_count = 2;
         settings
             .page_server_arguments
             .push("--cache-size=2MiB".to_owned());
     })
     .await;
+    wait_for_followers(&fixture, 0..2).await;
+    let catalog = fixture.fetch_catalog().await;
+    fixture.timelines.retain(|timeline| {
+        catalog.get_consumer_node(timeline.spec.consumer) != Some(FIRST_SERVER_ID)
+    });
     let timeline = &mut fixture.timelines[0];
     timeline.pages.resize(1024, vec![0; PAGE_SIZE]);
     for page_numbers in Vec::from_iter(0..1024).chunks(64) {
@@ -107,19 +123,27 @@ async fn repeatedly_written_page_enters_a_full_cache() {
         timeline.writer.append(log).await.unwrap();
     }
     fixture.wait_until_trimmed().await;
-    let is_cached = async |fixture: &Fixture, page_number| {
-        let request = GetPageRequest {
-            page_number,
-            is_cache_only: true,
-            ..Default::default()
-        };
-        let response = call_first_server(fixture, &fixture.timelines[0], request).await;
-        !response.unwrap().is_uncached
-    };
     let mut page_number = 0;
     while is_cached(&fixture, page_number).await {
         page_number += 1;
     }
+    (fixture, page_number)
+}
+
+#[tokio::test]
+async fn page_that_is_repeatedly_read_from_the_owner_enters_the_full_cache_of_the_follower() {
+    let (fixture, page_number) = overfill_follower_cache().await;
+    wait_until("the read page is cached", async || {
+        fixture.read_page(&fixture.timelines[0], page_number).await;
+        is_cached(&fixture, page_number).await
+    })
+    .await;
+    verify_first_server(&fixture).await;
+}
+
+#[tokio::test]
+async fn repeatedly_written_page_enters_the_full_cache_of_the_follower() {
+    let (mut fixture, page_number) = overfill_follower_cache().await;
     wait_until("the written page is cached", async || {
         let record = fixture.timelines[0].update_page(page_number, 7, &[2]);
         fixture.timelines[0].writer.append(record).await.unwrap();
@@ -127,7 +151,7 @@ async fn repeatedly_written_page_enters_a_full_cache() {
         is_cached(&fixture, page_number).await
     })
     .await;
-    fixture.verify_pages().await;
+    verify_first_server(&fixture).await;
 }
 
 #[tokio::test]
