@@ -41,6 +41,24 @@ Manifests are never deleted, and a listing of a million takes 1,000 sequential r
 round trips. A claim loads the indexes before it creates its manifest: in the other order, a server that cannot read the
 shard would fence one that can, and add a manifest at every retry.
 
+## Compaction throughput
+
+A merge made one request at a time, and a shard had one merge at a time. At 20 MiB/s on a database of 1 GiB, that left 177 runs and
+6.8 GiB stored. Now a merge is planned from the [page lists](page-cache.md), each part is read, merged and stored by its own task, and
+newer runs are merged beside a long merge. These changes were not measured separately.
+
+One run each of 40 s of random page writes at 100 MiB/s on 1 GiB, with a 25 ms store, on an otherwise idle 32-core machine:
+
+| Cache | Most runs | Most GiB stored | Written / read MiB/s |
+|---|---|---|---|
+| Default, which holds the database | 16 | 2.8 | 340 / 1 |
+| 128 MiB | 27 | 4.2 | 230 / 200 |
+
+The second row exceeds the 3.5 GiB that a merge in progress explains. The transfer budget probably limits it: a part reserved twice
+its input until its upload ended. It now keeps only its own size, which was not measured again.
+
+Checkpoints upload their parts concurrently too. A load of 2 GiB was readable 1.3 s after its last commit, against 7 to 20 s.
+
 ## Reads
 
 Uncached reads were the slowest case, and the allocator took about 30% of the profile of a replay with checkpoints. Two
@@ -63,6 +81,7 @@ The ranges overlap, and latency showed no gain. The benchmark's pages are dense,
 
 An equal share of memory would give each of 4,000 timelines 128 KiB, and pause busy ones while most memory is free. A
 timeline pauses instead when it holds more than remains free, so N busy ones stop at N / (N + 1) of the limit.
+That left too little for quiet ones: see [the memory limit](page-memory.md).
 
 ## Shard moves
 
