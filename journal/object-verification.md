@@ -42,7 +42,25 @@ passes.
 After a firewall failover every pooled connection dropped its packets, and each timeout closed only one of them. Now the first timeout
 replaces the pools. A shorter idle timeout was rejected on paper: the connections of a busy node are never idle.
 
+## Store requests
+
+A tenth of the reference fleet (9 log nodes, 5 page servers), one run each from start to read-back. Both ran at once on an overloaded
+machine and missed deadlines, so only the counts mean anything.
+
+| Requests of the nodes | 0.3.0 | `6f12421` |
+|---|---|---|
+| Marks; write counters | 7,758 | 116 |
+| Segment PUTs | 2,386 | 2,700 |
+| Segment GETs, which now include one verification each | 2,366 | 5,490 |
+| Manifest PUTs; GETs; listings | 439; 378; 0 | 801; 3,173; 1,050 |
+| Listings of prefixes with deletions | 1,863 | 251 |
+| All | 15,486 | 15,938 |
+
+Proving the store fell from 3.3 requests per segment to about one, plus two per manifest. The total did not fall, because manifests
+now take six times the requests. Verification explains at most 1,600 of those, and the rest came with other changes.
+
 ## What remains
 
 - Two running nodes whose store name begins to lead to one copy verify each other. Their objects are then in the copy only.
+- The first upgraded log node has no verifier. In a three-node upgrade its segments waited 14 s for a peer, and it cannot offload tails.
 - Restoring a backup that is less than a minute old can go unnoticed by a given node. `store verify` finds the missing objects.

@@ -50,17 +50,34 @@ Single runs of development builds on a busy machine.
 Rows 1 and 2 were measured before uploads waited for a witnessed mark, and had 0.6 s with it. While every upload waited for
 a new mark, which takes three requests, row 4 carried only 12.6 MiB/s: an upload keeps its share of the window until it counts.
 
-## Seeds that still miss 30 s
+## Seeds that missed 30 s
 
-At `612824e`, 10 of the 102,000 random seeds from 100,000 fail, and none loses or alters a byte. All ten draw a slow store.
+At `612824e`, 10 of 102,000 random seeds failed, all on a store that takes about two segments a second from each node. Eight broke
+P2, most of them beside replica moves. Seeds from 2^31 on always draw the most faults and the least upload memory. The table
+counts every eighth of them, which has a slow store and checks P2.
 
-| Seeds | Store | Failure |
+| Cause | Change | Seeds that fail |
 |---|---|---|
-| 124327, 142967 | 200 ms, two segments a second | The backlog is still draining at that rate 30 s after the last fault. |
-| 150343, 153135 | The same | P2, beside 5 and 33 replica moves |
-| 132671, 155031, 170935, 179023 | 2 s, two segments a second | P2, beside 9 to 30 moves |
-| 119335, 192639 | 2 s, 2,000 segments a second | P2, beside no move and 8 moves |
+| | Before | 8 of 1,000 |
+| A move removed the holder. Its uploads in flight were repeated, after its grants had expired. | `UploadBarrier`: the move waits for them. | 2 of 1,000, and 29% fewer duplicate uploads |
+| A holder in a crash loop or with a failing store kept the lease for 14 s, while no writer was slowed. Such a node also took leases. | A restart or a missing renewal counts after `lease_duration`. A failing holder skips a renewal. Unreliable and joining candidates come last. | 1 of 5,000 |
+| Each joined replica presumed a grant to an unknown node, and refused renewals for 3 s. | `is_renewal`, and a quick repetition of a refused renewal | 1 of 6,000, for the next cause |
+| A candidate's probe withdrew its own grant, whose expiry then justified the next probe. | The holder is judged by its requests. | Not measured by itself |
 
-Only the first two were traced. In an earlier seed of the last kind, a holder in a crash loop kept its lease for 16 s while
-moves replaced the candidates, and each new holder then began with one upload. Untried: ranking a leaving member last among the
-candidates, and a shorter timeout for a holder that has restarted.
+The first three causes have tests in `uploads::` that fail without the changes.
+
+What did not work:
+
+- A handover protocol, in which a removed holder released its lease and reported its last uploads. Together with a failure count in
+  heartbeats it left about 4 of 10,000 similar seeds, but needed two messages and state that outlives the replica.
+- Judging every holder by the age of the oldest segment. After an outage that age says nothing, and holders that were advancing lost their leases.
+- Slowing writers whenever a segment is old was rejected on paper: one holder's fault would stop commits.
+
+What remains: a backlog that builds up while no replica can upload may exceed what one node's link carries in the 30 s that the
+simulation allows for convergence. P2 does not cover that. Uploading from all three replicas would triple the rate, but gives up the
+single uploader.
+
+## A limit on an idle node
+
+The sweep computed the limit after it had queued segments, and before it started them. With no upload in flight the limit was 0, and the
+node reported `store_slow`. A segment that can start at once now sets no limit, and the finding needs a backlog above the limit.
