@@ -82,7 +82,7 @@ fn failover_is_measured_apart_from_the_steady_state() {
         verdict
             .series
             .format_csv()
-            .contains("\n27.9,3,0.1,0.1,0.1,0\n28,3,0.1,2007.039,2007.039,1\n")
+            .contains("\n27.9,3,0.1,0.1,0.1,0,0.2\n28,3,0.1,2007.039,2007.039,1,0.2\n")
     );
     assert!(verdict.series.format_svg().unwrap().contains("<polyline"));
 }
