@@ -210,3 +210,18 @@ fn node_that_stays_excluded_starts_a_session_at_its_first_request_or_after_two_s
         assert_eq!(find_stated_generation(&responses), expected);
     }
 }
+
+#[test]
+fn dead_peer_is_reported_in_the_next_review_at_any_phase_of_the_status_interval() {
+    for phase_millis in [0, 300, 600, 900] {
+        let mut cluster = Cluster::start();
+        cluster.isolate_nodes(&[ABSENT]);
+        cluster.run_millis(phase_millis);
+        let (node, generation) = (SECOND, Generation(1));
+        let session = cluster.open_session(FIRST, SessionRole::Peer { node, generation });
+        cluster.run_millis(3250 - phase_millis);
+        assert!(cluster.take_responses(session).iter().any(
+            |response| matches!(response, Response::PeerStatus(status) if status.silent_nodes == [ABSENT])
+        ));
+    }
+}
