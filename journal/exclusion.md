@@ -61,6 +61,10 @@ a quorum. It therefore also verifies B itself, provided that it extends to B's c
 
 B returns when every peer reports it alive. If a peer has failed, one report suffices, because a quorum then needs B.
 
+That has a price if a peer dies just as B comes back: B waits until the peer is dead, which takes 3 s. In `return-without-store`,
+commit p99 in the faults rose from 0.5 to 0.7 s in 0.3.0 to 2.5 to 3.1 s, over three runs each on a busy machine, and once to 4.2 s.
+A node has since reported a dead peer within 250 ms instead of 1 s. Reports of suspect peers would remove the wait after a crash.
+
 ## Declaring a disk lost
 
 The declaration needs no fence: if A's disk is intact, A has all its own promises whatever B does. So the only danger is
@@ -80,11 +84,16 @@ Each has one exclusion and one disk loss. It has one writer and one byte unless 
 | Two terms; a restore and a reboot | 2,848,136; 3,870,940 | no |
 | A return with two wipes, with a reboot, and with a second exclusion | 8,711,313; 34,236,670; 25,266,701 | no |
 | The second half of a move, with a staying or the leaving member excluded | 4,857,084; 7,366,957 | no |
+| The excluded node starts on an empty disk, with a reboot or with a second exclusion | 25,850,689; 16,451,767 | no |
+| A staying or the leaving member does so during a move, and the catalog admits it | 15,220,163; 10,913,442 | no |
+| The same, and it returns without the catalog, which also holds up the move | 2,702,837; 2,827,469 | no |
 
 All are safe. A whole move with an exclusion, and a return with both a restore and a reboot, were stopped unfinished
-after several minutes. The simulation samples them.
+after several minutes. The simulation samples them. The last two rows begin after two appends and the exclusion, and omit
+repeated replies: without those bounds, the model was stopped after 46 processor minutes.
 
-Each of 13 removed rules gives a violation, two of them in the lease model.
+Each of 15 removed rules gives a violation, two of them in the lease model. None has been shown to do so in the last two rows:
+the one attempt was stopped unfinished.
 
 ## Measurements
 

@@ -609,6 +609,9 @@ impl Model for Replication {
                     .then_some(Step::AdvanceCatalog),
             );
         }
+        if let Some(settings) = self.exclusion {
+            steps.retain(|&step| !(settings.is_omitted)(step));
+        }
     }
 
     fn next_state(&self, previous: &State, step: Step) -> Option<State> {

@@ -31,6 +31,8 @@ pub(super) struct ExclusionSettings {
     pub(super) lost_node: usize,
     /// They lead to the initial state.
     pub(super) first_steps: &'static [Step],
+    /// Removes later steps, to bound the number of states.
+    pub(super) is_omitted: fn(Step) -> bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -292,6 +294,7 @@ const ABSENT: ExclusionSettings = ExclusionSettings {
     has_restarts: false,
     lost_node: 0,
     first_steps: &[],
+    is_omitted: |_| false,
 };
 
 const fn build_model(
@@ -437,16 +440,64 @@ fn start_of_an_excluded_node_is_safe_across_a_reboot_and_a_second_exclusion() {
     }
 }
 
+/// Returns a move in which `node` and `peer` have the writer's byte, and the other nodes then store the
+/// exclusion of `node`. That node loses its disk at any time.
+fn build_restart_during_move(
+    node: usize,
+    peer: usize,
+    is_omitted: fn(Step) -> bool,
+) -> Replication {
+    let appends = [node, peer].map(|node| Step::Append { writer: 0, node });
+    let readers = (0..4).filter(|&reader| reader != node);
+    let reads = readers.map(|node| ExclusionStep::ReadCatalog { node });
+    let exclusion = [ExclusionStep::Exclude].into_iter().chain(reads);
+    let steps = appends.into_iter().chain(exclusion.map(Step::Exclusion));
+    let settings = ExclusionSettings {
+        lost_node: node,
+        first_steps: Vec::from_iter(steps).leak(),
+        is_omitted,
+        ..RESTARTING
+    };
+    add_move(build_model(&[1], false, settings), node)
+}
+
+/// These steps give the writer further copies of the replies that an append gives it.
+fn is_repeated_reply(step: Step) -> bool {
+    matches!(
+        step,
+        Step::ReportState { .. }
+            | Step::Announce {
+                node: 0..=LEAVING,
+                ..
+            }
+    )
+}
+
 #[test]
 #[ignore = "takes several minutes"]
-fn start_and_return_of_an_excluded_node_are_safe_during_a_move() {
-    for node in [LEAVING, 1] {
-        let settings = ExclusionSettings {
-            lost_node: node,
-            first_steps: &[Step::Exclusion(ExclusionStep::Exclude)],
-            ..RESTARTING
-        };
-        check_model(add_move(build_model(&[1], false, settings), node)).assert_properties();
+fn start_and_admission_of_an_excluded_node_are_safe_during_a_move() {
+    for (node, peer) in [(LEAVING, 0), (1, 0)] {
+        let model = build_restart_during_move(node, peer, |step| {
+            is_repeated_reply(step)
+                || matches!(step, Step::Exclusion(ExclusionStep::Confirm { .. }))
+        });
+        check_model(model).assert_properties();
+    }
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn start_and_return_without_the_catalog_are_safe_during_a_move() {
+    for (node, peer) in [(1, LEAVING), (LEAVING, 0)] {
+        let model = build_restart_during_move(node, peer, |step| {
+            is_repeated_reply(step)
+                || matches!(
+                    step,
+                    Step::AdvanceCatalog | Step::Exclusion(ExclusionStep::Admit)
+                )
+        });
+        // Without the catalog the move cannot finish, so only the safety properties apply.
+        assert!(!has_violation(&check_model(model)));
     }
 }
 
