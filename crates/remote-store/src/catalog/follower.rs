@@ -29,6 +29,7 @@ const STARTUP_CHECK_TIMEOUT: Duration = Duration::from_millis(300);
 const CACHE_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A version that another process has seen usually arrives from a peer within this time.
 const RELAY_DELAY: Duration = Duration::from_millis(20);
+const MAX_MESSAGES_PER_DELIVERY: usize = 256;
 
 /// The state of a [`super::CatalogClient`] that has the store.
 ///
@@ -253,10 +254,14 @@ impl CatalogFollower {
             driver.chain.add_link(link, peer);
         });
         let _guard = LinkGuard(self, link);
-        let mut input = std::pin::pin!(input);
-        while let Some(message) = input.next().await.transpose()? {
+        // With one message per step, a process that is short of CPU falls ever further behind.
+        let mut input = std::pin::pin!(input.ready_chunks(MAX_MESSAGES_PER_DELIVERY));
+        while let Some(results) = input.next().await {
+            let messages: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;
             let delivery = self.send_request(move |driver, _, reply| {
-                driver.chain.handle_message(driver.now(), link, message);
+                for message in messages {
+                    driver.chain.handle_message(driver.now(), link, message);
+                }
                 _ = reply.send(Ok(()));
             });
             _ = delivery.await;
