@@ -107,3 +107,10 @@ shared machine gave 0.4 to 3 s for every variant, and was discarded.
 mimalloc on huge pages was kept at first, as the cheapest in the side-by-side rounds. That was wrong. Flat memory is a
 requirement and it failed to show it, while its 7% of CPU time did not appear at full size. Configured to stay small, it
 has no speed advantage. glibc also needs no dependency and no `--huge-pages` flag.
+
+## Segment buffers are mapped
+
+Bulk appends took a log node to 350 MiB. glibc raises its mapping threshold to the size of a freed buffer, so uploads' 16 MiB buffers stayed
+in the arenas of several threads. With fixed thresholds of 4 MiB for mapping and 32 MiB for trimming, set through the environment,
+`bench log --size 1200MiB` peaked at 134, 135 and 131 MiB instead of 216, 194 and 204 MiB, in alternation on a busy machine. Appends per
+core-second were 1,433 to 1,519 against 1,424 to 1,655. Throughput varied too much to compare. Log nodes now set both with `mallopt`.

@@ -94,3 +94,6 @@ session after a deferral. A sustained 2,000,000/s would also need about 1.6 GB/s
 
 For bulk appends, 75% of this disk is 1,700 MiB/s. The loop needs 0.7 s per GiB, mostly for the kernel's copy from the socket, which
 allows 1,400 MiB/s, and uploads read a third of the bytes back.
+
+On an 8-core machine that also ran the peers and writers, small appends rose from 519,000 and 596,000/s in 0.3.0 to 809,000 and
+838,000/s, and bulk appends from 254 to 391 MiB/s, on a disk of 1,300 to 1,600 MiB/s.

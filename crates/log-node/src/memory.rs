@@ -3,10 +3,21 @@
 use std::time::Duration;
 
 const RELEASE_INTERVAL: Duration = Duration::from_secs(10);
+/// Otherwise glibc raises both thresholds, and each arena keeps the last segments that it read.
+#[cfg(target_env = "gnu")]
+const ALLOCATOR_OPTIONS: [(i32, i32); 2] = [
+    (libc::M_MMAP_THRESHOLD, 4 << 20),
+    (libc::M_TRIM_THRESHOLD, 32 << 20),
+];
 
 /// Never completes. glibc keeps the peak size of each thread's arena, so without this every burst
 /// on another thread raises the resident size for good. See `journal/allocator.md`.
 pub(crate) async fn release_free_memory() {
+    #[cfg(target_env = "gnu")]
+    for (option, byte_count) in ALLOCATOR_OPTIONS {
+        // SAFETY: these options affect only where later allocations are placed.
+        unsafe { libc::mallopt(option, byte_count) };
+    }
     loop {
         // SAFETY: `malloc_trim` is thread-safe and affects no allocated memory.
         #[cfg(target_env = "gnu")]
