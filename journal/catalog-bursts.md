@@ -55,7 +55,7 @@ The remaining readers are the committer's peers, whose number does not grow with
 ## Waking
 
 Lookups that arrive while a request is in flight share the next one. Waking 20,000 timelines on three log nodes took 0.98 s
-through the nodes and 1.56 s with the store, in one run. What remains is the cost of the elections.
+and 0.75 s through the nodes, against 1.56 s and 1.15 s with the store. A third run, on a saturated machine, timed out. What remains is the cost of the elections.
 
 ## A fleet's first creation
 

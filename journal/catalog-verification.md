@@ -50,3 +50,6 @@ on that copy. It found two faults in the new code:
 `scenarios/small/new-timelines-without-store.toml` creates timelines one commit after another, so slow commits accumulate. At a load
 average above 200 on 32 cores it failed on both releases, side by side: the worst first commit took 6.5 s on 0.3.0, and 18 s with
 verification.
+
+The guess was a backlog on the links, which delivered one message per step. Delivering all ready ones showed no gain: 3.3 s
+with it and 1.7 s without, in one run side by side at a load average of 100. The cause is not known.
