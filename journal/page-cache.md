@@ -38,3 +38,9 @@ follower downloads every checkpoint and every compaction. A merge of a large sha
   from the owner. For those, a probe reply lists the last 256 cache hits. Tests cover each case, and none was timed.
 
 A cache below the live pages makes compaction read its inputs again. On paper that doubles the traffic, to three times the log.
+
+In a run of 640 s, one of the two servers froze after ten minutes. The other read no block meanwhile, and the read stall was 69 ms at
+p99 against a delivery stall of 76 ms, on a busy machine. The returning server prefetched 400 MiB in 9 s.
+
+Updating the cache delays a checkpoint's event, so the manifest's verification could overtake it. The checker once reported a trim
+0.3 s before the first recorded checkpoint, which a handover in that interval would explain. Verification now waits for the event.

@@ -17,7 +17,7 @@ One run each, on a busy machine.
 | A quarter of `memory_limit` is a budget for all transfers, and deltas no longer double their capacity | 767 |
 | That, with one glibc arena | 719 |
 | That, with allocations from 256 KiB mapped separately | 661 |
-| **That, with allocations from 1 MiB mapped separately** | 678 |
+| **That, with allocations from 1 MiB mapped separately** | 678, and 695 with the [buffer pool](page-server-cost.md) |
 
 glibc raises its threshold for `mmap` to the size of a freed buffer, and each thread's arena then keeps its own peak. A fixed
 threshold costs page faults for each part. 1 MiB keeps most socket buffers on the heap.
@@ -29,4 +29,5 @@ of that sixth, so the largest pause first. In the unit test, 7,600 quiet timelin
 and for at least 40 s beside twenty databases that fill the rest in 8 s. Memory is finite, so they do pause in the end.
 
 Followed shards have half of the memory, and all of it from 1.25 s after the owner's last probe reply. The freeze at 30 MiB/s then
-stalled delivery for 118 ms, at a load average over 100 with the load generator 71 ms late.
+stalled delivery for 118 and 131 ms, at a load average over 100 with the load generator 71 and 51 ms late. A third run was starved
+of processors, with the generator 2.8 s late, and stalled for 32 s. There is no figure from an idle machine.
