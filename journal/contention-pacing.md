@@ -28,3 +28,37 @@ timelines, because a lone writer that waits for each commit gains nothing from i
 
 A new session's first request waited for a second iteration, since the socket was registered after the poll. It is now read in the iteration
 that accepts it.
+
+## Gains on a tenth of the fleet
+
+A 4-core virtual machine per node, TLS, four writers and a 1 ms generator tick, which adds 0.6 ms. *Bare* is a quorum round trip with one
+synced 4 KiB overwrite, measured at the same time. Ranges cover the writers of one to three runs.
+
+| Build | Commit p50 above bare, ms | Cores of a log node's loop |
+|---|---|---|
+| 0.3.0 | 8.6 to 9.1 | 0.16 |
+| This pacer | 2.6 to 3.3 | 0.28 |
+| With [zero-filled log files](commit-path.md) too | 1.1 to 1.75 | 0.33 |
+
+At eight times the load, in one run each, jemalloc changed a log node's loop by less than the noise (0.41 to 0.55 cores for both), and added
+25 MiB, or 80 MiB on huge pages. It saved a page server 10%. [glibc stays](allocator.md).
+
+## The whole fleet saturated the writers' network
+
+A tenth of the fleet hid a cost. A writer with sessions to 90 log nodes sends nearly every append and announcement as its own packet: about
+80,000 TCP segments a second for 19,000 appends. The test network is a user-space tunnel, which that rate saturates while the writer still has idle
+cores. The busiest timeline's connections fell to 1.1 MB/s with a round trip of 600 ms, and it got `BufferFull`.
+
+The same 140 nodes served four builds of 20 writers in turn, once each. Cells are about the median writer's, in ms, with a 5 ms generator tick.
+
+| Writer | Bare | Commit p50 | `get_page` after a commit, p50 | Busiest writer's commit p99 |
+|---|---|---|---|---|
+| Paced only by its run queue | 20 | 23 | 21 | 9,175, with `BufferFull` |
+| 0.3.0, always 8 ms | 5.3 | 13.7 | 7.2 | 35 |
+| A third of the median latency's excess over the minimum | 13.3 | 19 | 16 | 2,753 |
+| **An integral controller on that excess** | 6.4 | 15.4 | 9.9 | 38 |
+
+The proportional rule was the first guess. It settles while the path is still saturated, and a higher gain would latch, since a pause is part of
+the latency that it measures. `BatchIntervalController` samples from the flush and subtracts a whole interval, so it returns to zero without a queue.
+A cap on packets per second was rejected on paper: it would cost 7 ms on a network that needs none. So was the kernel's round-trip estimate, which
+delayed acknowledgements inflate on quiet sessions.

@@ -38,6 +38,8 @@ const MIN_INTERVAL: Duration = Duration::from_millis(1);
 #[derive(Debug)]
 pub struct Pacer {
     max_interval: Duration,
+    /// Applies also while the thread has all the processor time that it needs.
+    pub(crate) min_interval: Duration,
     interval: Duration,
     iteration_time: Instant,
     iteration_bytes: usize,
@@ -50,6 +52,7 @@ impl Pacer {
     pub fn new(max_interval: Duration) -> Self {
         Self {
             max_interval,
+            min_interval: Duration::ZERO,
             interval: Duration::ZERO,
             iteration_time: Instant::now(),
             iteration_bytes: 0,
@@ -69,7 +72,7 @@ impl Pacer {
         let deadline = self.iteration_time + self.interval;
         let is_on_time = (deadline..deadline + self.interval / 2).contains(&now);
         self.iteration_time = if is_on_time { deadline } else { now };
-        self.interval = self.max_interval.mul_f64(contention);
+        self.interval = self.max_interval.mul_f64(contention).max(self.min_interval);
         (self.iteration_bytes, self.timeline_bits) = (0, 0);
     }
 

@@ -137,6 +137,11 @@ impl SessionPool {
         self.pacer = Pacer::new(max_interval);
     }
 
+    /// See [`Pacer::min_interval`].
+    pub(crate) fn set_min_interval(&mut self, interval: Duration) {
+        self.pacer.min_interval = interval;
+    }
+
     /// Returns whether the pool currently delays responses.
     pub fn is_batching(&self) -> bool {
         self.pacer.get_deadline().is_some()

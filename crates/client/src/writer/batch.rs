@@ -12,7 +12,9 @@ use tokio::time::{Instant, Sleep};
 use walbroker_core::catalog::{Catalog, CatalogError, TimelineSpec};
 use walbroker_core::links::LinkEvent;
 use walbroker_core::protocol::{Candidacy, Refusal, Request, RequestBody, Response, SessionRole};
-use walbroker_core::writer::{MAX_BUFFER_BYTES, Writer, WriterError, WriterEvent, WriterSettings};
+use walbroker_core::writer::{
+    BatchIntervalController, MAX_BUFFER_BYTES, Writer, WriterError, WriterEvent, WriterSettings,
+};
 use walbroker_core::{Lsn, TimelineId, WriterId};
 use walbroker_proto::log::BatchItem;
 use walbroker_proto::{Identity, Transport};
@@ -45,7 +47,7 @@ enum ElectionKind {
 #[derive(Clone, Copy, Debug)]
 pub struct WriterOptions {
     /// The longest that sends and acknowledgements wait to be batched. The writer waits only if it
-    /// has many active timelines and the machine's processors are busy.
+    /// has many active timelines and is short of processor time or network capacity.
     pub flush_interval: Duration,
     pub settings: WriterSettings,
 }
@@ -87,6 +89,7 @@ impl Default for WriterOptions {
 pub struct BatchWriter {
     writer: Writer,
     pool: SessionPool,
+    batching: BatchIntervalController,
     clock: Clock,
     identity: Identity,
     catalog_updates: watch::Receiver<Arc<Catalog>>,
@@ -114,6 +117,7 @@ impl BatchWriter {
             writer: Writer::new(options.settings),
             identity,
             pool,
+            batching: BatchIntervalController::new(options.flush_interval),
             clock: Clock::start(),
             catalog_updates,
             catalog,
@@ -219,6 +223,7 @@ impl BatchWriter {
         }
         self.writer
             .append_data(self.clock.now(), timeline, data)
+            .inspect(|&end_lsn| self.batching.record_append(timeline, end_lsn))
             .map_err(|error| self.convert_error(timeline, error))
     }
 
@@ -241,7 +246,7 @@ impl BatchWriter {
     pub async fn wait_for_input(&mut self) {
         self.writer.handle_tick(self.clock.now());
         if self.pool.is_flush_due() {
-            self.pool.execute_commands(self.writer.links_mut());
+            self.flush_requests();
         }
         self.collect_events();
         if !self.events.is_empty() {
@@ -268,10 +273,22 @@ impl BatchWriter {
     /// events, of which there may be none.
     pub fn take_events(&mut self) -> Vec<(TimelineId, WriterEvent)> {
         if self.writer.has_due_announcements() {
-            self.pool.execute_commands(self.writer.links_mut());
+            self.flush_requests();
         }
         self.collect_events();
+        let now = self.clock.now();
+        for (timeline, event) in &self.events {
+            if let WriterEvent::Committed { commit_lsn, .. } = *event {
+                self.batching.record_commit(now, *timeline, commit_lsn);
+            }
+        }
+        self.pool.set_min_interval(self.batching.get_interval());
         std::mem::take(&mut self.events)
+    }
+
+    fn flush_requests(&mut self) {
+        self.batching.record_flush(self.clock.now());
+        self.pool.execute_commands(self.writer.links_mut());
     }
 
     /// Returns whether appends currently wait for a batch: see [`WriterOptions::flush_interval`].

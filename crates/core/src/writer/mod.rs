@@ -4,6 +4,7 @@
 //! quorum has flushed. It buffers only uncommitted bytes: a replica that lacks older bytes fetches
 //! them from its peers.
 
+mod batch_interval;
 mod capacity;
 mod flow;
 mod table;
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+pub use self::batch_interval::BatchIntervalController;
 pub use self::capacity::MAX_BUFFER_BYTES;
 use self::flow::FlowControl;
 use self::table::{TimelineIndex, TimelineTable};
