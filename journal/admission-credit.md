@@ -25,8 +25,8 @@ Single runs on a shared 32-vCPU machine. The figures for 0.3.0 are from earlier 
 | Reads within the memory budget | 3,000 pipelined reads of 1 MiB, unread | 3 GB | 66 MiB; another tenant waits 20 ms, or 453 at a load average of 220 |
 | That, and session buffers within it | 300 sessions that leave 8 MiB unread | over 512 MiB | 119 MiB |
 | Reservations | A tenant limited to 512 KiB/s | 192 MB sent to commit 5 MB | 16.4 MB for 5.5 MB: once per replica |
-| Batch size by rate, with credit | Syncs 100 ms longer for 3 s, at 20 MiB/s | 22% rejected | None rejected, p99 322 ms. Two other runs, at load averages of 160 and 220, rejected 3.5% and 15%. |
-| A read's timeout starts after the earlier reads | 300 readers of 20 MiB on six busy cores | 150 time out | 177 and 247, at a higher load; 294 without it. Nodes stay below 296 MiB. |
+| Batch size by rate, with credit | Syncs 100 ms longer for 3 s, at 20 MiB/s | 22% rejected | None rejected in two runs, p99 303 and 322 ms. Two other runs, at load averages of 160 and 220, rejected 3.5% and 15%. |
+| A read's timeout starts after the earlier reads | 300 readers of 20 MiB on six busy cores | 150 time out | 0, 177 and 247 in three runs; 294 without it. Nodes stay below 296 MiB. |
 
 ## Size
 
