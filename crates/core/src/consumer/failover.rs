@@ -280,10 +280,13 @@ impl Stream {
             }
             _ => member.may_retry(context.now, REPAIR_BACKOFF),
         };
+        // The caller paces the streams that it starts, and a second limit would leave them on one source.
+        let is_starting = matches!(reason, ChangeReason::Initial | ChangeReason::Resumed);
         if let Some(node) = self.select_member(context, is_acceptable)
-            && (self
-                .wait
-                .is_some_and(|(_, time)| context.now - time >= context.get_lag_timeout())
+            && (is_starting
+                || self
+                    .wait
+                    .is_some_and(|(_, time)| context.now - time >= context.get_lag_timeout())
                 || context.subscription_budget.take_for_repair(context.now))
         {
             let has_primary = self.leases[1 - slot].is_some_and(|it| it.role == Role::Primary);
