@@ -65,6 +65,13 @@ impl<Server: Clone + Eq + Hash> HedgePolicy<Server> {
         }
     }
 
+    /// Starts at `max_delay` instead of `min_delay`, for requests that are expensive to repeat.
+    #[must_use]
+    pub fn start_at_max_delay(mut self) -> Self {
+        self.delay = self.settings.max_delay;
+        self
+    }
+
     /// Returns whether `server` has recently left a request unanswered.
     pub fn is_silent(&self, now: Instant, server: &Server) -> bool {
         self.servers

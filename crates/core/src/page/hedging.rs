@@ -35,7 +35,7 @@ impl Default for ReadHedging {
             shards: BTreeMap::new(),
             lookups: create_policy(1, 10),
             // From the median latency of an object store to above its p99.
-            fetches: create_policy(25, 250),
+            fetches: create_policy(25, 250).start_at_max_delay(),
         }
     }
 }
