@@ -1,5 +1,7 @@
 # Each shard has a follower
 
+The catalog has since [taken over the choice of followers](shard-roles.md), which fixed the rolling restart below.
+
 ## Problem
 
 A rack also holds page servers. With one server for each shard, the loss of a rack stalled reads for 6.3 s: five missed

@@ -38,3 +38,14 @@ for up to those 640 ms.
 Not tried: discarding what a resumed node finds in the sockets of closed sessions, and pacing its progress reports.
 Writers also take 0.5 to 1.5 more cores until a frozen node's session times out, probably because one full window sends
 every append through the fair queue.
+
+## The hedge delay is a percentile
+
+A read of a silent owner takes the hedge delay plus a round trip. With three times the mean latency, within 2 to 10 ms, that
+exceeds the calm stall of a fleet with idle cores, and hedged reads raised the mean further. The delay is now the 90th percentile,
+from 1 ms, and requests to a silent server do not count. That sends a tenth of the reads twice. Always asking both servers was
+rejected on paper: it doubles the cost of reads, to save a delay that is already below the calm tail.
+
+Fetches from the store use the same policy instead of a fixed 250 ms. 2,000 cold reads then made 2,132 requests, and took 130 ms
+at p99. That run started at the lowest delay, which doubled a new reader's first fetches from a slow store, so it now starts
+at the highest. The effect on the read stall was not measured apart from [shard roles](shard-roles.md).

@@ -1,5 +1,7 @@
 # Rolling restart
 
+[Shard roles](shard-roles.md) have since replaced the handover described here.
+
 `scenarios/rolling-restart.toml` restarts a rack every 10 s and a page server every second, without waiting for either.
 Its worst stall was 2.0 s on a quiet 32-vCPU machine, and 40.6 s on one with less headroom. The target is 500 ms.
 

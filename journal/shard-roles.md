@@ -1,0 +1,63 @@
+# A shard always has a caught-up server
+
+## Problem
+
+In 0.3.0, `rolling-restart` stalled delivery for 1,319 ms at p99 and 9,372 ms at most, and reads for 13,828 ms at p99. The
+[follower](followers.md) was a function of who owned shards, so each restart replaced followers too. Shards moved again
+before they were loaded, and timers decided when the previous server left.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Longer overlaps, and readers that remember previous owners | [Tried](followers.md#rolling-restart): read stalls of 7 to 12 s. No timer bounds a load. |
+| Restart one server at a time | 16 / 52 ms, but racks restart together. |
+| **The catalog names the follower and the successor, and a commit permits each exit** | Chosen. It also replaced the overlap timer, the previous owners, fence polling and move damping. |
+
+- **"Caught up" is relative:** no more lagging timelines than the replaced server has. With an absolute rule, one timeline
+  without a quorum would block every restart.
+- **A terminated server without a permit still counts** as a substitute. Otherwise two of them would wait for each other.
+- **The table is advisory and stored whole,** because 0.3.0 drops it from relayed batches and snapshots. `small/rolling-restart`
+  passes as an upgrade from 0.3.0, with its clients.
+- **The cost** is a slower restart, 5 s on average and up to 12 s at full size, and a later repair: after a crash a shard has one
+  server for 15 s instead of 5 s.
+
+With 0.3.0's rule planted in `plan_exit` (hand over to any peer that answers), all three tests of `ownership::simulation`
+fail within two seeds, and so does `every_shard_keeps_a_current_server_through_overlapping_restarts`.
+
+## Results
+
+Each cell is one run at full length with default settings: stall p99 / maximum; read stall p99, in ms. The full fleet shares
+32 cores. The tenth has 12 log nodes, 6 page servers and 20,050 timelines, with its files on tmpfs and enough processor time.
+
+| Scenario | Full size, roles only (`12d49ca`) | Full size, with the changes below except the last (`f030778`) | A tenth |
+|---|---|---|---|
+| `rolling-restart` | 137 / 212; 257 | Did not finish | 9 / 32; 18 |
+| `rack-restarts` | 128 / 166; 315 | 49 / 109; 80 | 9 / 18; 14 |
+| `rack-loss` | 100 / 210; 246 | 48 / 97; 157, on a busy host with a calm stall of 101 | 14 / 32; 24 |
+| `second-rack-loss` | | | 9 / 18; 12 and 8 / 17; 18 |
+| `source-kill` | | 19 / 53; 28 | 5 / 9; 12 |
+| The other `source-*` | | | At most 12 / 34; 24 |
+
+In the unfinished run, the host withheld 10 of the 32 cores. 49 of 50 servers then got no permit, and exited after their timeout.
+`late-rack-loss` ran only on three log nodes and three page servers, beside other work: 59 / 59; 19, with a calm stall of 17.
+
+The full fleet uses 24 of its 32 cores before any fault, without the store. Its spikes coincide with the takeover, 5 s after a
+failure, and with each return. A tenth with a freeze and a restart had 6 / 11; 12 on free cores, and 42 / 71; 78 when confined to
+four, so the cause is the wait for a processor. Two sources and two servers hide a delayed node, but nothing hides a delayed writer,
+whose commit announcement every delivery needs.
+
+## Each change
+
+Only the last was measured alone for its effect on the stall.
+
+| Change | Evidence |
+|---|---|
+| Lag comes from a scan of the streams for each probe, instead of two hash lookups for each timeline and second | From at least 6% of the event loop's samples to 2% |
+| A shard counts as lagging until its first prefetch ends | Read stalls of 250 to 315 ms matched the store's latency |
+| A paused server keeps its shards loaded, and resumes them one by one at fresh checkpoints | Releasing them also emptied its cache |
+| Loads take 3 s and claims up to 8 s, where both had run at 5,000 timelines a second | Delivery p99 rose from 20 to 69 ms in the second of the takeover |
+| A server with silent peers probes five log nodes instead of all | Beside 18 log nodes, a server that was cut off went from 41 to 85 sockets, with a peak of 102. It now goes from 39 to 52, with a peak of 70. They are connection attempts, which outlive their probe by 2 s. |
+| A starting stream gets its second source outside the rate limit, which it had shared with claims | The maximum of `second-rack-loss` on a tenth fell from 338 ms to 18 and 17 ms |
+
+Lowering the priority of checkpoint threads changed nothing on four cores: 42 / 71 and 43 / 60, one run each.
