@@ -383,7 +383,8 @@ fn declared_loss_frees_only_undamaged_disks() {
 
 #[test]
 fn failed_starts_neither_delay_an_exclusion_nor_void_its_takeovers() {
-    check_seeds(30, run_reboots_beside_a_crash_loop);
+    // Seed 37 is the first that creates a timeline between a failed start and a peer's boot.
+    check_seeds(60, run_reboots_beside_a_crash_loop);
 }
 
 #[test]

@@ -150,6 +150,35 @@ fn only_a_timeline_created_during_an_exclusion_starts_with_its_takeover() {
     }
 }
 
+#[test]
+fn new_timeline_inherits_an_exclusion_across_a_start_but_not_across_a_return() {
+    for has_returned in [false, true] {
+        let (mut cluster, timeline) = (Cluster::start(), 2.into());
+        cluster.isolate_nodes(&NODES);
+        let (node, generation) = (ABSENT, cluster.exclude_node(ABSENT).to_admitted());
+        cluster.deliver_catalog(&[FIRST]);
+        let specs = cluster
+            .catalog
+            .place_timelines(&[TimelineRequest::new(timeline)]);
+        let creation = Change::CreateTimeline(specs.unwrap()[0]);
+        if has_returned {
+            let change = AdmissionChange::Admit { generation };
+            let admission = Change::ChangeAdmission { node, change };
+            cluster
+                .catalog
+                .apply_changes([admission, creation])
+                .unwrap();
+            cluster.exclude_node(node);
+        } else {
+            let start = Change::AdvanceGeneration(node);
+            cluster.catalog.apply_changes([start, creation]).unwrap();
+        }
+        cluster.deliver_catalog(&[FIRST]);
+        let takeover = cluster.fetch_state(FIRST, timeline).takeover;
+        assert_eq!(takeover.is_none(), has_returned);
+    }
+}
+
 /// Returns a client's session with [`ABSENT`], which has just learned of its exclusion.
 fn connect_to_excluded_node() -> (Cluster, SessionId, Generation) {
     let mut cluster = Cluster::start();
