@@ -42,5 +42,7 @@ A cache below the live pages makes compaction read its inputs again. On paper th
 In a run of 640 s, one of the two servers froze after ten minutes. The other read no block meanwhile, and the read stall was 69 ms at
 p99 against a delivery stall of 76 ms, on a busy machine. The returning server prefetched 400 MiB in 9 s.
 
-Updating the cache delays a checkpoint's event, so the manifest's verification could overtake it. The checker once reported a trim
-0.3 s before the first recorded checkpoint, which a handover in that interval would explain. Verification now waits for the event.
+Updating the cache delays a checkpoint's event, so the manifest's verification can overtake it. If the claim then ends, the event is
+lost, and the checker sees a trim without a checkpoint. A run on one busy core reproduced that: the store created the manifest at
+31.98 s, the first replica trimmed at 32.48 s, the owner froze at 33 s, and the next claim recorded the position at 39.79 s. No trim
+was early. The report first waited for the event in the shard's task, where no test could order the two. It now waits in `ShardTable`.

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::select_all;
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_core::catalog::ConsumerSpec;
@@ -178,18 +178,16 @@ impl Worker {
         )
         .await?;
         self.send_event(TaskEvent::Claimed(view.clone())).await;
-        // The last claim or checkpoint that the event loop was sent.
-        let announced = watch::Sender::new(view);
         let (run_added, merge_failed) = (Notify::new(), Notify::new());
         let merges = [(); MAX_CONCURRENT_MERGES]
             .map(|()| Box::pin(self.merge_runs(&writer, &run_added, &merge_failed)));
         tokio::select! {
-            Err(error) = self.write_checkpoints(&writer, &announced, jobs, &run_added) => {
+            Err(error) = self.write_checkpoints(&writer, view, jobs, &run_added) => {
                 tracing::info!(shard = %self.id.shard, %error, "checkpoint abandoned");
             }
             _ = select_all(merges) => {}
             () = self.clean_shard(&writer, &merge_failed) => {}
-            () = self.verify_manifests(&writer, announced.subscribe()) => {}
+            () = self.verify_manifests(&writer) => {}
         }
         Ok(())
     }
@@ -197,7 +195,7 @@ impl Worker {
     async fn write_checkpoints(
         &self,
         writer: &ShardWriter,
-        announced: &watch::Sender<ShardView>,
+        mut base: ShardView,
         mut jobs: mpsc::Receiver<CheckpointJob>,
         run_added: &Notify,
     ) -> Result<Infallible, CheckpointError> {
@@ -206,16 +204,15 @@ impl Worker {
                 .write_checkpoint(&checkpoint, catalog_version)
                 .await?;
             self.shared.metrics.checkpoints.inc();
-            let base = announced.borrow().clone();
             // Before the commit, a concurrent merge could not use the updated pages.
             self.shared
                 .page_cache
                 .apply_changes(&base, &checkpoint)
                 .await;
+            base = view.clone();
             // The event loop reuses the buffers of an unshared checkpoint.
             drop(checkpoint);
-            self.send_event(TaskEvent::Checkpointed(view.clone())).await;
-            announced.send_replace(view);
+            self.send_event(TaskEvent::Checkpointed(view)).await;
             run_added.notify_one();
         }
         std::future::pending().await
@@ -284,22 +281,12 @@ impl Worker {
     }
 
     /// Only trimming waits for this, so a shard stays available while no log node reaches the store.
-    async fn verify_manifests(
-        &self,
-        writer: &ShardWriter,
-        mut announced: watch::Receiver<ShardView>,
-    ) {
+    async fn verify_manifests(&self, writer: &ShardWriter) {
         let mut commits = writer.subscribe_to_commits();
         loop {
             let (manifest, view) = commits.borrow_and_update().clone();
             match self.shared.verifier.wait_for_verification(&manifest).await {
                 Ok(()) => {
-                    // The event log must record a checkpoint before its positions permit a trim.
-                    let covers_view = |announced: &ShardView| {
-                        announced.get_manifest_number() >= view.get_manifest_number()
-                            || announced.iter_positions().eq(view.iter_positions())
-                    };
-                    _ = announced.wait_for(covers_view).await;
                     self.send_event(TaskEvent::Verified(view)).await;
                     _ = commits.changed().await;
                 }

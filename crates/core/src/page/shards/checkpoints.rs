@@ -100,16 +100,27 @@ impl<V: CheckpointView> ShardTable<V> {
             ShardCommand::FreeCheckpoint(checkpoint),
         ]);
         self.update_view(shard, view);
+        self.report_durable(shard);
         self.resume_streams();
     }
 
-    /// Only the holder of a claim reports for the shard.
-    pub(super) fn report_durable(&mut self, view: &V) {
-        for position in view.iter_positions() {
-            if self.replay.get_applied_lsn(position.timeline).is_some() {
-                self.commands
-                    .push(ShardCommand::ReportDurable(position.timeline, position.lsn));
-            }
+    /// Reports the positions of the verified manifest. The event log must record their checkpoint before
+    /// they permit a trim, and a lost claim discards that event, so the report waits for it.
+    pub(super) fn report_durable(&mut self, shard: ShardId) {
+        let Some(view) = &self.slots[&shard].verified_view else {
+            return;
+        };
+        let iter_positions = || {
+            view.iter_positions()
+                .filter(|position| self.replay.get_applied_lsn(position.timeline).is_some())
+        };
+        if iter_positions()
+            .all(|position| position.lsn <= self.replay.get_durable_lsn(position.timeline))
+        {
+            let reports = iter_positions()
+                .map(|position| ShardCommand::ReportDurable(position.timeline, position.lsn));
+            self.commands.extend(reports);
+            self.get_slot_mut(shard).verified_view = None;
         }
     }
 

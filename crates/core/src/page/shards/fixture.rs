@@ -7,7 +7,9 @@ use std::time::Duration;
 use super::*;
 use crate::catalog::Change;
 use crate::catalog::tests::{PAGE_SERVER, build_catalog};
-use crate::page::{Checkpoint, PAGE_SIZE, Record, RecordDecoder, ReplayPosition, apply_delta};
+use crate::page::{
+    Checkpoint, PAGE_SIZE, PageServerEvent, Record, RecordDecoder, ReplayPosition, apply_delta,
+};
 use crate::{CatalogVersion, StreamEpoch, Term, TimelineId};
 
 pub(super) const PAGE_COUNT: u32 = 64;
@@ -50,6 +52,10 @@ pub(super) struct Server {
     checkpoint: Option<(Arc<Checkpoint>, CatalogVersion)>,
     /// The result of a store request that the table has not seen yet.
     event: Option<(TaskId, TaskEvent<Manifest>)>,
+    is_event_verified: bool,
+    /// The position in the last recorded claim or checkpoint.
+    recorded_lsn: Lsn,
+    pub(super) reported_lsn: Lsn,
     pub(super) claim: Option<u64>,
     pub(super) is_paused: bool,
     pub(super) stream_start_count: usize,
@@ -91,6 +97,9 @@ impl Fleet {
             writer: None,
             checkpoint: None,
             event: None,
+            is_event_verified: false,
+            recorded_lsn: Lsn(0),
+            reported_lsn: Lsn(0),
             claim: None,
             is_paused: false,
             stream_start_count: 0,
@@ -240,13 +249,28 @@ impl Fleet {
         let server = &mut self.servers[index];
         if let Some((id, event)) = server.event.take() {
             server.table.handle_task_event(self.now, id, event.clone());
-            if let TaskEvent::Claimed(view) | TaskEvent::Checkpointed(view) = event {
+            if let TaskEvent::Claimed(view) | TaskEvent::Checkpointed(view) = event
+                && !std::mem::take(&mut server.is_event_verified)
+            {
                 server
                     .table
                     .handle_task_event(self.now, id, TaskEvent::Verified(view));
             }
             self.execute_commands(index);
         }
+    }
+
+    /// Delivers the verification of a checkpoint whose own event is undelivered.
+    pub(super) fn deliver_verification(&mut self, index: usize) {
+        let server = &mut self.servers[index];
+        let Some((id, TaskEvent::Checkpointed(view))) = server.event.clone() else {
+            panic!("server {index} has no undelivered checkpoint");
+        };
+        server.is_event_verified = true;
+        server
+            .table
+            .handle_task_event(self.now, id, TaskEvent::Verified(view));
+        self.execute_commands(index);
     }
 
     /// Streams up to `max_bytes`, or fences the stream if another server streams with a higher claim.
@@ -333,7 +357,19 @@ impl Fleet {
                 ShardCommand::ChangeClaim(_, claim) => server.claim = Some(claim),
                 ShardCommand::StopStream(_) => server.claim = None,
                 ShardCommand::SetPaused(_, is_paused) => server.is_paused = is_paused,
+                ShardCommand::RecordEvent(
+                    PageServerEvent::ShardClaimed { positions, .. }
+                    | PageServerEvent::CheckpointCommitted { positions, .. },
+                ) => {
+                    let lsns = positions.iter().map(|(_, lsn)| *lsn);
+                    server.recorded_lsn = lsns.max().unwrap_or_default();
+                }
                 ShardCommand::ReportDurable(_, lsn) => {
+                    server.reported_lsn = server.reported_lsn.max(lsn);
+                    assert!(
+                        lsn <= server.recorded_lsn,
+                        "LSN {lsn} is reported before its checkpoint is recorded"
+                    );
                     assert!(
                         server.claim > Some(StreamEpoch::FOLLOWER_CLAIM),
                         "a follower reports {lsn}"

@@ -37,6 +37,8 @@ pub(super) struct Slot<V> {
     /// The replay state has the shard exactly when this is set. It may include the pending
     /// checkpoint, whose deltas a read then applies twice, harmlessly.
     pub(super) view: Option<V>,
+    /// A verified manifest of the current claim that has overtaken the event of its checkpoint.
+    pub(super) verified_view: Option<V>,
     /// The timelines whose creation or deletion the replay may lack. The last is next.
     pub(super) outdated_timelines: Vec<TimelineId>,
     pub(super) lag: LagTracker,
@@ -54,6 +56,7 @@ impl<V> Slot<V> {
             phase: Phase::Idle,
             task_sequence: 0,
             view: None,
+            verified_view: None,
             outdated_timelines: Vec::new(),
             lag: LagTracker::default(),
             is_prefetched: false,
@@ -101,7 +104,10 @@ impl<V: CheckpointView> ShardTable<V> {
                 self.handle_commit(shard, claim, view);
             }
             (Phase::Claimed(_), TaskEvent::Compacted(view)) => self.update_view(shard, view),
-            (Phase::Claimed(_), TaskEvent::Verified(view)) => self.report_durable(&view),
+            (Phase::Claimed(_), TaskEvent::Verified(view)) => {
+                slot.verified_view = Some(view);
+                self.report_durable(shard);
+            }
             (Phase::Claimed(_), TaskEvent::Ended) => self.lose_claim(shard),
             (Phase::RequestingCheckpoint, TaskEvent::Ended) => slot.phase = Phase::Idle,
             (Phase::Loading | Phase::Claiming, TaskEvent::Ended) => slot.schedule_retry(now),
@@ -259,6 +265,7 @@ impl<V: CheckpointView> ShardTable<V> {
     pub(super) fn lose_claim(&mut self, shard: ShardId) {
         let (now, slot) = (self.now, self.get_slot_mut(shard));
         let claim = slot.get_claim().expect("the shard is claimed");
+        slot.verified_view = None;
         slot.schedule_retry(now);
         self.replay.set_followed(shard, true);
         self.commands.extend([

@@ -183,6 +183,27 @@ fn follower_that_was_paused_continues_at_a_checkpoint_and_keeps_its_shard_loaded
     assert_eq!(fleet.servers[1].stream_start_count, 2);
 }
 
+#[test]
+fn verification_that_overtakes_its_checkpoint_is_reported_only_after_the_checkpoint() {
+    for loses_claim in [false, true] {
+        let mut fleet = Fleet::new(true);
+        fleet.append_update(0, 0, b"data");
+        fleet.deliver_bytes(0, usize::MAX);
+        fleet.advance_time(Duration::from_secs(1));
+        fleet.handle_tick(0);
+        fleet.execute_task(0);
+        fleet.deliver_verification(0);
+        assert_eq!(fleet.servers[0].reported_lsn, Lsn(0));
+        if loses_claim {
+            fleet.assign_shard(1);
+            fleet.handle_catalog(0);
+        }
+        fleet.deliver_event(0);
+        let expected = if loses_claim { 0 } else { fleet.log.len() };
+        assert_eq!(fleet.servers[0].reported_lsn, Lsn(expected as u64));
+    }
+}
+
 /// Returns the follower's lag. Its sources have announced `commit_lsn`, or it has none.
 fn measure_lag(fleet: &mut Fleet, commit_lsn: Option<usize>) -> Option<u32> {
     let table = &mut fleet.servers[1].table;
