@@ -11,12 +11,12 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tonic::transport::Channel;
-use tonic::{Code, Status};
+use tonic::{Code, Response, Status};
 use walbroker_core::catalog::{Catalog, ConsumerSpec};
 use walbroker_core::page::{ReadHedging, ReadPositions};
 use walbroker_core::{Backoff, Lsn, NodeId, ShardId, TimelineId};
-use walbroker_proto::v1::GetPageRequest;
 use walbroker_proto::v1::pages_client::PagesClient;
+use walbroker_proto::v1::{GetPageRequest, GetPageResponse};
 use walbroker_proto::{Identity, Transport, TransportError, format_error_chain};
 use walbroker_remote_store::{CatalogClient, StoreError};
 
@@ -264,7 +264,11 @@ impl PageReader {
     ) -> Result<Page, PageReadError> {
         let (node, mut backoff) = (route.node, RETRY_BACKOFF);
         loop {
-            let response = self.request_page(self.get_channel(route)?, read);
+            let client = PagesClient::new(self.get_channel(route)?);
+            let response = self.request_page(read, |request| {
+                let mut client = client.clone();
+                async move { client.get_page(request).await.map(Response::into_inner) }
+            });
             let status = match timeout_at(read.deadline + RESPONSE_MARGIN, response).await {
                 Ok(Ok(page)) => return Ok(page),
                 Ok(Err(status)) if is_permanent(&status) => {
@@ -311,12 +315,12 @@ impl PageReader {
     }
 
     /// Asks one server's cache, and lets it fetch the page unless another server is doing so.
-    async fn request_page(&self, channel: Channel, read: &Read) -> Result<Page, Status> {
-        let mut client = PagesClient::new(channel);
-        let mut response = client
-            .get_page(read.build_request(true))
-            .await?
-            .into_inner();
+    async fn request_page<F: Future<Output = Result<GetPageResponse, Status>>>(
+        &self,
+        read: &Read,
+        send_request: impl Fn(GetPageRequest) -> F,
+    ) -> Result<Page, Status> {
+        let mut response = send_request(read.build_request(true)).await?;
         if response.is_uncached {
             read.has_failure.send_replace(true);
             let (start_time, hedge_delay) = (
@@ -325,10 +329,7 @@ impl PageReader {
             );
             let fetch_lock = read.fetch_lock.get_or_init(Default::default);
             let _guard = timeout(hedge_delay, fetch_lock.lock()).await;
-            response = client
-                .get_page(read.build_request(false))
-                .await?
-                .into_inner();
+            response = send_request(read.build_request(false)).await?;
             self.hedging
                 .lock()
                 .fetches
@@ -381,4 +382,46 @@ fn is_permanent(status: &Status) -> bool {
         status.code(),
         Code::InvalidArgument | Code::PermissionDenied | Code::Unauthenticated | Code::DataLoss
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// The clock is simulated, and the first hedge delay is 25 ms.
+    #[tokio::test(start_paused = true)]
+    async fn second_server_fetches_an_uncached_page_only_after_the_hedge_delay() {
+        for (fetch_millis, expected_count) in [(1, 1), (24, 1), (26, 2)] {
+            let reader = PageReader::new(Transport::default(), watch::channel(Arc::default()).1);
+            let timeout = Duration::from_secs(1);
+            let read = Read {
+                request: GetPageRequest::default(),
+                timeout,
+                deadline: Instant::now() + timeout,
+                has_failure: watch::Sender::new(false),
+                fetch_lock: OnceLock::new(),
+            };
+            let fetch_count = &Cell::new(0);
+            let send_request = |request: GetPageRequest| async move {
+                if !request.is_cache_only {
+                    fetch_count.set(fetch_count.get() + 1);
+                    sleep(Duration::from_millis(fetch_millis)).await;
+                }
+                Ok(GetPageResponse {
+                    is_uncached: request.is_cache_only,
+                    ..GetPageResponse::default()
+                })
+            };
+            let attempts = [(); 2].map(|()| reader.request_page(&read, send_request));
+            let first = FuturesUnordered::from_iter(attempts).next().await;
+            first.unwrap().unwrap();
+            assert_eq!(
+                fetch_count.get(),
+                expected_count,
+                "fetch_millis {fetch_millis}"
+            );
+        }
+    }
 }

@@ -8,7 +8,7 @@ use walbroker_harness::store_service::{FaultRule, StoreFault};
 use walbroker_proto::v1::GetPageRequest;
 use walbroker_remote_store::keys::CATALOG_PREFIX;
 
-use super::fixture::{FIRST_SERVER_ID, Fixture, PAGE_COUNT, create_cluster};
+use super::fixture::{FIRST_SERVER_ID, Fixture, ModelTimeline, PAGE_COUNT, create_cluster};
 use super::shard_moves::{call_first_server, read_first_server, wait_for_shard_counts};
 use crate::support::{TIMEOUT, wait_until};
 
@@ -89,13 +89,13 @@ async fn pages_stay_cached_through_compactions_and_return_after_a_restart() {
     fixture.verify_pages().await;
 }
 
-async fn is_cached(fixture: &Fixture, page_number: u32) -> bool {
+async fn is_cached(fixture: &Fixture, timeline: &ModelTimeline, page_number: u32) -> bool {
     let request = GetPageRequest {
         page_number,
         is_cache_only: true,
         ..Default::default()
     };
-    let response = call_first_server(fixture, &fixture.timelines[0], request).await;
+    let response = call_first_server(fixture, timeline, request).await;
     !response.unwrap().is_uncached
 }
 
@@ -124,7 +124,7 @@ async fn overfill_follower_cache() -> (Fixture, u32) {
     }
     fixture.wait_until_trimmed().await;
     let mut page_number = 0;
-    while is_cached(&fixture, page_number).await {
+    while is_cached(&fixture, &fixture.timelines[0], page_number).await {
         page_number += 1;
     }
     (fixture, page_number)
@@ -135,7 +135,7 @@ async fn page_that_is_repeatedly_read_from_the_owner_enters_the_full_cache_of_th
     let (fixture, page_number) = overfill_follower_cache().await;
     wait_until("the read page is cached", async || {
         fixture.read_page(&fixture.timelines[0], page_number).await;
-        is_cached(&fixture, page_number).await
+        is_cached(&fixture, &fixture.timelines[0], page_number).await
     })
     .await;
     verify_first_server(&fixture).await;
@@ -148,7 +148,7 @@ async fn repeatedly_written_page_enters_the_full_cache_of_the_follower() {
         let record = fixture.timelines[0].update_page(page_number, 7, &[2]);
         fixture.timelines[0].writer.append(record).await.unwrap();
         fixture.wait_until_trimmed().await;
-        is_cached(&fixture, page_number).await
+        is_cached(&fixture, &fixture.timelines[0], page_number).await
     })
     .await;
     verify_first_server(&fixture).await;
@@ -204,8 +204,9 @@ async fn reader_returns_no_older_page_than_before_from_a_lagging_follower() {
     );
 }
 
+/// `PageReader` relies on it to let only one server fetch a page.
 #[tokio::test]
-async fn only_one_server_fetches_an_uncached_page() {
+async fn cache_only_request_fetches_no_uncached_page() {
     let mut fixture = Fixture::start(|settings| {
         settings.page_server_count = 2;
         settings
@@ -215,29 +216,16 @@ async fn only_one_server_fetches_an_uncached_page() {
     .await;
     fixture.append_updates().await;
     wait_for_followers(&fixture, 0..2).await;
-    fixture
-        .store
-        .add_fault(FaultRule::new(StoreFault::Latency(Duration::from_millis(
-            25,
-        ))));
-    for timeline in &fixture.timelines {
-        fixture.verify_timeline(timeline).await;
-    }
-    let read_count = (fixture.timelines.len() * PAGE_COUNT) as f64;
-    let miss_count = sum_metric(&fixture, 0..2, "cache_misses_total").await;
+    let mut uncached_count = 0.0;
     for timeline in &fixture.timelines {
         for page_number in 0..PAGE_COUNT as u32 {
-            read_first_server(&fixture, timeline, page_number, 0)
-                .await
-                .unwrap();
+            uncached_count += f64::from(!is_cached(&fixture, timeline, page_number).await);
         }
     }
-    let single_miss_count = sum_metric(&fixture, 0..2, "cache_misses_total").await - miss_count;
-    assert!(single_miss_count > read_count / 2.0);
-    assert!(
-        miss_count < 1.5 * single_miss_count,
-        "{miss_count} misses, and {single_miss_count} with one server"
-    );
+    assert!(uncached_count > (fixture.timelines.len() * PAGE_COUNT) as f64 / 2.0);
+    assert_eq!(sum_metric(&fixture, 0..2, "cache_misses_total").await, 0.0);
+    fixture.verify_pages().await;
+    assert!(sum_metric(&fixture, 0..2, "cache_misses_total").await >= uncached_count);
 }
 
 #[tokio::test]
