@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use walbroker_core::flow::{Account, MemoryBudget, MemoryOwner};
-use walbroker_core::links::LinkEvent;
+use walbroker_core::links::{LinkCommand, LinkEvent};
 use walbroker_core::log_node::{SessionId, TenantLimits};
 use walbroker_core::protocol::*;
 use walbroker_core::{Lsn, MembershipVersion, TenantId, Term, TimelineId};
@@ -373,4 +373,26 @@ fn writer_ends_its_backoff_when_a_refusing_replica_advances() {
         writer.get_next_deadline(),
         Some(now + Duration::from_millis(20))
     );
+}
+
+/// Version 0.3.0 sends no credit, and ends a session on a request that it does not know.
+#[test]
+fn writer_requests_no_reservation_from_a_node_that_sends_no_credit() {
+    let mut fleet = start_fleet([(1, 0)]);
+    let refused = Refused {
+        tag: RequestTag::Write(Term(1)),
+        refusal: Refusal::Backpressure,
+    };
+    let event = LinkEvent::Responses(vec![Response::Reply {
+        timeline: TimelineId::from(0),
+        body: ReplyBody::Refused(refused.into()),
+    }]);
+    fleet.writers[0].handle_link_event(fleet.now, LOG_NODES[0], event);
+    assert!(fleet.append_record(0, 100));
+    while let Some((_, command)) = fleet.writers[0].links_mut().poll_command() {
+        if let LinkCommand::Send(requests) = command {
+            let is_reserve = |request: &Request| matches!(request.body, RequestBody::Reserve(_));
+            assert!(!requests.iter().any(is_reserve), "{requests:?}");
+        }
+    }
 }

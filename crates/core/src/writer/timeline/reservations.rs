@@ -26,6 +26,7 @@ fn count_chunks_below(buffer: &VecDeque<(Lsn, Bytes)>, end_lsn: Lsn) -> usize {
 
 impl TimelineWriter {
     /// Asks the limited replica at `index` for its unsent bytes, unless it has yet to answer.
+    /// A suspended one waits for [`Self::synchronize_replica`], which checks that it knows the request.
     pub(super) fn request_reservation(
         &mut self,
         context: &mut Context,
@@ -36,7 +37,7 @@ impl TimelineWriter {
         let Some(limited) = replica
             .limited
             .as_mut()
-            .filter(|limited| !limited.is_awaiting_reply)
+            .filter(|limited| !limited.is_awaiting_reply && !replica.is_suspended)
         else {
             return;
         };
