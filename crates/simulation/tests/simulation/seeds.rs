@@ -87,6 +87,13 @@ fn store_fault_seeds_pass() {
         "copy.Denied",
         "verification.Unanswered",
         "fault.restored_store",
+        "interrupted_start.CommitGeneration",
+        "interrupted_start.SaveRegistration",
+        "interrupted_start.SaveRequest",
+        "interrupted_start.WriteManifest",
+        "superseded_start.exit",
+        "wrong_answer.EmptyListing",
+        "wrong_answer.NotFound",
     ] {
         assert!(
             results.coverage.get_count(path) > 0,
