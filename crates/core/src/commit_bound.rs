@@ -98,6 +98,7 @@ mod tests {
             writer_promise: Default::default(),
             witnessed_lsn: Lsn(commit_lsn),
             stream_epoch: Default::default(),
+            external_consumer: None,
             is_streaming: false,
             is_writer_active: false,
             grant_remaining_millis: None,

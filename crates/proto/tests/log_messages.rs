@@ -78,6 +78,7 @@ impl Samples {
             },
             witnessed_lsn,
             stream_epoch: StreamEpoch { claim, counter },
+            external_consumer: self.get_flag(2).then_some(NodeId(node as u32)),
             is_streaming: self.get_flag(3),
             is_writer_active: self.get_flag(4),
             grant_remaining_millis: self.get_flag(3).then_some(counter as u32),

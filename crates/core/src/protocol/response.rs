@@ -122,6 +122,8 @@ pub struct ReplicaState {
     pub witnessed_lsn: Lsn,
     /// The highest streaming lease that the replica has seen.
     pub stream_epoch: StreamEpoch,
+    /// The external consumer to which `stream_epoch` applies. `None` for a shard, or if unknown.
+    pub external_consumer: Option<NodeId>,
     /// Whether the replica is streaming under `stream_epoch`.
     pub is_streaming: bool,
     /// Whether a candidate or writer has used the replica within the tail recovery timeout.

@@ -116,6 +116,7 @@ generate_structs! {
     Vote { membership_version, term, writer, candidacy }
     Elected { membership_version, writer, candidacy, history }
     Append { membership_version, term, lsn, commit_lsn, data }
+    Reserve { membership_version, term, lsn, first_end_lsn, end_lsn }
     Subscribe { epoch, lsn, term, max_copy_rate }
     Read { request_id, lsn, max_bytes }
     Fetch { history, commit_lsn, end_lsn, max_bytes }
@@ -128,7 +129,8 @@ generate_structs! {
     Report { timeline, node, role, progress }
     ReplicaState {
         progress, membership_version, history, promise, writer_promise, witnessed_lsn, stream_epoch,
-        is_streaming, is_writer_active, alarm, grant_remaining_millis, exclusion, takeover
+        is_streaming, is_writer_active, alarm, grant_remaining_millis, exclusion, takeover,
+        external_consumer
     }
     Exclusion { node, generation, partner }
     Flushed { membership_version, term, flush_lsn }
@@ -157,7 +159,8 @@ generate_enums! {
     RequestBody {
         Append(value), Append(value), Append(value), Append(value), Append(value), Vote(value),
         Elected(value), Elected(value), Subscribe(value), Unsubscribe(value), Credit(value),
-        Recover(value), GetState, Read(value), Fetch(value), Lease(value), Uploaded(value)
+        Recover(value), GetState, Read(value), Fetch(value), Lease(value), Uploaded(value),
+        Reserve(value)
     }
     ReplyBody { Fetched(value), Fetched(value), Voted(value), Flushed(value), Lease(value), Refused(value) }
     Refusal {

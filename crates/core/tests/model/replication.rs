@@ -212,6 +212,7 @@ impl Replica {
             // Zero disables the alarm, which would hide a loss from the model.
             witnessed_lsn: Lsn(0),
             stream_epoch: Default::default(),
+            external_consumer: None,
             is_streaming: false,
             is_writer_active: false,
             grant_remaining_millis: None,

@@ -38,6 +38,10 @@ impl Replica {
             writer_promise: self.acceptor.writer_promise,
             witnessed_lsn: self.witnessed.lsn,
             stream_epoch: self.streams.get_epoch(),
+            external_consumer: match self.spec.consumer {
+                ConsumerSpec::External(node) => Some(node),
+                ConsumerSpec::Shard(_) => None,
+            },
             is_streaming: self.streams.is_leased(),
             is_writer_active: self.get_writer_absence(context).is_none(),
             alarm: self.alarm,

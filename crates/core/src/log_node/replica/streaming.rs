@@ -59,7 +59,9 @@ impl Replica {
 
     /// Keeps an external consumer fenced across a lost disk or a replica move.
     pub(super) fn inherit_stream_claim(&mut self, peer_state: &ReplicaState) {
-        if !self.is_verified() && matches!(self.spec.consumer, ConsumerSpec::External(_)) {
+        // A peer with an older catalog may hold the claim of the previous consumer.
+        let peer_consumer = peer_state.external_consumer.map(ConsumerSpec::External);
+        if !self.is_verified() && peer_consumer == Some(self.spec.consumer) {
             self.streams.inherit_claim(peer_state.stream_epoch.claim);
         }
     }

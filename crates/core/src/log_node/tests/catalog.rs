@@ -1,11 +1,11 @@
-//! Catalog changes that take several ticks.
+//! Catalog changes that take several ticks, or reach the nodes at different times.
 
 use super::fixture::*;
 use crate::catalog::tests::create_timelines;
-use crate::catalog::{Change, TimelineRequest};
+use crate::catalog::{Change, ConsumerSpec, TimelineRequest};
 use crate::log_node::catalog::MAX_CHANGES_PER_TICK;
-use crate::protocol::{Refusal, Refused, ReplyBody};
-use crate::{NodeId, TimelineId};
+use crate::protocol::{Refusal, Refused, ReplyBody, RequestBody, SessionRole, Subscribe};
+use crate::{Lsn, NodeId, StreamEpoch, Term, TimelineId};
 
 const NODE: NodeId = NODES[0];
 const TIMELINE_COUNT: usize = 3 * MAX_CHANGES_PER_TICK;
@@ -67,4 +67,38 @@ fn replica_that_is_created_late_inherits_no_exclusion_that_followed_its_timeline
     create_timelines(&mut cluster.catalog, &[request]).unwrap();
     cluster.deliver_catalog(&[NODE]);
     assert_ne!(cluster.fetch_state(NODE, request.id).takeover, None);
+}
+
+#[test]
+fn replaced_disk_inherits_only_the_claim_of_its_own_consumer() {
+    let (timeline, node, claim) = (TimelineId::from(2), NodeId(100), 7);
+    for (next_consumer, expected_claim) in [(node, claim), (NodeId(101), 0)] {
+        let mut cluster = Cluster::start();
+        let request = TimelineRequest {
+            consumer: Some(ConsumerSpec::External(node)),
+            ..TimelineRequest::new(timeline)
+        };
+        create_timelines(&mut cluster.catalog, &[request]).unwrap();
+        cluster.deliver_catalog(&NODES);
+        let session = cluster.open_session(NODES[1], SessionRole::Consumer { node, tenant: None });
+        let subscribe = Subscribe {
+            epoch: StreamEpoch { claim, counter: 1 },
+            lsn: Lsn(0),
+            term: Term(0),
+            max_copy_rate: None,
+        };
+        cluster.send_timeline_request(session, timeline, RequestBody::Subscribe(subscribe));
+
+        let change = Change::SetConsumer {
+            timeline,
+            node: Some(next_consumer),
+        };
+        cluster.catalog.apply_changes([change]).unwrap();
+        cluster.replace_disk(NODE);
+        cluster.run_millis(1000);
+        cluster.deliver_catalog(&NODES);
+        let state = cluster.fetch_state(NODE, timeline);
+        assert!(state.progress.is_verified);
+        assert_eq!(state.stream_epoch.claim, expected_claim);
+    }
 }

@@ -48,7 +48,7 @@ fn start_node(now: Instant, catalog: &mut Catalog, node: NodeId) -> LogNode {
             },
         },
         stored: Default::default(),
-        verification: DiskVerification::Verified,
+        verification: DiskVerification::Damaged,
         disk_usage: DISK_USAGE,
     };
     LogNode::recover(now, LogNodeSettings::default(), startup, catalog).unwrap()
@@ -76,6 +76,13 @@ impl Cluster {
         for node in nodes {
             self.nodes[node.0 as usize].handle_catalog(self.now, &self.catalog);
         }
+        self.deliver_messages();
+    }
+
+    /// Restarts `node` with an empty disk and the current catalog.
+    pub(super) fn replace_disk(&mut self, node: NodeId) {
+        self.close_links(node);
+        self.nodes[node.0 as usize] = start_node(self.now, &mut self.catalog, node);
         self.deliver_messages();
     }
 
