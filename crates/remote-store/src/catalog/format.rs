@@ -135,6 +135,8 @@ mod tests {
             prop_assert!(position.batch_id.is_some() && position.matches_batch(&batch));
             prop_assert_eq!(&decode_batch("key", &encoded)?, &batch);
             let extension_offset = BATCH_ENVELOPE.encode_value(&([0u8; 16], &batch)).len() - 8;
+            let sections = (SECTION_VERSION, &batch.extension);
+            let trailer_offset = BATCH_ENVELOPE.encode_value(&([0u8; 16], &batch, sections)).len() - 8;
             let offset = index.index(encoded.len());
             prop_assert!(decode_batch("key", &encoded[..offset]).is_err());
             encoded[offset] ^= mask;
@@ -150,8 +152,10 @@ mod tests {
                 }
                 Err(error) => {
                     let is_version_error = matches!(error, StoreError::UnsupportedVersion { .. });
-                    let is_version_field = (4..8).contains(&offset) || offset == extension_offset;
+                    let is_version_field = (4..8).contains(&offset) || [extension_offset, trailer_offset].contains(&offset);
                     prop_assert!(is_version_error || !is_version_field);
+                    // A damaged length moves the start of the next section.
+                    prop_assert!(!is_version_error || (4..=trailer_offset).contains(&offset));
                 }
             }
         }

@@ -213,6 +213,7 @@ async fn verify_takeover_and_return(is_cut_off: fn(NodeName) -> bool) {
         isolated.extend((node.name == FIRST_SERVER).then_some(endpoint));
     }
     let mut fixture = Fixture::start_cluster(cluster, store).await;
+    let version = fixture.fetch_catalog().await.get_version();
     let cut = LinkConditions {
         is_cut: true,
         ..LinkConditions::default()
@@ -230,6 +231,9 @@ async fn verify_takeover_and_return(is_cut_off: fn(NodeName) -> bool) {
             .await
             .is_err()
     );
+    // One commit takes the shards over, and a later one may evict the server as a follower.
+    let commit_count = fixture.fetch_catalog().await.get_version().0 - version.0;
+    assert!(commit_count <= 2, "{commit_count} catalog commits");
 
     network.heal_links();
     wait_for_shard_counts(&fixture, &[16, 16]).await;
@@ -288,6 +292,23 @@ async fn drained_owner_changes_sources_while_its_successor_cannot_claim() {
         assert!(read_first_server(&fixture, timeline, 0, 0).await.unwrap() == timeline.pages[0]);
     }
     fixture.store.remove_fault(fault);
+    fixture.verify_pages().await;
+}
+
+#[tokio::test]
+async fn reads_continue_after_the_owner_exits_while_its_successor_cannot_claim() {
+    let mut fixture = start_owner_and_successor("terminated").await;
+    let fault = fixture.store.add_fault(FaultRule {
+        callers: vec!["cluster".to_owned()],
+        ..create_checkpoint_fault(StoreFault::Refusal)
+    });
+    fixture.cluster.stop_node(FIRST_SERVER).await.unwrap();
+    let source = fixture.cluster.get_node_mut(NodeName::LogNode(NodeId(1)));
+    source.kill_process().unwrap();
+    fixture.append_updates().await;
+    fixture.verify_pages().await;
+    fixture.store.remove_fault(fault);
+    wait_for_shard_counts(&fixture, &[0, 32]).await;
     fixture.verify_pages().await;
 }
 
