@@ -118,4 +118,4 @@ later shifted until it passed without the fix. It now runs 176, of which 23 fail
 By 0.3.0 the tests ran 48 seeds that had once failed. Their schedules had shifted many times, and nothing showed whether they still
 reached their fixes. The fixed branches now have coverage marks (`core::coverage`), and a test runs further seeds until each is
 reached. It fails if 19,000 seeds miss one. The rarest was reached five times in 4,000 seeds. A mark shows that the branch ran, and
-not that the seed would fail without it.
+not that the seed would fail without it. The 48 seeds still run as well.

@@ -43,6 +43,10 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    pub(crate) fn has_unread_request(&self, writer: usize) -> bool {
+        !self.sockets[LOG_NODES.len() + writer].is_empty()
+    }
+
     pub(crate) fn count_unread_bytes(&self) -> u64 {
         self.sockets.iter().flatten().map(get_append_bytes).sum()
     }

@@ -64,11 +64,16 @@ fn tenants_share_equally_and_the_backlog_drains_within_a_second() {
             [0..7, 7..8].map(|indexes| fleet.sum_committed_bytes(indexes) as f64)
         };
         let (start, end) = (run_phase(1000), run_phase(2000));
-        let ratio = (end[0] - start[0]) / (end[1] - start[1]);
-        assert!(
-            (0.8..1.25).contains(&ratio),
-            "{writer_count}, {sends_credit}: {ratio}"
-        );
+        for ratio in [end[0] / end[1], (end[0] - start[0]) / (end[1] - start[1])] {
+            assert!(
+                (0.8..1.25).contains(&ratio),
+                "{writer_count}, {sends_credit}: {ratio}"
+            );
+        }
+        assert!(fleet.sum_committed_bytes(0..8) > 2400 * DISK_BYTES);
+        for timeline in &fleet.timelines {
+            assert!(timeline.committed_bytes > fleet.sum_committed_bytes(0..7) / 10);
+        }
         fleet.run_steps(1000, 0..0);
         assert!(fleet.is_committed(0..8));
         assert_eq!(fleet.writers[0].get_buffered_bytes(), 0);
@@ -77,17 +82,17 @@ fn tenants_share_equally_and_the_backlog_drains_within_a_second() {
 
 #[test]
 fn slightly_slower_replica_keeps_up_and_a_much_slower_one_is_left_behind() {
-    for (percent, keeps_up) in [(85, true), (10, false)] {
+    for (percent, keeps_up) in [(85, true), (10, false), (0, false)] {
         for writer_count in [1, 4] {
             let mut fleet = start_fleet((0..4).map(|index| (1, index % writer_count)));
-            fleet.nodes[2].disk_bytes_per_step = DISK_BYTES * percent / 100;
+            fleet.nodes[2].disk_bytes_per_step = (DISK_BYTES * percent / 100).max(1);
             fleet.append_record(0, 100);
             fleet.run_steps(5000, 0..4);
             let step_count = fleet.sum_committed_bytes(0..4) / DISK_BYTES;
             let unread_mib = fleet.nodes[2].count_unread_bytes() >> 20;
             let summary = format!("{percent}%, {writer_count} writers: {step_count}, {unread_mib}");
             assert!(step_count > if keeps_up { 4000 } else { 4400 }, "{summary}");
-            assert_eq!(unread_mib < 16, keeps_up, "{summary}");
+            assert_eq!(unread_mib < 8, keeps_up, "{summary}");
         }
     }
 }
@@ -188,6 +193,24 @@ fn slow_consumer_slows_only_its_own_timelines_and_stops_none() {
 }
 
 #[test]
+fn quiet_session_never_waits_for_heavy_ones_of_any_tenant() {
+    for has_slow_consumer in [false, true] {
+        let mut fleet = start_fleet([(1, 0), (1, 1), (1, 2), (1, 3), (2, 4)]);
+        fleet.has_slow_consumer = has_slow_consumer;
+        let mut delay_counts = [0; 5];
+        for _ in 0..3000 {
+            assert!((3..5).all(|index| fleet.append_record(index, 1024)));
+            fleet.run_steps(1, 0..3);
+            for (writer, count) in delay_counts.iter_mut().enumerate() {
+                *count += u32::from(fleet.nodes[0].has_unread_request(writer));
+            }
+        }
+        assert!(delay_counts[0] > 0);
+        assert_eq!(delay_counts[3..], [0, 0], "{has_slow_consumer}");
+    }
+}
+
+#[test]
 fn compaction_debt_slows_heavy_timelines_and_no_quiet_one() {
     for (debt, expected_mib) in [(0.5, 220..250), (0.875, 15..45), (1.0, 18..24)] {
         let mut fleet = start_fleet([(1, 0), (1, 1)]);
@@ -247,6 +270,31 @@ fn tenant_limit_holds_at_any_rate_and_record_size_without_resends() {
             "{summary}"
         );
     }
+}
+
+#[test]
+fn tenant_limit_holds_within_one_percent_and_spares_other_tenants() {
+    let mut fleet = start_fleet([(1, 0), (2, 0)]);
+    for node in &mut fleet.nodes {
+        let rates = [(TenantId(1), NonZeroU64::new(100_000).unwrap())];
+        node.state.set_tenant_limits(TenantLimits {
+            default_rate: None,
+            tenant_rates: rates.into_iter().collect(),
+        });
+    }
+    for _ in 0..10_000 {
+        fleet.append_record(0, 1000);
+        assert!(fleet.append_record(1, 10_000));
+        fleet.run_steps(1, 0..0);
+    }
+    // Ten seconds and the burst.
+    let committed_bytes = fleet.sum_committed_bytes(0..1);
+    assert!(
+        (1_089_000..1_111_000).contains(&committed_bytes),
+        "{committed_bytes}"
+    );
+    fleet.run_steps(20, 0..0);
+    assert!(fleet.is_committed(1..2));
 }
 
 #[test]

@@ -33,6 +33,7 @@ pub fn run_seeds(seeds: &[u64], thread_count: usize) -> SeedResults {
             match result {
                 Ok(coverage) => results.coverage.merge_counts(&coverage),
                 Err(payload) => {
+                    eprintln!("seed {seed} has failed");
                     let literal = payload.downcast_ref::<&str>().copied();
                     let message = literal.or(payload.downcast_ref().map(String::as_str));
                     results

@@ -52,6 +52,14 @@ const REQUIRED_PATHS: &[&str] = &[
     "writer.Sealed",
 ];
 
+/// Seeds beyond the fixed set that have failed. `journal/simulation.md` gives the causes.
+const REGRESSION_SEEDS: &[u64] = &[
+    1549, 1594, 2042, 3101, 4436, 4640, 5054, 5487, 5540, 5542, 6748, 7532, 9018, 10400, 11289,
+    12264, 12289, 12294, 13598, 15126, 16096, 17672, 19205, 19514, 20098, 20482, 21736, 21995,
+    22508, 23713, 26428, 27996, 29014, 30407, 35014, 41798, 42759, 52455, 76590, 78174, 81042,
+    82414, 88852, 88916, 195103, 310563, 355069, 793455,
+];
+
 /// The coverage marks of the fixes for seeds that have failed. `journal/simulation.md` gives the
 /// causes. A seed's schedule changes with the code, so the seed itself tests nothing for long.
 const REGRESSION_BRANCHES: &[&str] = &[
@@ -100,6 +108,12 @@ fn store_fault_seeds_pass() {
             "no seed reached {path}"
         );
     }
+}
+
+#[test]
+fn regression_seeds_pass() {
+    let failures = run_seeds(REGRESSION_SEEDS, THREAD_COUNT).failures;
+    assert!(failures.is_empty(), "{failures:#?}");
 }
 
 #[test]

@@ -1,0 +1,84 @@
+# Review of the tests that 0.4.0 changed
+
+A changed fault test must be as strict as the one that it replaces. A model that wrote none of the changes reviewed them, from
+`761263d` (0.3.0) to `6a0ca6f`. No person did. A script listed each test function whose body changed or disappeared. The model also read
+the changes to fixtures, checkers, models and scenarios. It planted no faults, so "as strict" is a judgement from reading.
+An asterisk marks a change that its author had not reported.
+
+## Strictness that was lost and is restored
+
+The system passes each restored check.
+
+| Test | What was lost | Now |
+|---|---|---|
+| `regression_seeds_pass` | `d868ae0` replaced 48 seeds by coverage marks while seed 19514 was failing. A mark does not show that a seed passes. | Both run. That 19514 passes proves no fix: [other seeds](#seeds-that-exceed-the-convergence-limit) fail like it. |
+| The simulated operator | With `UploadBarrier`, no move removed a holder at once, as version 0.3.0 does. | The barrier applies only on a slow store. There, P2 is tested only with the barrier, which the real coordinator uses too. |
+| `tenants_share_equally_…` | Fairness in the first second, 80% disk utilization, and a share for each session | All three are asserted. |
+| `slightly_slower_replica_…` | The replica that writes nothing. The backlog limit had doubled. | The case is back, with 8 MiB. |
+| `quiet_session_never_waits_…` | Deleted. Nothing ran a quiet session beside a slow consumer. | It runs on real nodes and allows no deferred read. |
+| The tenant limit | The tolerance grew from 1% to 10%, and no other tenant was checked. | A second test checks both. |
+| `verify_takeover_and_return` * | Any number of catalog commits passed, instead of one. | At most two, because the eviction of a follower is a new commit. |
+| `terminated_owner_changes_sources_…` * | A drain replaced SIGTERM, since an owner now exits once its follower is current. | A second test sends SIGTERM, and reads while the successor cannot claim. |
+| `batch_decodes_and_damage_…` * | Damage anywhere could pass for an unsupported version. | The assertion covers both sections. |
+
+`every_variant_is_negotiated_…` exempted `Reserve` without a test of its negotiation, and a writer did send it to nodes without credit.
+`2d74d0d` fixed that independently of this review, and added the test.
+
+## Weaker, because the design changed
+
+| Test | Difference |
+|---|---|
+| Two `store_history` tests | They expect a suspension instead of an exit, and add checks of commits and segments. A read now triggers the detection of a restored store *, so these tests no longer cover the check that runs every 60 s. |
+| `quiet_timeline_passes_heavy_ones_…` | The limit is 30 ms instead of 25 ms, and the result is exactly 30 ms. The old mock acknowledged on reading, and the new nodes wait for disk batches of 8 ms. Version 0.3.0 was not run in the new fixture. |
+| `follower_of_a_stalled_owner_pauses_…` | The limit of half the memory holds only while the owner answers probes. Otherwise it is the whole limit. |
+| `false_suspicions_…` * | Repeated suspicions no longer stop moving shards: the test expects 320 role swaps, none of which loads a shard. |
+| `exclusion_needs_a_reporter_…` * | The backoff moved from the exclusion to the return. |
+| `…ends_a_declaration`, `exclusion_outlasts_starts_…` * | A start ends neither any more. No model combines a declaration with such a start. |
+| `remove-after-power-loss.toml` * | It passes `--declare-disk-lost`. A new test covers the refusal without it. |
+| `LocalCluster::stop_nodes` * | Page servers get SIGINT, so it no longer tests a simultaneous SIGTERM. |
+| `client_that_reads_nothing_…` * | The session may end after 48 MiB instead of 64 MiB, which is a tenant's new limit. |
+| `relayed_batch_of_a_fork_is_refused` * | It expects a closed link and an unchanged position, but cannot check the cause. |
+| `timeline_creation_ms` | A node creates the probed replica on demand, and the others at 1,024 a tick. The figure omits those, and is not comparable with that of 0.3.0. |
+
+## As strict or stricter
+
+| Test | Reason |
+|---|---|
+| `stopped_cluster_moves_…`, `dead_node_is_replaced_…` * | Each lost a wait that helped the system. |
+| `refused_writer_retries_…` | It limits retries as before, and allows no chunk. |
+| The PostgreSQL certificate test | It adds a chain and TLS 1.2. One error text changed. |
+| `upgrade.toml`, `consumer_moves`, the bounds of `compaction_debt_…` * and `cache_only_request_…` * | They are new in 0.4.0. The scenario is 20 s longer with the same faults and expectations. Uncommitted drafts could not be reviewed. |
+| The proxy that delays an election announcement | It no longer counts a health probe as a session. The held frame, the pause and the delays are the same. |
+| `late_removal_spares_…` * | An added admission lets the same move begin. |
+| `restored_replica_survives_…` * | It now allows no reset of the log. |
+| The retention checker * | It exempts a replaced machine while that runs, which no run of 0.3.0 did. |
+| The stall checker * | Previous owners no longer count as available. |
+
+The other deleted tests * belonged to removed code: marks and witnesses, `DelayWindow`, CPU sampling and the old pacer, page filters, block
+prefetching, `check_fenced`, previous owners, planned handovers, catalogs of one node's timelines, and the model's node of 0.2.0.
+
+## Seeds that exceed the convergence limit
+
+At `f4f0223`, three seeds of an unfinished sweep need more than 30 s. Each has a store with a latency of 2 s that takes two segments
+a second from a node. With a longer limit in a temporary build, each converges.
+
+| Seed | Time | Cause |
+|---|---|---|
+| 76506 | 31.1 s | 38 segments take 19 s on one link. The lease takes 3 s, the growth of the window and the last latency 7 s, and the verification 2 s. |
+| 77082 | 31.3 s | A holder that had restarted once was uploading, but lost a lease to a node with its own backlog. That node's link was saturated while others were idle. |
+| 28594 | 40.4 s | The same |
+
+With the restored operator at `6a0ca6f`, one of the 3,000 seeds from 200,000 fails: 202626 has at least 50 segments for one such link.
+
+Each option ran on 3,000 seeds with the most faults and a slow store (2^31 + 2, in steps of 8).
+
+| Option | Mean | Above 25 s | Above 30 s | 77082 | 28594 |
+|---|---|---|---|---|---|
+| Unchanged | 8.87 s | 23 | 2 | 31.3 s | 40.4 s |
+| A restart counts against a holder for only 5 s | 8.86 s | 20 | 3 | 25.8 s | 33.2 s |
+| A saturated candidate leaves a store-bound holder its lease | 8.88 s | 20 | 2 | 28.9 s | 28.9 s |
+| A saturated candidate ranks last | 8.85 s | 22 | 3 | 22.7 s | 34.9 s |
+| The last two together | 8.84 s | 22 | 2 | 24.8 s | 28.9 s |
+
+None was kept. They improve the seeds that suggested them but not the failure rate, and each can delay the takeovers that P2 needs. No
+option changes 76506. The limit stays, and these seeds fail. Uploads from several replicas would remove the bottleneck.
