@@ -41,10 +41,7 @@ use self::internal::{Clock, Pacer, SessionOptions, SessionPool, reset_timer};
 /// What walbroker's own nodes share with the clients. Any release may change it.
 #[doc(hidden)]
 pub mod internal {
-    pub use crate::catalog::{
-        ChainLink, MAX_INLINE_TIMELINES, connect_catalog_relay, identify_store, receive_update,
-        run_work,
-    };
+    pub use crate::catalog::{ChainLink, connect_catalog_relay, identify_store, receive_update};
     pub use crate::clock::{Clock, reset_timer};
     pub use crate::pacer::Pacer;
     pub use crate::sessions::{SessionOptions, SessionPool};

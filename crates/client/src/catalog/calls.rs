@@ -18,14 +18,14 @@ use walbroker_proto::catalog::MAX_BULK_BYTES;
 use walbroker_proto::v1::catalog_relay_client::CatalogRelayClient;
 use walbroker_proto::v1::{ChangeCatalogRequest, ChangeCatalogResponse, ProposeChangeRequest};
 use walbroker_proto::{Identity, Transport, TransportError, format_error_chain};
-use walbroker_remote_store::{CommitOutcome, decode_batch};
+use walbroker_remote_store::{CommitOutcome, ENCODED_TIMELINE_BYTES, decode_batch, run_work};
 
-use super::{ENCODED_TIMELINE_BYTES, run_work};
 use crate::Clock;
 
 /// After this long without response headers, the next node is called too.
 const HEDGE_DELAY: Duration = Duration::from_millis(150);
-/// A node that was silent last time is still called, so it needs no other test.
+/// A node that was silent or unavailable last time is still called, though the next call does not
+/// wait for it. So it needs no other test.
 const HEDGE_SETTINGS: HedgeSettings = HedgeSettings {
     min_delay: HEDGE_DELAY,
     max_delay: HEDGE_DELAY,
@@ -146,14 +146,16 @@ impl NodeCaller {
                 biased;
                 Some((index, result)) = calls.next() => {
                     let target: &Target = &targets[index];
-                    self.hedging.lock().record_response(self.clock.now(), target.clone());
-                    let status = match result {
-                        Ok(value) => return Ok((index, value)),
-                        Err(status) => target.describe_failure(&status),
+                    let (now, mut hedging) = (self.clock.now(), self.hedging.lock());
+                    let result: Result<T, Status> = result;
+                    let status = match result.map_err(|status| target.describe_failure(&status)) {
+                        Err(status) if !is_refusal(&status) => status,
+                        result => {
+                            hedging.record_response(now, target.clone());
+                            return result.map(|value| (index, value));
+                        }
                     };
-                    if is_refusal(&status) {
-                        return Err(status);
-                    }
+                    hedging.record_silence(now, start_time, target.clone());
                     causes.push(status.message().to_owned());
                     if awaited_index.take_if(|awaited| *awaited == index).is_some() && started_count < targets.len() {
                         deadline = Instant::now();

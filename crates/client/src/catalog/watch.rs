@@ -21,11 +21,11 @@ use walbroker_proto::catalog::{MAX_BULK_BYTES, MAX_WATCHED_TIMELINES};
 use walbroker_proto::v1::catalog_client::CatalogClient as GrpcClient;
 use walbroker_proto::v1::{CatalogUpdate, WatchCatalogRequest};
 use walbroker_remote_store::{
-    CatalogClient, CatalogNodes, CatalogQuery, CommitOutcome, StoreError,
+    CatalogClient, CatalogNodes, CatalogQuery, CommitOutcome, ENCODED_TIMELINE_BYTES, StoreError,
+    run_work,
 };
 
 use super::calls::{NodeCaller, Target, decode_node_batch, is_refusal};
-use super::{ENCODED_TIMELINE_BYTES, run_work};
 use crate::ClientError;
 
 /// Three missed heartbeats.

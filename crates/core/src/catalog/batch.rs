@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use super::{
-    Archival, Catalog, CatalogScope, ExtensionChanges, FollowerTable, NodeSpec, ShardSpec,
-    TimelineSpec,
+    Archival, Catalog, CatalogScope, ExtensionChanges, FollowerTable, MAX_TOMBSTONE_COUNT,
+    NodeSpec, ShardSpec, TimelineSpec,
 };
 use crate::{BatchId, CatalogVersion, ClusterId, ShardId, TimelineId};
 
@@ -63,6 +63,12 @@ impl Batch {
     /// Returns whether the batch records the outcome of a commit request. It may still be empty.
     pub fn has_outcomes(&self) -> bool {
         !(self.extension.request_ids.is_empty() && self.trailer.rejected_request_ids.is_empty())
+    }
+
+    /// Returns about how many timelines an application of the batch visits.
+    pub fn estimate_work(&self) -> usize {
+        let archived_count = usize::from(self.extension.archival.is_some()) * MAX_TOMBSTONE_COUNT;
+        self.timelines.len() + self.removed_timelines.len() + archived_count
     }
 
     /// Returns whether the batch changes no entry.

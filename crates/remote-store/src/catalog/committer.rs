@@ -95,7 +95,7 @@ impl CatalogFollower {
         &self,
         proposal: Arc<Proposal>,
     ) -> Result<Option<CommitOutcome>, StoreError> {
-        let attempt = self.send_request(|driver, request, reply| {
+        let attempt = self.send_request(usize::MAX, |driver, request, reply| {
             driver.proposals.insert(request, reply);
             driver.chain.add_proposal(request, proposal);
         });

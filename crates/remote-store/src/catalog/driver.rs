@@ -9,17 +9,35 @@ use tokio::time::sleep_until;
 use walbroker_core::Instant;
 use walbroker_core::catalog::chain::{
     CatalogChain, ChainAction, ChainError, CommitOutcome, LinkId, LinkMessage, RequestNumber,
+    StoredBatch,
 };
 
 use super::follower::CatalogFollower;
 use crate::StoreError;
-use crate::blocking::run_blocking;
+use crate::blocking::{ENCODED_TIMELINE_BYTES, run_work};
 
 /// Bounds the delay between an input and the actions that it causes.
 const MAX_INPUTS_PER_STEP: usize = 4096;
 
-/// An operation on the driver. It runs on a blocking thread, because it may apply a large batch.
-pub(super) type Input = Box<dyn FnOnce(&mut ChainDriver) + Send>;
+/// An operation on the driver.
+pub(super) struct Input {
+    /// About how many timelines it visits.
+    work_size: usize,
+    operation: Box<dyn FnOnce(&mut ChainDriver) + Send>,
+}
+
+impl Input {
+    pub(super) fn new(
+        work_size: usize,
+        operation: impl FnOnce(&mut ChainDriver) + Send + 'static,
+    ) -> Self {
+        Self {
+            work_size,
+            operation: Box::new(operation),
+        }
+    }
+}
+
 pub(super) type Reply<T> = oneshot::Sender<Result<T, StoreError>>;
 
 pub(super) struct ChainDriver {
@@ -68,14 +86,16 @@ impl ChainDriver {
                 Some(Ok(input)) = self.store_requests.join_next() => inputs.push(input),
                 () = sleep_until(self.start_time + (deadline - Instant::ZERO)) => {}
             }
-            (deadline, self) = run_blocking(move || (self.run_step(inputs), self)).await;
+            let work_sizes = inputs.iter().map(|input| input.work_size);
+            let work_size = work_sizes.fold(self.chain.estimate_work(), usize::saturating_add);
+            (deadline, self) = run_work(work_size, move || (self.run_step(inputs), self)).await;
         }
     }
 
     /// Returns when the next step is due.
     fn run_step(&mut self, inputs: Vec<Input>) -> Instant {
         for input in inputs {
-            input(self);
+            (input.operation)(self);
         }
         let now = self.now();
         let actions = self.chain.poll_actions(now);
@@ -113,6 +133,7 @@ impl ChainDriver {
             ChainAction::Read(read) => {
                 self.start_request(
                     async move { store.read_batches(read).await },
+                    |(batches, _)| batches.iter().map(estimate_work).sum(),
                     |driver, result| {
                         let had_failed = driver.read_error.take().is_some();
                         let result = result.map_err(|error| driver.read_error = Some(error)).ok();
@@ -141,14 +162,19 @@ impl ChainDriver {
                         .read_commit_inputs(&catalog, versions, timelines)
                         .await
                 };
-                self.start_request(request, |driver, result| {
-                    let inputs = driver.finish_commit_step(result);
-                    driver.chain.handle_commit_inputs(driver.now(), inputs);
-                });
+                self.start_request(
+                    request,
+                    |_| usize::MAX,
+                    |driver, result| {
+                        let inputs = driver.finish_commit_step(result);
+                        driver.chain.handle_commit_inputs(driver.now(), inputs);
+                    },
+                );
             }
             ChainAction::Create(batch) => {
                 self.start_request(
                     async move { store.create_batch(batch).await },
+                    estimate_work,
                     |driver, result| {
                         let winner = driver.finish_commit_step(result);
                         driver.chain.handle_creation(driver.now(), winner);
@@ -180,12 +206,14 @@ impl ChainDriver {
 
     fn start_request<T: Send + 'static>(
         &mut self,
-        request: impl Future<Output = T> + Send + 'static,
-        handle_result: fn(&mut Self, T),
+        request: impl Future<Output = Result<T, StoreError>> + Send + 'static,
+        estimate_work: fn(&T) -> usize,
+        handle_result: fn(&mut Self, Result<T, StoreError>),
     ) {
         self.store_requests.spawn(async move {
             let result = request.await;
-            Box::new(move |driver: &mut Self| handle_result(driver, result)) as Input
+            let work_size = result.as_ref().map_or(0, estimate_work);
+            Input::new(work_size, move |driver| handle_result(driver, result))
         });
     }
 
@@ -213,6 +241,12 @@ impl ChainDriver {
             None => convert_error(error),
         }
     }
+}
+
+/// The encoded size covers the entries other than timelines.
+pub(super) fn estimate_work(stored: &StoredBatch) -> usize {
+    let entry_count = stored.encoded.len() / ENCODED_TIMELINE_BYTES;
+    entry_count.max(stored.batch.estimate_work())
 }
 
 fn convert_error(error: ChainError) -> StoreError {

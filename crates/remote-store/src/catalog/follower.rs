@@ -18,10 +18,10 @@ use walbroker_core::{CatalogVersion, NodeId, TimelineId};
 
 use super::archiver::Archiver;
 use super::cache::CatalogCache;
-use super::driver::{ChainDriver, Input, Reply};
+use super::driver::{ChainDriver, Input, Reply, estimate_work};
 use super::remote::CatalogCommitters;
 use super::sweep_queue::SweepQueue;
-use crate::blocking::run_blocking;
+use crate::blocking::{run_blocking, run_work};
 use crate::{RemoteStore, StoreError};
 
 /// How long a start from the cache waits for the store to reveal a wrong setting.
@@ -46,7 +46,7 @@ pub struct CatalogFollower {
     head: watch::Sender<Arc<Catalog>>,
     health: watch::Sender<ChainHealth>,
     published: watch::Sender<Arc<Catalog>>,
-    /// Its lock also orders publications. Only blocking threads take it.
+    /// Its lock also orders publications. With a cache, only blocking threads take it.
     cache: Mutex<Option<CatalogCache>>,
     /// Present with a cache directory. Only blocking threads lock it.
     pub(super) sweeps: Option<Arc<Mutex<SweepQueue>>>,
@@ -165,12 +165,13 @@ impl CatalogFollower {
     }
 
     pub(super) fn send_input(&self, input: impl FnOnce(&mut ChainDriver) + Send + 'static) {
-        _ = self.inputs.send(Box::new(input));
+        _ = self.inputs.send(Input::new(0, input));
     }
 
-    /// Sends `input` at once, and completes with its reply.
+    /// Sends `input`, which visits about `work_size` timelines, at once, and completes with its reply.
     pub(super) fn send_request<T: Send + 'static, F>(
         &self,
+        work_size: usize,
         input: F,
     ) -> impl Future<Output = Result<T, StoreError>> + Send + use<T, F>
     where
@@ -178,7 +179,8 @@ impl CatalogFollower {
     {
         let (request, (reply, receiver)) =
             (self.request_count.fetch_add(1, Relaxed), oneshot::channel());
-        self.send_input(move |driver| input(driver, request, reply));
+        let input = Input::new(work_size, move |driver| input(driver, request, reply));
+        _ = self.inputs.send(input);
         let to_error = |_| StoreError::CatalogUnavailable("the process is stopping".to_owned());
         async move { receiver.await.map_err(to_error)? }
     }
@@ -188,8 +190,10 @@ impl CatalogFollower {
         &self,
         query: impl FnOnce(&CatalogChain) -> T + Send + 'static,
     ) -> Result<T, StoreError> {
-        self.send_request(|driver, _, reply| drop(reply.send(Ok(query(&driver.chain)))))
-            .await
+        self.send_request(0, |driver, _, reply| {
+            drop(reply.send(Ok(query(&driver.chain))))
+        })
+        .await
     }
 
     /// Starts a poll of the store. Any number of calls cause at most 40 a second.
@@ -213,7 +217,7 @@ impl CatalogFollower {
         &self,
         is_registering: bool,
     ) -> impl Future<Output = Result<(), StoreError>> + Send + use<> {
-        self.send_request(move |driver, request, reply| {
+        self.send_request(0, move |driver, request, reply| {
             driver.confirmations.insert(request, reply);
             driver.chain.confirm_head(request, is_registering);
         })
@@ -258,7 +262,11 @@ impl CatalogFollower {
         let mut input = std::pin::pin!(input.ready_chunks(MAX_MESSAGES_PER_DELIVERY));
         while let Some(results) = input.next().await {
             let messages: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;
-            let delivery = self.send_request(move |driver, _, reply| {
+            let work_sizes = messages.iter().map(|message| match message {
+                LinkMessage::Batch(stored) => estimate_work(stored),
+                LinkMessage::Status(_) | LinkMessage::Request(_) => 0,
+            });
+            let delivery = self.send_request(work_sizes.sum(), move |driver, _, reply| {
                 for message in messages {
                     driver.chain.handle_message(driver.now(), link, message);
                 }
@@ -299,7 +307,9 @@ impl CatalogFollower {
     /// Caches and then publishes the head.
     pub(super) async fn publish_head(self: &Arc<Self>) -> Result<(), StoreError> {
         let follower = self.clone();
-        run_blocking(move || {
+        // Only a process with a cache directory waits for its disk.
+        let work_size = self.sweeps.as_ref().map_or(0, |_| usize::MAX);
+        run_work(work_size, move || {
             let mut cache = follower.cache.lock();
             let (head, published) = (follower.get_head(), follower.published.borrow().clone());
             if Arc::ptr_eq(&head, &published) {

@@ -10,7 +10,6 @@ use rustc_hash::FxHashSet;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::{Status, Streaming};
-use walbroker_client::internal::{MAX_INLINE_TIMELINES, run_work};
 use walbroker_core::catalog::chain::CatalogChain;
 use walbroker_core::catalog::{Catalog, CatalogView};
 use walbroker_core::flow::Reservation;
@@ -18,7 +17,9 @@ use walbroker_core::{CatalogVersion, TimelineId};
 use walbroker_proto::Identity;
 use walbroker_proto::catalog::{MAX_WATCHED_TIMELINES, grow_reservation, parse_id};
 use walbroker_proto::v1::{CatalogUpdate, WatchCatalogRequest};
-use walbroker_remote_store::{CatalogFollower, StoreError, encode_batch};
+use walbroker_remote_store::{
+    CatalogFollower, MAX_INLINE_TIMELINES, StoreError, encode_batch, run_work,
+};
 
 use super::{CatalogService, ResponseStream};
 

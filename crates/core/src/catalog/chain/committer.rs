@@ -106,6 +106,10 @@ impl Committer {
         self.queue.retain(|waiter| is_needed(waiter.request));
     }
 
+    pub(super) fn has_queued_proposals(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
     pub(super) fn is_busy(&self) -> bool {
         self.stage.is_some() || !self.queue.is_empty() || !self.answers.is_empty()
     }

@@ -75,6 +75,11 @@ impl ChainLog {
         self.pending.as_ref().map(|_| self.stored_time)
     }
 
+    pub(super) fn estimate_pending_work(&self) -> usize {
+        let pending = self.pending.as_ref();
+        pending.map_or(0, |pending| pending.batch.estimate_work())
+    }
+
     pub(super) fn needs_verifier(&self, now: Instant) -> bool {
         self.node.is_some()
             && self.verified_version < self.get_last_version()

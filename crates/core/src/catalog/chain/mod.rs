@@ -237,6 +237,14 @@ impl CatalogChain {
         self.committer.handle_creation(now, &mut self.log, winner);
     }
 
+    /// Returns about how many timelines the next step visits, apart from those of its inputs.
+    pub fn estimate_work(&self) -> usize {
+        match self.committer.has_queued_proposals() {
+            true => usize::MAX,
+            false => self.log.estimate_pending_work(),
+        }
+    }
+
     /// Returns what the inputs and the time have caused.
     pub fn poll_actions(&mut self, now: Instant) -> Vec<ChainAction> {
         self.relay.verify_batches(&mut self.log);
