@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
@@ -171,10 +170,12 @@ impl Relay {
             drop(health.wait_for(|health| health.needs_verifier).await);
             let peers = self.list_peers(ring);
             let links = join_all(peers.iter().map(|peer| self.run_link(peer)));
-            tokio::select! {
-                _ = join(timeout(2 * SILENCE_TIMEOUT, links), sleep(MAX_RECONNECT_DELAY)) => {}
-                () = health.wait_for(|health| !health.needs_verifier).map(drop) => {}
-            }
+            // They outlast the verification, because the next batch is likely to need them too.
+            _ = join(
+                timeout(2 * SILENCE_TIMEOUT, links),
+                sleep(MAX_RECONNECT_DELAY),
+            )
+            .await;
         }
     }
 
