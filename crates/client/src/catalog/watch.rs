@@ -218,7 +218,7 @@ impl Watcher {
         let mut update_time = Instant::now();
         // A node answers each request with an update. The queries that arrive until then share one.
         let mut may_send = false;
-        let mut queries = Vec::new();
+        let (mut queries, mut batch) = (Vec::new(), Vec::new());
         loop {
             let is_listing = self.has_all_timelines && catalog.is_none()
                 || (self.pending.iter()).any(|pending| pending.query.has_all_timelines);
@@ -230,9 +230,17 @@ impl Watcher {
             tokio::select! {
                 biased;
                 update = updates.message() => {
-                    let update = update?.ok_or_else(|| Status::unavailable("the watch has ended"))?;
-                    self.handle_update(&mut catalog, update).await?;
-                    (update_time, may_send) = (Instant::now(), true);
+                    let mut update = update?.ok_or_else(|| Status::unavailable("the watch has ended"))?;
+                    batch.extend_from_slice(&update.batch);
+                    if batch.len() > MAX_BULK_BYTES {
+                        return Err(Status::out_of_range(format!("an update exceeds {MAX_BULK_BYTES} bytes")));
+                    }
+                    if !update.is_batch_prefix {
+                        update.batch = std::mem::take(&mut batch).into();
+                        self.handle_update(&mut catalog, update).await?;
+                        may_send = true;
+                    }
+                    update_time = Instant::now();
                 }
                 _ = self.queries.recv_many(&mut queries, usize::MAX), if may_send => {
                     let sent_count = self.pending.len();
@@ -305,6 +313,7 @@ impl Watcher {
             min_version: query.min_version.0,
             needs_latest: query.needs_latest,
             use_stored_format: true,
+            accepts_batch_prefixes: true,
         }
     }
 

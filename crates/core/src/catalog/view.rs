@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashSet;
 
 use super::{Batch, Catalog};
-use crate::{TenantId, TimelineId};
+use crate::{CatalogVersion, TenantId, TimelineId};
 
 /// Follows the whole catalog on behalf of one client, at a cost that depends only on the changes.
 #[derive(Clone, Debug)]
@@ -130,6 +130,18 @@ impl CatalogView {
                 self.report_timeline(timeline, was_visible);
             }
         }
+    }
+
+    /// Returns whether the next batch is [`Catalog::to_snapshot`] of the source.
+    pub fn is_snapshot_due(&self) -> bool {
+        let is_unrestricted = self.selection.is_none() && self.tenant.is_none();
+        is_unrestricted && self.unsent.is_empty() && self.sent.version == CatalogVersion(0)
+    }
+
+    /// Replaces [`Self::take_batch`] for a caller that already has the snapshot that is due.
+    pub fn skip_snapshot(&mut self) {
+        assert!(self.is_snapshot_due());
+        self.sent = self.visible.clone();
     }
 
     /// Returns the difference from the batches taken before. Without `is_required`, it returns

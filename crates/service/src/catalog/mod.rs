@@ -1,6 +1,7 @@
 //! The catalog services of a log node or page server: see `catalog.proto`.
 
 mod changes;
+mod encoder;
 mod watch;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use walbroker_proto::{Identity, Routes, Transport};
 use walbroker_remote_store::{CatalogClient, CatalogFollower, StoreSettings};
 
 use self::changes::{ChangeRoute, MAX_PROPOSAL_COUNT};
+use self::encoder::UpdateEncoder;
 
 type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
 
@@ -48,6 +50,7 @@ pub fn add_catalog_services(
         follower: follower.clone(),
         transport: transport.clone(),
         store: identify_store(store),
+        encoder: Arc::default(),
         watch_permits: Mutex::default(),
         total_watch_permits: Arc::new(Semaphore::new(watch::MAX_WATCH_COUNT)),
         proposal_permits: Arc::new(Semaphore::new(MAX_PROPOSAL_COUNT)),
@@ -78,6 +81,7 @@ struct CatalogService {
     follower: Arc<CatalogFollower>,
     transport: Transport,
     store: String,
+    encoder: Arc<UpdateEncoder>,
     /// Has an entry for each tenant that has watched, and one for all other callers.
     watch_permits: Mutex<FxHashMap<Option<TenantId>, Arc<Semaphore>>>,
     total_watch_permits: Arc<Semaphore>,

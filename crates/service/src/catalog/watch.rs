@@ -17,10 +17,9 @@ use walbroker_core::{CatalogVersion, TimelineId};
 use walbroker_proto::Identity;
 use walbroker_proto::catalog::{MAX_WATCHED_TIMELINES, grow_reservation, parse_id};
 use walbroker_proto::v1::{CatalogUpdate, WatchCatalogRequest};
-use walbroker_remote_store::{
-    CatalogFollower, MAX_INLINE_TIMELINES, StoreError, encode_batch, run_work,
-};
+use walbroker_remote_store::{CatalogFollower, MAX_INLINE_TIMELINES, StoreError, run_work};
 
+use super::encoder::{UpdateEncoder, UpdateRequest};
 use super::{CatalogService, ResponseStream};
 
 /// The limits on the watches of one node, in all and for one tenant.
@@ -36,6 +35,8 @@ const SELECTED_TIMELINE_BYTES: usize = 32;
 const UNSENT_TIMELINE_BYTES: usize = 128;
 /// A larger update counts as this size, so that it does not take the budget of other accounts.
 const MAX_UPDATE_RESERVATION_BYTES: usize = 8 << 20;
+/// A gRPC stream keeps a buffer of the size of its largest message until it ends.
+const MAX_BATCH_PREFIX_BYTES: usize = 32 << 10;
 const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 impl CatalogService {
@@ -70,6 +71,7 @@ impl CatalogService {
                 acquire_permit(self.total_watch_permits.clone(), MAX_WATCH_COUNT)?,
             ],
             follower: self.follower.clone(),
+            encoder: self.encoder.clone(),
             // The end of the requests frees their buffer, whose reservation ends then.
             requests: stream::try_unfold(requests, |mut requests| async {
                 Ok(requests.message().await?.map(|request| (request, requests)))
@@ -81,6 +83,8 @@ impl CatalogService {
             heads,
             head,
             use_stored_format: None,
+            accepts_batch_prefixes: false,
+            unsent_update: None,
             received: Progress::default(),
             confirmation: None,
             template: CatalogUpdate::default(),
@@ -88,7 +92,7 @@ impl CatalogService {
             heartbeat_time: Instant::now(),
         };
         let updates = stream::try_unfold(watch, |mut watch| async {
-            Ok(Some((watch.wait_for_update().await?, watch)))
+            Ok(Some((watch.wait_for_message().await?, watch)))
         });
         Ok(updates.boxed())
     }
@@ -109,6 +113,7 @@ type Confirmation = (Progress, BoxFuture<'static, Result<(), StoreError>>);
 struct Watch {
     _permits: [OwnedSemaphorePermit; 2],
     follower: Arc<CatalogFollower>,
+    encoder: Arc<UpdateEncoder>,
     requests: BoxStream<'static, Result<WatchCatalogRequest, Status>>,
     selection_memory: Reservation,
     /// Held until the transport asks for the next update.
@@ -120,6 +125,9 @@ struct Watch {
     view: Option<CatalogView>,
     /// `None` until the first request.
     use_stored_format: Option<bool>,
+    accepts_batch_prefixes: bool,
+    /// An update without the prefix of its batch that has been sent.
+    unsent_update: Option<CatalogUpdate>,
     received: Progress,
     confirmation: Option<Confirmation>,
     /// The fields that every update repeats.
@@ -129,6 +137,27 @@ struct Watch {
 }
 
 impl Watch {
+    async fn wait_for_message(&mut self) -> Result<CatalogUpdate, Status> {
+        let mut update = match self.unsent_update.take() {
+            Some(update) => {
+                // The thread also serves the writers' connections.
+                tokio::task::yield_now().await;
+                update
+            }
+            None => self.wait_for_update().await?,
+        };
+        if !self.accepts_batch_prefixes || update.batch.len() <= MAX_BATCH_PREFIX_BYTES {
+            return Ok(update);
+        }
+        let batch = update.batch.split_to(MAX_BATCH_PREFIX_BYTES);
+        self.unsent_update = Some(update);
+        Ok(CatalogUpdate {
+            batch,
+            is_batch_prefix: true,
+            ..CatalogUpdate::default()
+        })
+    }
+
     async fn wait_for_update(&mut self) -> Result<CatalogUpdate, Status> {
         self.update_memory.set_size(0);
         if self.use_stored_format.is_none() {
@@ -167,16 +196,21 @@ impl Watch {
         work_size: usize,
         operation: impl FnOnce(&mut CatalogView) -> T + Send + 'static,
     ) -> T {
+        let mut view = self.take_view(work_size).await;
+        let (result, view) = run_work(work_size, move || (operation(&mut view), view)).await;
+        self.view = Some(view);
+        result
+    }
+
+    /// Waits until the memory budget admits work on `work_size` timelines.
+    async fn take_view(&mut self, work_size: usize) -> CatalogView {
         if work_size > MAX_INLINE_TIMELINES && self.update_memory.get_size() == 0 {
             while !self.update_memory.has_capacity() {
                 sleep(MEMORY_RETRY_DELAY).await;
             }
             self.reserve_update(work_size);
         }
-        let mut view = self.view.take().expect("one operation runs at a time");
-        let (result, view) = run_work(work_size, move || (operation(&mut view), view)).await;
-        self.view = Some(view);
-        result
+        self.view.take().expect("one operation runs at a time")
     }
 
     fn reserve_update(&mut self, timeline_count: usize) {
@@ -213,6 +247,7 @@ impl Watch {
         )?;
         if self.use_stored_format.is_none() {
             self.use_stored_format = Some(request.use_stored_format);
+            self.accepts_batch_prefixes = request.accepts_batch_prefixes;
             // The first update replaces the client's catalog, which must not go back.
             let min_version = CatalogVersion(request.min_version);
             self.follower
@@ -316,21 +351,17 @@ impl Watch {
     }
 
     async fn take_update(&mut self, work_size: usize) -> Option<CatalogUpdate> {
-        let is_due = std::mem::take(&mut self.is_update_due);
-        let use_stored_format = self.use_stored_format == Some(true);
         let unsent_count = self.view.as_ref()?.count_unsent_timelines();
-        let work_size = work_size.max(unsent_count);
-        let encode_changes = move |view: &mut CatalogView| {
-            let batch = view.take_batch(is_due)?;
-            Some(match use_stored_format {
-                true => CatalogUpdate {
-                    batch: encode_batch(&batch),
-                    ..CatalogUpdate::default()
-                },
-                false => (&batch).into(),
-            })
+        let request = UpdateRequest {
+            version: self.head.get_version(),
+            work_size: work_size.max(unsent_count),
+            is_required: std::mem::take(&mut self.is_update_due),
+            use_stored_format: self.use_stored_format == Some(true),
         };
-        let changes = self.access_view(work_size, encode_changes).await?;
+        let view = self.take_view(request.work_size).await;
+        let (changes, view) = self.encoder.encode_update(view, request).await;
+        self.view = Some(view);
+        let changes = changes?;
         self.reserve_update(unsent_count);
         let template = &mut self.template;
         Some(CatalogUpdate {

@@ -393,3 +393,38 @@ async fn tenant_cannot_make_a_node_decode_or_hold_much() {
         .await
         .unwrap();
 }
+
+#[tokio::test]
+async fn large_listing_arrives_in_small_messages_and_each_client_then_follows_changes() {
+    const TIMELINE_COUNT: usize = 5000;
+    let fixture = Fixture::start(|_| {}).await;
+    let addresses = &fixture.cluster.get_log_node_addresses()[..1];
+    let administrator = fixture.connect_to_nodes(Identity::Admin, addresses).await;
+    let mut expected = create_timelines(&administrator, TIMELINE_COUNT, 1 << 20).await;
+
+    let request = WatchCatalogRequest {
+        sequence: 1,
+        all_timelines: true,
+        use_stored_format: true,
+        accepts_batch_prefixes: true,
+        ..Default::default()
+    };
+    let mut grpc = create_grpc_client(&fixture, Identity::Admin, &addresses[0]);
+    let response = grpc.watch_catalog(stream::iter([request])).await;
+    let update = response.unwrap().into_inner().message().await;
+    let update = update.unwrap().unwrap();
+    assert!(update.is_batch_prefix && update.batch.len() <= 32 << 10);
+
+    let settings = ClientSettings::from_nodes(addresses);
+    let clients = join_all((0..8).map(async |_| Client::connect(&settings).await.unwrap())).await;
+    for client in &clients {
+        let catalog = client.get_catalog_client().get_catalog();
+        assert_eq!(catalog.get_timeline_count(), TIMELINE_COUNT);
+    }
+    expected.extend(create_timelines(&administrator, TIMELINE_COUNT, 1 << 20).await);
+    expected.sort_by_key(|spec| spec.id);
+    for client in &clients {
+        let catalog = client.get_catalog_client().refresh_catalog().await;
+        assert!(catalog.unwrap().iter_timelines().eq(&expected));
+    }
+}

@@ -1,0 +1,84 @@
+//! Encodes the updates of all watches of a node.
+
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use tokio::sync::Mutex;
+use walbroker_core::CatalogVersion;
+use walbroker_core::catalog::CatalogView;
+use walbroker_proto::v1::CatalogUpdate;
+use walbroker_remote_store::{MAX_INLINE_TIMELINES, encode_batch, run_work};
+
+#[derive(Default)]
+pub(super) struct UpdateEncoder {
+    /// The last listing of every timeline, while any watch is sending it. Each large update is
+    /// encoded under this lock, because that takes a core and several times the encoded size.
+    snapshot: Mutex<(CatalogVersion, Weak<Bytes>)>,
+}
+
+struct SharedBytes(Arc<Bytes>);
+
+impl AsRef<[u8]> for SharedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// Describes the next update of a view.
+#[derive(Clone, Copy)]
+pub(super) struct UpdateRequest {
+    /// The version of the view's source.
+    pub(super) version: CatalogVersion,
+    pub(super) work_size: usize,
+    pub(super) is_required: bool,
+    pub(super) use_stored_format: bool,
+}
+
+impl UpdateEncoder {
+    /// Returns the entries of [`CatalogView::take_batch`], and the view.
+    pub(super) async fn encode_update(
+        &self,
+        mut view: CatalogView,
+        request: UpdateRequest,
+    ) -> (Option<CatalogUpdate>, CatalogView) {
+        if request.work_size <= MAX_INLINE_TIMELINES {
+            return (take_entries(&mut view, request), view);
+        }
+        let mut snapshot = self.snapshot.lock().await;
+        let is_shareable = request.use_stored_format && view.is_snapshot_due();
+        if is_shareable
+            && snapshot.0 == request.version
+            && let Some(encoded) = snapshot.1.upgrade()
+        {
+            view.skip_snapshot();
+            return (Some(create_shared_update(encoded)), view);
+        }
+        let work = move || (take_entries(&mut view, request), view);
+        match run_work(request.work_size, work).await {
+            (Some(update), view) if is_shareable => {
+                let encoded = Arc::new(update.batch);
+                *snapshot = (request.version, Arc::downgrade(&encoded));
+                (Some(create_shared_update(encoded)), view)
+            }
+            result => result,
+        }
+    }
+}
+
+fn create_shared_update(encoded: Arc<Bytes>) -> CatalogUpdate {
+    CatalogUpdate {
+        batch: Bytes::from_owner(SharedBytes(encoded)),
+        ..CatalogUpdate::default()
+    }
+}
+
+fn take_entries(view: &mut CatalogView, request: UpdateRequest) -> Option<CatalogUpdate> {
+    let batch = view.take_batch(request.is_required)?;
+    Some(match request.use_stored_format {
+        true => CatalogUpdate {
+            batch: encode_batch(&batch),
+            ..CatalogUpdate::default()
+        },
+        false => (&batch).into(),
+    })
+}
