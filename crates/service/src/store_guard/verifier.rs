@@ -129,10 +129,17 @@ impl ObjectVerifier {
                     answer = calls.next() => answer?,
                     () = sleep(hedge_delay), if !nodes.is_empty() => None,
                 };
-                if let Some((node, duration, reply)) = answer
-                    && let Some(result) = round.record_reply(reply)
-                {
+                let Some((node, duration, reply)) = answer else {
+                    continue;
+                };
+                if let Some(result) = round.record_reply(reply) {
                     return Some((result, node, duration));
+                }
+                // Most of the fleet must then answer within the round, so the calls double.
+                if reply.has_object
+                    && let Some(spec) = nodes.pop()
+                {
+                    calls.push(self.call_verifier(spec, request.clone()));
                 }
             }
         };
@@ -179,5 +186,69 @@ impl ObjectVerifier {
             clients.insert(key.clone(), ObjectVerificationClient::new(channel.ok()?));
         }
         clients.get(&key).cloned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tonic::{Request, Response, Status};
+    use walbroker_core::catalog::{CatalogScope, Change, NodeRegistration};
+    use walbroker_proto::Routes;
+    use walbroker_proto::v1::VerifyObjectResponse;
+    use walbroker_proto::v1::object_verification_server::{
+        ObjectVerification, ObjectVerificationServer,
+    };
+    use walbroker_remote_store::{RemoteStore, StoreSettings, initialize_cluster};
+
+    use super::*;
+
+    /// Has new store settings, and answers before the hedge delay.
+    struct UntrustedVerifier;
+
+    #[tonic::async_trait]
+    impl ObjectVerification for UntrustedVerifier {
+        async fn verify_object(
+            &self,
+            _: Request<VerifyObjectRequest>,
+        ) -> Result<Response<VerifyObjectResponse>, Status> {
+            sleep(Duration::from_millis(150)).await;
+            Ok(Response::new(VerifyObjectResponse {
+                has_object: true,
+                is_trusted: false,
+            }))
+        }
+    }
+
+    #[tokio::test]
+    async fn node_of_a_large_fleet_becomes_trusted_after_a_move_of_the_store() {
+        let (directory, transport) = (tempfile::tempdir().unwrap(), Transport::default());
+        let settings = StoreSettings {
+            store: Some(directory.path().display().to_string()),
+            ..StoreSettings::default()
+        };
+        let store = RemoteStore::open(&settings).unwrap();
+        initialize_cluster(&store).await.unwrap();
+        let mut changes = Vec::new();
+        for id in 1..90 {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            changes.push(Change::RegisterNode(NodeRegistration {
+                id: NodeId(id),
+                role: NodeRole::LogNode,
+                rack: "rack".to_owned(),
+                address: listener.local_addr().unwrap().to_string(),
+            }));
+            let routes = Routes::new(ObjectVerificationServer::new(UntrustedVerifier));
+            let (transport, shutdown) = (transport.clone(), std::future::pending());
+            tokio::spawn(async move { transport.serve_routes(listener, routes, shutdown).await });
+        }
+        let object = store.write_counter(NodeId(0), 1).await.unwrap();
+        let catalog = CatalogClient::open(store, CatalogScope::All, None).await;
+        let catalog = catalog.unwrap();
+        catalog.commit_unconditionally(changes).await.unwrap();
+
+        let verifier = ObjectVerifier::new(NodeId(0), transport, catalog, false);
+        let result = verifier.run_round(&object, ROUND_TIMEOUT).await;
+        assert_eq!(result, VerificationResult::Verified);
+        assert!(verifier.is_trusted());
     }
 }
