@@ -1,13 +1,14 @@
 //! Calls that any of several nodes can answer.
 
+use std::future::ready;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::{FuturesUnordered, SelectAll};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::Channel;
 use tonic::{Code, Status};
@@ -24,8 +25,7 @@ use crate::Clock;
 
 /// After this long without response headers, the next node is called too.
 const HEDGE_DELAY: Duration = Duration::from_millis(150);
-/// A node that was silent or unavailable last time is still called, though the next call does not
-/// wait for it. So it needs no other test.
+/// A node that was silent last time is still called, so it needs no other test.
 const HEDGE_SETTINGS: HedgeSettings = HedgeSettings {
     min_delay: HEDGE_DELAY,
     max_delay: HEDGE_DELAY,
@@ -94,6 +94,8 @@ pub(super) struct NodeCaller {
     pub(super) transport: Transport,
     channels: Mutex<FxHashMap<Target, Weak<Channel>>>,
     hedging: Mutex<HedgePolicy<Target>>,
+    /// The next call to each does not delay the call to its successor.
+    failed_targets: Mutex<FxHashSet<Target>>,
     clock: Clock,
 }
 
@@ -103,6 +105,7 @@ impl NodeCaller {
             transport,
             channels: Mutex::default(),
             hedging: Mutex::new(HedgePolicy::new(HEDGE_SETTINGS)),
+            failed_targets: Mutex::default(),
             clock: Clock::start(),
         }
     }
@@ -146,17 +149,16 @@ impl NodeCaller {
                 biased;
                 Some((index, result)) = calls.next() => {
                     let target: &Target = &targets[index];
-                    let (now, mut hedging) = (self.clock.now(), self.hedging.lock());
-                    let result: Result<T, Status> = result;
-                    let status = match result.map_err(|status| target.describe_failure(&status)) {
-                        Err(status) if !is_refusal(&status) => status,
-                        result => {
-                            hedging.record_response(now, target.clone());
-                            return result.map(|value| (index, value));
-                        }
+                    self.hedging.lock().record_response(self.clock.now(), target.clone());
+                    let status = match result {
+                        Ok(value) => return Ok((index, value)),
+                        Err(status) => target.describe_failure(&status),
                     };
-                    hedging.record_silence(now, start_time, target.clone());
+                    if is_refusal(&status) {
+                        return Err(status);
+                    }
                     causes.push(status.message().to_owned());
+                    self.failed_targets.lock().insert(target.clone());
                     if awaited_index.take_if(|awaited| *awaited == index).is_some() && started_count < targets.len() {
                         deadline = Instant::now();
                     }
@@ -173,9 +175,10 @@ impl NodeCaller {
                     let call = self.get_channel(target).map(&start_call);
                     let index = started_count;
                     calls.push(async move { (index, async { call?.await }.await) });
-                    (started_count, awaited_index) = (index + 1, Some(index));
+                    let has_failed = self.failed_targets.lock().remove(target);
+                    (started_count, awaited_index) = (index + 1, (!has_failed).then_some(index));
                     let hedging = self.hedging.lock();
-                    deadline = Instant::now() + match (started_count == targets.len(), hedging.is_silent(now, target)) {
+                    deadline = Instant::now() + match (started_count == targets.len(), has_failed || hedging.is_silent(now, target)) {
                         (true, _) => ACCEPT_TIMEOUT + transfer_duration,
                         (false, true) => Duration::ZERO,
                         (false, false) => hedging.get_hedge_delay() + transfer_duration,
@@ -190,7 +193,7 @@ impl NodeCaller {
     /// `store`, they commit it themselves.
     pub(super) async fn send_proposal(
         &self,
-        mut targets: &[Target],
+        targets: &[Target],
         (cluster, store): (ClusterId, &str),
         proposal: &Proposal,
         result_timeout: Duration,
@@ -206,16 +209,37 @@ impl NodeCaller {
             async move { client.propose_change(request).await }
         };
         let extension = DURATION_PER_CHANGE * proposal.get_change_count() as u32;
+        let (mut targets, mut late_responses) = (targets.to_vec(), SelectAll::new());
         loop {
-            let (index, response) = self.call_first_node(targets, extension, start_call).await?;
-            let result = timeout(result_timeout + extension, response.into_inner().message()).await;
+            let attempt = async {
+                let (index, response) = self
+                    .call_first_node(&targets, extension, start_call)
+                    .await?;
+                let mut responses = response.into_inner();
+                let result = timeout(result_timeout + extension, responses.message()).await;
+                Ok::<_, Status>((index, result, responses))
+            };
+            let (index, result, responses) = tokio::select! {
+                // A node that is only slow answers before its successor, which starts over.
+                Some(response) = late_responses.next() => return decode_outcome(response).await,
+                result = attempt => result?,
+            };
+            let has_timed_out = result.is_err();
             let status = match result {
                 Ok(Ok(Some(response))) => return decode_outcome(response).await,
                 Ok(Err(status)) => status,
                 Ok(Ok(None)) | Err(_) => Status::unavailable("the commit has no result"),
             };
             let status = targets[index].describe_failure(&status);
-            targets = &targets[index + 1..];
+            targets.drain(..=index);
+            if has_timed_out {
+                late_responses.push(responses.take(1).filter_map(|result| ready(result.ok())));
+            } else {
+                // The other log nodes may have lost the store too, and not know it yet.
+                targets.sort_by_key(|target| {
+                    !matches!(target.identity, Some(Identity::PageServer(_)))
+                });
+            }
             if is_refusal(&status) || targets.is_empty() {
                 return Err(status);
             }
