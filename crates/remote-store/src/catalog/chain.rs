@@ -13,7 +13,7 @@ use walbroker_core::catalog::{Batch, BatchError, Catalog, CatalogPosition, Catal
 use walbroker_core::{CatalogVersion, ClusterId, TimelineId};
 
 use super::format::{HEADER_BYTES, decode_batch, decode_position, encode_batch};
-use crate::blocking::run_blocking;
+use crate::blocking::{ENCODED_TIMELINE_BYTES, run_blocking, run_work};
 use crate::envelope::Envelope;
 use crate::keys::{SNAPSHOTS_PREFIX, format_batch_key, format_snapshot_key};
 use crate::{RemoteStore, StoreError};
@@ -133,7 +133,8 @@ impl RemoteStore {
     /// Creates `batch` unless its version exists, and returns the batch that has that version.
     pub(super) async fn create_batch(&self, batch: Arc<Batch>) -> Result<StoredBatch, StoreError> {
         let key = format_batch_key(batch.version);
-        let (encoded, batch) = run_blocking(move || (encode_batch(&batch), batch)).await;
+        let (encoded, batch) =
+            run_work(batch.estimate_work(), move || (encode_batch(&batch), batch)).await;
         match self.create_object(&key, encoded.clone()).await {
             Err(StoreError::Mismatch { .. }) => self.read_existing_batch(batch.version).await,
             result => result.map(|_| StoredBatch { batch, encoded }),
@@ -314,7 +315,7 @@ pub(super) async fn apply_batches(
 }
 
 async fn decode_stored_batch(key: String, encoded: Bytes) -> Result<StoredBatch, StoreError> {
-    run_blocking(move || {
+    run_work(encoded.len() / ENCODED_TIMELINE_BYTES, move || {
         let batch = Arc::new(decode_batch(&key, &encoded)?);
         Ok(StoredBatch { batch, encoded })
     })
