@@ -63,3 +63,16 @@ take over as committer without loading anything. Holding the whole catalog on a 
 `WatchCatalog`, which already answers `UNAVAILABLE` on a node with a partial catalog. It is not built.
 
 `LogNode::handle_catalog` scanned every replica twice per version. It now walks the difference between two versions.
+
+## Listings
+
+Each listing was encoded separately, and a gRPC stream keeps a buffer of the size of its largest message. Concurrent listings
+now share one encoded copy, which is sent in messages of 32 KiB, and large updates are encoded one at a time. One run each of 20
+clients that list 200,000 timelines on one log node, at a load average of 200:
+
+| Variant | Resident before and after, MiB | Peak, MiB | Node's CPU time, s | Until all are connected, s |
+|---|---|---|---|---|
+| One message per listing | 200, 328 | 350 | 1.38 | 1.0 |
+| Shared, in small messages | 196, 201 | 219 | 0.23 | 2.0 |
+
+A gRPC client that does not set `accepts_batch_prefixes` still gets one message.

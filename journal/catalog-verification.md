@@ -52,4 +52,18 @@ average above 200 on 32 cores it failed on both releases, side by side: the wors
 verification.
 
 The guess was a backlog on the links, which delivered one message per step. Delivering all ready ones showed no gain: 3.3 s
-with it and 1.7 s without, in one run side by side at a load average of 100. The cause is not known.
+with it and 1.7 s without, in one run side by side at a load average of 100.
+
+The store's request log showed no single wait. With the fleet and 24 busy loops on one core, each thread wake-up costs 40 to 80 ms.
+A commit then took about 600 ms, and one is due every 500 ms. These changes shorten the path. They were not measured apart.
+
+| Cost | Change |
+|---|---|
+| About ten blocking tasks per commit, with two wake-ups each | Work on up to 1,000 timelines runs inline. Planning still takes a blocking thread. |
+| Three log nodes refused each proposal, one after another | A node that failed last time is still called, but the next call does not wait for it. Marking it as silent was tried first, but only a won race clears that mark. |
+| At the start of the outage, each log node in turn accepted and failed | A page server follows the first failure. The first batch was stored after 0.16 s instead of 0.44 s, in one run. |
+| After 1.5 s a caller dropped a slow committer's result, and started over with the next | It waits for both. |
+| Links to further verifiers were closed after each batch | They stay for 10 s. |
+
+When ordinary commits take 300 to 800 ms at the median, the scenario still failed with the first two changes: 37 and 52 s, against
+29 and 40 s without them.

@@ -64,3 +64,8 @@ now take six times the requests. Verification explains at most 1,600 of those, a
 - Two running nodes whose store name begins to lead to one copy verify each other. Their objects are then in the copy only.
 - The first upgraded log node has no verifier. In a three-node upgrade its segments waited 14 s for a peer, and it cannot offload tails.
 - Restoring a backup that is less than a minute old can go unnoticed by a given node. `store verify` finds the missing objects.
+
+## A moved fleet
+
+A round first asked one verifier at a time. With 89 untrusted verifiers that answer in 150 ms, it timed out before three quarters
+had answered, so no node ever became trusted. Each insufficient match now starts two further calls.
