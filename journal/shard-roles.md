@@ -14,8 +14,10 @@ before they were loaded, and timers decided when the previous server left.
 | Restart one server at a time | 16 / 52 ms, but racks restart together. |
 | **The catalog names the follower and the successor, and a commit permits each exit** | Chosen. It also replaced the overlap timer, the previous owners, fence polling and move damping. |
 
-- **"Caught up" is relative:** no more lagging timelines than the replaced server has. With an absolute rule, one timeline
-  without a quorum would block every restart.
+- **"Caught up" is relative:** no larger backlog than the replaced server has. With an absolute rule, one timeline
+  without a quorum would block every restart. Counting lagging timelines failed when both servers lagged. On one busy core, a
+  shard returned to a server that was 77 MiB further behind. The former owner abandoned its checkpoint and paused at a follower's
+  memory limit, so delivery stalled for 17 s. The lag is now in MiB.
 - **A terminated server without a permit still counts** as a substitute. Otherwise two of them would wait for each other.
 - **The table is advisory and stored whole,** because 0.3.0 drops it from relayed batches and snapshots. `small/rolling-restart`
   passes as an upgrade from 0.3.0, with its clients.

@@ -16,9 +16,12 @@ const LAG_TIMEOUT: Duration = Duration::from_millis(500);
 /// than a peer can delay its exit.
 const PREFETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The number of lagging timelines in each loaded shard, plus one during its first prefetch. A server
-/// has caught up if its number is at most that of the server that it replaces, so a timeline that no
-/// server can stream blocks nothing.
+/// The most MiB that one timeline adds to a lag, and what one without a source adds.
+pub(super) const MAX_TIMELINE_LAG: u32 = 4096;
+
+/// The backlog of the lagging timelines in each loaded shard, each rounded up to MiB, plus one during the
+/// first prefetch. A server has caught up if its lag is at most that of the server that it replaces, so
+/// a timeline that no server can stream blocks nothing.
 pub type ShardLags = BTreeMap<ShardId, u32>;
 
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +29,8 @@ struct Target {
     /// `None` stands for the first commit LSN that a source sends.
     lsn: Option<Lsn>,
     deadline: Instant,
+    /// What the timeline adds to its shard's lag after `deadline`.
+    backlog_mib: u32,
 }
 
 #[derive(Debug, Default)]
@@ -64,10 +69,20 @@ impl<V: CheckpointView> ShardTable<V> {
                     tracker.start_time.map_or(now, |_| now + LAG_TIMEOUT),
                 ),
             };
-            targets
-                .entry(shard)
-                .or_default()
-                .insert(timeline, Target { lsn, deadline });
+            let backlog_bytes = commit_lsn.map_or(u64::MAX, |lsn| {
+                lsn.0.saturating_sub(applied_lsn.unwrap_or_default().0)
+            });
+            let backlog_mib = backlog_bytes
+                .div_ceil(1 << 20)
+                .clamp(1, MAX_TIMELINE_LAG.into()) as u32;
+            targets.entry(shard).or_default().insert(
+                timeline,
+                Target {
+                    lsn,
+                    deadline,
+                    backlog_mib,
+                },
+            );
         }
         let mut lags = ShardLags::new();
         for (&shard, slot) in &mut self.slots {
@@ -80,7 +95,11 @@ impl<V: CheckpointView> ShardTable<V> {
                     .targets
                     .values()
                     .filter(|target| target.deadline <= now);
-                lags.insert(shard, overdue.count() as u32 + u32::from(is_prefetching));
+                let backlogs = overdue.map(|target| target.backlog_mib);
+                lags.insert(
+                    shard,
+                    backlogs.fold(is_prefetching.into(), u32::saturating_add),
+                );
             }
         }
         lags

@@ -224,7 +224,10 @@ fn loaded_shard_lags_until_it_is_prefetched_and_has_reached_an_announced_commit(
         fleet.append_update(0, 0, b"data");
         measure_lag(fleet, Some(fleet.log.len()))
     };
-    assert_eq!(measure_lag(&mut fleet, None), Some(2));
+    assert_eq!(
+        measure_lag(&mut fleet, None),
+        Some(lag::MAX_TIMELINE_LAG + 1)
+    );
     fleet.servers[1].table.handle_prefetch(fleet.shard);
     assert_eq!(append_and_measure(&mut fleet), Some(1));
     // A busy timeline always has bytes in flight.
@@ -235,4 +238,12 @@ fn loaded_shard_lags_until_it_is_prefetched_and_has_reached_an_announced_commit(
     fleet.advance_time(Duration::from_secs(1));
     fleet.handle_tick(1);
     assert_eq!(append_and_measure(&mut fleet), Some(1));
+}
+
+/// Equal lags would let a lagging owner give the shard to a server that is much further behind.
+#[test]
+fn lag_increases_with_the_backlog_and_is_highest_without_a_source() {
+    let lags = [Some(1), Some(80 << 20), Some(160 << 20), None]
+        .map(|commit_lsn| measure_lag(&mut Fleet::new(true), commit_lsn).unwrap());
+    assert!(lags.is_sorted_by(|left, right| left < right), "{lags:?}");
 }
