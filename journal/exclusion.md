@@ -61,9 +61,12 @@ a quorum. It therefore also verifies B itself, provided that it extends to B's c
 
 B returns when every peer reports it alive. If a peer has failed, one report suffices, because a quorum then needs B.
 
-That has a price if a peer dies just as B comes back: B waits until the peer is dead, which takes 3 s. In `return-without-store`,
+That has a price if a peer dies just as B comes back: at first B waited until the peer was dead, which takes 3 s. In `return-without-store`,
 commit p99 in the faults rose from 0.5 to 0.7 s in 0.3.0 to 2.5 to 3.1 s, over three runs each on a busy machine, and once to 4.2 s.
-A node has since reported a dead peer within 250 ms instead of 1 s. Reports of suspect peers would remove the wait after a crash.
+Statuses now list suspect peers too, within 250 ms, and that suffices for a return. In the simulation, 30 of 30 seeds then commit within 2 s
+of the crash, against none before. A peer that falls silent without closing its connections still takes 2 s to become suspect.
+The scenario's p99 was 18 to 522 ms in 11 runs, with data in memory. Two earlier runs, at a load average above 130 on 32 cores, gave
+1.1 and 3.3 s, beside 0.6 s for 0.3.0 and 8.5 s without the change. The cause of the 3.3 s is unknown.
 
 ## Declaring a disk lost
 
@@ -112,6 +115,10 @@ One run each of the small `reboot-beside-dead-rack`, in a debug build on a busy 
   property "every verified quorum holds every commit" closed the hole.
 - An isolated node ended its own exclusion when a move gave it a new peer, whose silence counts from zero. That voided
   its peers' takeovers. A peer is now responsive only with an open session.
+- A new timeline inherits an exclusion that the previous catalog had, and that check compared whole generations. Once an exclusion
+  outlasted starts, a failed start in the same catalog as the creation looked like a new exclusion. If the partner was rebooting, the
+  timeline had no takeover, and no quorum until the excluded node served. 358 of 3,000 seeds failed, but none of the 30 in CI. The check
+  now compares epochs, and CI runs 60 seeds.
 - Adding status messages shifted the simulation's random numbers, and exposed two older faults. A restarted node stopped
   listing late tail objects too early if its clock ran fast. A writer reported a lost log after three short quorums,
   although the third vote had the bytes.

@@ -34,6 +34,7 @@ pub struct PeerTimeouts {
 struct Report {
     time: Instant,
     alive_nodes: Vec<NodeId>,
+    suspect_nodes: Vec<NodeId>,
     dead_nodes: Vec<NodeId>,
 }
 
@@ -96,17 +97,19 @@ impl<T: Copy + Default> PeerTable<T> {
         }
     }
 
-    /// Records which nodes are alive and dead in the table of `reporter`.
+    /// Records which nodes are alive, suspect and dead in the table of `reporter`.
     pub fn record_report(
         &mut self,
         now: Instant,
         reporter: NodeId,
         alive_nodes: Vec<NodeId>,
+        suspect_nodes: Vec<NodeId>,
         dead_nodes: Vec<NodeId>,
     ) {
         self.entries.entry(reporter).or_default().report = Some(Report {
             time: self.clock.get_time(now),
             alive_nodes,
+            suspect_nodes,
             dead_nodes,
         });
     }
@@ -145,19 +148,21 @@ impl<T: Copy + Default> PeerTable<T> {
     /// If `peer` is alive neither here nor for any reporter, returns those for which it is dead.
     /// Without any, its failure is unconfirmed.
     pub fn confirm_failure(&self, now: Instant, peer: NodeId) -> Vec<NodeId> {
-        let reporters = self.entries.keys().copied();
-        if self.get_state(now, peer) == PeerState::Alive
-            || reporters
-                .clone()
-                .any(|reporter| self.is_reported_alive(now, reporter, peer))
-        {
+        if self.is_alive_anywhere(now, peer) {
             return Vec::new();
         }
-        let reports_failure = |&reporter: &NodeId| {
-            self.find_report(now, reporter)
-                .is_some_and(|report| report.dead_nodes.contains(&peer))
-        };
-        reporters.filter(reports_failure).collect()
+        self.iter_reports(now)
+            .filter(|(_, report)| report.dead_nodes.contains(&peer))
+            .map(|(reporter, _)| reporter)
+            .collect()
+    }
+
+    /// Returns whether `peer` is suspect or dead for a reporter, and alive neither here nor for any other.
+    pub fn is_suspicion_confirmed(&self, now: Instant, peer: NodeId) -> bool {
+        !self.is_alive_anywhere(now, peer)
+            && self.iter_reports(now).any(|(_, report)| {
+                report.suspect_nodes.contains(&peer) || report.dead_nodes.contains(&peer)
+            })
     }
 
     /// Returns the owner's details of `peer`, or their default.
@@ -169,6 +174,18 @@ impl<T: Copy + Default> PeerTable<T> {
     /// Returns the owner's details of `peer`, to change them.
     pub fn get_details_mut(&mut self, peer: NodeId) -> &mut T {
         &mut self.entries.entry(peer).or_default().details
+    }
+
+    fn is_alive_anywhere(&self, now: Instant, peer: NodeId) -> bool {
+        self.get_state(now, peer) == PeerState::Alive
+            || self
+                .iter_reports(now)
+                .any(|(_, report)| report.alive_nodes.contains(&peer))
+    }
+
+    fn iter_reports(&self, now: Instant) -> impl Iterator<Item = (NodeId, &Report)> {
+        let reporters = self.entries.keys();
+        reporters.filter_map(move |&reporter| Some((reporter, self.find_report(now, reporter)?)))
     }
 
     fn find_report(&self, now: Instant, reporter: NodeId) -> Option<&Report> {
@@ -233,11 +250,17 @@ mod tests {
     #[test]
     fn failure_needs_a_current_report_and_no_contradiction() {
         let (mut table, [reporter, objector]) = (create_table(), [2, 3].map(NodeId));
-        table.record_report(to_time(1), reporter, vec![], vec![PEER]);
+        assert!(!table.is_suspicion_confirmed(to_time(3), PEER));
+        table.record_report(to_time(1), reporter, vec![], vec![PEER], vec![]);
+        assert!(!table.is_suspicion_confirmed(to_time(1), PEER));
+        assert!(table.is_suspicion_confirmed(to_time(2), PEER));
+        assert_eq!(table.confirm_failure(to_time(3), PEER), []);
+        table.record_report(to_time(1), reporter, vec![], vec![], vec![PEER]);
         assert_eq!(table.confirm_failure(to_time(1), PEER), []);
         assert_eq!(table.confirm_failure(to_time(3), PEER), [reporter]);
         assert_eq!(table.confirm_failure(to_time(4), PEER), []);
-        table.record_report(to_time(3), objector, vec![PEER], vec![]);
+        table.record_report(to_time(3), objector, vec![PEER], vec![], vec![]);
+        assert!(!table.is_suspicion_confirmed(to_time(3), PEER));
         assert_eq!(table.confirm_failure(to_time(3), PEER), []);
     }
 }

@@ -371,6 +371,7 @@ impl Samples {
                     stored_generation: Generation(self.numbers[0]),
                     responsive_nodes: self.numbers.map(|number| NodeId(number as u32)).into(),
                     silent_nodes: vec![NodeId(self.numbers[1] as u32)],
+                    suspect_nodes: vec![NodeId(self.numbers[0] as u32)],
                 })),
                 Response::Heartbeat(Heartbeat {
                     load,

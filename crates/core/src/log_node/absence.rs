@@ -53,13 +53,12 @@ impl PeerView<'_> {
     }
 
     /// Returns whether every peer has sessions with the node in both directions. One such peer
-    /// suffices if another has failed, because a quorum then needs the node.
+    /// suffices if another is excluded or alive for no node, because a quorum then needs this one.
     fn is_serving(&self) -> bool {
         let is_connected =
             |peer: &Peer<'_>| self.table.is_reported_alive(self.now, peer.node, self.node);
         let has_failed = |peer: &Peer<'_>| {
-            peer.generation.is_excluded()
-                || !self.table.confirm_failure(self.now, peer.node).is_empty()
+            peer.generation.is_excluded() || self.table.is_suspicion_confirmed(self.now, peer.node)
         };
         self.peers.iter().all(is_connected)
             || (self.peers.iter().any(is_connected) && self.peers.iter().any(has_failed))
@@ -147,7 +146,7 @@ mod tests {
             for reporter in (2..2 + reporter_count).map(NodeId) {
                 table.set_connected(reporter, true);
                 table.record_response(now, reporter);
-                table.record_report(now, reporter, alive.to_vec(), dead.to_vec());
+                table.record_report(now, reporter, alive.to_vec(), vec![], dead.to_vec());
             }
             let peers = [1, 2, 3, 4, 5].map(|id| Peer {
                 node: NodeId(id),

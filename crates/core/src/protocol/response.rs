@@ -62,6 +62,8 @@ pub struct PeerStatus {
     pub stored_generation: Generation,
     pub responsive_nodes: Vec<NodeId>,
     pub silent_nodes: Vec<NodeId>,
+    /// Disconnected or overdue, but not yet silent. Version 0.3.0 sends none.
+    pub suspect_nodes: Vec<NodeId>,
 }
 
 /// How much backlog a lease holder can store in time.

@@ -103,7 +103,10 @@ impl BatchItem for Response {
             Self::Generations(entries) => ITEM_BYTES + entries.len() * ENTRY_BYTES,
             Self::PeerStatus(status) => {
                 ITEM_BYTES
-                    + (status.responsive_nodes.len() + status.silent_nodes.len()) * ENTRY_BYTES
+                    + (status.responsive_nodes.len()
+                        + status.silent_nodes.len()
+                        + status.suspect_nodes.len())
+                        * ENTRY_BYTES
             }
             Self::Credit(credit) => ITEM_BYTES + credit.slow_consumers.len() * ENTRY_BYTES,
             Self::Heartbeat(_) => ITEM_BYTES,

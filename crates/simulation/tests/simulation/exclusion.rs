@@ -376,6 +376,22 @@ fn returning_member_replaces_a_dying_peer_with_and_without_the_store() {
     check_seeds(60, run_return_before_a_peer_dies);
 }
 
+/// The peer would be dead only after 3 s, but its closed connections make it suspect at once.
+#[test]
+fn returning_member_commits_within_2_seconds_of_a_peer_crash() {
+    check_seeds(30, |seed| {
+        let mut run = AbsenceRun::start(seed);
+        run.simulation.stop_node(run.absent, Shutdown::Crash);
+        run.simulation.run_seconds(ABSENCE_SECONDS);
+        run.commit_everywhere(COMMIT_TIMEOUT);
+        run.run_for_up_to(1000);
+        run.simulation.stop_node(run.peers[0], Shutdown::Crash);
+        run.simulation.start_node(run.absent);
+        run.commit_everywhere(Duration::from_secs(2));
+        run.simulation.check_recovery();
+    });
+}
+
 #[test]
 fn declared_loss_frees_only_undamaged_disks() {
     check_seeds(60, run_declaration_after_a_power_loss);

@@ -14,7 +14,7 @@ use crate::v1::{self, log_replica_state};
 
 convert_structs! {
     Heartbeat => log_response::Heartbeat { load, is_draining, incarnation, is_recovering, is_idle, upload_limit }
-    PeerStatus => log_response::PeerStatus { stored_generation, responsive_nodes, silent_nodes }
+    PeerStatus => log_response::PeerStatus { stored_generation, responsive_nodes, silent_nodes, suspect_nodes }
     Exclusion => v1::LogExclusion { node, generation, partner }
     UploadLimit => log_response::UploadLimit { backlog_bytes, upload_millis }
     Flushed => log_response::Flushed { term, flush_lsn, membership_version }
