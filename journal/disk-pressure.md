@@ -79,7 +79,7 @@ four shared cores. Each run had 13.3 million records, 36,000 churned timelines, 
 | Write amplification | | 4.4 | 4.0 |
 | Memory growth of log nodes; page servers; the broker | 1.15 | 1.09; 1.08; 1.01 | 1.04; 1.07; 0.97 |
 
-A [later run](../docs/performance.md#soak) with glibc had a write amplification of 5.8, and a mimalloc run beside it 5.6. The
+A [later run](performance-0.3.0.md#soak) with glibc had a write amplification of 5.8, and a mimalloc run beside it 5.6. The
 cause of that rise was not isolated. Growth is the last quarter over the second. A page server grows for 11 minutes, until its 128 MiB block cache is full.
 `scenarios/small/soak.toml` checks the two space limits in 25 s: three runs had 8 to 9 MiB of excess, and 4.2 to 4.4 MB of
 checkpoints for 4.6 MB of live pages.

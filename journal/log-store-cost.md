@@ -6,7 +6,7 @@ Small batches are written on the event loop's thread, so the store's CPU time an
 6 GiB on a node, 0.2.0 had a commit p99 of 20 ms against 6 ms. Bulk appends reached 38% to 66% of the disk.
 
 All figures are from a quiet 8-vCPU virtual machine with ext4 without a journal, with the `bench log` options of
-[performance](../docs/performance.md#one-log-node). Variants ran alternately. No stored format changed.
+[performance](performance-0.3.0.md#one-log-node). Variants ran alternately. No stored format changed.
 
 ## Small appends
 
