@@ -390,10 +390,10 @@ mod tests {
 
     use super::*;
 
-    /// The clock is simulated, and the first hedge delay is 25 ms.
+    /// The clock is simulated, and the first hedge delay is 250 ms.
     #[tokio::test(start_paused = true)]
     async fn second_server_fetches_an_uncached_page_only_after_the_hedge_delay() {
-        for (fetch_millis, expected_count) in [(1, 1), (24, 1), (26, 2)] {
+        for (fetch_millis, expected_count) in [(1, 1), (249, 1), (251, 2)] {
             let reader = PageReader::new(Transport::default(), watch::channel(Arc::default()).1);
             let timeout = Duration::from_secs(1);
             let read = Read {
