@@ -17,7 +17,7 @@ before they were loaded, and timers decided when the previous server left.
 - **"Caught up" is relative:** no larger backlog than the replaced server has. With an absolute rule, one timeline
   without a quorum would block every restart. Counting lagging timelines failed when both servers lagged. On one busy core, a
   shard returned to a server that was 77 MiB further behind. The former owner abandoned its checkpoint and paused at a follower's
-  memory limit, so delivery stalled for 17 s. The lag is now in MiB.
+  memory limit. Delivery stalled for 17 s. The lag is now in MiB. Two such runs then still stalled for 15 s, so it was not the only cause.
 - **A terminated server without a permit still counts** as a substitute. Otherwise two of them would wait for each other.
 - **The table is advisory and stored whole,** because 0.3.0 drops it from relayed batches and snapshots. `small/rolling-restart`
   passes as an upgrade from 0.3.0, with its clients.
