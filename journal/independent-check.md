@@ -1,11 +1,11 @@
 # Independent checks on separate machines
 
-Four times, a model that wrote none of the system listed its promises, recorded client traffic during faults on virtual
+Five times, a model that wrote none of the system listed its promises, recorded client traffic during faults on virtual
 machines, and checked the records. No check found a lost or wrong byte, an early trim or a second lease holder.
 
 ## Promises
 
-This section describes the second and third checks. The [fourth](#fourth-check) has its own probe and plans.
+This section describes the second and third checks. The [fourth](#fourth-check) and [fifth](#fifth-check) have their own probes and plans.
 
 `walbroker check` is one judge. The other is a *probe*: a Python script outside the repository that shares no code with
 it. The probe runs the command line with a writer's certificate on 16 timelines, four of them with three competing
@@ -118,6 +118,60 @@ other, which 0.2.0 could if their logs were equal.
 Three runs on one machine began with nodes and writers of 0.2.0 and upgraded each node that a fault stopped: `rolling-restart`,
 `mixed`, and one with TLS, rival writers, a power loss and a pause in a mixed fleet. They acknowledged 12,059, 28,437 and 23,956
 records without a violation, and the rolling restart failed no append.
+
+## Fifth check
+
+A model that wrote none of the system checked the changes since 0.3.0 with a new probe outside the repository. `walbroker check`
+was not used. Four racks had two log nodes and a page server each, with mutual TLS, `checkpoint_interval` 3s, caches of 4 and
+128 MiB, disk budgets of 48 to 512 MiB, and `replacement_timeout` 20s or 40s. The store took 25 ms at the median and 200 ms at p99,
+behind the probe's recording proxy. The probe wrote 24 skewed timelines, four of them with three competing writers. A second
+tenant added load with bursts, on separate machines 6,600 and up to 496,000 appends/s.
+
+| Promise | Rule of the probe |
+|---|---|
+| P1; one writer per term | The final log consists of prefixes of the writers' inputs, has every acknowledged range, and has ascending terms |
+| Reads are exact and include earlier commits; an old disk catches up first | Reads through the client and from each replica equal the final log, in real-time order for the client |
+| P3; owners and followers return exact pages | Every page equals the probe's replay at its LSN. All pages are read again after all page servers restart |
+| P2 | Every segment PUT has the log's bytes, and no complete segment is missing or deleted |
+| P1, P4: no early trim | Each trim and reported position follows the proxy's PUTs of the segments and the manifest |
+| The catalog keeps its commits; recovery needs no operator | Created timelines exist, and deleted ones never return. Three verified replicas converge without an alarm |
+
+In every run below, the probe detected each of ten planted wrong records, one for each of its main rules.
+
+- **Local, 180 to 300 s each, on six cores of a busy machine.** Up to three random faults at once: kills, pauses, reboots, crash
+  loops, wiped, old and corrupt disks, rolling and overlapping restarts, interrupted drains, broker restarts, store outages,
+  lost and late store replies, empty listings and spurious 404s.
+- **X, 275 s, and Y, 250 s, on 14 virtual machines.** Power loss of a node, of racks, and seven times of all log nodes and page servers:
+  during recovery, overload, capped disks, replica moves and automatic replacement. Old and empty disks beside an absent rack. Full,
+  one-way and partial cuts, and a split into halves without the broker. Wrong store answers, a paused rack and rolling restarts.
+
+| Runs | Commit | Successful writer sessions | Acknowledged MB | Log reads | Page reads | Trims | Violations | Worst upload lag |
+|---|---|---|---|---|---|---|---|---|
+| 3 local | `64fd5da` | 7,925 | 845 | 42,045 | 73,125 | 11,946 | 0 (finding 1) | 17.6 s |
+| 2 local | `f4f0223` | 6,289 | 813 | 36,610 | 70,586 | 11,312 | 0 | 52.7 s (finding 4) |
+| X | `f4f0223` | 3,001 | 492 | 21,386 | 51,821 | 5,119 | 0 | 12.3 s |
+| Y | `6a0ca6f` | 2,748 | 333 | 17,556 | 47,905 | 5,401 | 0 | 15.9 s |
+| 1 local | `277153a` | 2,866 | 383 | 18,795 | 42,926 | 5,256 | 0 | 15.1 s |
+
+A first local run was discarded. The proxy dropped records and the probe misread the event logs. Store requests also timed out, and
+uploads lagged by 72 s, probably because the one proxy process lacked CPU. Later local runs had four, and three had less load.
+
+### Findings and limits
+
+1. **A page server logged `checkpoint_committed` 165 ms after the trim that it permitted.** The manifest was already stored, so P1
+   held. The probe first reported three early trims, and now times a checkpoint by its manifest's PUT. `5706baf` changes the
+   order, which the probe did not check again.
+2. **Overload on slow disks delays a lighter tenant too.** In Y, with disks capped at 150 operations/s and 10 MiB/s, the probe's light
+   writers waited up to 8.3 s, of which a power loss explains about 4. Four writers timed out with three reachable replicas. In a 25 s repeat
+   without a power loss, the heavy tenant's acknowledged records took 9.0 s to be delivered at p99, and up to 10.1 s. The probe's record
+   of that repeat was lost unchecked, and the cause is unknown.
+3. A node that starts while the store answers with spurious 404s exits, and its error blames another or a restored store. That includes a
+   verified restart. It recovers when it is started again after the fault.
+4. Two segments waited 52 s in an episode of a 50 s death, a reboot right beside it, and empty listings. The guarantees state that such
+   a replica waits for the dead node. In X's split, two page reads timed out below `min_lsn`.
+5. Not checked: leases, stream terms, the storms, memory limits, fleet scale, clock steps, full file systems, copied or restored buckets, access
+   control, PostgreSQL and nodes of 0.3.0. Delays were recorded, not asserted. Checkpoint positions come from the page servers'
+   own events. These machines' power loss keeps `O_DIRECT` writes, and no faulty binary was run. Commits after `6a0ca6f` met no real power loss.
 
 ## Fourth check
 
