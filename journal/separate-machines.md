@@ -31,3 +31,24 @@ took 250 ms. A fault can lower the stall, probably because the tunnels then carr
 
 Ten of the 90 log nodes peaked between 366 and 555 MiB, against a median near 200. They included the three that the clients were given as `--nodes`.
 Each of the 20 clients lists all 200,000 timelines when it connects.
+
+Listings have since shared one encoded copy.
+
+## A tenth of the fleet, at `277153a`
+
+The faults lasted 10 s, and began after 606 s of uninterrupted load. Nothing failed, and the 579 sampled logs were read back whole.
+
+| Fault | Delivery: calm, fault, return | Read: calm, fault, return | Commit p99: calm, fault, return |
+|---|---|---|---|
+| Cut off | 14.8, 13.8, 14.3 | 14.0, 12.8, 14.6 | 8.0, 14.7, 13.7 |
+| Cut off | 17.7, 18.4, 17.4 | 16.4, 17.2, 18.4 | 8.6, 8.7, 8.2 |
+| Cut off and without power | 12.9, 17.2 | 13.7, 20.5 | 7.5, 10.8 |
+
+Before that, three runs alternated with 0.3.0 on the same machines. Ranges cover four writers, in ms.
+
+| Build | Commit p50 | Above bare | p99 | At eight times the load: p50 | p99 |
+|---|---|---|---|---|---|
+| 0.3.0 | 9.0 to 12.0 | 6.8 to 8.7 | 14 to 19 | 11.8 to 12.9 | 18 to 23 |
+| `277153a` | 3.6 to 5.6 | 0.9 to 1.5 | 6 to 11 | 4.9 to 17.4 | 9 to 29 |
+
+At eight times the load, one writer was slower than with 0.3.0 in two of three runs. Its batch interval had probably grown, which was not traced.

@@ -63,3 +63,10 @@ Only the last was measured alone for its effect on the stall.
 | A starting stream gets its second source outside the rate limit, which it had shared with claims | The maximum of `second-rack-loss` on a tenth fell from 338 ms to 18 and 17 ms |
 
 Lowering the priority of checkpoint threads changed nothing on four cores: 42 / 71 and 43 / 60, one run each.
+
+## Exit permits queue when processors are scarce
+
+At `f4f0223`, the full-size `rolling-restart` stalled for 51 ms at p99 and 105 ms at most on one 32-vCPU machine. Version 0.3.0 had 2,474 and 3,326 ms there,
+on a more contended host. On a machine where the same fleet needs about 15% more processor time, `277153a` stalled for 12.1 and 12.8 s. From about the
+tenth of the 50 restarts, most lasted for the whole 25 s shutdown timeout, and `f4f0223` did the same there. The scenario stops a server every second, so once
+catching up takes longer, the waiting servers accumulate and then exit without a permit. Nothing was tried against it.
