@@ -1,4 +1,4 @@
-//! Three log nodes with one timeline. Messages and syncs take no time unless a test holds them.
+//! Three log nodes. Messages and syncs take no time unless a test holds them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -56,7 +56,12 @@ fn start_node(now: Instant, catalog: &mut Catalog, node: NodeId) -> LogNode {
 
 impl Cluster {
     pub(super) fn start() -> Self {
-        let mut catalog = build_catalog(3, 3, 1, 1);
+        Self::start_with_timelines(1)
+    }
+
+    /// Their ids count from that of [`TIMELINE`].
+    pub(super) fn start_with_timelines(timeline_count: u128) -> Self {
+        let mut catalog = build_catalog(3, 3, 1, timeline_count);
         let mut cluster = Self {
             now: Instant::ZERO,
             nodes: NODES.map(|node| start_node(Instant::ZERO, &mut catalog, node)),

@@ -4,3 +4,4 @@ mod catalog;
 mod elections;
 mod exclusion;
 mod fixture;
+mod silent_writer;

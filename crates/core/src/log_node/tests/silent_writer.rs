@@ -1,0 +1,32 @@
+use super::fixture::*;
+use crate::protocol::ReplicaState;
+use crate::{Lsn, Term, TimelineId};
+
+const TIMELINE_COUNT: u128 = 1500;
+
+#[test]
+fn probes_commit_a_limited_number_of_tails_and_recovery_the_rest() {
+    let mut cluster = Cluster::start_with_timelines(TIMELINE_COUNT);
+    let timelines = (1..=TIMELINE_COUNT).map(TimelineId::from);
+    let sessions = NODES.map(|node| cluster.open_client(node));
+    for body in [build_vote(1), build_announcement(1, 0), build_append()] {
+        for timeline in timelines.clone() {
+            for session in sessions {
+                cluster.send_timeline_request(session, timeline, body.clone());
+            }
+        }
+    }
+    let mut count_committed = |millis, min_term| {
+        cluster.run_millis(millis);
+        let states = timelines
+            .clone()
+            .map(|id| cluster.fetch_state(NODES[0], id));
+        let is_committed = |state: &ReplicaState| {
+            state.progress.commit_lsn == Lsn(100) && state.promise.term >= Term(min_term)
+        };
+        states.filter(is_committed).count()
+    };
+    assert_eq!(count_committed(100, 1), 1000);
+    assert_eq!(count_committed(0, 2), 0, "a probe fences nobody");
+    assert_eq!(count_committed(3000, 1), TIMELINE_COUNT as usize);
+}
