@@ -1,7 +1,8 @@
 //! Connection pools that are replaced as a whole after a timeout.
 //!
 //! When a firewall or NAT gateway forgets its connections, every pooled one drops packets silently.
-//! A timeout closes only one of them, so the retries would time out once for each.
+//! A timeout closes only one of them, so the retries would time out once for each. A store that is
+//! only slow must not also get every connection again.
 
 use std::sync::Arc;
 
@@ -16,21 +17,40 @@ use tokio::time::Instant;
 /// Creates the HTTP clients of one store handle.
 #[derive(Clone, Debug)]
 pub(crate) struct ConnectionPools {
-    reset_time: Arc<Mutex<Instant>>,
+    times: Arc<Mutex<PoolTimes>>,
+}
+
+#[derive(Debug)]
+struct PoolTimes {
+    reset_time: Instant,
+    /// The later of `reset_time` and the start of the newest request that has succeeded.
+    verified_time: Instant,
 }
 
 impl ConnectionPools {
     pub(crate) fn new() -> Self {
+        let times = PoolTimes {
+            reset_time: Instant::now(),
+            verified_time: Instant::now(),
+        };
         Self {
-            reset_time: Arc::new(Mutex::new(Instant::now())),
+            times: Arc::new(Mutex::new(times)),
         }
     }
 
-    /// Makes later requests use new connections, unless that has happened since `request_time`.
-    pub(crate) fn discard_connections(&self, request_time: Instant) {
-        let mut reset_time = self.reset_time.lock();
-        if *reset_time <= request_time {
-            *reset_time = Instant::now();
+    /// The request used a pooled connection that works, or found no pooled one left.
+    pub(crate) fn record_success(&self, request_time: Instant) {
+        let mut times = self.times.lock();
+        times.verified_time = times.verified_time.max(request_time);
+    }
+
+    /// Makes later requests use new connections, unless those in use are newer than `request_time`
+    /// or have served a later request.
+    pub(crate) fn record_timeout(&self, request_time: Instant) {
+        let mut times = self.times.lock();
+        if times.verified_time <= request_time {
+            times.reset_time = Instant::now();
+            times.verified_time = times.reset_time;
         }
     }
 }
@@ -41,7 +61,7 @@ impl HttpConnector for ConnectionPools {
         Ok(HttpClient::new(ConnectionPool {
             pools: self.clone(),
             options: options.clone(),
-            client: Mutex::new((*self.reset_time.lock(), client)),
+            client: Mutex::new((self.times.lock().reset_time, client)),
         }))
     }
 }
@@ -57,7 +77,7 @@ struct ConnectionPool {
 impl ConnectionPool {
     fn get_client(&self) -> object_store::Result<HttpClient> {
         let mut client = self.client.lock();
-        let reset_time = *self.pools.reset_time.lock();
+        let reset_time = self.pools.times.lock().reset_time;
         if client.0 != reset_time {
             *client = (
                 reset_time,
@@ -90,6 +110,17 @@ mod tests {
     use super::*;
     use crate::mock_store::build_mock_settings;
     use crate::{RemoteStore, StoreError, StoreSettings};
+
+    #[tokio::test(start_paused = true)]
+    async fn timeout_keeps_connections_that_have_served_a_later_request() {
+        for (success_seconds, expects_reset) in [(1, true), (3, false)] {
+            let (pools, start_time) = (ConnectionPools::new(), Instant::now());
+            tokio::time::advance(Duration::from_secs(7)).await;
+            pools.record_success(start_time + Duration::from_secs(success_seconds));
+            pools.record_timeout(start_time + Duration::from_secs(2));
+            assert_eq!(pools.times.lock().reset_time > start_time, expects_reset);
+        }
+    }
 
     #[tokio::test]
     async fn one_timeout_replaces_every_half_open_connection() {

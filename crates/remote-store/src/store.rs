@@ -466,9 +466,11 @@ impl RemoteStore {
     ) -> Result<T, StoreError> {
         let start_time = tokio::time::Instant::now();
         match tokio::time::timeout(timeout, request).await {
-            Ok(result) => result.map_err(|cause| StoreError::from_request(key, cause)),
+            Ok(result) => result
+                .inspect(|_| self.shared.pools.record_success(start_time))
+                .map_err(|cause| StoreError::from_request(key, cause)),
             Err(_) => {
-                self.shared.pools.discard_connections(start_time);
+                self.shared.pools.record_timeout(start_time);
                 Err(StoreError::Timeout {
                     key: key.to_owned(),
                     timeout,
