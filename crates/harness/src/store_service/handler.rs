@@ -21,7 +21,7 @@ use s3s::dto::{
 };
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use tokio::time::Instant;
-use walbroker_service::get_monotonic_nanos;
+use walbroker_service::{find_memory_limit, get_monotonic_nanos};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::faults::FaultTable;
@@ -42,6 +42,8 @@ const MAX_BODY_BYTES: usize = 1 << 30;
 const MAX_PAGE_ENTRIES: i32 = 1000;
 /// Below this size, copying to or from the page cache costs less than a switch of threads.
 const MAX_INLINE_IO_BYTES: u64 = 256 << 10;
+/// Objects may take this fraction of the machine's memory. Further ones are files.
+const MEMORY_DIVISOR: u64 = 8;
 /// The unit in which PUTs take turns on a limited link.
 const LINK_CHUNK_BYTES: u64 = 16 << 10;
 
@@ -58,9 +60,10 @@ pub(super) struct State {
 
 impl State {
     pub(super) fn new(directory: PathBuf, settings: &StoreServiceSettings) -> Self {
+        let memory_bytes = find_memory_limit().map_or(0, |(limit, _)| limit.0);
         Self {
             secret_access_key: settings.secret_access_key.clone(),
-            objects: ObjectTable::new(directory),
+            objects: ObjectTable::new(directory, (memory_bytes / MEMORY_DIVISOR) as usize),
             faults: Mutex::new(FaultTable::new(settings.seed)),
             latency: settings.latency,
             latency_random: Mutex::new(SmallRng::seed_from_u64(!settings.seed)),
@@ -173,13 +176,13 @@ impl Exchange {
             .content_hash
             .get_or_insert_with(|| xxh3_64(&data));
         let objects = &self.state.objects;
-        let file = run_file_io(data.len() as u64, || {
-            objects.write_file(&data, content_hash, input.metadata)
+        let object = run_file_io(data.len() as u64, || {
+            objects.create_object(data, content_hash, input.metadata)
         })?;
         let is_conditional = input.if_none_match.is_some()
             && self.record.fault != Some(StoreFault::IgnoredCondition);
         (self.record.outcome, self.record.completed_nanos) =
-            objects.insert_object(&input.key, file, is_conditional);
+            objects.insert_object(&input.key, object, is_conditional);
         if self.record.outcome == RequestOutcome::AlreadyExists {
             return Err(s3_error!(PreconditionFailed));
         }

@@ -1,7 +1,7 @@
 //! A local S3 service that injects faults and records every request.
 //!
-//! It serves one bucket, and accepts any access key id as the name of a caller. Its index is in
-//! memory and its files are not synced, so its objects last only as long as the service.
+//! It serves one bucket, and accepts any access key id as the name of a caller. Its objects are
+//! in memory or in files that are not synced, and last only as long as the service.
 
 mod faults;
 mod handler;
@@ -34,7 +34,7 @@ const BUCKET: &str = "walbroker";
 /// How to start a [`StoreService`].
 #[derive(Clone)]
 pub struct StoreServiceSettings {
-    /// The parent of a temporary directory for the objects.
+    /// The parent of a temporary directory for the objects that do not fit in memory.
     pub directory: PathBuf,
     pub listen: SocketAddr,
     /// Seeds the latency, and the faults that have a probability.
