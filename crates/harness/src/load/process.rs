@@ -30,6 +30,10 @@ const MAX_READ_BYTES: u64 = 64 << 10;
 /// The limit on uncommitted bytes during the prefill, which is not open-loop.
 const MAX_PREFILL_BYTES: u64 = 4 << 20;
 
+/// The limit on the records that are offered between two steps of the writer. A process that is
+/// behind would otherwise send nothing, and read no acknowledgement, for as long as it is behind.
+const MAX_STEP_RECORD_COUNT: usize = 512;
+
 /// How often the records that are still unacknowledged are written to the history.
 const WAIT_SCAN_INTERVAL: Micros = 2_000_000;
 
@@ -213,7 +217,9 @@ impl WriterProcess<'_> {
         self.probes = Probes::new(self.plan, &self.timelines);
         let mut ticks = tokio::time::interval(scenario.load.tick);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut is_behind = false;
         while tick_time < end_time
+            || is_behind
             || (tick_time < deadline
                 && !(self.appender.is_idle() && self.reads.is_empty() && self.probes.is_idle()))
         {
@@ -223,7 +229,7 @@ impl WriterProcess<'_> {
                     if self.appender.retry_unknown_timelines(now) {
                         self.client.get_catalog_client().request_refresh();
                     }
-                    self.offer_due_records(now, start_time, &mut arrivals);
+                    is_behind = self.offer_due_records(now, start_time, &mut arrivals);
                     if now / WAIT_SCAN_INTERVAL > tick_time / WAIT_SCAN_INTERVAL {
                         self.appender.record_long_waits(now, WAIT_SCAN_INTERVAL);
                     }
@@ -235,7 +241,7 @@ impl WriterProcess<'_> {
                 () = self.appender.writer.wait_for_input() => {
                     // A record that is due would otherwise wait for its tick, and then for a batch.
                     if self.appender.writer.is_batching() {
-                        self.offer_due_records(get_time(), start_time, &mut arrivals);
+                        is_behind = self.offer_due_records(get_time(), start_time, &mut arrivals);
                     }
                     let events = self.appender.writer.take_events();
                     let has_opening = events.iter().any(|(_, event)| matches!(event, WriterEvent::Opened { .. }));
@@ -244,17 +250,28 @@ impl WriterProcess<'_> {
                         self.appender.flush_history()?;
                     }
                 }
+                () = tokio::task::yield_now(), if is_behind => {
+                    is_behind = self.offer_due_records(get_time(), start_time, &mut arrivals);
+                }
             }
         }
         Ok(())
     }
 
-    fn offer_due_records(&mut self, now: Micros, start_time: Micros, arrivals: &mut Arrivals<'_>) {
+    /// Returns whether further records may be due.
+    fn offer_due_records(
+        &mut self,
+        now: Micros,
+        start_time: Micros,
+        arrivals: &mut Arrivals<'_>,
+    ) -> bool {
         let records: Vec<_> =
             std::iter::from_fn(|| arrivals.pop_due_record(now.saturating_sub(start_time)))
                 .map(|(due_time, index)| (start_time + due_time, index))
+                .take(MAX_STEP_RECORD_COUNT)
                 .collect();
         self.appender.offer_records(now, &records);
+        records.len() == MAX_STEP_RECORD_COUNT
     }
 
     fn record_reads(&mut self) -> Result<()> {
