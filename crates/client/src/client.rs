@@ -100,11 +100,6 @@ impl Client {
         Self::connect_with_scope(settings, CatalogScope::All, query).await
     }
 
-    /// The same as [`Self::connect`].
-    pub async fn connect_to_fleet(settings: &ClientSettings) -> Result<Self, ClientError> {
-        Self::connect(settings).await
-    }
-
     /// Like [`Self::connect`], for a client that uses few of the timelines that it may see. With
     /// `settings.nodes`, its catalog lists only those that it has used or has passed to
     /// [`CatalogClient::look_up_timelines`].

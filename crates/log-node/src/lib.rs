@@ -7,7 +7,6 @@ mod disk;
 mod event_loop;
 mod health;
 mod loop_thread;
-mod memory;
 mod metrics;
 mod peer_reader;
 mod read_ahead;
@@ -57,7 +56,10 @@ pub async fn run_log_node(
     check_memory_limit(MIN_MEMORY, "a log node")?;
     directories::prepare_directories(&settings)?;
     let metrics = Arc::new(Metrics::new(&mut context.metrics.lock()));
-    let _memory_task = AbortOnDropHandle::new(tokio::spawn(memory::release_free_memory()));
+    // Segment buffers are unmapped when freed.
+    walbroker_service::set_allocator_thresholds(4 << 20, 32 << 20);
+    let _memory_task =
+        AbortOnDropHandle::new(tokio::spawn(walbroker_service::release_free_memory()));
     let mut backoff = RETRY_BACKOFF;
     loop {
         let result = run_incarnation(&settings, &context, &metrics).await;

@@ -16,6 +16,7 @@ use walbroker_proto::v1::pages_server::PagesServer;
 use walbroker_remote_store::{CatalogClient, RemoteStore, make_path_private, retry_transient};
 use walbroker_service::{
     HealthMonitor, NodeServer, ServiceContext, StoreGuard, add_catalog_services,
+    set_allocator_thresholds,
 };
 
 use crate::PageServerSettings;
@@ -50,17 +51,6 @@ impl Drop for BackgroundRuntime {
     }
 }
 
-/// By default glibc moves buffers of a recurring size into each thread's arena, which then keeps its
-/// peak beyond `memory_limit`. See `journal/page-memory.md`.
-fn unmap_freed_transfer_buffers() {
-    // SAFETY: `mallopt` only sets thresholds, which affect no allocated memory.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
-    }
-}
-
 /// Runs a page server until `context.shutdown` is cancelled and its shards are handed over or
 /// checkpointed. Dropping the future stops the server at once, like a crash.
 pub async fn run_page_server(
@@ -71,7 +61,8 @@ pub async fn run_page_server(
     let consumer_settings = settings.consumer.to_settings();
     consumer_settings.validate_timeouts()?;
     let memory = settings.resolve_memory_sizes()?;
-    unmap_freed_transfer_buffers();
+    // Transfer buffers are unmapped when freed, and most socket buffers stay on the heap.
+    set_allocator_thresholds(1 << 20, 4 << 20);
     let store = RemoteStore::open(&settings.store)?;
     store.restrict_access()?;
     let (node, role, rack) = (

@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use walbroker_harness::cluster::{ClusterSettings, LocalCluster, NodeName};
+use walbroker_harness::cluster::{
+    ClusterSettings, LocalCluster, NodeName, compute_shared_cache_bytes,
+};
 use walbroker_remote_store::{RemoteStore, StoreSettings, initialize_cluster};
 use walbroker_service::{DEFAULT_CLUSTER_DIRECTORY, listen_for_shutdown};
 
@@ -179,6 +181,7 @@ async fn run_local_cluster(mut arguments: UpArguments) -> anyhow::Result<()> {
     arguments
         .layout
         .resolve_flags(saved_layout, &mut settings)?;
+    share_default_cache(&mut settings);
     let Some(cluster) = shutdown
         .run_until_cancelled(LocalCluster::create(settings))
         .await
@@ -201,6 +204,18 @@ async fn run_local_cluster(mut arguments: UpArguments) -> anyhow::Result<()> {
         .run_until_cancelled(cluster.stop_nodes())
         .await
         .unwrap_or(Ok(()))
+}
+
+/// Divides one machine's default cache among the page servers, unless the user may have set `cache_size`.
+fn share_default_cache(settings: &mut ClusterSettings) {
+    let flags = &mut settings.page_server_arguments;
+    let is_set = std::env::var_os("WALBROKER_CACHE_SIZE").is_some()
+        || (flags.iter())
+            .any(|flag| flag.starts_with("--cache-size") || flag.starts_with("--config"));
+    if settings.page_server_count > 1 && !is_set {
+        let cache_bytes = compute_shared_cache_bytes(settings.page_server_count);
+        flags.push(format!("--cache-size={cache_bytes}B"));
+    }
 }
 
 async fn supervise_nodes(

@@ -81,7 +81,7 @@ struct NodeStatus<'a> {
 }
 
 pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let client = Client::connect_to_fleet(&arguments.client).await?;
+    let client = Client::connect(&arguments.client).await?;
     let catalog = client.get_catalog_client().get_catalog();
     let answer = query_fleet_health(&client, &arguments.brokers).await;
     let warning = (answer.as_ref().err()).map(|it| format!("the nodes' health is unknown: {it}"));

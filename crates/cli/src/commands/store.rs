@@ -46,7 +46,7 @@ struct Positions {
 
 pub(crate) async fn run_command(Command::Verify(arguments): Command) -> anyhow::Result<()> {
     let store = &RemoteStore::open_existing(&arguments.client.store)?;
-    let client = Client::connect_to_fleet(&arguments.client).await?;
+    let client = Client::connect(&arguments.client).await?;
     client.get_transport().require_administrator()?;
     let catalog = client.get_catalog_client().get_catalog();
     store.check_catalog_position(catalog.get_position()).await?;

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Stdio;
 
 use rustix::process::{Pid, kill_process};
-use walbroker_harness::cluster::{ChildProcess, Signal};
+use walbroker_harness::cluster::{ChildProcess, Signal, compute_shared_cache_bytes};
 
 use crate::support::{
     TIMEOUT, acquire_cluster_permit, build_command, expect_failure, expect_success, wait_until,
@@ -90,4 +90,25 @@ async fn cluster_resumes_with_its_data_after_ctrl_c_and_after_a_kill() {
     assert_eq!(page.trim_end_matches('\0'), "firstsecond");
     supervisor.send_signal(Signal::TERM).unwrap();
     assert!(supervisor.wait_for_exit().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn page_servers_share_one_default_cache_unless_its_size_is_set() {
+    let _permit = acquire_cluster_permit().await;
+    let shared_flag = format!("--cache-size={}B", compute_shared_cache_bytes(2));
+    for (flag, expected) in [
+        ("--racks=3", shared_flag.as_str()),
+        ("--page-server-flag=--cache-size=2MiB", "--cache-size=2MiB"),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut supervisor, pids) = start_cluster(directory.path(), &["--page-servers=2", flag]);
+        let read_arguments = |pid| std::fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
+        let arguments = String::from_iter(pids.iter().map(read_arguments));
+        let cache_flags = arguments
+            .split('\0')
+            .filter(|argument| argument.starts_with("--cache-size"));
+        assert_eq!(Vec::from_iter(cache_flags), [expected; 2]);
+        supervisor.send_signal(Signal::INT).unwrap();
+        supervisor.wait_for_exit().await.unwrap();
+    }
 }

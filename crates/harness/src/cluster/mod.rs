@@ -43,7 +43,7 @@ pub use ports::PortAllocator;
 pub use process::{ChildProcess, ResourceUsage, bind_to_supervisor};
 use runtime_root::RuntimeRoot;
 pub use rustix::process::Signal;
-pub use settings::ClusterSettings;
+pub use settings::{ClusterSettings, compute_shared_cache_bytes};
 
 /// The id of the first page server. Lower ids belong to log nodes.
 pub const FIRST_PAGE_SERVER_ID: u32 = 1001;

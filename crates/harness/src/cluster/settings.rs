@@ -69,3 +69,10 @@ impl ClusterSettings {
         Ok(())
     }
 }
+
+/// Returns the `cache_size` of each of `page_server_count` servers on this machine. Their default
+/// would give each a quarter of its memory.
+pub fn compute_shared_cache_bytes(page_server_count: u32) -> u64 {
+    let memory_bytes = walbroker_service::find_memory_limit().map_or(0, |(limit, _)| limit.0);
+    (memory_bytes / 4 / u64::from(page_server_count.max(1))).max(128 << 20)
+}

@@ -17,7 +17,7 @@ use super::coordinator::Coordinator;
 use super::store::RecordingStore;
 use crate::cluster::{
     ClusterSettings, FIRST_PAGE_SERVER_ID, LocalCluster, LocalNode, NodeName, ResourceUsage,
-    UnplannedExit,
+    UnplannedExit, compute_shared_cache_bytes,
 };
 use crate::faults::disk::list_files;
 use crate::history::{ResourceSample, RunEvent};
@@ -255,11 +255,8 @@ fn write_configuration(directory: &Path, fleet: &Fleet, role: Role) -> Result<Ve
     };
     let mut table = table.clone();
     table.extend(entry.map(|(key, value)| (key.to_owned(), value.into())));
-    if role == Role::PageServer
-        && let Some((memory, _)) = walbroker_service::find_memory_limit()
-    {
-        // Each server's default is a quarter of a machine, and here they share one.
-        let cache_bytes = (memory.0 / 4 / u64::from(fleet.page_servers.max(1))).max(128 << 20);
+    if role == Role::PageServer {
+        let cache_bytes = compute_shared_cache_bytes(fleet.page_servers);
         table
             .entry("cache_size")
             .or_insert(cache_bytes.to_string().into());

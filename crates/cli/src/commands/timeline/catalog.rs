@@ -15,6 +15,17 @@ use crate::catalog::{open_catalog, open_catalog_as_administrator};
 use crate::output::{OutputArguments, format_optional, format_table};
 
 #[derive(clap::Args)]
+#[group(id = "consumer", multiple = false)]
+struct ConsumerFlags {
+    /// Node id of a program that consumes the log instead of a page server
+    #[arg(long, value_name = "ID", value_parser = ConsumerSpec::parse_external_id)]
+    external_consumer: Option<NodeId>,
+    /// Stream to nobody, and trim each segment once it is in the object store
+    #[arg(long)]
+    no_consumer: bool,
+}
+
+#[derive(clap::Args)]
 pub(crate) struct CreateArguments {
     /// Id of the new timeline: 32 hexadecimal digits [default: random]
     #[arg(long, conflicts_with = "count")]
@@ -31,12 +42,8 @@ pub(crate) struct CreateArguments {
     /// First LSN of the log: a multiple of the segment size
     #[arg(long, value_name = "LSN", default_value_t)]
     start_lsn: Lsn,
-    /// Node id of a program that consumes the log instead of a page server
-    #[arg(long, value_name = "ID", value_parser = ConsumerSpec::parse_external_id)]
-    external_consumer: Option<NodeId>,
-    /// Stream to nobody, and trim each segment once it is in the object store
-    #[arg(long, conflicts_with = "external_consumer")]
-    no_consumer: bool,
+    #[command(flatten)]
+    consumer: ConsumerFlags,
     #[command(flatten)]
     client: ClientSettings,
     #[command(flatten)]
@@ -72,17 +79,13 @@ pub(crate) struct DeleteArguments {
 }
 
 #[derive(clap::Args)]
+#[command(mut_group("consumer", |group| group.required(true)))]
 pub(crate) struct SetConsumerArguments {
     /// Ids of the timelines, which move atomically
     #[arg(required = true)]
     timelines: Vec<TimelineId>,
-    /// Node id of the program that consumes the log from now on
-    #[arg(long, value_name = "ID", value_parser = ConsumerSpec::parse_external_id)]
-    #[arg(required_unless_present = "no_consumer")]
-    external_consumer: Option<NodeId>,
-    /// Stream to nobody, and trim each segment once it is in the object store
-    #[arg(long, conflicts_with = "external_consumer")]
-    no_consumer: bool,
+    #[command(flatten)]
+    consumer: ConsumerFlags,
     #[command(flatten)]
     client: ClientSettings,
     #[command(flatten)]
@@ -146,8 +149,11 @@ pub(super) async fn create_timelines(arguments: CreateArguments) -> anyhow::Resu
         tenant: arguments.tenant,
         segment_size: arguments.segment_size,
         start_lsn: arguments.start_lsn,
-        consumer: (arguments.external_consumer.map(ConsumerSpec::External))
-            .or(arguments.no_consumer.then_some(ConsumerSpec::NONE)),
+        consumer: (arguments
+            .consumer
+            .external_consumer
+            .map(ConsumerSpec::External))
+        .or(arguments.consumer.no_consumer.then_some(ConsumerSpec::NONE)),
         ..TimelineRequest::new(arguments.id.unwrap_or_else(generate_timeline_id))
     };
     let requests: Vec<_> = (0..arguments.count).map(create_request).collect();
@@ -193,7 +199,7 @@ pub(super) async fn list_timelines(arguments: ListArguments) -> anyhow::Result<(
 }
 
 pub(super) async fn set_consumer(arguments: SetConsumerArguments) -> anyhow::Result<()> {
-    let (timelines, node) = (&arguments.timelines, arguments.external_consumer);
+    let (timelines, node) = (&arguments.timelines, arguments.consumer.external_consumer);
     let build_change = |&timeline| Change::SetConsumer { timeline, node };
     open_catalog_as_administrator(&arguments.client)
         .await?

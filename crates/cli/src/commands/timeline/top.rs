@@ -47,7 +47,7 @@ struct Ranking {
 }
 
 pub(super) async fn print_ranking(arguments: Arguments) -> anyhow::Result<()> {
-    let client = Client::connect_to_fleet(&arguments.client).await?;
+    let client = Client::connect(&arguments.client).await?;
     let catalog = client.get_catalog_client().get_catalog();
     let request = ListWorstTimelinesRequest {
         cluster: catalog.get_cluster_id().to_string(),

@@ -3,21 +3,23 @@
 use std::time::Duration;
 
 const RELEASE_INTERVAL: Duration = Duration::from_secs(10);
-/// Otherwise glibc raises both thresholds, and each arena keeps the last segments that it read.
-#[cfg(target_env = "gnu")]
-const ALLOCATOR_OPTIONS: [(i32, i32); 2] = [
-    (libc::M_MMAP_THRESHOLD, 4 << 20),
-    (libc::M_TRIM_THRESHOLD, 32 << 20),
-];
+
+/// Makes glibc map each allocation of at least `mmap_threshold` bytes separately, and shrink an arena
+/// that ends with `trim_threshold` free bytes. By default it raises both to the size of a freed buffer,
+/// so that each thread's arena keeps its peak. See `journal/allocator.md` and `journal/page-memory.md`.
+#[cfg_attr(not(target_env = "gnu"), expect(unused_variables))]
+pub fn set_allocator_thresholds(mmap_threshold: i32, trim_threshold: i32) {
+    // SAFETY: these options affect only the addresses of later allocations.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, mmap_threshold);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, trim_threshold);
+    }
+}
 
 /// Never completes. glibc keeps the peak size of each thread's arena, so without this every burst
 /// on another thread raises the resident size for good. See `journal/allocator.md`.
-pub(crate) async fn release_free_memory() {
-    #[cfg(target_env = "gnu")]
-    for (option, byte_count) in ALLOCATOR_OPTIONS {
-        // SAFETY: these options affect only where later allocations are placed.
-        unsafe { libc::mallopt(option, byte_count) };
-    }
+pub async fn release_free_memory() {
     loop {
         // SAFETY: `malloc_trim` is thread-safe and affects no allocated memory.
         #[cfg(target_env = "gnu")]
