@@ -390,38 +390,52 @@ mod tests {
 
     use super::*;
 
+    fn create_reader() -> PageReader {
+        PageReader::new(Transport::default(), watch::channel(Arc::default()).1)
+    }
+
+    /// Reads a page that neither of two servers has cached, and returns how many of them fetch it.
+    async fn count_fetches(reader: &PageReader, fetch_millis: u64) -> u32 {
+        let timeout = Duration::from_secs(1);
+        let read = Read {
+            request: GetPageRequest::default(),
+            timeout,
+            deadline: Instant::now() + timeout,
+            has_failure: watch::Sender::new(false),
+            fetch_lock: OnceLock::new(),
+        };
+        let fetch_count = &Cell::new(0);
+        let send_request = |request: GetPageRequest| async move {
+            if !request.is_cache_only {
+                fetch_count.set(fetch_count.get() + 1);
+                sleep(Duration::from_millis(fetch_millis)).await;
+            }
+            Ok(GetPageResponse {
+                is_uncached: request.is_cache_only,
+                ..GetPageResponse::default()
+            })
+        };
+        let attempts = [(); 2].map(|()| reader.request_page(&read, send_request));
+        let first = FuturesUnordered::from_iter(attempts).next().await;
+        first.unwrap().unwrap();
+        fetch_count.get()
+    }
+
     /// The clock is simulated, and the first hedge delay is 250 ms.
     #[tokio::test(start_paused = true)]
     async fn second_server_fetches_an_uncached_page_only_after_the_hedge_delay() {
         for (fetch_millis, expected_count) in [(1, 1), (249, 1), (251, 2)] {
-            let reader = PageReader::new(Transport::default(), watch::channel(Arc::default()).1);
-            let timeout = Duration::from_secs(1);
-            let read = Read {
-                request: GetPageRequest::default(),
-                timeout,
-                deadline: Instant::now() + timeout,
-                has_failure: watch::Sender::new(false),
-                fetch_lock: OnceLock::new(),
-            };
-            let fetch_count = &Cell::new(0);
-            let send_request = |request: GetPageRequest| async move {
-                if !request.is_cache_only {
-                    fetch_count.set(fetch_count.get() + 1);
-                    sleep(Duration::from_millis(fetch_millis)).await;
-                }
-                Ok(GetPageResponse {
-                    is_uncached: request.is_cache_only,
-                    ..GetPageResponse::default()
-                })
-            };
-            let attempts = [(); 2].map(|()| reader.request_page(&read, send_request));
-            let first = FuturesUnordered::from_iter(attempts).next().await;
-            first.unwrap().unwrap();
-            assert_eq!(
-                fetch_count.get(),
-                expected_count,
-                "fetch_millis {fetch_millis}"
-            );
+            let fetch_count = count_fetches(&create_reader(), fetch_millis).await;
+            assert_eq!(fetch_count, expected_count, "fetch_millis {fetch_millis}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn adapted_hedge_delay_repeats_only_the_slowest_fetches() {
+        let (reader, mut fetch_count) = (create_reader(), 0);
+        for index in 0..2000 {
+            fetch_count += count_fetches(&reader, 10 + index * 37 % 100).await;
+        }
+        assert!((2100..2300).contains(&fetch_count), "{fetch_count} fetches");
     }
 }

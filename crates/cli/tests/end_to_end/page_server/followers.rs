@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use walbroker_core::page::PAGE_SIZE;
 use walbroker_core::{Lsn, NodeId};
@@ -204,9 +204,7 @@ async fn reader_returns_no_older_page_than_before_from_a_lagging_follower() {
     );
 }
 
-/// `PageReader` relies on it to let only one server fetch a page.
-#[tokio::test]
-async fn cache_only_request_fetches_no_uncached_page() {
+async fn start_servers_without_cache() -> Fixture {
     let mut fixture = Fixture::start(|settings| {
         settings.page_server_count = 2;
         settings
@@ -216,6 +214,54 @@ async fn cache_only_request_fetches_no_uncached_page() {
     .await;
     fixture.append_updates().await;
     wait_for_followers(&fixture, 0..2).await;
+    fixture
+}
+
+/// The store's latency exceeds the hedge delay of a lookup. A read that outlasts a new reader's hedge
+/// delay of a fetch may use both servers, so it is not counted.
+#[tokio::test]
+async fn only_one_server_fetches_an_uncached_page() {
+    let fixture = start_servers_without_cache().await;
+    let latency = StoreFault::Latency(Duration::from_millis(25));
+    fixture.store.add_fault(FaultRule::new(latency));
+    let fetch_miss_counts = async || {
+        [
+            sum_metric(&fixture, 0..1, "cache_misses_total").await,
+            sum_metric(&fixture, 1..2, "cache_misses_total").await,
+        ]
+    };
+    let (mut server_counts, mut timelines) = (Vec::new(), fixture.timelines.iter().cycle());
+    wait_until(
+        "20 uncached reads have ended within the hedge delay",
+        async || {
+            let (timeline, reader) = (
+                timelines.next().unwrap(),
+                fixture.client.create_page_reader(),
+            );
+            let (previous, start_time) = (fetch_miss_counts().await, Instant::now());
+            let page = reader.get_page(timeline.spec.id, 0, timeline.get_commit_lsn(), TIMEOUT);
+            assert!(page.await.unwrap().data == timeline.pages[0]);
+            let is_fast = start_time.elapsed() < Duration::from_millis(250);
+            let counts = fetch_miss_counts().await.into_iter().zip(previous);
+            let server_count = counts
+                .filter(|(current, previous)| current > previous)
+                .count();
+            server_counts.extend((is_fast && server_count > 0).then_some(server_count));
+            server_counts.len() == 20
+        },
+    )
+    .await;
+    // The second request of a slow read can arrive during the next read.
+    assert!(
+        server_counts.iter().sum::<usize>() < 25,
+        "{server_counts:?}"
+    );
+}
+
+/// `PageReader` relies on it to let only one server fetch a page.
+#[tokio::test]
+async fn cache_only_request_fetches_no_uncached_page() {
+    let fixture = start_servers_without_cache().await;
     let mut uncached_count = 0.0;
     for timeline in &fixture.timelines {
         for page_number in 0..PAGE_COUNT as u32 {
