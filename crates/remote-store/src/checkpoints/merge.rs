@@ -1,10 +1,12 @@
 //! Merges consecutive runs into one. Each part is read, merged and stored by a task of its own.
 
+use std::sync::Arc;
+
 use itertools::Itertools;
 use tokio::task::coop::consume_budget;
 use walbroker_core::page::{CheckpointView, PAGE_SIZE, ReplayPosition, has_page_image};
 
-use super::batch::{PageBatch, PageContent};
+use super::batch::PageBatch;
 use super::block::PageKey;
 use super::run::{PageLists, Run};
 use super::run_writer::RunWriter;
@@ -13,17 +15,18 @@ use super::writer::CheckpointError;
 use crate::StoreError;
 
 impl RunWriter {
-    /// Merges the runs of `inputs`, without the timelines that `latest` lacks. `is_committed` tells
-    /// whether a committed checkpoint covers the LSN of a cached page.
+    /// Merges the runs of `inputs`. `get_latest` returns the last committed view, whose later runs are in
+    /// every manifest with the result. The result therefore omits the timelines that this view lacks, and
+    /// the pages of which those runs have an image.
     ///
-    /// Such a page replaces the deltas below its LSN. It may have changes beyond `inputs`: the later
-    /// runs that repeat them are in every manifest with this run, and repeating a patch is harmless.
+    /// A cached page that the view covers replaces the deltas below its LSN. It may have changes beyond
+    /// `inputs`: the later runs repeat them, and repeating a patch is harmless.
     pub(super) async fn merge_runs(
         mut self,
         inputs: &ShardView,
-        latest: &ShardView,
-        is_committed: impl Fn(PageKey, &PageContent) -> bool,
+        get_latest: impl Fn() -> ShardView,
     ) -> Result<Run, CheckpointError> {
+        let latest = get_latest();
         let mut positions: Vec<ReplayPosition> = inputs.iter_positions().cloned().collect();
         positions.retain(|position| latest.find_position(position.timeline).is_some());
         let mut lists = Vec::new();
@@ -36,8 +39,23 @@ impl RunWriter {
             Box::new(pages.filter(move |page| timelines.binary_search(&page.timeline).is_ok()));
         let mut pages = pages.peekable();
         loop {
-            let mut batch = PageBatch::new(inputs.clone());
+            let (mut batch, latest) = (PageBatch::new(inputs.clone()), get_latest());
+            let is_last_input = |run: &Arc<Run>| {
+                inputs
+                    .runs
+                    .last()
+                    .is_some_and(|last| Arc::ptr_eq(last, run))
+            };
+            let later_runs = latest
+                .runs
+                .splitn(2, is_last_input)
+                .nth(1)
+                .expect("the inputs stay in the view");
             while let Some(page) = pages.next_if(|_| !batch.is_full()) {
+                consume_budget().await;
+                if has_image(later_runs, page) {
+                    continue;
+                }
                 let cached = self
                     .objects
                     .context
@@ -45,11 +63,11 @@ impl RunWriter {
                     .filter(|content| {
                         // Otherwise the whole page would be larger than the deltas that it replaces.
                         let is_whole = self.is_base
-                            || has_page_image(&content.delta) && has_image(inputs, page);
-                        is_whole && is_committed(page, content)
+                            || has_page_image(&content.delta) && has_image(&inputs.runs, page);
+                        let position = latest.find_position(page.timeline);
+                        is_whole && position.is_some_and(|position| content.lsn <= position.lsn)
                     });
                 batch.add_page(page, cached.unwrap_or_default());
-                consume_budget().await;
             }
             let image_bytes = batch.pages.len() * (PAGE_SIZE + 2 * size_of::<PageKey>());
             let mut part = self
@@ -94,9 +112,8 @@ impl RunWriter {
     }
 }
 
-fn has_image(view: &ShardView, page: PageKey) -> bool {
-    view.runs
-        .iter()
+fn has_image(runs: &[Arc<Run>], page: PageKey) -> bool {
+    runs.iter()
         .filter_map(|run| run.find_version(page))
         .any(|version| version.is_image)
 }

@@ -360,6 +360,36 @@ async fn newer_runs_are_merged_and_cleaned_during_a_long_merge() {
 }
 
 #[tokio::test]
+async fn merge_omits_only_the_pages_of_which_a_later_run_has_an_image() {
+    let fixture = Fixture::new();
+    let (writer, _) = fixture.claim_shard().await;
+    for value in 1..=3 {
+        let checkpoint = create_checkpoint(0..1, 0..2000, value);
+        writer.write_checkpoint(&checkpoint, VERSION).await.unwrap();
+    }
+    // It yields while it plans its first part, which has fewer than 1,100 pages.
+    let mut merge = std::pin::pin!(writer.compact_runs(false));
+    assert!(futures::poll!(&mut merge).is_pending());
+    let mut checkpoint = create_checkpoint(0..1, 1100..1900, 4);
+    (checkpoint.timelines[0].pages).push_patch(1900, 0, &[4], Lsn(0));
+    writer.write_checkpoint(&checkpoint, VERSION).await.unwrap();
+
+    let compaction = merge.await.unwrap().unwrap();
+    let view = compaction.view.clone();
+    writer.delete_inputs(compaction).await.unwrap();
+    assert_eq!(view.runs[0].iter_listed_pages().count(), 1200);
+    for (page_number, expected) in [
+        (1099, [3, 3]),
+        (1100, [4, 4]),
+        (1900, [4, 3]),
+        (1901, [3, 3]),
+    ] {
+        let page = fixture.read_page(&view, 0, page_number).await.unwrap();
+        assert_eq!([page[0], page[PAGE_SIZE - 1]], expected);
+    }
+}
+
+#[tokio::test]
 async fn runs_without_page_lists_are_read_and_merged() {
     let fixture = Fixture::new();
     let (writer, _) = fixture.claim_shard().await;

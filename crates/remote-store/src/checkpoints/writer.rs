@@ -6,10 +6,8 @@ use std::sync::Arc;
 use backon::Retryable;
 use tokio::sync::{Mutex, watch};
 use walbroker_core::CatalogVersion;
-use walbroker_core::page::{Checkpoint, CheckpointView, plan_compaction};
+use walbroker_core::page::{Checkpoint, plan_compaction};
 
-use super::batch::PageContent;
-use super::block::PageKey;
 use super::manifest::{Claimant, MANIFEST_ENVELOPE, Manifest, format_manifest_key};
 use super::run::{Run, RunId, RunReference};
 use super::run_writer::{BACKOFF, RunWriter, ShardStore, TransferBudget, WriteContext};
@@ -161,7 +159,7 @@ impl ShardWriter {
         &self,
         is_purge_due: bool,
     ) -> Result<Option<Compaction>, CheckpointError> {
-        let (inputs, latest, is_base, guard) = {
+        let (inputs, is_base, guard) = {
             let mut chain_end = self.chain_end.lock().await;
             let latest = chain_end.view.clone();
             let active_runs = self.active_runs.lock().clone();
@@ -174,15 +172,11 @@ impl ShardWriter {
                 ..latest
             };
             let guard = self.allocate_run(&mut chain_end, &inputs.runs);
-            (inputs, latest, range.start == 0, guard)
+            (inputs, range.start == 0, guard)
         };
-        let is_committed = |page: PageKey, content: &PageContent| {
-            let (_, view) = &*self.last_commit.borrow();
-            view.find_position(page.timeline)
-                .is_some_and(|position| content.lsn <= position.lsn)
-        };
+        let get_latest = || self.last_commit.borrow().1.clone();
         let writer = RunWriter::new(self.objects.clone(), guard.output, is_base);
-        let merged = writer.merge_runs(&inputs, &latest, is_committed).await?;
+        let merged = writer.merge_runs(&inputs, get_latest).await?;
 
         let mut chain_end = self.chain_end.lock().await;
         let (mut runs, inputs) = (chain_end.view.runs.clone(), guard.inputs.clone());
