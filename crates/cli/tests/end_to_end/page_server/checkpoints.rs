@@ -137,7 +137,27 @@ async fn stalled_checkpoints_pause_a_busy_timeline_and_not_the_quiet_ones() {
     assert_eq!(fixture.fetch_metric("paused_timelines").await, 1.0);
     assert!(fixture.fetch_metric("delta_memory_bytes").await < f64::from(32 << 20));
 
+    // Together they need three times the memory that the busy timeline has left.
+    for first_page in (PAGE_COUNT as u32..).step_by(8).take(48) {
+        for timeline in &mut fixture.timelines {
+            timeline
+                .pages
+                .resize(first_page as usize + 8, vec![0; PAGE_SIZE]);
+            let log = (first_page..first_page + 8)
+                .flat_map(|number| timeline.update_page(number, 0, &[number as u8; PAGE_SIZE]));
+            let log = Vec::from_iter(log);
+            timeline.writer.append(log).await.unwrap();
+        }
+        for timeline in &fixture.timelines {
+            fixture.read_page(timeline, first_page).await;
+        }
+    }
+    fixture.verify_pages().await;
+    assert!(fixture.fetch_metric("delta_memory_bytes").await < f64::from(20 << 20));
+
     fixture.store.clear_faults();
+    fixture.wait_until_trimmed().await;
+    fixture.verify_pages().await;
     for page_number in (0..8192).step_by(61) {
         let page = fixture
             .reader

@@ -11,6 +11,9 @@ use crate::page::{PageChanges, ReplayPosition};
 impl Replay {
     /// Changes who checkpoints `shard`. A pending checkpoint is abandoned, whatever its outcome.
     pub(in crate::page) fn set_followed(&mut self, id: ShardId, is_followed: bool) {
+        if !is_followed {
+            self.record_manifest(id);
+        }
         let shard = self.shards.get_mut(&id).expect(SHARD_INVARIANT);
         if shard.pending.take().is_some() {
             shard.schedule.abandon_checkpoint();

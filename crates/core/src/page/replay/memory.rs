@@ -1,7 +1,8 @@
-//! Accounts for the memory of changes, and decides which timelines pause.
+//! Accounts for the memory of changes, and decides which timelines pause or lose their changes.
 
-use super::{BufferPool, Replay, SHARD_INVARIANT, Shard, Timeline};
-use crate::TimelineId;
+use super::{BufferPool, Replay, SHARD_INVARIANT, STALL_TIMEOUT, Shard, Timeline};
+use crate::page::{Checkpoint, ReplayPosition, TimelineCheckpoint};
+use crate::{Instant, ShardId, TimelineId};
 
 /// This fraction of a limit is reserved for timelines with few changes.
 const RESERVE_DIVISOR: usize = 6;
@@ -31,6 +32,16 @@ impl MemoryUsage {
         }
     }
 
+    /// Returns the usage with the margin of [`HYSTERESIS_DIVISOR`] added.
+    fn add_margin(self) -> Self {
+        let margin_bytes = self.limit_bytes / HYSTERESIS_DIVISOR;
+        Self {
+            total_bytes: self.total_bytes + margin_bytes,
+            followed_bytes: self.followed_bytes + margin_bytes,
+            ..self
+        }
+    }
+
     /// Returns the size above which a timeline of `shard` pauses. Followed shards leave half of the
     /// limit to those that only this server can keep current.
     pub(super) fn compute_timeline_limit(&self, shard: &Shard, timeline_count: usize) -> usize {
@@ -55,20 +66,74 @@ impl MemoryUsage {
 impl Replay {
     /// Returns the paused timelines for which enough memory is free again.
     pub fn take_resumable_timelines(&mut self) -> Vec<TimelineId> {
-        let margin_bytes = self.memory.limit_bytes / HYSTERESIS_DIVISOR;
-        let memory = MemoryUsage {
-            total_bytes: self.memory.total_bytes + margin_bytes,
-            followed_bytes: self.memory.followed_bytes + margin_bytes,
-            ..self.memory
-        };
+        let memory = self.memory.add_margin();
         let mut timelines = Vec::new();
         for shard in self.shards.values_mut() {
             let limit = memory.compute_timeline_limit(shard, self.timelines.len());
             timelines.extend(shard.paused_timelines.extract_if(.., |timeline| {
                 self.timelines[timeline].pages.get_memory_bytes() <= limit
+                    && !shard.discarded_timelines.contains(timeline)
             }));
         }
         timelines
+    }
+
+    /// Returns the timeline whose changes must be freed for smaller ones. Of the timelines that are paused or
+    /// about to pause, it is the largest, if its shard is stalled and another has less than half its size.
+    /// The caller polls this regularly.
+    pub(in crate::page) fn poll_discard(&mut self, now: Instant) -> Option<(ShardId, TimelineId)> {
+        for id in Vec::from_iter(self.shards.keys().copied()) {
+            let is_waiting = self.shards[&id].pending.is_some() || self.is_full(id);
+            let start_time = &mut self
+                .shards
+                .get_mut(&id)
+                .expect(SHARD_INVARIANT)
+                .wait_start_time;
+            *start_time = is_waiting.then(|| start_time.unwrap_or(now));
+        }
+        let (memory, mut candidates) = (self.memory.add_margin(), Vec::new());
+        for (&id, shard) in &self.shards {
+            let limit = memory.compute_timeline_limit(shard, self.timelines.len());
+            if shard.memory_bytes > limit {
+                let sizes = (shard.timelines.iter()).map(|&timeline| {
+                    (
+                        self.timelines[&timeline].pages.get_memory_bytes(),
+                        id,
+                        timeline,
+                    )
+                });
+                candidates.extend(sizes.filter(|(byte_count, ..)| *byte_count > limit));
+            }
+        }
+        let (&(min_bytes, ..), &(max_bytes, shard, timeline)) =
+            (candidates.iter().min()?, candidates.iter().max()?);
+        (max_bytes > 2 * min_bytes && now - self.shards[&shard].wait_start_time? >= STALL_TIMEOUT)
+            .then_some((shard, timeline))
+    }
+
+    /// Returns a timeline of a followed shard to `position`, from a committed checkpoint, and pauses it.
+    /// The log nodes retain the log from there. The result holds the changes, which take long to free.
+    pub(in crate::page) fn discard_timeline(&mut self, position: ReplayPosition) -> Checkpoint {
+        let (id, mut timelines) = (position.timeline, Vec::new());
+        let shard = (self.shards.get_mut(&self.timelines[&id].shard)).expect(SHARD_INVARIANT);
+        assert!(shard.is_followed, "a claim applies each byte once");
+        shard.paused_timelines.insert(id);
+        shard.discarded_timelines.insert(id);
+        self.update_timeline(id, |timeline, _| {
+            timeline.durable_lsn = position.lsn;
+            timelines.push(TimelineCheckpoint {
+                position: std::mem::replace(&mut timeline.position, position),
+                pages: std::mem::take(&mut timeline.pages),
+            });
+        });
+        Checkpoint { timelines }
+    }
+
+    /// Records that some server has created a manifest of `shard`, which ends a stall.
+    pub(in crate::page) fn record_manifest(&mut self, shard: ShardId) {
+        let shard = self.shards.get_mut(&shard).expect(SHARD_INVARIANT);
+        shard.wait_start_time = None;
+        shard.discarded_timelines.clear();
     }
 
     /// Runs `update`, and accounts for the memory that it frees.

@@ -21,7 +21,7 @@ use crate::consumer::Chunk;
 use crate::prefetch::prefetch_object;
 use crate::{Instant, Lsn, ShardId, TimelineId};
 
-/// A server whose checkpoint is pending for this long receives no more shards.
+/// A shard is stalled once it has waited this long for a checkpoint.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The pool keeps up to this fraction of the memory limit, which covers several checkpoints.
@@ -71,6 +71,10 @@ struct Timeline {
 struct Shard {
     timelines: BTreeSet<TimelineId>,
     paused_timelines: BTreeSet<TimelineId>,
+    /// Their changes were freed without a checkpoint, and they stay paused until the next manifest.
+    discarded_timelines: BTreeSet<TimelineId>,
+    /// Since when the shard has needed a checkpoint without getting a manifest.
+    wait_start_time: Option<Instant>,
     memory_bytes: usize,
     /// The checkpoint that is being written.
     pending: Option<Arc<Checkpoint>>,
@@ -116,6 +120,8 @@ impl Replay {
         let state = Shard {
             timelines: BTreeSet::new(),
             paused_timelines: BTreeSet::new(),
+            discarded_timelines: BTreeSet::new(),
+            wait_start_time: None,
             memory_bytes: 0,
             pending: None,
             schedule: Schedule::new(now, self.settings.checkpoint_interval, jitter_seed),
@@ -332,6 +338,7 @@ impl Replay {
     /// Records that the manifest of the started checkpoint is committed, and returns that
     /// checkpoint, whose pages are no longer valid. Only its positions may be reported as durable.
     pub fn handle_commit(&mut self, shard: ShardId) -> Arc<Checkpoint> {
+        self.record_manifest(shard);
         let shard = self.shards.get_mut(&shard).expect(SHARD_INVARIANT);
         let mut checkpoint = shard.pending.take().expect("a checkpoint was started");
         shard.schedule.record_commit();
@@ -410,5 +417,6 @@ impl Replay {
     /// Returns whether checkpoints are so slow that the server must receive no more shards.
     pub fn is_stalled(&self, now: Instant) -> bool {
         self.get_pending_duration(now) >= STALL_TIMEOUT
+            || (self.shards.values()).any(|shard| !shard.discarded_timelines.is_empty())
     }
 }

@@ -161,14 +161,29 @@ fn deletion_during_a_checkpoint_frees_memory_and_reaches_the_next_checkpoint() {
 }
 
 /// A server of the reference fleet, with the default limit, and 20 databases that write 2 MiB/s each.
+/// The quiet timelines alone would fill the memory in 385 s.
 #[test]
-fn quiet_timelines_outlast_many_busy_ones_without_checkpoints() {
-    for (busy_count, min_seconds) in [(0, 200), (20, 40)] {
+fn quiet_timelines_fill_the_whole_memory_beside_busy_ones_without_checkpoints() {
+    for busy_count in [0, 20] {
         let mut replay = create_replay();
         replay.memory.limit_bytes = 384 << 20;
         let busy = add_timelines(&mut replay, 10..10 + busy_count);
         let quiet = add_timelines(&mut replay, 100..7700);
-        for second in 0..min_seconds {
+        for second in 0..360 {
+            let now = Instant::ZERO + Duration::from_secs(second.into());
+            if !replay.shards[&SHARD].is_followed {
+                replay.poll_checkpoint(now, SHARD, |_| false);
+            }
+            if let Some((shard, timeline)) = replay.poll_discard(now) {
+                assert!(busy.contains(&timeline), "discarded after {second} s");
+                replay.set_followed(shard, true);
+                replay.set_owner_silent(shard, true);
+                replay.discard_timeline(ReplayPosition {
+                    timeline,
+                    ..ReplayPosition::default()
+                });
+            }
+            assert_eq!(replay.take_resumable_timelines(), []);
             for &timeline in &busy {
                 for page_number in second * 256..(second + 1) * 256 {
                     if !replay.shards[&SHARD].paused_timelines.contains(&timeline) {
@@ -185,9 +200,40 @@ fn quiet_timelines_outlast_many_busy_ones_without_checkpoints() {
                 let outcome = apply_bytes(&mut replay, timeline, &record);
                 assert!(!outcome.must_pause, "paused after {second} s");
             }
+            assert!(replay.get_memory_bytes() < replay.memory.limit_bytes);
         }
-        assert_eq!(replay.get_paused_count(false), busy.len());
+        assert_eq!(replay.shards[&SHARD].paused_timelines.len(), busy.len());
     }
+}
+
+#[test]
+fn changes_are_discarded_only_in_a_stall_and_for_a_smaller_timeline() {
+    let mut replay = create_replay();
+    let mut records = (0..).map(|page_number| encode_update(page_number, &[1; PAGE_SIZE]));
+    let mut poll_discard = |replay: &mut Replay, second, has_quiet_changes| {
+        // Bytes in flight exceed the limit.
+        while replay.get_memory_bytes() < MEMORY_LIMIT_BYTES {
+            apply_bytes(replay, BUSY, &records.next().unwrap());
+        }
+        if has_quiet_changes {
+            apply_bytes(replay, QUIET, &encode_update(0, b"data"));
+        }
+        let now = Instant::ZERO + Duration::from_secs(second);
+        replay.poll_checkpoint(now, SHARD, |_| false);
+        replay.poll_discard(now)
+    };
+    for second in 0..100 {
+        assert_eq!(poll_discard(&mut replay, second, true), None);
+        if second % 10 == 9 {
+            replay.handle_commit(SHARD);
+        }
+    }
+    poll_after(&mut replay, Duration::from_secs(100)).unwrap();
+    replay.handle_commit(SHARD);
+    for second in 100..200 {
+        assert_eq!(poll_discard(&mut replay, second, false), None);
+    }
+    assert_eq!(poll_discard(&mut replay, 200, true), Some((SHARD, BUSY)));
 }
 
 #[test]

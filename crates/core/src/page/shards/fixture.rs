@@ -144,6 +144,30 @@ impl Fleet {
         self.spec.id = 1.into();
     }
 
+    /// Gives server `index` one record of the timeline that [`Self::replace_timeline`] has replaced.
+    pub(super) fn deliver_other_record(&mut self, index: usize) {
+        let other = self
+            .catalog
+            .iter_timelines()
+            .find(|spec| spec.id != self.spec.id);
+        let (page_number, offset, mut data) = (0, 0, Vec::new());
+        let record = Record::Update {
+            page_number,
+            offset,
+            data: b"data",
+        };
+        record.encode_into(&mut data).unwrap();
+        self.servers[index].table.apply_chunk(&Chunk {
+            timeline: other.unwrap().id,
+            lsn: Lsn(0),
+            term: Term(1),
+            source: NodeId(0),
+            epoch: StreamEpoch::default(),
+            data: data.into(),
+        });
+        self.servers[index].table.take_commands();
+    }
+
     pub(super) fn delete_timeline(&mut self) {
         let change = Change::DeleteTimeline(self.spec.id);
         Arc::make_mut(&mut self.catalog)
@@ -356,7 +380,9 @@ impl Fleet {
                 }
                 ShardCommand::ChangeClaim(_, claim) => server.claim = Some(claim),
                 ShardCommand::StopStream(_) => server.claim = None,
-                ShardCommand::SetPaused(_, is_paused) => server.is_paused = is_paused,
+                ShardCommand::SetPaused(timeline, is_paused) if timeline == self.spec.id => {
+                    server.is_paused = is_paused
+                }
                 ShardCommand::RecordEvent(
                     PageServerEvent::ShardClaimed { positions, .. }
                     | PageServerEvent::CheckpointCommitted { positions, .. },

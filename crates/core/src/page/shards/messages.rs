@@ -74,7 +74,7 @@ pub enum ShardCommand<V> {
         checkpoint: Arc<Checkpoint>,
         catalog_version: CatalogVersion,
     },
-    /// Hands over a committed checkpoint, because freeing it takes as long as allocating it did.
+    /// Hands over committed or discarded changes, because freeing them takes as long as allocating them did.
     FreeCheckpoint(Arc<Checkpoint>),
     /// Replaces the timeline's stream. `claim` may be [`crate::StreamEpoch::FOLLOWER_CLAIM`].
     StartStream {

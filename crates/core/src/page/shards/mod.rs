@@ -127,6 +127,7 @@ impl<V: CheckpointView> ShardTable<V> {
             let is_silent = now - assignment.hint_time >= OWNER_SILENCE_TIMEOUT;
             self.replay.set_owner_silent(shard, is_silent);
         }
+        self.discard_largest_timeline();
         self.resume_streams();
     }
 

@@ -1,5 +1,7 @@
 //! Keeps the replayed timelines and their streams consistent with each shard's view and claim.
 
+use std::sync::Arc;
+
 use super::{CheckpointView, ShardCommand, ShardTable};
 use crate::catalog::{Catalog, ConsumerSpec, TimelineSpec};
 use crate::page::ReplayPosition;
@@ -39,9 +41,13 @@ impl<V: CheckpointView> ShardTable<V> {
             }
             Some(previous) => {
                 assert!(view.get_manifest_number() >= previous.get_manifest_number());
+                if view.get_manifest_number() > previous.get_manifest_number() {
+                    self.replay.record_manifest(shard);
+                }
                 for timeline in self.replay.list_timelines(shard) {
                     let spec = catalog.get_timeline(timeline).expect(TIMELINE_INVARIANT);
                     if self.replay.adopt_position(find_start_position(&view, spec)) {
+                        self.replay.clear_pause(timeline);
                         self.start_stream(spec, None);
                     }
                 }
@@ -63,7 +69,6 @@ impl<V: CheckpointView> ShardTable<V> {
 
     /// Streams a timeline from its applied LSN.
     fn start_stream(&mut self, spec: &TimelineSpec, claim: Option<u64>) {
-        self.replay.clear_pause(spec.id);
         let position = self.replay.get_position(spec.id);
         self.commands.push(ShardCommand::StartStream {
             spec: *spec,
@@ -81,8 +86,8 @@ impl<V: CheckpointView> ShardTable<V> {
         };
         let number = claim.unwrap_or(StreamEpoch::FOLLOWER_CLAIM);
         self.commands.push(ShardCommand::ChangeClaim(spec, number));
-        // Owned and followed timelines have different limits, which the next chunk applies.
-        if self.replay.clear_pause(timeline) {
+        // Owned timelines have a higher limit, which the next chunk applies.
+        if claim.is_some() && self.replay.clear_pause(timeline) {
             self.commands.push(ShardCommand::SetPaused(timeline, false));
         }
         self.publish_claim(&spec, claim);
@@ -94,6 +99,27 @@ impl<V: CheckpointView> ShardTable<V> {
             self.commands
                 .push(ShardCommand::ReportDurable(spec.id, spec.start_lsn));
         }
+    }
+
+    /// Frees the changes of the largest timeline if stalled checkpoints leave no memory for the others. A
+    /// pending checkpoint holds them too, so the claim ends. The shard is followed until a new one succeeds.
+    pub(super) fn discard_largest_timeline(&mut self) {
+        let Some((shard, timeline)) = self.replay.poll_discard(self.now) else {
+            return;
+        };
+        let Some(&spec) = self.catalog.get_timeline(timeline) else {
+            return self.apply_timeline(timeline);
+        };
+        if self.slots[&shard].get_claim().is_some() {
+            self.lose_claim(shard);
+        }
+        let view = self.get_view(shard).expect("a replayed shard has a view");
+        let changes = (self.replay).discard_timeline(find_start_position(view, &spec));
+        self.start_stream(&spec, None);
+        self.commands.extend([
+            ShardCommand::SetPaused(timeline, true),
+            ShardCommand::FreeCheckpoint(Arc::new(changes)),
+        ]);
     }
 
     pub(super) fn resume_streams(&mut self) {

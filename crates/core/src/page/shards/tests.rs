@@ -101,6 +101,46 @@ fn follower_of_a_stalled_owner_pauses_within_its_limit_and_resumes_at_the_next_c
 }
 
 #[test]
+fn discarded_changes_are_replayed_whatever_became_of_the_pending_checkpoint() {
+    for is_committed in [false, true] {
+        let mut fleet = Fleet::new(true);
+        fleet.replace_timeline(1);
+        fleet.append_update(0, 0, b"first");
+        fleet.run_servers(0..2, 50);
+        let durable_lsn = fleet.log.len();
+        for page_number in 0..PAGE_COUNT {
+            fleet.append_update(page_number, 2, &[1; 8000]);
+        }
+        (0..2).for_each(|index| fleet.deliver_other_record(index));
+        for _ in 0..120 {
+            fleet.advance_time(Duration::from_millis(100));
+            for index in 0..2 {
+                fleet.deliver_bytes(index, MEMORY_LIMIT_BYTES);
+                fleet.handle_tick(index);
+            }
+            // The owner never receives the result.
+            if is_committed && fleet.servers[0].claim > Some(0) {
+                fleet.execute_task(0);
+            }
+        }
+        for (index, server) in fleet.servers[..2].iter().enumerate() {
+            assert!(server.is_paused && server.claim == Some(0));
+            assert!(server.table.get_replay().get_memory_bytes() < 8000);
+            assert_eq!(fleet.verify_page(index, 0, 0), Some(durable_lsn));
+        }
+        fleet.run_servers(0..2, 50);
+        for page_number in 0..PAGE_COUNT {
+            assert!((0..2).all(|index| {
+                fleet
+                    .verify_page(index, page_number, fleet.log.len())
+                    .is_some()
+            }));
+        }
+        assert_eq!(fleet.servers[0].reported_lsn, Lsn(fleet.log.len() as u64));
+    }
+}
+
+#[test]
 fn server_that_was_paused_streams_the_gap_only_for_shards_that_it_still_serves() {
     let mut fleet = Fleet::new(true);
     fleet.assign_shard(2);
