@@ -8,6 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 pub use self::hedging::{HedgePolicy, HedgeSettings};
+use crate::prefetch::prefetch_spare_capacity;
 use crate::protocol::{Request, RequestBody, Response, SessionRole};
 use crate::timeouts::{CLIENT_HEARTBEAT_INTERVAL, CLIENT_SESSION_TIMEOUT};
 use crate::{NodeId, TimelineId};
@@ -127,6 +128,7 @@ impl Links {
             link.requests.reserve(link.last_batch_length * 3 / 2);
         }
         link.requests.push(Request { timeline, body });
+        prefetch_spare_capacity(&link.requests);
         true
     }
 

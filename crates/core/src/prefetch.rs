@@ -9,11 +9,14 @@ pub(crate) fn prefetch_values(values: impl Iterator<Item = u64>) {
     std::hint::black_box(values.fold(0, |checksum, value| checksum ^ value));
 }
 
-/// Starts loading the cache line that `buffer` will grow into after the current one. A broker
+/// Starts loading what `buffer` will grow into after the current cache line. A broker or a writer
 /// appends to far more buffers at once than the hardware prefetcher follows.
 #[inline]
-pub(super) fn prefetch_spare_capacity(buffer: &[u8]) {
-    prefetch_address(buffer.as_ptr_range().end.wrapping_add(CACHE_LINE_BYTES));
+pub(super) fn prefetch_spare_capacity<T>(buffer: &[T]) {
+    let end = buffer.as_ptr_range().end;
+    for line_count in 1..=size_of::<T>().div_ceil(CACHE_LINE_BYTES) {
+        prefetch_address(end.wrapping_byte_add(line_count * CACHE_LINE_BYTES));
+    }
 }
 
 /// Starts loading every cache line of `value`, but not what it points to.

@@ -222,7 +222,7 @@ impl BatchWriter {
             return Err(ClientError::BufferFull(timeline));
         }
         self.writer
-            .append_data(self.clock.now(), timeline, data)
+            .append_data(self.writer.get_time(), timeline, data)
             .inspect(|&end_lsn| self.batching.record_append(timeline, end_lsn))
             .map_err(|error| self.convert_error(timeline, error))
     }

@@ -304,7 +304,7 @@ impl Writer {
 
     /// Starts to load the state of `timelines`, so that the cache misses of their appends overlap.
     pub fn prefetch_timelines(&self, timelines: impl Iterator<Item = TimelineId>) {
-        self.timelines.prefetch_buffers(timelines);
+        self.timelines.load_timelines(timelines.map(Some));
     }
 
     /// Returns the outgoing requests, after adding the appends for which the sessions now have credit,
@@ -317,6 +317,11 @@ impl Writer {
             }
         }
         &mut self.context.links
+    }
+
+    /// Returns the time of the last input. It suffices for an append, which then reads no clock.
+    pub fn get_time(&self) -> Instant {
+        self.context.now
     }
 
     /// Returns the state of the sessions.

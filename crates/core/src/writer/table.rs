@@ -60,13 +60,6 @@ impl TimelineTable {
         Some(self.timelines.remove(index.0 as usize))
     }
 
-    /// Like [`Self::load_timelines`], and also starts to load the buffer of each.
-    pub(super) fn prefetch_buffers(&self, ids: impl Iterator<Item = TimelineId>) {
-        for index in self.load_timelines(ids.map(Some)).into_iter().flatten() {
-            self.timelines[index.0 as usize].prefetch_buffer();
-        }
-    }
-
     /// Returns the index of each of `ids`, and starts to load those timelines. The cache misses of
     /// a batch then overlap.
     pub(super) fn load_timelines(

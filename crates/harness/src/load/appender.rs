@@ -1,12 +1,13 @@
 //! Appends the records that are due, and records what becomes of each.
 
-use std::collections::VecDeque;
 use std::ops::{Index, IndexMut, Range};
 
 use bytes::{Bytes, BytesMut};
+use smallvec::SmallVec;
 use walbroker_client::{BatchWriter, ClientError};
 use walbroker_core::catalog::CatalogError;
 use walbroker_core::page::PAGE_SIZE;
+use walbroker_core::prefetch::prefetch_object;
 use walbroker_core::protocol::Refusal;
 use walbroker_core::writer::{WriterError, WriterEvent};
 use walbroker_core::{Lsn, Term, TimelineId};
@@ -25,6 +26,7 @@ const PREFETCH_COUNT: usize = 32;
 
 /// Small records share allocations of this size.
 const ARENA_BYTES: usize = 16 << 10;
+const ARENA_PREFETCH_BYTES: usize = 512;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Phase {
@@ -44,7 +46,7 @@ struct TimelineState<'a> {
     commit_lsn: Lsn,
     opening_time: Micros,
     /// The due time and end of each unacknowledged record. The end is set once it is appended.
-    records: VecDeque<(Micros, Lsn)>,
+    records: SmallVec<[(Micros, Lsn); 2]>,
 }
 
 /// The states of the timelines that this process writes.
@@ -104,7 +106,7 @@ impl<'a> Appender<'a> {
                 end_lsn: Lsn(0),
                 commit_lsn: Lsn(0),
                 opening_time: 0,
-                records: VecDeque::new(),
+                records: SmallVec::new(),
             }
         };
         let states = (0..).zip(timelines).map(create_state).collect();
@@ -140,11 +142,7 @@ impl<'a> Appender<'a> {
 
     /// Loads the state of `timelines` in one pass, so that their cache misses overlap.
     pub(super) fn prefetch_timelines(&self, timelines: impl Iterator<Item = TimelineIndex>) {
-        let sample_state = |index| {
-            let state = &self.timelines[index];
-            state.id.high ^ state.end_lsn.0 ^ state.records.front().map_or(0, |record| record.0)
-        };
-        std::hint::black_box(timelines.map(sample_state).fold(0, u64::wrapping_add));
+        timelines.for_each(|index| prefetch_object(&self.timelines[index]));
     }
 
     /// Offers each record of `records`, given by its due time and its timeline, oldest first.
@@ -218,7 +216,7 @@ impl<'a> Appender<'a> {
                 self.record_failure(now, index, 1, FailureCause::Overflow);
             }
             phase => {
-                state.records.push_back((due_time, Lsn(0)));
+                state.records.push((due_time, Lsn(0)));
                 self.outstanding_count += 1;
                 if phase == Phase::Closed {
                     self.open_timeline(now, index);
@@ -245,13 +243,13 @@ impl<'a> Appender<'a> {
         let cause = match self.writer.append_data(state.id, record) {
             Ok(end_lsn) => {
                 state.end_lsn = end_lsn;
-                state.records.push_back((due_time, end_lsn));
+                state.records.push((due_time, end_lsn));
                 self.outstanding_count += 1;
                 return;
             }
             // The timeline failed right after it opened. The event that follows says why.
             Err(ClientError::NotOpen(_)) => {
-                state.records.push_back((due_time, record_end));
+                state.records.push((due_time, record_end));
                 self.outstanding_count += 1;
                 return;
             }
@@ -278,6 +276,8 @@ impl<'a> Appender<'a> {
             self.arena = BytesMut::with_capacity(ARENA_BYTES);
         }
         self.arena.extend_from_slice(&self.record);
+        let spare_capacity = self.arena.spare_capacity_mut();
+        prefetch_object(&spare_capacity[..spare_capacity.len().min(ARENA_PREFETCH_BYTES)]);
         self.arena.split().freeze()
     }
 
@@ -321,9 +321,8 @@ impl<'a> Appender<'a> {
     fn handle_commit(&mut self, now: Micros, index: TimelineIndex, commit_lsn: Lsn) {
         let state = &mut self.timelines[index];
         state.commit_lsn = commit_lsn;
-        while let Some((due_time, end_lsn)) =
-            state.records.pop_front_if(|record| record.1 <= commit_lsn)
-        {
+        let committed_count = (state.records).partition_point(|record| record.1 <= commit_lsn);
+        for (due_time, end_lsn) in state.records.drain(..committed_count) {
             self.outstanding_count -= 1;
             self.history.record_observation(
                 now,
@@ -343,7 +342,7 @@ impl<'a> Appender<'a> {
     /// Records each timeline whose oldest record has waited for at least `min_latency`.
     pub(super) fn record_long_waits(&mut self, now: Micros, min_latency: Micros) {
         for state in &self.timelines.states {
-            if let Some(&(due_time, _)) = state.records.front()
+            if let Some(&(due_time, _)) = state.records.first()
                 && due_time + min_latency <= now
             {
                 let latency = now - due_time;

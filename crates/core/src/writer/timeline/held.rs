@@ -82,7 +82,7 @@ impl TimelineWriter {
         let lsn = self.end_lsn;
         self.end_lsn = lsn + chunk.len() as u64;
         let has_limited_replica = self.broadcast_append(context, lsn, &chunk);
-        self.buffer.push_back((lsn, chunk));
+        self.buffer.push((lsn, chunk));
         if has_limited_replica {
             for (index, node) in self.membership.iter_nodes().enumerate() {
                 self.request_reservation(context, index, node);

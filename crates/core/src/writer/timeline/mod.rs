@@ -8,19 +8,18 @@ mod reservations;
 mod unanimity;
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use self::held::HeldChunks;
 use self::resend::merge_chunks;
-use self::reservations::LimitedReplica;
+use self::reservations::{LimitedReplica, count_chunks_below};
 use self::unanimity::Unanimity;
 use super::table::TimelineIndex;
 use super::{ANNOUNCEMENT_DELAY, Context, WriterError, WriterEvent};
 use crate::catalog::{ConsumerSpec, TimelineSpec};
-use crate::prefetch::prefetch_address;
 use crate::protocol::{
     Append, Candidacy, Elected, MAX_CHUNK_BYTES, Refusal, ReplicaState, ReplyBody, RequestBody,
     RequestTag, Vote,
@@ -81,8 +80,9 @@ pub(super) struct TimelineWriter {
     phase: Phase,
     unanimity: Unanimity,
     replicas: [Replica; Membership::MAX_NODE_COUNT],
-    /// The chunks that end above `commit_lsn`, each with its LSN.
-    buffer: VecDeque<(Lsn, Bytes)>,
+    /// The chunks that end above `commit_lsn`, each with its LSN. A quiet timeline's only chunk is
+    /// inline, where a prefetch of the timeline covers it.
+    buffer: SmallVec<[(Lsn, Bytes); 1]>,
     /// The end of `buffer`.
     end_lsn: Lsn,
     held: Option<Box<HeldChunks>>,
@@ -117,7 +117,7 @@ impl TimelineWriter {
             phase: Phase::Abandoned,
             unanimity: Unanimity::NoVote,
             replicas: Default::default(),
-            buffer: VecDeque::new(),
+            buffer: SmallVec::new(),
             end_lsn: Lsn(0),
             held: None,
             commit_lsn: Lsn(0),
@@ -129,10 +129,6 @@ impl TimelineWriter {
             short_election_count: 0,
             throttle: Throttle::Inactive,
         }
-    }
-
-    pub(super) fn prefetch_buffer(&self) {
-        prefetch_address(self.buffer.as_slices().0.as_ptr_range().end);
     }
 
     pub(super) fn get_buffered_bytes(&self) -> u64 {
@@ -476,13 +472,10 @@ impl TimelineWriter {
             self.led_terms = vec![self.term];
         }
         self.throttle = Throttle::Inactive;
-        while self
-            .buffer
-            .pop_front_if(|(lsn, data)| *lsn + data.len() as u64 <= commit_lsn)
-            .is_some()
-        {}
+        let committed_count = count_chunks_below(&self.buffer, commit_lsn);
+        self.buffer.drain(..committed_count);
         if self.buffer.is_empty() {
-            self.buffer.shrink_to(16);
+            self.buffer.shrink_to_fit();
         }
     }
 }

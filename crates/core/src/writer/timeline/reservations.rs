@@ -3,8 +3,6 @@
 //! Such a limit lasts for seconds while the buffer grows. So the writer asks which bytes the replica
 //! would accept, and sends only those.
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
 
 use super::resend::merge_chunks;
@@ -20,7 +18,7 @@ pub(super) struct LimitedReplica {
 }
 
 /// Returns how many chunks of `buffer` end at or below `end_lsn`.
-fn count_chunks_below(buffer: &VecDeque<(Lsn, Bytes)>, end_lsn: Lsn) -> usize {
+pub(super) fn count_chunks_below(buffer: &[(Lsn, Bytes)], end_lsn: Lsn) -> usize {
     buffer.partition_point(|(lsn, data)| *lsn + data.len() as u64 <= end_lsn)
 }
 
@@ -79,7 +77,7 @@ impl TimelineWriter {
         let indexes = count_chunks_below(&self.buffer, start_lsn)
             ..count_chunks_below(&self.buffer, reserved_lsn);
         let mut end_lsn = start_lsn;
-        for (lsn, data) in merge_chunks(self.buffer.range(indexes.clone())) {
+        for (lsn, data) in merge_chunks(self.buffer[indexes.clone()].iter()) {
             self.send_append(
                 context,
                 node,
