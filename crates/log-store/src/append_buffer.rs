@@ -15,6 +15,8 @@ use walbroker_core::prefetch::prefetch_object;
 const CHUNK_SIZE: usize = 64 << 10;
 /// The LSN, the length, and the distance back to the previous record.
 const HEADER_SIZE: usize = 16;
+/// Bounds the unused end of a chunk.
+pub(crate) const MAX_RECORD_SIZE: usize = CHUNK_SIZE / 16 - HEADER_SIZE;
 /// Fits the second-level cache.
 const MAX_PREFETCH_BYTES: usize = 256 << 10;
 

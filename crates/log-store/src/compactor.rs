@@ -1,24 +1,23 @@
 //! Executes checkpoints, and removes obsolete files.
+//!
+//! A batch waits for a checkpoint once the append buffer is full. A checkpoint therefore reads no
+//! file and waits for no read: whatever does belongs to [`crate::merger`].
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
 
-use crate::block::FileId;
+use crate::StoreError;
 use crate::index::Selector;
 use crate::manifest::{Boot, MANIFEST_NAME, append_manifest, encode_envelope};
-use crate::policy::{Activity, plan_reclamation};
-use crate::run_writer::{RunTarget, write_replacements, write_run};
-use crate::scrubber::Scrubber;
+use crate::policy::{Activity, is_release_due};
+use crate::run_writer::{RunTarget, write_run};
 use crate::shared::Shared;
 use crate::timeline::{Copier, Location};
-use crate::{DamagedRange, StoreError};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The time without a batch after which the store is [`Activity::Idle`].
@@ -26,13 +25,13 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time without a checkpoint after which the activity is [`Activity::Low`].
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Pacing makes a checkpoint four times as long, which appends that need one this often outrun.
-const MIN_PACED_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const MIN_PACED_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Compactor {
     shared: Arc<Shared>,
     pub(crate) boot: Boot,
-    /// True while the background thread is the caller.
-    is_paced: bool,
+    /// Whether checkpoints may leave the disk to commits. True once background threads run them.
+    pub(crate) is_paced: bool,
     checkpoint_time: Instant,
 }
 
@@ -54,37 +53,15 @@ impl Compactor {
 
     fn execute_due_work(&mut self, activity: Activity) -> Result<bool, StoreError> {
         self.shared.refresh_available_bytes()?;
-        // The file system may have less space than the budget.
-        let mut limits = self.shared.limits;
-        let file_bytes = self.shared.directory.file_bytes.load(Relaxed);
-        let space_bytes = file_bytes.saturating_add(self.shared.available_bytes.load(Relaxed));
-        limits.pressure_bytes = limits.pressure_bytes.min(space_bytes / 3);
         let state = self.shared.state.lock();
         state.check_failure()?;
-        if state.is_awaiting_repair() {
-            // A checkpoint without inputs reads no file.
-            let is_due = state.get_backlog_percent(&self.shared.limits) >= 100;
-            drop(state);
-            return match is_due {
-                true => self.write_checkpoint(&FxHashSet::default()).map(|()| true),
-                false => Ok(false),
-            };
-        }
-        let mut index = state.index.clone_files();
-        index.files.retain(|id, _| !state.merge_inputs.contains(id));
+        let index = state.clone_removable_files();
         let backlog_percent = state.get_backlog_percent(&self.shared.limits);
         drop(state);
-        let reclamation = plan_reclamation(&index, &limits, activity);
-        let is_due = reclamation.is_due || backlog_percent >= 100;
+        let is_due =
+            backlog_percent >= 100 || is_release_due(&index, &self.shared.limits, activity);
         if is_due {
-            match self.write_checkpoint(&reclamation.inputs) {
-                // Without the copies, a checkpoint still frees the files that have no live byte.
-                Err(error @ StoreError::DiskFull { .. }) => {
-                    self.write_checkpoint(&FxHashSet::default())?;
-                    return Err(error);
-                }
-                result => result?,
-            }
+            self.write_checkpoint()?;
         }
         if activity == Activity::Idle {
             self.shared.log_files.remove_unused_files()?;
@@ -92,17 +69,11 @@ impl Compactor {
         Ok(is_due)
     }
 
-    /// Copies the append buffer and the live bytes of `inputs` to a run, replaces the manifest, and
-    /// removes the files that the new manifest does not need.
-    pub(crate) fn write_checkpoint(
-        &mut self,
-        inputs: &FxHashSet<FileId>,
-    ) -> Result<(), StoreError> {
+    /// Copies the append buffer to a run, replaces the manifest, and removes the files that the new
+    /// manifest does not need.
+    pub(crate) fn write_checkpoint(&mut self) -> Result<(), StoreError> {
         let mut snapshot = self.shared.take_snapshot();
-        let is_selected = |location| match location {
-            Location::File(id) => inputs.contains(&id),
-            _ => true,
-        };
+        let is_selected = |location| matches!(location, Location::Buffer(_));
         let mut selector = Selector::new(is_selected, u64::MAX);
         _ = (snapshot.sort_timelines().into_iter())
             .try_for_each(|(id, timeline)| selector.select_extents(id, timeline));
@@ -111,7 +82,7 @@ impl Compactor {
             copier: Copier::Checkpoint,
             run: self.shared.allocate_number(),
             tier: 0,
-            is_paced: self.is_paced,
+            is_paced: self.is_paced && self.checkpoint_time.elapsed() >= MIN_PACED_INTERVAL,
         };
         let relocation = write_run(&self.shared, &selections, &snapshot.buffer, target)?;
         snapshot.apply_relocation(&relocation);
@@ -119,13 +90,14 @@ impl Compactor {
         let mut state = self.shared.state.lock();
         state.index.buffer.remove_prefix(&snapshot.buffer);
         self.shared.update_checkpoint_backlog(&state);
-        let merge_inputs = state.merge_inputs.clone();
+        state.pins.retain(|_, pin| Arc::strong_count(pin) > 1);
+        let pinned_files: FxHashSet<_> = state.pins.keys().copied().collect();
         drop(state);
         // No later batch can reference a sealed file, so these are obsolete in the live index too.
         let cursor = snapshot.cursor;
         let obsolete_files: Vec<_> = (snapshot.files)
             .extract_if(|id, file| {
-                file.extent_count == 0 && cursor.is_sealed(*id) && !merge_inputs.contains(id)
+                file.extent_count == 0 && cursor.is_sealed(*id) && !pinned_files.contains(id)
             })
             .map(|(id, _)| id)
             .collect();
@@ -148,26 +120,7 @@ impl Compactor {
         drop(state);
         self.shared.update_merge_backlog();
         self.checkpoint_time = Instant::now();
-        self.release_files(obsolete_files)
-    }
-
-    /// Points the index at a new run with these bytes. The next checkpoint makes that durable.
-    pub(crate) fn store_replacements(
-        &self,
-        replacements: impl Iterator<Item = (DamagedRange, Bytes)>,
-    ) -> Result<(), StoreError> {
-        self.shared.visit_timelines(|_, timeline| {
-            timeline.begin_relocation(Copier::Checkpoint);
-            ControlFlow::Continue(())
-        });
-        let relocation = write_replacements(&self.shared, replacements)?;
-        self.shared.apply_relocation(&relocation);
-        Ok(())
-    }
-
-    fn release_files(&self, files: Vec<FileId>) -> Result<(), StoreError> {
-        drop(self.shared.read_barrier.write());
-        for id in files {
+        for id in obsolete_files {
             self.shared.state.lock().index.files.remove(&id);
             self.shared.log_files.recycle_file(id)?;
         }
@@ -175,11 +128,10 @@ impl Compactor {
     }
 }
 
-/// The body of the checkpoint thread, which wakes `merge_thread` after each checkpoint.
+/// The body of the checkpoint thread, which wakes `merge_thread` after each step.
 pub(crate) fn run_checkpoints(
     shared: &Shared,
     compactor: &Mutex<Compactor>,
-    mut scrubber: Scrubber,
     merge_thread: &Thread,
 ) {
     let (mut sequence, mut batch_time) = (0, Instant::now());
@@ -196,16 +148,12 @@ pub(crate) fn run_checkpoints(
         } else {
             Activity::Busy
         };
-        compactor.is_paced = compactor.checkpoint_time.elapsed() >= MIN_PACED_INTERVAL;
+        shared.is_idle.store(activity == Activity::Idle, Relaxed);
         let result = (shared.update_reserve())
-            .and_then(|()| scrubber.verify_due_file(shared, Instant::now()))
             .inspect_err(|error| shared.record_failure(error))
             .and_then(|()| compactor.run_step(activity));
-        compactor.is_paced = false;
         MutexGuard::unlock_fair(compactor);
-        if matches!(result, Ok(true)) {
-            merge_thread.unpark();
-        }
+        merge_thread.unpark();
         result
     });
 }

@@ -142,18 +142,19 @@ impl Directory {
         id: FileId,
         mode: OpenMode,
     ) -> Result<ReadHandle, StoreError> {
-        let mut handles = self.read_handles.lock();
-        if let Some(handle) = handles.get(&(id, mode)) {
+        if let Some(handle) = self.read_handles.lock().get(&(id, mode)) {
             return Ok(handle.clone());
         }
-        if handles.len() == MAX_READ_HANDLE_COUNT {
-            handles.clear();
-        }
+        // Recycling a log file needs the lock, and must not wait for the disk.
         let path = self.get_path(id);
         let file = self.file_system.open_file(&path, mode);
         let handle: ReadHandle = file
             .map_err(|error| StoreError::from_read(&path, error))?
             .into();
+        let mut handles = self.read_handles.lock();
+        if handles.len() == MAX_READ_HANDLE_COUNT {
+            handles.clear();
+        }
         handles.insert((id, mode), handle.clone());
         Ok(handle)
     }

@@ -8,13 +8,17 @@ use walbroker_core::storage::{StoredState, StoredTimeline, WriteOperation};
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::StoreError;
-use crate::append_buffer::AppendBuffer;
+use crate::append_buffer::{AppendBuffer, MAX_RECORD_SIZE};
 use crate::block::{BLOCK_SIZE, FileId, FileKey, PAYLOAD_SIZE};
 use crate::frame::{FrameHeader, get_appended_data};
 use crate::timeline::{Copier, Extent, FileState, FileTable, Location, Timeline};
 
-/// From this length, a timeline's appends in one batch are read from the log instead of a buffer.
+/// From this length, a timeline's appends in one batch are *large*, and may be read from the log
+/// instead of a buffer.
 const MIN_IN_PLACE_LENGTH: u64 = 4096;
+/// Large appends are buffered too while they are less than this fraction of the recent log. A few
+/// would keep a whole file from being recycled, until each was read back and copied.
+const IN_PLACE_DIVISOR: u64 = 4;
 
 /// The end of the log, which is one stream of payload bytes over files of equal size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -163,6 +167,8 @@ pub(crate) struct Index {
     pub(crate) live_bytes: u64,
     pub(crate) buffer: AppendBuffer,
     pub(crate) capture: Capture,
+    /// How many bytes of large appends may be buffered. Negative while they dominate the log.
+    pub(crate) buffer_allowance: i64,
 }
 
 fn are_appends_to_one_timeline(left: &&WriteOperation, right: &&WriteOperation) -> bool {
@@ -206,6 +212,8 @@ impl Index {
                 ..FileState::default()
             });
         }
+        let max_allowance = (size / IN_PLACE_DIVISOR) as i64;
+        let frame_allowance = header.length.max(BLOCK_SIZE as u64) / IN_PLACE_DIVISOR;
         let mut data_position = position + header.data_offset;
         for group in operations.chunk_by(are_appends_to_one_timeline) {
             let length: usize = group
@@ -215,6 +223,8 @@ impl Index {
             self.apply_group(group, data_position..data_position + length as u64);
             data_position += length as u64;
         }
+        self.buffer_allowance =
+            (self.buffer_allowance + frame_allowance as i64).clamp(-max_allowance, max_allowance);
         self.cursor.skip_frame(header);
         if self.timelines.capacity() > 4 * self.timelines.len() + 64 {
             self.timelines.shrink_to_fit();
@@ -238,8 +248,10 @@ impl Index {
         self.capture.add_timeline(id, timeline);
         self.live_bytes -= timeline.end_lsn - timeline.start_lsn;
         let length = log_range.end - log_range.start;
+        let is_large = length >= MIN_IN_PLACE_LENGTH;
+        self.buffer_allowance -= if is_large { length as i64 } else { 0 };
         match *group[0] {
-            WriteOperation::Append { .. } if length >= MIN_IN_PLACE_LENGTH => {
+            WriteOperation::Append { .. } if is_large && self.buffer_allowance < 0 => {
                 for (file, range) in self.cursor.split_range(log_range) {
                     timeline.append_extent(
                         Location::File(file),
@@ -251,7 +263,9 @@ impl Index {
             }
             WriteOperation::Append { .. } => {
                 for operation in group {
-                    timeline.append_to_buffer(get_appended_data(operation), &mut self.buffer);
+                    for data in get_appended_data(operation).chunks(MAX_RECORD_SIZE) {
+                        timeline.append_to_buffer(data, &mut self.buffer);
+                    }
                 }
             }
             WriteOperation::Reset { lsn, .. } => timeline.reset_range(lsn, files),

@@ -4,7 +4,7 @@
 //! A batch costs one synchronous write to the shared *log*. Large appends are then read from the
 //! log in place. Small ones are also buffered in memory until a *checkpoint* writes them to a
 //! *run*, sorted by timeline and LSN, and records the index in the *manifest*. One background thread
-//! takes checkpoints and reclaims space, and another merges runs in tiers.
+//! takes checkpoints, and another reclaims space and merges runs in tiers.
 //! `docs/storage-formats.md` describes the files.
 //!
 //! ```

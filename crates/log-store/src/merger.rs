@@ -1,49 +1,117 @@
-//! Merges runs on a thread of its own, so that no checkpoint, and thus no batch, waits for a merge.
+//! Reclaims space, merges runs and scrubs. All of that reads files, so it has a thread of its own,
+//! for which no checkpoint, and thus no batch, waits.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
-use crate::StoreError;
-use crate::block::{BLOCK_SIZE, PAYLOAD_SIZE};
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use rustc_hash::FxHashSet;
+
+use crate::block::{BLOCK_SIZE, FileId, PAYLOAD_SIZE};
+use crate::compactor::{Compactor, MIN_PACED_INTERVAL, repeat_step};
 use crate::index::Selector;
-use crate::policy::{MergePlan, plan_merge};
-use crate::run_writer::{RunTarget, write_run};
+use crate::policy::{MergePlan, plan_merge, plan_reclamation};
+use crate::run_writer::{RunTarget, write_replacements, write_run};
+use crate::scrubber::Scrubber;
 use crate::shared::Shared;
 use crate::timeline::{Copier, Location};
+use crate::{DamagedRange, StoreError};
 
 pub(crate) struct Merger {
     shared: Arc<Shared>,
+    compactor: Arc<Mutex<Compactor>>,
     is_paced: bool,
+    reclamation_time: Instant,
     /// The merges in progress and their output runs. A lower tier preempts a higher one.
     merges: Vec<(MergePlan, u64)>,
 }
 
 impl Merger {
-    pub(crate) fn new(shared: Arc<Shared>, is_paced: bool) -> Self {
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        compactor: Arc<Mutex<Compactor>>,
+        is_paced: bool,
+    ) -> Self {
         Self {
             shared,
+            compactor,
             is_paced,
+            reclamation_time: Instant::now(),
             merges: Vec::new(),
         }
     }
 
-    /// Writes one file of a merge, which the next checkpoint adds to the durable index. Returns
-    /// false if no merge is due.
-    pub(crate) fn run_step(&mut self) -> Result<bool, StoreError> {
-        let result = self.advance_merge();
-        self.shared.state.lock().merge_inputs.clear();
+    /// Reclaims up to two files, and writes one file of a merge, which the next checkpoint adds to
+    /// the durable index. Returns false if neither is due.
+    pub(crate) fn run_step(&mut self, is_idle: bool) -> Result<bool, StoreError> {
+        let result = self.execute_due_work(is_idle);
         self.shared.update_merge_backlog();
         self.shared.finish_step(result)
     }
 
-    fn advance_merge(&mut self) -> Result<bool, StoreError> {
+    /// Moves the live bytes of `files` to a new run, and removes the files with a checkpoint.
+    pub(crate) fn reclaim_files(
+        &mut self,
+        files: &FxHashSet<FileId>,
+        is_paced: bool,
+    ) -> Result<(), StoreError> {
+        let target = RunTarget {
+            copier: Copier::Merge,
+            run: self.shared.allocate_number(),
+            tier: 0,
+            is_paced,
+        };
+        let result = self.copy_extents(files, u64::MAX, target);
+        // On a full disk, a checkpoint still frees the files that have no live byte.
+        if matches!(result, Ok(_) | Err(StoreError::DiskFull { .. })) {
+            self.compactor.lock().write_checkpoint()?;
+        }
+        self.reclamation_time = Instant::now();
+        result.map(drop)
+    }
+
+    /// Points the index at a new run with these bytes. The next checkpoint makes that durable.
+    pub(crate) fn store_replacements(
+        &self,
+        replacements: impl Iterator<Item = (DamagedRange, Bytes)>,
+    ) -> Result<(), StoreError> {
+        self.shared.visit_timelines(|_, timeline| {
+            timeline.begin_relocation(Copier::Merge);
+            ControlFlow::Continue(())
+        });
+        let relocation = write_replacements(&self.shared, replacements)?;
+        self.shared.apply_relocation(&relocation);
+        Ok(())
+    }
+
+    fn execute_due_work(&mut self, is_idle: bool) -> Result<bool, StoreError> {
         let shared = &*self.shared;
         let state = shared.state.lock();
         state.check_failure()?;
         if state.is_awaiting_repair() {
             return Ok(false);
         }
-        let index = state.index.clone_files();
+        let index = state.clone_removable_files();
         drop(state);
+        // The file system may have less space than the budget.
+        let mut limits = shared.limits;
+        let file_bytes = shared.directory.file_bytes.load(Relaxed);
+        let space_bytes = file_bytes.saturating_add(shared.available_bytes.load(Relaxed));
+        limits.pressure_bytes = limits.pressure_bytes.min(space_bytes / 3);
+        let files = plan_reclamation(&index, &limits, is_idle);
+        if let Some(files) = &files {
+            let is_paced = self.is_paced && self.reclamation_time.elapsed() >= MIN_PACED_INTERVAL;
+            self.reclaim_files(files, is_paced)?;
+        }
+        Ok(self.advance_merge()? || files.is_some())
+    }
+
+    fn advance_merge(&mut self) -> Result<bool, StoreError> {
+        let shared = &*self.shared;
+        let index = shared.state.lock().index.clone_files();
         let tier_limit = self
             .merges
             .last()
@@ -54,33 +122,52 @@ impl Merger {
         let Some(&(ref plan, run)) = self.merges.last() else {
             return Ok(false);
         };
-        shared.state.lock().merge_inputs.clone_from(&plan.inputs);
-        let is_selected =
-            |location| matches!(location, Location::File(id) if plan.inputs.contains(&id));
         let max_bytes = shared.limits.file_size / BLOCK_SIZE as u64 * PAYLOAD_SIZE as u64;
-        let mut selector = Selector::new(is_selected, max_bytes);
-        shared.visit_timelines(|id, timeline| {
-            timeline.begin_relocation(Copier::Merge);
-            selector.select_extents(id, timeline)
-        });
-        let selections = selector.selections;
-        if selections.is_empty() {
-            self.merges.pop();
-            return Ok(true);
-        }
-        let extents = selections.iter().flat_map(|selection| &selection.extents);
-        let selected_files = extents
-            .filter_map(|extent| extent.location.to_file())
-            .collect();
-        shared.state.lock().merge_inputs = selected_files;
         let target = RunTarget {
             copier: Copier::Merge,
             run,
             tier: plan.output_tier,
             is_paced: self.is_paced,
         };
-        let relocation = write_run(shared, &selections, &Default::default(), target)?;
+        if !self.copy_extents(&plan.inputs, max_bytes, target)? {
+            self.merges.pop();
+        }
+        Ok(true)
+    }
+
+    /// Copies the first `max_bytes` of the live bytes of `files`. Returns false if there are none.
+    fn copy_extents(
+        &self,
+        files: &FxHashSet<FileId>,
+        max_bytes: u64,
+        target: RunTarget,
+    ) -> Result<bool, StoreError> {
+        let shared = &*self.shared;
+        let pins = shared.state.lock().pin_files(files.iter().copied());
+        if pins.is_empty() {
+            return Ok(false);
+        }
+        let is_selected =
+            |location: Location| location.to_file().is_some_and(|id| files.contains(&id));
+        let mut selector = Selector::new(is_selected, max_bytes);
+        shared.visit_timelines(|id, timeline| {
+            timeline.begin_relocation(Copier::Merge);
+            selector.select_extents(id, timeline)
+        });
+        let relocation = write_run(shared, &selector.selections, &Default::default(), target)?;
         shared.apply_relocation(&relocation);
         Ok(true)
     }
+}
+
+/// The body of the merge thread.
+pub(crate) fn run_merges(shared: &Shared, merger: &Mutex<Merger>, mut scrubber: Scrubber) {
+    repeat_step(shared, || {
+        let mut merger = merger.lock();
+        let result = (scrubber.verify_due_file(shared, Instant::now()))
+            .inspect_err(|error| shared.record_failure(error))
+            .and_then(|()| merger.run_step(shared.is_idle.load(Relaxed)));
+        MutexGuard::unlock_fair(merger);
+        result
+    });
 }

@@ -15,12 +15,14 @@ pub(crate) const LARGE_EXTENT_LENGTH: u64 = 256 << 10;
 /// A merge reads its runs in turn, each through a window. With more runs than windows, every short
 /// extent would load a whole window.
 pub(crate) const MAX_MERGE_RUN_COUNT: usize = 48;
+/// Tiny runs would accumulate on a store with little traffic, so this many are joined.
+const MAX_TINY_RUN_COUNT: usize = 8;
 
 /// Sizes that follow from the disk budget.
 ///
 /// Compaction's temporary space stays under an eighth of the budget: a checkpoint writes up to
-/// twice `buffer_bytes` (2/48) and two files (2/128), while a merge holds partly copied input
-/// (1/24), copied input (1/64) and one output file (1/128).
+/// twice `buffer_bytes` (2/48) and a reclamation two files (2/128), while a merge holds partly
+/// copied input (1/24), copied input (1/64) and one output file (1/128).
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
     /// From this disk use, space is reclaimed eagerly.
@@ -78,13 +80,6 @@ pub(crate) enum Activity {
     Idle,
 }
 
-pub(crate) struct Reclamation {
-    /// Whether the space alone justifies a checkpoint.
-    pub(crate) is_due: bool,
-    /// The files whose live bytes the next checkpoint copies.
-    pub(crate) inputs: FxHashSet<FileId>,
-}
-
 /// Returns the space that copying the file's live bytes would free. It is zero for a new run file,
 /// so reclamation terminates.
 fn get_garbage_bytes(file: &FileState) -> u64 {
@@ -92,44 +87,42 @@ fn get_garbage_bytes(file: &FileState) -> u64 {
         .saturating_sub(file.live_bytes.div_ceil(PAYLOAD_SIZE as u64) * BLOCK_SIZE as u64)
 }
 
-/// Selects the emptiest files until the garbage is within its limit. Waiting for that limit lets
-/// most files become empty by trimming, without a copy.
-pub(crate) fn plan_reclamation(index: &Index, limits: &Limits, activity: Activity) -> Reclamation {
-    let mut files: Vec<_> = index
-        .files
-        .iter()
-        .filter(|(id, _)| index.cursor.is_sealed(**id))
-        .collect();
+fn iter_sealed_files(index: &Index) -> impl Iterator<Item = (&FileId, &FileState)> {
+    (index.files.iter()).filter(|(id, _)| index.cursor.is_sealed(**id))
+}
+
+/// Returns whether the files without a live byte justify a checkpoint, which frees them.
+pub(crate) fn is_release_due(index: &Index, limits: &Limits, activity: Activity) -> bool {
+    let unreferenced_files = iter_sealed_files(index).filter(|(_, file)| file.live_bytes == 0);
+    let byte_count: u64 = unreferenced_files.map(|(_, file)| file.size).sum();
+    byte_count >= limits.unreferenced_bytes || (byte_count > 0 && activity != Activity::Busy)
+}
+
+/// Selects the emptiest files until the garbage is within its limit, unless it is already. Waiting
+/// for that limit lets most files become empty by trimming, without a copy.
+pub(crate) fn plan_reclamation(
+    index: &Index,
+    limits: &Limits,
+    is_idle: bool,
+) -> Option<FxHashSet<FileId>> {
+    let mut files: Vec<_> = iter_sealed_files(index).collect();
+    let mut garbage_bytes: u64 = files.iter().map(|(_, file)| get_garbage_bytes(file)).sum();
+    let slack_bytes = if is_idle { 0 } else { limits.file_size };
+    let target_bytes = limits.get_garbage_limit(index.live_bytes) + slack_bytes;
+    let is_tiny = |file: &FileState| file.run.is_some() && file.size <= limits.file_size / 64;
+    let tiny_count = files.iter().filter(|(_, file)| is_tiny(file)).count();
+    if garbage_bytes <= target_bytes + slack_bytes / 2 && tiny_count < MAX_TINY_RUN_COUNT {
+        return None;
+    }
+
     files.sort_by_cached_key(|(id, file)| {
         ((file.live_bytes << 16).div_ceil(file.size.max(1)), **id)
     });
-    let mut garbage_bytes: u64 = files.iter().map(|(_, file)| get_garbage_bytes(file)).sum();
-    let unreferenced_files = files.iter().filter(|(_, file)| file.live_bytes == 0);
-    let unreferenced_bytes: u64 = unreferenced_files.map(|(_, file)| file.size).sum();
-
-    let slack_bytes = if activity == Activity::Idle {
-        0
-    } else {
-        limits.file_size
-    };
-    let target_bytes = limits.get_garbage_limit(index.live_bytes) + slack_bytes;
-    let is_due = garbage_bytes > target_bytes + slack_bytes / 2
-        || unreferenced_bytes >= limits.unreferenced_bytes
-        || (unreferenced_bytes > 0 && activity != Activity::Busy);
-
     let mut inputs = FxHashSet::default();
     let mut copied_bytes = 0;
     for (id, file) in files {
-        // A log file of mostly buffered appends is needed for recycling, and tiny runs would
-        // accumulate on a store with little traffic.
-        let is_cheap = match id {
-            FileId::Log(_) => file.peak_live_bytes < file.size / 4,
-            FileId::Run(_) => file.size <= limits.file_size / 64,
-        };
-        let is_within_limit =
-            copied_bytes == 0 || copied_bytes + file.live_bytes <= 2 * limits.file_size;
-        if (garbage_bytes > target_bytes && get_garbage_bytes(file) > 0) || is_cheap {
-            if !is_within_limit {
+        if (garbage_bytes > target_bytes && get_garbage_bytes(file) > 0) || is_tiny(file) {
+            if copied_bytes > 0 && copied_bytes + file.live_bytes > 2 * limits.file_size {
                 break;
             }
             inputs.insert(*id);
@@ -137,7 +130,7 @@ pub(crate) fn plan_reclamation(index: &Index, limits: &Limits, activity: Activit
             garbage_bytes -= get_garbage_bytes(file);
         }
     }
-    Reclamation { is_due, inputs }
+    Some(inputs)
 }
 
 /// Returns whether a merge would shorten the index by copying the file.

@@ -11,7 +11,7 @@ use walbroker_core::{Lsn, TimelineId};
 use crate::append_buffer::AppendBuffer;
 use crate::block::{BLOCK_SIZE, get_block_range};
 use crate::directory::{ReadRequest, ReadWindow};
-use crate::shared::Shared;
+use crate::shared::{FilePin, Shared};
 use crate::timeline::Location;
 use crate::{OpenMode, ReadError, StoreError};
 
@@ -56,7 +56,7 @@ impl LogReader {
     /// Returns exactly the bytes in `range`, after verifying their checksums.
     pub fn read_range(&self, timeline: TimelineId, range: Range<Lsn>) -> Result<Bytes, ReadError> {
         let _barrier = self.shared.read_barrier.read();
-        let (parts, buffer) = self.find_parts(timeline, range.clone())?;
+        let (parts, buffer, _pins) = self.find_parts(timeline, range.clone())?;
         let mut output = Vec::with_capacity((range.end - range.start) as usize);
         let mut window = ReadWindow::default();
         for part in parts {
@@ -92,11 +92,12 @@ impl LogReader {
         &self,
         timeline: TimelineId,
         range: Range<Lsn>,
-    ) -> Result<(Vec<Part>, AppendBuffer), ReadError> {
+    ) -> Result<(Vec<Part>, AppendBuffer, Vec<FilePin>), ReadError> {
         if self.shared.is_closing.load(Relaxed) {
             return Err(ReadError::Io(io::Error::other("the log store is closed")));
         }
-        let index = &self.shared.state.lock().index;
+        let mut state = self.shared.state.lock();
+        let index = &state.index;
         let timeline = index.timelines.get(&timeline).ok_or(ReadError::Absent)?;
         if range.start < timeline.start_lsn {
             return Err(ReadError::Trimmed {
@@ -131,7 +132,12 @@ impl LogReader {
         let parts: Vec<_> = parts.collect();
         let needs_buffer = parts.iter().any(|part| matches!(part, Part::Memory(..)));
         let buffer = needs_buffer.then(|| index.buffer.clone());
-        Ok((parts, buffer.unwrap_or_default()))
+        let mut files = Vec::from_iter(parts.iter().filter_map(|part| match part {
+            Part::File(request) => Some(request.key.id),
+            Part::Memory(..) => None,
+        }));
+        files.dedup();
+        Ok((parts, buffer.unwrap_or_default(), state.pin_files(files)))
     }
 
     fn prefetch_blocks(&self, request: &ReadRequest) -> Result<(), StoreError> {

@@ -10,8 +10,8 @@ use rustc_hash::FxHashSet;
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::block::{FileId, PAYLOAD_SIZE, get_block_range};
-use crate::compactor::Compactor;
 use crate::directory::{ReadRequest, ReadWindow};
+use crate::merger::Merger;
 use crate::shared::Shared;
 use crate::timeline::Location;
 use crate::{Corruption, OpenMode, StoreError};
@@ -35,7 +35,7 @@ pub struct Damage {
 #[derive(Clone)]
 pub struct LogRepairer {
     pub(crate) shared: Arc<Shared>,
-    pub(crate) compactor: Arc<Mutex<Compactor>>,
+    pub(crate) merger: Arc<Mutex<Merger>>,
 }
 
 impl LogRepairer {
@@ -47,11 +47,12 @@ impl LogRepairer {
 
     /// Verifies the live blocks of the files in which corruption was found.
     pub fn find_damage(&self) -> Result<Damage, StoreError> {
-        let _compactor = self.lock_compactor()?;
-        let state = self.shared.state.lock();
+        let _merger = self.lock_merger()?;
+        let mut state = self.shared.state.lock();
         let files: FxHashSet<_> = (state.damaged_files.iter().flatten())
             .map(|(id, _)| *id)
             .collect();
+        let _pins = state.pin_files(files.iter().copied());
         let mut extents = Vec::new();
         for (&timeline, log) in &state.index.timelines {
             extents.extend(
@@ -118,9 +119,9 @@ impl LogRepairer {
         let get_length = |damaged: &DamagedRange| damaged.range.end - damaged.range.start;
         let lengths = contents.iter().map(|data| data.len() as u64);
         assert!(lengths.eq(damage.ranges.iter().map(get_length)));
-        let mut compactor = self.lock_compactor()?;
-        compactor.store_replacements(damage.ranges.into_iter().zip(contents))?;
-        compactor.write_checkpoint(&damage.files)?;
+        let mut merger = self.lock_merger()?;
+        merger.store_replacements(damage.ranges.into_iter().zip(contents))?;
+        merger.reclaim_files(&damage.files, false)?;
         if let Some(files) = &mut self.shared.state.lock().damaged_files {
             files.retain(|id, _| !damage.files.contains(id));
         }
@@ -134,8 +135,8 @@ impl LogRepairer {
     }
 
     /// The store waits for this lock when it closes, so the files are still its own.
-    fn lock_compactor(&self) -> Result<MutexGuard<'_, Compactor>, StoreError> {
-        let compactor = self.compactor.lock();
+    fn lock_merger(&self) -> Result<MutexGuard<'_, Merger>, StoreError> {
+        let merger = self.merger.lock();
         if self.shared.is_closing.load(Relaxed) {
             let cause = std::io::Error::other("the log store is closed");
             return Err(StoreError::from_fatal(
@@ -145,6 +146,6 @@ impl LogRepairer {
             ));
         }
         self.shared.state.lock().check_failure()?;
-        Ok(compactor)
+        Ok(merger)
     }
 }

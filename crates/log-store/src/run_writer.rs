@@ -265,7 +265,7 @@ pub(crate) fn write_replacements(
     replacements: impl Iterator<Item = (DamagedRange, Bytes)>,
 ) -> Result<Relocation, StoreError> {
     let target = RunTarget {
-        copier: Copier::Checkpoint,
+        copier: Copier::Merge,
         run: shared.allocate_number(),
         tier: 0,
         is_paced: false,
@@ -276,7 +276,10 @@ pub(crate) fn write_replacements(
         output.ranges.push((damaged.timeline, damaged.range));
         output.writer.write_payload(&data)?;
     }
-    let mut relocation = Relocation::default();
+    let mut relocation = Relocation {
+        copier: target.copier,
+        ..Relocation::default()
+    };
     output.finish_files(&mut relocation)?;
     Ok(relocation)
 }

@@ -42,8 +42,7 @@ impl Scrubber {
         }
     }
 
-    /// Verifies the live blocks of one file if that is due. The caller holds the compactor's lock,
-    /// so no file is removed meanwhile.
+    /// Verifies the live blocks of one file if that is due.
     pub(crate) fn verify_due_file(
         &mut self,
         shared: &Shared,
@@ -68,6 +67,7 @@ impl Scrubber {
         let Some(id) = self.remaining_files.pop() else {
             return Ok(());
         };
+        let _pins = shared.state.lock().pin_files([id]);
         let mut requests = Vec::new();
         shared.visit_timelines(|_, timeline| {
             let extents =

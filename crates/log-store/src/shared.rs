@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::block::FileId;
 use crate::directory::Directory;
@@ -20,8 +20,7 @@ pub(crate) struct Shared {
     pub(crate) directory: Arc<Directory>,
     /// Never held during I/O.
     pub(crate) state: Mutex<State>,
-    /// Readers hold it shared from index lookup to the end of their I/O. The compactor acquires it
-    /// exclusively before it removes or recycles a file, to wait for those readers.
+    /// Readers hold it shared during their I/O, so that closing the store can wait for them.
     pub(crate) read_barrier: RwLock<()>,
     pub(crate) log_files: LogFiles,
     /// Keeps a merge from pointing timelines at files that the snapshot in progress lacks.
@@ -31,6 +30,8 @@ pub(crate) struct Shared {
     pub(crate) backlog_percent: AtomicU64,
     pub(crate) overdue_extent_count: AtomicU64,
     pub(crate) is_closing: AtomicBool,
+    /// Whether the checkpoint thread has found the store [`crate::policy::Activity::Idle`].
+    pub(crate) is_idle: AtomicBool,
     /// `None` while an earlier process may have left a reserve.
     pub(crate) has_reserve: Mutex<Option<bool>>,
     pub(crate) live_bytes: AtomicU64,
@@ -38,6 +39,9 @@ pub(crate) struct Shared {
     pub(crate) available_bytes: AtomicU64,
     pub(crate) manifest_bytes: AtomicU64,
 }
+
+/// Keeps a file that is being read. A checkpoint leaves it to a later one, and waits for no read.
+pub(crate) type FilePin = Arc<()>;
 
 pub(crate) struct State {
     pub(crate) index: Index,
@@ -47,8 +51,8 @@ pub(crate) struct State {
     pub(crate) marker: Option<Marker>,
     /// The files that await a [`crate::LogRepairer`]. `None` if there is none, so corruption is fatal.
     pub(crate) damaged_files: Option<FxHashMap<FileId, Corruption>>,
-    /// The files that the merge step in progress may read, which a checkpoint therefore keeps.
-    pub(crate) merge_inputs: FxHashSet<FileId>,
+    /// A file is pinned while a clone of its entry exists.
+    pub(crate) pins: FxHashMap<FileId, FilePin>,
     failure: Option<StoreError>,
 }
 
@@ -80,7 +84,7 @@ impl Shared {
                 index,
                 marker: Some(marker),
                 damaged_files: None,
-                merge_inputs: FxHashSet::default(),
+                pins: FxHashMap::default(),
                 failure: None,
             }),
             read_barrier: RwLock::default(),
@@ -89,6 +93,7 @@ impl Shared {
             backlog_percent: AtomicU64::default(),
             overdue_extent_count: AtomicU64::default(),
             is_closing: AtomicBool::default(),
+            is_idle: AtomicBool::default(),
             has_reserve: Mutex::default(),
             appended_bytes: AtomicU64::default(),
             available_bytes: AtomicU64::default(),
@@ -156,6 +161,32 @@ impl State {
 
     pub(crate) fn is_awaiting_repair(&self) -> bool {
         (self.damaged_files.as_ref()).is_some_and(|files| !files.is_empty())
+    }
+
+    /// Pins those of `files` that have or may gain live bytes. The caller reads only extents that it
+    /// has found without releasing the lock, or finds later.
+    pub(crate) fn pin_files(&mut self, files: impl IntoIterator<Item = FileId>) -> Vec<FilePin> {
+        let index = &self.index;
+        let is_live = |id: &FileId| {
+            !index.cursor.is_sealed(*id)
+                || index.files.get(id).is_some_and(|file| file.live_bytes > 0)
+        };
+        (files.into_iter().filter(is_live))
+            .map(|id| self.pins.entry(id).or_default().clone())
+            .collect()
+    }
+
+    pub(crate) fn is_pinned(&self, id: FileId) -> bool {
+        (self.pins.get(&id)).is_some_and(|pin| Arc::strong_count(pin) > 1)
+    }
+
+    /// Like [`Index::clone_files`], without the files that a checkpoint could not remove.
+    pub(crate) fn clone_removable_files(&self) -> Index {
+        let mut index = self.index.clone_files();
+        index
+            .files
+            .retain(|&id, file| file.live_bytes > 0 || !self.is_pinned(id));
+        index
     }
 
     pub(crate) fn get_marker(&mut self) -> &mut Marker {

@@ -22,7 +22,7 @@ use crate::index::LogCursor;
 use crate::log_writer::LogWriter;
 use crate::manifest::{Boot, IDENTITY_NAME, encode_envelope};
 use crate::marker::Marker;
-use crate::merger::Merger;
+use crate::merger::{Merger, run_merges};
 use crate::policy::{Activity, Limits};
 use crate::recovery::recover_index;
 use crate::scrubber::Scrubber;
@@ -54,6 +54,8 @@ pub struct LogStoreSettings {
 pub struct LogStore {
     shared: Arc<Shared>,
     pub(crate) compactor: Arc<Mutex<Compactor>>,
+    /// Locked before `compactor`.
+    pub(crate) merger: Arc<Mutex<Merger>>,
     /// `None` until an unverified store begins a generation.
     log_writer: Option<LogWriter>,
     incarnation: Incarnation,
@@ -116,8 +118,11 @@ impl LogStore {
         let state = index.to_stored_state();
         let shared = Arc::new(Shared::new(identity, limits, directory, index, marker));
         shared.refresh_available_bytes()?;
+        let compactor = Arc::new(Mutex::new(Compactor::new(shared.clone(), boot)));
+        let merger = Merger::new(shared.clone(), compactor.clone(), has_background_thread);
         let mut store = Self {
-            compactor: Arc::new(Mutex::new(Compactor::new(shared.clone(), boot))),
+            compactor,
+            merger: Arc::new(Mutex::new(merger)),
             shared,
             log_writer: None,
             incarnation: boot.incarnation,
@@ -256,7 +261,7 @@ impl LogStore {
             .get_or_insert_default();
         LogRepairer {
             shared: self.shared.clone(),
-            compactor: self.compactor.clone(),
+            merger: self.merger.clone(),
         }
     }
 
@@ -376,7 +381,7 @@ impl LogStore {
         };
         // Whichever manifest a crash leaves, the files at its cursor exist.
         let log_writer = LogWriter::create(self.shared.clone(), cursor)?;
-        compactor.write_checkpoint(&Default::default())?;
+        compactor.write_checkpoint()?;
         state.lock().get_marker().set_sequence(cursor.sequence);
         self.incarnation = incarnation;
         self.log_writer = Some(log_writer);
@@ -402,15 +407,14 @@ impl LogStore {
         if !self.has_background_thread {
             return Ok(());
         }
-        let shared = self.shared.clone();
-        let merge_handle = self.spawn_thread("log-merge", move || {
-            let mut merger = Merger::new(shared.clone(), true);
-            repeat_step(&shared, || merger.run_step());
-        })?;
+        self.compactor.lock().is_paced = true;
+        let (shared, merger) = (self.shared.clone(), self.merger.clone());
+        let merge_handle =
+            self.spawn_thread("log-merge", move || run_merges(&shared, &merger, scrubber))?;
         let (shared, compactor) = (self.shared.clone(), self.compactor.clone());
         let merge_thread = merge_handle.thread().clone();
         let checkpoint_handle = self.spawn_thread("log-checkpoint", move || {
-            run_checkpoints(&shared, &compactor, scrubber, &merge_thread);
+            run_checkpoints(&shared, &compactor, &merge_thread);
         })?;
         let shared = self.shared.clone();
         let file_handle = self.spawn_thread("log-files", move || {
@@ -439,7 +443,7 @@ impl Drop for LogStore {
     fn drop(&mut self) {
         self.stop_compaction();
         // Readers may outlive the store, but must not touch the files or the marker of the next one.
-        let _compactor = self.compactor.lock();
+        let _merger = self.merger.lock();
         let _barrier = self.shared.read_barrier.write();
         let mut state = self.shared.state.lock();
         state.marker = None;

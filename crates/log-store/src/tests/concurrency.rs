@@ -10,7 +10,6 @@ use walbroker_core::{Lsn, NodeId};
 
 use super::fixture::Fixture;
 use crate::OsFileSystem;
-use crate::merger::Merger;
 use crate::policy::{Activity, Limits};
 
 /// Returns a store on the real file system, with its background thread.
@@ -30,8 +29,9 @@ fn batches_between_the_calls_of_a_compaction_step_are_kept() {
         // A batch inside a compaction step cannot wait for that step.
         fixture.limits.buffer_bytes = u64::MAX;
         fixture.restart_store().unwrap();
-        let (compactor, file_system) = (
+        let (compactor, merger, file_system) = (
             fixture.get_store().compactor.clone(),
+            fixture.get_store().merger.clone(),
             fixture.file_system.clone(),
         );
         let fixture = Arc::new(Mutex::new(fixture));
@@ -42,6 +42,7 @@ fn batches_between_the_calls_of_a_compaction_step_are_kept() {
                 hook_fixture.lock().write_random_batch().unwrap()
             })));
             compactor.lock().run_step(Activity::Idle).unwrap();
+            merger.lock().run_step(true).unwrap();
             file_system.set_hook(None);
             fixture.lock().assert_content();
         }
@@ -55,21 +56,25 @@ fn batches_and_checkpoints_complete_during_a_merge_step_and_are_kept() {
     for seed in 0..60 {
         println!("seed {seed}");
         let mut fixture = Fixture::with_steps(seed, 0);
-        let mut merger = Merger::new(fixture.get_store().create_reader().shared, false);
+        let merger = fixture.get_store().merger.clone();
         let file_system = fixture.file_system.clone();
         let fixture = Arc::new(Mutex::new(fixture));
         let hook_fixture = fixture.clone();
         let write_and_checkpoint = move || {
             let mut fixture = hook_fixture.lock();
+            // A reclamation ends with a checkpoint of its own.
+            if fixture.get_store().compactor.is_locked() {
+                return;
+            }
             fixture.write_random_batch().unwrap();
             let mut compactor = fixture.get_store().compactor.lock();
-            compactor.write_checkpoint(&Default::default()).unwrap();
+            compactor.write_checkpoint().unwrap();
             compactor.run_step(Activity::Idle).unwrap();
         };
         for _ in 0..30 {
             write_and_checkpoint();
             file_system.set_hook(Some(Box::new(write_and_checkpoint.clone())));
-            step_count += u32::from(merger.run_step().unwrap());
+            step_count += u32::from(merger.lock().run_step(true).unwrap());
             file_system.set_hook(None);
             fixture.lock().assert_content();
         }
@@ -87,11 +92,7 @@ fn debt_rises_without_compaction_and_ends_with_it() {
     for _ in 0..36 {
         fixture.append_bytes(0..30_000, 1);
         let store = fixture.get_store();
-        store
-            .compactor
-            .lock()
-            .write_checkpoint(&Default::default())
-            .unwrap();
+        store.compactor.lock().write_checkpoint().unwrap();
         debts.push(store.get_usage().compaction_debt);
     }
     assert!(
@@ -120,6 +121,38 @@ fn file_is_not_removed_during_a_read() {
     fixture.write_batch(vec![WriteOperation::Delete { timeline: 1.into() }]);
     fixture.finish_compaction(Activity::Idle);
     assert!(read.join().unwrap().unwrap() == expected);
+}
+
+#[test]
+fn batches_complete_while_every_read_hangs() {
+    let mut fixture = Fixture::new(0);
+    fixture.has_background_thread = true;
+    fixture.restart_store().unwrap();
+    fixture.append_bytes([100], 40_000);
+    let expected = fixture.model.timelines[&100.into()].data.clone();
+    let (reader, gate) = (
+        fixture.get_store().create_reader(),
+        fixture.file_system.read_gate.clone(),
+    );
+    let closed_gate = gate.write();
+    let read = std::thread::spawn(move || reader.read_range(100.into(), Lsn(0)..Lsn(40_000)));
+    // These fill the append buffer many times, and leave files to reclaim and runs to merge.
+    let writes = std::thread::spawn(move || {
+        for _ in 0..300 {
+            fixture.write_random_batch().unwrap();
+            fixture.append_bytes(200..210, 500);
+        }
+        fixture
+    });
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !writes.is_finished() {
+        assert!(Instant::now() < deadline, "a batch waits for a read");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    assert!(!read.is_finished());
+    drop(closed_gate);
+    assert!(read.join().unwrap().unwrap() == expected);
+    writes.join().unwrap().assert_verified_restart();
 }
 
 #[test]

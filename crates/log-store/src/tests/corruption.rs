@@ -242,7 +242,7 @@ fn missing_file_without_live_bytes_is_harmless() {
         .get_store()
         .compactor
         .lock()
-        .write_checkpoint(&Default::default())
+        .write_checkpoint()
         .unwrap();
     edit_files(&fixture, |files| {
         files.retain(|name, _| !name.ends_with(".log"))

@@ -11,7 +11,6 @@ use walbroker_core::{Generation, NodeId};
 
 use super::memory_file_system::{Fault, MemoryFileSystem};
 use super::model::{Model, generate_bytes};
-use crate::merger::Merger;
 use crate::policy::{Activity, Limits};
 use crate::{
     LogStore, LogStoreSettings, OsFileSystem, Recovery, StoreError, UnverifiedReason, Verification,
@@ -40,7 +39,6 @@ pub(super) struct Fixture {
     pub(super) model: Model,
     /// The state after the last batch, confirmed or not.
     pub(super) attempted_model: Model,
-    merger: Option<Merger>,
     generation: Generation,
     _directory: TempDir,
 }
@@ -67,7 +65,6 @@ impl Fixture {
             random: StdRng::seed_from_u64(seed),
             model: Model::default(),
             attempted_model: Model::default(),
-            merger: None,
             generation: Generation(0),
             _directory: directory,
         }
@@ -92,7 +89,6 @@ impl Fixture {
             self.limits,
             self.has_background_thread,
         )?;
-        self.merger = Some(Merger::new(store.create_reader().shared, false));
         self.store = Some(store);
         Ok(recovery)
     }
@@ -204,8 +200,7 @@ impl Fixture {
             shared.finish_step(shared.log_files.prepare_file())?;
         }
         let has_checkpoint = self.get_store().compactor.lock().run_step(activity)?;
-        // A store has one merger.
-        let has_merged = !self.has_background_thread && self.merger.as_mut().unwrap().run_step()?;
+        let has_merged = (self.get_store().merger.lock()).run_step(activity == Activity::Idle)?;
         Ok(has_checkpoint || has_merged)
     }
 

@@ -154,6 +154,8 @@ type Hook = Box<dyn FnMut() + Send>;
 pub(super) struct MemoryFileSystem {
     disk: Arc<Mutex<Disk>>,
     hook: Arc<Mutex<Option<Hook>>>,
+    /// Reads of blocks wait while it is locked exclusively.
+    pub(super) read_gate: Arc<parking_lot::RwLock<()>>,
 }
 
 impl std::fmt::Debug for MemoryFileSystem {
@@ -280,6 +282,7 @@ struct MemoryFile {
 
 impl File for MemoryFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        drop(self.file_system.read_gate.read());
         if self.mode == OpenMode::ReadDirect {
             self.file_system.run_hook();
         }

@@ -99,6 +99,42 @@ fn promptly_trimmed_bytes_are_not_rewritten() {
 }
 
 #[test]
+fn large_appends_stay_in_the_log_only_if_they_are_a_large_part_of_it() {
+    for (small_batch_count, expects_live_log) in [(20, false), (1, true)] {
+        let mut fixture = create_fixture();
+        for _ in 0..100 {
+            (0..small_batch_count).for_each(|_| fixture.append_bytes([0], 100));
+            fixture.append_bytes([1], 10_000);
+        }
+        let state = fixture.get_store().create_reader().shared;
+        let files = state.state.lock().index.files.clone();
+        let has_live_log = (files.values()).any(|file| file.run.is_none() && file.live_bytes > 0);
+        assert_eq!(has_live_log, expects_live_log);
+        fixture.assert_power_loss_recovery();
+    }
+}
+
+#[test]
+fn tiny_runs_do_not_accumulate() {
+    let mut fixture = Fixture::new(0);
+    fixture.limits = Limits::new(1 << 30, NodeId(1));
+    fixture.restart_store().unwrap();
+    for _ in 0..40 {
+        fixture.append_bytes([0], 100);
+        fixture
+            .get_store()
+            .compactor
+            .lock()
+            .write_checkpoint()
+            .unwrap();
+        fixture.finish_compaction(Activity::Low);
+        let shared = fixture.get_store().create_reader().shared;
+        assert!(shared.directory.list_files().len() < 12);
+    }
+    fixture.assert_verified_restart();
+}
+
+#[test]
 fn extent_count_grows_much_slower_than_the_append_count() {
     let mut fixture = create_fixture();
     fixture.limits.merge_extent_count = 1000;
