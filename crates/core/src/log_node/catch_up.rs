@@ -4,12 +4,12 @@
 
 use std::time::Duration;
 
+use super::SessionId;
 use super::context::Context;
-use super::fetches::TAKEOVER_SLOT_COUNT;
 use crate::coverage::mark_branch;
 use crate::protocol::{Fetch, RequestBody};
 use crate::timeouts::RECOVERY_ELECTION_TIMEOUT;
-use crate::{Instant, Lsn, Membership, NodeId, TimelineId};
+use crate::{Instant, Lsn, Membership, NodeId, Term, TimelineId};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -39,6 +39,7 @@ enum DonorChoice {
     LeastLoaded,
     /// Once a donor has failed or has no more bytes: each peer in turn, for as long as it helps.
     InTurn,
+    Preferred(NodeId),
 }
 
 #[derive(Debug)]
@@ -56,6 +57,8 @@ pub(super) struct CatchUp {
     /// The latest expiry of the grants of the peers that have answered a joining replica. `None` if
     /// one is unknown, or if this replica may have granted at its membership version.
     peer_grant_expiry: Option<Instant>,
+    /// The last writer that the unverified replica has refused, which learns when that ends.
+    pub(super) refused_writer: Option<(SessionId, Term)>,
 }
 
 impl CatchUp {
@@ -71,6 +74,7 @@ impl CatchUp {
             short_answer_counts: Default::default(),
             recovery_deadline: None,
             peer_grant_expiry: None,
+            refused_writer: None,
         }
     }
 
@@ -95,6 +99,14 @@ impl CatchUp {
 
     pub(super) fn is_fetching_from(&self, peer: NodeId) -> bool {
         matches!(self.step, Step::Fetching { donor, .. } if donor == peer)
+    }
+
+    /// Makes the next fetch ask `peer` without a delay, because its session has just opened.
+    pub(super) fn retry_with(&mut self, context: &mut Context, peer: NodeId) {
+        if matches!(self.step, Step::Waiting { .. }) {
+            self.donor_choice = DonorChoice::Preferred(peer);
+            self.queue_fetch(context);
+        }
     }
 
     /// Returns whether the fetch in flight has timed out or lost its donor.
@@ -131,25 +143,21 @@ impl CatchUp {
             return None;
         }
         let get_peer = |cursor: usize| peers[cursor % peers.len()];
-        if self.donor_choice == DonorChoice::LeastLoaded {
-            self.donor_cursor = (self.donor_cursor..)
-                .take(peers.len())
-                .min_by_key(|&cursor| context.fetches.get_pending_bytes(get_peer(cursor)))?;
-        }
+        let compute_rank = |peer| match self.donor_choice {
+            DonorChoice::LeastLoaded => context.fetches.get_pending_bytes(peer),
+            DonorChoice::InTurn => 0,
+            DonorChoice::Preferred(preferred) => u64::from(peer != preferred),
+        };
+        self.donor_cursor = (self.donor_cursor..)
+            .take(peers.len())
+            .min_by_key(|&cursor| compute_rank(get_peer(cursor)))?;
         Some(get_peer(self.donor_cursor))
     }
 
-    /// Sends the queued fetch. `is_takeover` means that only a takeover needs it.
-    pub(super) fn start_fetch(
-        &mut self,
-        context: &mut Context,
-        donor: NodeId,
-        fetch: Fetch,
-        is_takeover: bool,
-    ) {
+    /// Sends the queued fetch.
+    pub(super) fn start_fetch(&mut self, context: &mut Context, donor: NodeId, fetch: Fetch) {
         if self.is_deferred() {
-            let slot_count = if is_takeover { TAKEOVER_SLOT_COUNT } else { 1 };
-            context.fetches.start_deferred(self.timeline, slot_count);
+            context.fetches.start_deferred(self.timeline);
         } else {
             (context.fetches).start_urgent(donor, self.timeline, fetch.max_bytes.into());
         }

@@ -11,7 +11,7 @@ use crate::catalog::{Catalog, ConsumerSpec};
 use crate::links::LinkEvent;
 use crate::progress::{NodeRole, Report};
 use crate::protocol::{
-    Candidacy, Hello, Refusal, Refused, ReplyBody, Request, RequestBody, Response,
+    Candidacy, Hello, Refusal, Refused, ReplyBody, Request, RequestBody, RequestTag, Response,
     STREAM_WINDOW_BYTES, SessionError, SessionRole,
 };
 use crate::timeouts::HANDOVER_TIMEOUT;
@@ -175,6 +175,13 @@ impl LogNode {
             });
             if let Err(refusal) = result.unwrap_or(Err(Refusal::UnknownTimeline)) {
                 context.needs_catalog |= refusal == Refusal::UnknownTimeline;
+                if let (Refusal::Unverified, RequestTag::Write(term), SessionRole::Client { .. }) =
+                    (&refusal, tag, role)
+                {
+                    (self.replicas).update_at(indexes[position], |replica| {
+                        replica.record_refused_writer(session, term)
+                    });
+                }
                 refuse_request(context, session, timeline, Refused { tag, refusal });
             }
         }
@@ -244,6 +251,15 @@ impl LogNode {
         let is_opened = event == LinkEvent::Opened;
         if !matches!(event, LinkEvent::Responses(_)) {
             self.context.peers.set_connected(peer, is_opened);
+            let timelines: Vec<_> = (self.replicas.iter_unsettled())
+                .filter(|replica| replica.is_catching_up_with(peer))
+                .map(|replica| replica.spec.id)
+                .collect();
+            for timeline in timelines {
+                self.update_replica(timeline, |replica, context| {
+                    replica.handle_link_change(context, peer, is_opened)
+                });
+            }
         }
         let mut responses = Vec::new();
         self.context

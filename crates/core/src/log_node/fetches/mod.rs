@@ -6,7 +6,7 @@ mod tests;
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::transfers::TransferQueue;
 use crate::{NodeId, TimelineId};
@@ -14,9 +14,7 @@ use crate::{NodeId, TimelineId};
 const MAX_URGENT_COUNT: usize = 1024;
 /// With a round trip of 20 ms between busy nodes, 6,667 replicas catch up in about 1.5 s. A larger
 /// window takes the processors from commits, and a smaller one leaves a second failure unprotected.
-const DEFERRED_SLOT_COUNT: usize = 96;
-/// Only the nodes of one rack catch up at a time, but all others take over together.
-pub(super) const TAKEOVER_SLOT_COUNT: usize = 4;
+const MAX_DEFERRED_COUNT: usize = 96;
 
 /// Urgent fetches start in order of arrival. Deferred ones are small, and nothing waits for them.
 ///
@@ -28,9 +26,7 @@ pub(super) struct FetchQueue {
     /// The bytes of the urgent fetches that each donor has not answered.
     pending_bytes: FxHashMap<NodeId, u64>,
     waiting_deferred: BTreeSet<(NodeId, TimelineId)>,
-    /// The slots of the deferred window that each fetch occupies, and their sum.
-    active_deferred: FxHashMap<TimelineId, usize>,
-    used_slot_count: usize,
+    active_deferred: FxHashSet<TimelineId>,
     last_deferred: (NodeId, TimelineId),
 }
 
@@ -41,8 +37,7 @@ impl FetchQueue {
             urgent: TransferQueue::new(MAX_URGENT_COUNT, max_urgent_bytes),
             pending_bytes: FxHashMap::default(),
             waiting_deferred: BTreeSet::new(),
-            active_deferred: FxHashMap::default(),
-            used_slot_count: 0,
+            active_deferred: FxHashSet::default(),
             last_deferred: (node, TimelineId::from(0)),
         }
     }
@@ -69,7 +64,7 @@ impl FetchQueue {
     }
 
     pub(super) fn pop_deferred(&mut self) -> Option<TimelineId> {
-        if self.used_slot_count >= DEFERRED_SLOT_COUNT {
+        if self.active_deferred.len() >= MAX_DEFERRED_COUNT {
             return None;
         }
         let mut later = (self.waiting_deferred).range((Excluded(self.last_deferred), Unbounded));
@@ -78,17 +73,13 @@ impl FetchQueue {
         Some(self.last_deferred.1)
     }
 
-    pub(super) fn start_deferred(&mut self, timeline: TimelineId, slot_count: usize) {
-        self.used_slot_count += slot_count;
-        self.used_slot_count -= self
-            .active_deferred
-            .insert(timeline, slot_count)
-            .unwrap_or(0);
+    pub(super) fn start_deferred(&mut self, timeline: TimelineId) {
+        self.active_deferred.insert(timeline);
     }
 
     /// Frees the window of the fetch of `timeline`, if one is in flight.
     pub(super) fn finish_fetch(&mut self, timeline: TimelineId) {
-        self.used_slot_count -= self.active_deferred.remove(&timeline).unwrap_or(0);
+        self.active_deferred.remove(&timeline);
         if let Some((donor, byte_count)) = self.urgent.finish_transfer(&timeline) {
             *self.pending_bytes.entry(donor).or_default() -= byte_count;
         }

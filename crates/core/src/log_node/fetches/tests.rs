@@ -138,24 +138,39 @@ fn slow_peer_does_not_delay_the_copy_from_the_other_one() {
 
 #[test]
 fn quiet_replicas_catch_up_from_one_peer_at_a_time_as_fast_as_it_replies() {
-    let (timeline_count, lag_bytes) = (20 * DEFERRED_SLOT_COUNT, 100);
+    let (timeline_count, lag_bytes) = (20 * MAX_DEFERRED_COUNT, 100);
     let mut lagging = LaggingNode::start(timeline_count, lag_bytes);
-    assert_eq!(lagging.count_unanswered(), [DEFERRED_SLOT_COUNT, 0]);
+    assert_eq!(lagging.count_unanswered(), [MAX_DEFERRED_COUNT, 0]);
     let mut copied_bytes = 0;
     while let Some(&peer) = lagging.unanswered.keys().next() {
         copied_bytes += lagging.answer_fetches(peer);
-        assert!(lagging.count_unanswered().iter().sum::<usize>() <= DEFERRED_SLOT_COUNT);
+        assert!(lagging.count_unanswered().iter().sum::<usize>() <= MAX_DEFERRED_COUNT);
     }
     assert_eq!(copied_bytes, timeline_count as u64 * lag_bytes);
 }
 
 #[test]
 fn deferred_fetches_become_urgent_when_a_peer_fails() {
-    let timeline_count = 3 * DEFERRED_SLOT_COUNT;
+    let timeline_count = 3 * MAX_DEFERRED_COUNT;
     let mut lagging = LaggingNode::start(timeline_count, 100);
     (lagging.node).handle_link_event(NOW, PEERS[0], LinkEvent::Closed);
     lagging.run_sweeps();
     assert_eq!(lagging.count_unanswered()[1], timeline_count);
+}
+
+#[test]
+fn fetches_that_are_lost_with_a_session_are_repeated_without_a_timeout() {
+    let timeline_count = 20;
+    let mut lagging = LaggingNode::start(timeline_count, 1 << 20);
+    lagging.unanswered.remove(&PEERS[0]).unwrap();
+    for event in [LinkEvent::Closed, LinkEvent::Opened] {
+        (lagging.node).handle_link_event(NOW, PEERS[0], event);
+    }
+    lagging.collect_fetches();
+    assert_eq!(
+        lagging.count_unanswered().iter().sum::<usize>(),
+        timeline_count
+    );
 }
 
 #[test]

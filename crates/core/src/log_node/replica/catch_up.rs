@@ -2,13 +2,15 @@
 
 use super::Replica;
 use super::takeover::excuse_absent_member;
-use crate::log_node::Event;
 use crate::log_node::catch_up::{CatchUp, Priority};
 use crate::log_node::context::Context;
 use crate::log_node::tail_table::TailState;
-use crate::protocol::{Alarm, Fetch, Fetched, MAX_CHUNK_BYTES, Refused, ReplicaState, RequestTag};
+use crate::log_node::{Event, SessionId};
+use crate::protocol::{
+    Alarm, Fetch, Fetched, MAX_CHUNK_BYTES, Refusal, Refused, ReplicaState, RequestTag,
+};
 use crate::rules::Reconciliation;
-use crate::{Lsn, NodeId};
+use crate::{Lsn, NodeId, Term};
 
 /// Requested beyond the known lag, because the donor has advanced since.
 const FETCH_SLACK_BYTES: u64 = 16 << 10;
@@ -26,6 +28,9 @@ impl Replica {
             }
             Some(catch_up) if catch_up.is_deferred() && self.is_deferrable(context) => {}
             Some(catch_up) if !catch_up.is_deferred() && !catch_up.is_retry_due(context.now) => {}
+            None if !self.is_log_unsettled(context) && self.is_takeover_postponed(context) => {
+                self.request_review()
+            }
             _ => self.request_catch_up(context),
         }
     }
@@ -49,29 +54,25 @@ impl Replica {
     pub(in crate::log_node) fn admit_fetch(&mut self, context: &mut Context, priority: Priority) {
         let peers: Vec<_> = self.iter_donors(context).collect();
         let (is_deferrable, fetch) = (self.is_deferrable(context), self.build_fetch(context));
-        let is_takeover = !self.is_log_unsettled(context);
         if let Some(catch_up) = &mut self.catch_up
             && let Some(donor) = catch_up.select_donor(context, priority, &peers)
         {
             match (priority, is_deferrable) {
                 (Priority::Urgent, true) => catch_up.defer_fetch(context, donor),
                 (Priority::Deferred, false) => catch_up.queue_fetch(context),
-                _ => catch_up.start_fetch(context, donor, fetch, is_takeover),
+                _ => catch_up.start_fetch(context, donor, fetch),
             }
         }
     }
 
-    /// Nothing waits for a takeover, or for a lagging replica while both peers serve. A rack that
-    /// leaves or returns has 100,000 of these, whose fetches would take the processors from commits.
+    /// Nothing waits for a lagging replica while both peers serve. A rack that returns has 100,000
+    /// of these, whose fetches would take the processors from commits.
     fn is_deferrable(&self, context: &Context) -> bool {
-        let is_spare = || {
-            self.is_verified()
-                && !self.uploader.has_backlog()
-                && self.acceptor.end_lsn < self.get_claimed_commit_lsn()
-                && self.iter_donors(context).count() >= 2
-        };
         self.get_lag_bytes() < MAX_DEFERRED_LAG_BYTES
-            && (!self.is_log_unsettled(context) || is_spare())
+            && self.is_verified()
+            && !self.uploader.has_backlog()
+            && self.acceptor.end_lsn < self.get_claimed_commit_lsn()
+            && self.iter_donors(context).count() >= 2
     }
 
     fn get_lag_bytes(&self) -> u64 {
@@ -158,6 +159,31 @@ impl Replica {
         }
         if refused.tag == RequestTag::Fetch && self.get_fetch_from(peer).is_some() {
             self.finish_attempt(context, false);
+        }
+    }
+
+    pub(in crate::log_node) fn is_catching_up_with(&self, peer: NodeId) -> bool {
+        self.catch_up.is_some() && self.spec.membership.contains(peer)
+    }
+
+    /// A fetch is lost with its session, and would occupy the window until its timeout.
+    pub(in crate::log_node) fn handle_link_change(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        is_open: bool,
+    ) {
+        if self.get_fetch_from(peer).is_some() {
+            self.finish_attempt(context, false);
+        }
+        if is_open && let Some(catch_up) = &mut self.catch_up {
+            catch_up.retry_with(context, peer);
+        }
+    }
+
+    pub(in crate::log_node) fn record_refused_writer(&mut self, session: SessionId, term: Term) {
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.refused_writer = Some((session, term));
         }
     }
 
@@ -254,7 +280,11 @@ impl Replica {
             self.reconciliation = None;
             self.request_review();
             self.clear_alarm(Alarm::LogLost);
-
+            let writer = (self.catch_up.as_mut()).and_then(|state| state.refused_writer.take());
+            if let Some((session, term)) = writer {
+                let tag = RequestTag::Write(term);
+                context.send_refusal(session, self.spec.id, tag, Refusal::NotElected);
+            }
             self.log.save_metadata(context);
             self.log.record_when_durable(
                 context,

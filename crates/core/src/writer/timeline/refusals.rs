@@ -21,6 +21,15 @@ impl TimelineWriter {
             Refusal::PermissionDenied | Refusal::TooLarge { .. } | Refusal::Malformed(_) => {
                 return Err(WriterError::Refused(refusal));
             }
+            // The replica has become verified.
+            Refusal::NotElected
+                if self.replicas[index].refusal.as_deref() == Some(&Refusal::Unverified) =>
+            {
+                self.replicas[index].refusal = Some(Box::new(refusal));
+                self.replicas[index].limited = None;
+                let node = self.membership.iter_nodes().nth(index);
+                self.synchronize_replica(context, node.expect("the index is a member's"));
+            }
             // The requests that were in flight behind a refused one are refused as its consequence.
             _ if self.replicas[index].is_suspended => {}
             _ => {
@@ -36,7 +45,12 @@ impl TimelineWriter {
                 }
                 let settings = &context.settings;
                 let backoff = Backoff::new(settings.min_retry_delay, settings.max_retry_delay);
-                self.set_timer(context, backoff.get_delay(self.retry_count.into()));
+                // Retries on all timelines of a rebooted node would delay its reconciliation.
+                let delay = match refusal {
+                    Refusal::Unverified => settings.max_retry_delay,
+                    _ => backoff.get_delay(self.retry_count.into()),
+                };
+                self.set_timer(context, delay);
                 if matches!(refusal, Refusal::RetentionExceeded { .. }) && !self.buffer.is_empty() {
                     self.escalate_throttle(context, refusal);
                 }
