@@ -13,9 +13,7 @@ use tonic::transport::Channel;
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_client::HealthClient;
 use walbroker_core::catalog::{Catalog, Change, NodeSpec};
-use walbroker_core::page::{
-    EXIT_PERMIT_TIMEOUT, PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, StoreProbe,
-};
+use walbroker_core::page::{PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, StoreProbe};
 use walbroker_core::{Generation, NodeId, ShardId};
 use walbroker_proto::Identity;
 use walbroker_proto::v1::pages_client::PagesClient;
@@ -70,6 +68,7 @@ pub(crate) async fn monitor_peers(shared: Arc<Shared>, commands: mpsc::Sender<Co
     };
     shutdown.run_until_cancelled(monitoring).await;
     ticker.reset();
+    let expiry = sleep(prober.shared.get_exit_timeout().unwrap_or_default());
     let exiting = async {
         loop {
             prober.run_round().await;
@@ -84,7 +83,7 @@ pub(crate) async fn monitor_peers(shared: Arc<Shared>, commands: mpsc::Sender<Co
     tokio::select! {
         () = interrupt.cancelled() => {}
         () = exiting => {}
-        () = sleep(EXIT_PERMIT_TIMEOUT) => tracing::warn!("exiting although a shard may have no other server that has caught up"),
+        () = expiry => tracing::warn!("exiting although a shard may have no other server that has caught up"),
     }
 }
 
@@ -154,6 +153,7 @@ impl Prober {
                 generation: shared.generation,
                 lags,
                 accepts_shards: shared.accepts_shards(),
+                exit_timeout: shared.get_exit_timeout(),
                 ..ProbeReply::default()
             },
             lacks_sources: shared.lacks_sources.load(Ordering::Relaxed),
@@ -302,6 +302,7 @@ async fn probe_peer(
         lags,
         accepts_shards: response.accepts_shards,
         has_store_failure: response.has_store_failure,
+        exit_timeout: (response.exit_timeout_ms).map(|millis| Duration::from_millis(millis.into())),
         reachable_peers: response.reachable_peers.into_iter().map(NodeId).collect(),
     };
     is_expected_node.then(|| (reply, manifests.collect(), response.hot_pages))

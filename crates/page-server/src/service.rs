@@ -218,6 +218,7 @@ impl Pages for PageService {
             node: self.shared.node.0,
             accepts_shards: self.shared.accepts_shards(),
             has_store_failure: self.shared.has_store_failure.load(Ordering::Relaxed),
+            exit_timeout_ms: (self.shared.get_exit_timeout()).map(|time| time.as_millis() as u32),
             reachable_peers: reachable_peers.iter().map(|peer| peer.0).collect(),
             shards: shards.iter().map(|(shard, _)| shard.0).collect(),
             hot_pages: match request.get_ref().needs_hot_pages {

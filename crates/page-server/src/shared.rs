@@ -1,12 +1,14 @@
 //! The state that the parts of a page server share.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
+use walbroker_core::page::EXIT_PERMIT_TIMEOUT;
 use walbroker_core::{Generation, NodeId};
 use walbroker_remote_store::CatalogClient;
 use walbroker_remote_store::checkpoints::TransferBudget;
@@ -16,8 +18,9 @@ use crate::metrics::Metrics;
 use crate::page_cache::PageCache;
 use crate::settings::MemorySizes;
 
-/// Leaves most of the transfer budget and one background thread to checkpoints.
-const MAX_CONCURRENT_PREFETCHES: usize = 1;
+/// A peer's exit waits for the prefetch, which one batch at a time limits to the store's tail latency.
+/// This leaves three quarters of the default transfer budget to checkpoints.
+const MAX_CONCURRENT_PREFETCHES: usize = 4;
 
 /// What the event loop, the gRPC service and the background tasks have in common.
 pub(crate) struct Shared {
@@ -44,6 +47,7 @@ pub(crate) struct Shared {
     pub(crate) reachable_peers: watch::Sender<BTreeSet<NodeId>>,
     pub(crate) prefetch_permits: Semaphore,
     pub(crate) transfer_budget: TransferBudget,
+    shutdown_time: OnceLock<Instant>,
     background: Handle,
 }
 
@@ -74,6 +78,7 @@ impl Shared {
             reachable_peers: watch::Sender::default(),
             prefetch_permits: Semaphore::new(MAX_CONCURRENT_PREFETCHES),
             transfer_budget: TransferBudget::new(memory.transfer_bytes),
+            shutdown_time: OnceLock::new(),
             background,
         }
     }
@@ -83,6 +88,14 @@ impl Shared {
             && !self.is_isolated.load(Ordering::Relaxed)
             && !self.has_store_failure.load(Ordering::Relaxed)
             && !self.context.shutdown.is_cancelled()
+    }
+
+    /// See [`walbroker_core::page::ProbeReply::exit_timeout`].
+    pub(crate) fn get_exit_timeout(&self) -> Option<Duration> {
+        self.context.shutdown.is_cancelled().then(|| {
+            let shutdown_time = self.shutdown_time.get_or_init(Instant::now);
+            EXIT_PERMIT_TIMEOUT.saturating_sub(shutdown_time.elapsed())
+        })
     }
 
     pub(crate) fn spawn_task<T: Send + 'static>(

@@ -4,6 +4,7 @@
 //! Liveness is judged by direct probes, so the broker has no influence.
 
 mod balance;
+mod exit;
 mod neighbours;
 mod plans;
 #[cfg(test)]
@@ -15,6 +16,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use self::exit::LoadAges;
 use self::neighbours::Neighbours;
 pub use self::store_probes::StoreProbe;
 use self::store_probes::StoreProbes;
@@ -83,6 +85,8 @@ pub struct ProbeReply {
     pub accepts_shards: bool,
     /// See [`PeerMonitor::has_store_failure`].
     pub has_store_failure: bool,
+    /// After SIGTERM, what remains of [`EXIT_PERMIT_TIMEOUT`].
+    pub exit_timeout: Option<Duration>,
     /// The page servers that answered the peer's last round.
     pub reachable_peers: Vec<NodeId>,
 }
@@ -115,6 +119,7 @@ pub struct PeerMonitor {
     silent_round_counts: BTreeMap<NodeId, u32>,
     contested_peers: BTreeSet<NodeId>,
     store_probes: StoreProbes,
+    load_ages: LoadAges,
     owned_shards: BTreeSet<ShardId>,
     neighbours: Neighbours,
 }
@@ -219,6 +224,7 @@ impl PeerMonitor {
         self.owned_shards.clone_from(&self.neighbours.owned_shards);
         round.own_reply.has_store_failure = self.has_store_failure();
         round.own_reply.accepts_shards &= !self.is_isolated() && !self.has_store_failure();
+        self.load_ages.handle_round(&round);
         self.round = round;
     }
 

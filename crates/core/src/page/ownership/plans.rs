@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::balance::Balance;
+use super::exit::{compute_lag_tolerance, must_peer_exit_first};
 use super::{PeerMonitor, ProbeReply, STABLE_ROUND_COUNT, ServerState};
 use crate::catalog::{Catalog, Change, FollowerChange, NodeState, ShardServers};
 use crate::{NodeId, ShardId};
@@ -39,19 +40,31 @@ impl PeerMonitor {
     }
 
     /// Swaps this server's owned shards with their followers, and permits it to exit. The plan is empty
-    /// until each of its shards has another server that has caught up and has no such permission.
+    /// until each of its shards has another server that has caught up, within the tolerance of
+    /// [`compute_lag_tolerance`], and has no such permission.
     pub fn plan_exit(&self, catalog: &Catalog) -> Vec<Change> {
         let (planner, node) = (Planner::new(self, catalog), self.node);
+        let Some(own_timeout) = self.round.own_reply.exit_timeout else {
+            return Vec::new();
+        };
+        let shards = (planner.shards.iter()).filter(|(_, servers)| servers.contains(node));
+        let peer_timeouts: Vec<_> = (shards.clone().flat_map(|(_, servers)| servers.iter_nodes()))
+            .filter(|&peer| peer != node)
+            .filter_map(|peer| planner.get_reply(peer)?.exit_timeout)
+            .collect();
+        if (peer_timeouts.iter()).any(|&timeout| must_peer_exit_first(own_timeout, timeout)) {
+            return Vec::new();
+        }
+        let tolerance = compute_lag_tolerance(own_timeout, &peer_timeouts);
         let mut changes = Vec::new();
-        for (&shard, servers) in planner
-            .shards
-            .iter()
-            .filter(|(_, servers)| servers.contains(node))
-        {
-            let substitute = planner.find_substitute(shard, node);
-            let Some(substitute) =
-                substitute.filter(|&other| planner.has_caught_up(shard, other, node))
-            else {
+        for (&shard, servers) in shards {
+            let is_ready = |&other: &NodeId| {
+                planner.has_caught_up(shard, other, node)
+                    || (!self.load_ages.is_catching_up(other, shard)
+                        && planner.get_lag(shard, other) - planner.get_lag(shard, node)
+                            <= tolerance)
+            };
+            let Some(substitute) = planner.find_substitute(shard, node).filter(is_ready) else {
                 return Vec::new();
             };
             if servers.owner == node {

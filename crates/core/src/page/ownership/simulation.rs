@@ -10,6 +10,9 @@ use crate::catalog::{Change, NodeRegistration, NodeState, ShardServers};
 
 const STEPS_PER_SECOND: u64 = 5;
 
+/// That of a shard of the reference fleet in which every timeline lags.
+const MAX_OVERLOAD_LAG: u64 = 250;
+
 /// A catalog version and the servers of its shards.
 struct Version(Catalog, BTreeMap<ShardId, ShardServers>);
 
@@ -17,8 +20,10 @@ struct Process {
     monitor: PeerMonitor,
     generation: Generation,
     version: Rc<Version>,
-    /// The step at which each shard has caught up.
+    /// The step at which each shard has caught up, or is loaded if `lag_seed` is set.
     loads: BTreeMap<ShardId, u64>,
+    /// Set for an overloaded server, whose lags are random and never settle.
+    lag_seed: Option<u64>,
     round_step: u64,
     commit_step: u64,
     termination_step: Option<u64>,
@@ -27,6 +32,8 @@ struct Process {
 struct Simulation {
     seed: u64,
     draw_count: u64,
+    /// Whether new processes are overloaded.
+    is_overloaded: bool,
     step: u64,
     head: Rc<Version>,
     reader_version: Rc<Version>,
@@ -38,15 +45,22 @@ struct Simulation {
 
 impl Process {
     fn build_reply(&self, step: u64) -> ProbeReply {
-        let lags = self
-            .loads
-            .iter()
-            .map(|(&shard, end)| (shard, end.saturating_sub(step) as u32));
+        let lags = self.loads.iter().filter_map(|(&shard, &end)| {
+            let Some(seed) = self.lag_seed else {
+                return Some((shard, end.saturating_sub(step) as u32));
+            };
+            let hash = xxh3_64_with_seed(&shard.0.to_le_bytes(), seed + step);
+            (end <= step).then_some((shard, (hash % MAX_OVERLOAD_LAG) as u32))
+        });
         ProbeReply {
             generation: self.generation,
             lags: lags.collect(),
             accepts_shards: !self.is_terminated(step),
             has_store_failure: false,
+            exit_timeout: (self.termination_step)
+                .and_then(|start| step.checked_sub(start))
+                .map(|step_count| Duration::from_millis(step_count * 1000 / STEPS_PER_SECOND))
+                .map(|wait_time| EXIT_PERMIT_TIMEOUT.saturating_sub(wait_time)),
             reachable_peers: self.monitor.round.replies.keys().copied().collect(),
         }
     }
@@ -57,14 +71,14 @@ impl Process {
 }
 
 impl Simulation {
-    fn new(seed: u64) -> Self {
-        let server_count = 2 + (seed % 6) as u32;
+    fn new(seed: u64, server_count: u32) -> Self {
         let catalog = build_catalog(3, 3, server_count, (64 * server_count).into());
         let shards = catalog.compute_shard_servers();
         let head = Rc::new(Version(catalog, shards));
         let mut simulation = Self {
             seed,
             draw_count: 0,
+            is_overloaded: false,
             step: 0,
             reader_version: head.clone(),
             head,
@@ -118,6 +132,7 @@ impl Simulation {
                 generation: self.head.0.get_node(node).unwrap().generation,
                 version: self.head.clone(),
                 loads: BTreeMap::new(),
+                lag_seed: self.is_overloaded.then(|| self.draw_number(1 << 32)),
                 round_step: step,
                 commit_step: 0,
                 termination_step: None,
@@ -240,10 +255,12 @@ impl Simulation {
 }
 
 /// `WALBROKER_SHARD_SEEDS` raises the number of seeds.
+fn iter_seeds() -> impl Iterator<Item = u64> {
+    0..std::env::var("WALBROKER_SHARD_SEEDS").map_or(30, |text| text.parse().unwrap())
+}
+
 fn iter_simulations() -> impl Iterator<Item = Simulation> {
-    let seed_count =
-        std::env::var("WALBROKER_SHARD_SEEDS").map_or(30, |text| text.parse().unwrap());
-    (0..seed_count).map(Simulation::new)
+    iter_seeds().map(|seed| Simulation::new(seed, 2 + (seed % 6) as u32))
 }
 
 #[test]
@@ -255,6 +272,25 @@ fn overlapping_restarts_keep_a_current_server_and_only_swap_roles() {
         simulation.run_until_quiescent();
         assert_eq!(simulation.head.1, expected_shards);
         assert_eq!(simulation.replays, expected_replays);
+    }
+}
+
+/// No server is ever less behind than its peer in all shards at once. The invariants fail if one
+/// reaches its timeout, or leaves a shard without a server that has loaded it.
+#[test]
+fn every_overloaded_server_of_a_rolling_restart_gets_its_exit_permit() {
+    for seed in iter_seeds() {
+        let mut simulation = Simulation::new(seed, 12);
+        simulation.is_overloaded = true;
+        let stagger_steps = [0, 1, 2, 4, 9, 20][seed as usize % 6] * STEPS_PER_SECOND;
+        for (index, process) in (0..).zip(simulation.processes.values_mut()) {
+            process.lag_seed = Some((seed << 40) + (index << 32));
+            process.termination_step = Some(simulation.step + index * stagger_steps);
+        }
+        while (simulation.processes.values()).any(|process| process.termination_step.is_some()) {
+            simulation.run_step();
+            simulation.check_invariants();
+        }
     }
 }
 

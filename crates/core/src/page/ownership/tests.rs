@@ -15,6 +15,12 @@ struct Fleet {
 }
 
 impl Fleet {
+    fn plan_exit(&self, index: usize, exit_timeout: Duration) -> Vec<Change> {
+        let mut monitor = self.monitors[index].clone();
+        monitor.round.own_reply.exit_timeout = Some(exit_timeout);
+        monitor.plan_exit(&self.catalog)
+    }
+
     fn new(count: u32) -> Self {
         let mut fleet = Self {
             catalog: Catalog::new(1.into()),
@@ -266,7 +272,7 @@ fn store_outage_moves_no_shard_although_servers_notice_its_end_at_different_time
 #[test]
 fn exit_needs_another_server_that_has_caught_up_and_may_not_exit() {
     let mut fleet = Fleet::new(4);
-    let plan_exit = |fleet: &Fleet, index: usize| fleet.monitors[index].plan_exit(&fleet.catalog);
+    let plan_exit = |fleet: &Fleet, index| fleet.plan_exit(index, EXIT_PERMIT_TIMEOUT);
     let lags = &mut fleet.monitors[0]
         .round
         .replies
@@ -282,6 +288,38 @@ fn exit_needs_another_server_that_has_caught_up_and_may_not_exit() {
         [1, 2, 3].map(|index| plan_exit(&fleet, index).is_empty()),
         [true, false, true]
     );
+}
+
+#[test]
+fn exit_tolerates_lag_only_near_a_timeout_and_never_an_unloaded_shard() {
+    for (own_seconds, peer_seconds, lag, is_permit_expected) in [
+        (6, None, Some(1), false),
+        (4, None, Some(1), true),
+        (4, None, Some(4096), false),
+        (1, None, Some(4096), true),
+        (0, None, None, false),
+        (20, Some(20), Some(1), false),
+        (15, Some(15), Some(4096), true),
+        // The peer would reach its timeout while this server restarts.
+        (22, Some(5), Some(0), false),
+        (6, Some(5), Some(0), true),
+    ] {
+        let mut fleet = Fleet::new(4);
+        let mut round = fleet.monitors[0].round.clone();
+        let reply = round.replies.get_mut(&NodeId(1)).unwrap();
+        reply.exit_timeout = peer_seconds.map(Duration::from_secs);
+        reply.lags.remove(&ShardId(0));
+        reply.lags.extend(lag.map(|lag| (ShardId(0), lag)));
+        for _ in 0..3 {
+            fleet.monitors[0].handle_round(&fleet.catalog, round.clone());
+        }
+        let changes = fleet.plan_exit(0, Duration::from_secs(own_seconds));
+        assert_eq!(
+            !changes.is_empty(),
+            is_permit_expected,
+            "own_seconds {own_seconds}, peer_seconds {peer_seconds:?}, lag {lag:?}"
+        );
+    }
 }
 
 #[test]

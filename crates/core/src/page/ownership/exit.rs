@@ -1,0 +1,61 @@
+//! How terminated servers that share a shard divide their shutdown timeouts.
+//!
+//! Such servers restart one after the other. If both timeouts expired, the shard would have no server.
+//! The first therefore accepts a growing lag in its substitutes, and exits while the second can still
+//! wait for its return. See `journal/shard-roles.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::ProbeRound;
+use crate::{Generation, NodeId, ShardId};
+
+/// What a server is allowed for exiting, starting and loading its shards.
+const RESTART_DURATION: Duration = Duration::from_secs(7);
+
+/// The tolerated lag doubles with each of these, so it grows from 0 to `u32::MAX` in 5 s.
+const DOUBLING_INTERVAL: Duration = Duration::from_micros(156_250);
+
+/// A server that has the processor time catches up within this many rounds of loading a shard.
+const CATCH_UP_ROUND_COUNT: u32 = 2;
+
+/// For each shard that a peer has loaded, the rounds since it first reported that.
+#[derive(Clone, Debug, Default)]
+pub(super) struct LoadAges(BTreeMap<(NodeId, ShardId), (Generation, u32)>);
+
+impl LoadAges {
+    pub(super) fn handle_round(&mut self, round: &ProbeRound) {
+        let previous = std::mem::take(&mut self.0);
+        for (&peer, reply) in &round.replies {
+            for &shard in reply.lags.keys() {
+                let age = (previous.get(&(peer, shard)))
+                    .filter(|(generation, _)| *generation == reply.generation)
+                    .map_or(0, |(_, age)| age.saturating_add(1));
+                self.0.insert((peer, shard), (reply.generation, age));
+            }
+        }
+    }
+
+    /// Returns whether a short wait will probably end the lag of `peer`, so that none is tolerated.
+    pub(super) fn is_catching_up(&self, peer: NodeId, shard: ShardId) -> bool {
+        (self.0.get(&(peer, shard))).is_none_or(|&(_, age)| age < CATCH_UP_ROUND_COUNT)
+    }
+}
+
+/// Returns by how much a substitute's lag may exceed that of a server whose permit timeout expires in
+/// `own_timeout`. `peer_timeouts` are those of the terminated servers with which it shares a shard.
+pub(super) fn compute_lag_tolerance(own_timeout: Duration, peer_timeouts: &[Duration]) -> u32 {
+    // The peer may have to wait for this server's restart, and then for its other neighbour's.
+    let remaining_time = peer_timeouts
+        .iter()
+        .map(|timeout| timeout.saturating_sub(2 * RESTART_DURATION))
+        .fold(own_timeout, Duration::min);
+    let halving_count = remaining_time.div_duration_f64(DOUBLING_INTERVAL) as u32;
+    u32::MAX.checked_shr(halving_count).unwrap_or(0)
+}
+
+/// Returns whether a terminated peer would exit before this server returns, while this server can
+/// wait for that peer's return.
+pub(super) fn must_peer_exit_first(own_timeout: Duration, peer_timeout: Duration) -> bool {
+    peer_timeout < RESTART_DURATION && own_timeout > peer_timeout + RESTART_DURATION
+}
