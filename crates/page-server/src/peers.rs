@@ -143,11 +143,14 @@ impl Prober {
         };
         let (reply, lags) = oneshot::channel();
         let _ = self.commands.send(Command::MeasureLags(reply)).await;
-        let Ok(Ok(lags)) = lags.await else {
+        let (reply, urgent_shards) = oneshot::channel();
+        let _ = self.commands.send(Command::ListUrgentShards(reply)).await;
+        let (Ok(Ok(lags)), Ok(urgent_shards)) = (lags.await, urgent_shards.await) else {
             return;
         };
         let round = ProbeRound {
             replies,
+            urgent_shards,
             reachable_log_node_count: log_node_replies.len(),
             own_reply: ProbeReply {
                 generation: shared.generation,

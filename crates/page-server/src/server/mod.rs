@@ -44,6 +44,7 @@ pub(crate) enum Command {
     /// Returns the claimed shards and their latest manifests.
     ListShards(Reply<Vec<(ShardId, u64)>>),
     MeasureLags(Reply<ShardLags>),
+    ListUrgentShards(oneshot::Sender<BTreeSet<ShardId>>),
     ReportPrefetch(ShardId),
     /// See [`ShardTable::freeze_changes`].
     FreezeChanges(ShardId, oneshot::Sender<Option<(ShardView, Checkpoint)>>),
@@ -200,6 +201,9 @@ impl Server {
                 _ = reply.send(Ok(self
                     .shards
                     .measure_lags(now, self.consumer.iter_backlog())));
+            }
+            Command::ListUrgentShards(reply) => {
+                _ = reply.send(self.shards.get_replay().list_urgent_shards())
             }
             Command::ReportPrefetch(shard) => self.shards.handle_prefetch(shard),
             Command::FreezeChanges(shard, reply) => {

@@ -32,6 +32,9 @@ pub const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// rounds instead of time keeps the server's own pause from counting against its peers.
 const FAILURE_ROUND_COUNT: u32 = 5;
 
+/// Replaces that for a shard whose follower would run out of memory before its first checkpoint.
+const URGENT_ROUND_COUNT: u32 = 2;
+
 // One round passes before the first failed probe, and 4 s remain to claim and replay a shard.
 const _: () = assert!((FAILURE_ROUND_COUNT as u64 + 1) * PROBE_INTERVAL.as_secs() + 4 <= 10);
 
@@ -97,6 +100,8 @@ pub struct ProbeRound {
     pub replies: BTreeMap<NodeId, ProbeReply>,
     /// What this server would answer.
     pub own_reply: ProbeReply,
+    /// See [`super::Replay::list_urgent_shards`].
+    pub urgent_shards: BTreeSet<ShardId>,
     /// How many of [`PeerMonitor::list_log_nodes`] answered.
     pub reachable_log_node_count: usize,
     /// Whether this server has timelines and hears from none of their log nodes.
@@ -255,8 +260,20 @@ impl PeerMonitor {
         node == self.node || self.neighbours.peers.contains(&node)
     }
 
-    /// A server that reaches no log node judges only itself.
+    fn must_replace_owner(&self, shard: ShardId, owner: NodeId) -> bool {
+        let round_count = match self.round.urgent_shards.contains(&shard) {
+            true => URGENT_ROUND_COUNT,
+            false => FAILURE_ROUND_COUNT,
+        };
+        self.judge_server(owner, round_count) != ServerState::Up
+    }
+
     fn get_state(&self, node: NodeId) -> ServerState {
+        self.judge_server(node, FAILURE_ROUND_COUNT)
+    }
+
+    /// A server that reaches no log node judges only itself.
+    fn judge_server(&self, node: NodeId, failure_round_count: u32) -> ServerState {
         let mut replies = self.round.replies.values();
         let silent_round_count = match self.silent_round_counts.get(&node) {
             Some(&count) if !replies.any(|reply| reply.reachable_peers.contains(&node)) => count,
@@ -268,7 +285,7 @@ impl PeerMonitor {
             _ if self.store_probes.has_peer_failure(node) => ServerState::Lost,
             (_, ..CONTESTED_ROUND_COUNT) if self.contested_peers.contains(&node) => ServerState::Up,
             (_, EVICTION_ROUND_COUNT..) => ServerState::Lost,
-            (_, FAILURE_ROUND_COUNT..) => ServerState::Down,
+            (_, count) if count >= failure_round_count => ServerState::Down,
             _ => ServerState::Up,
         }
     }

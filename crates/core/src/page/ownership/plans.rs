@@ -9,6 +9,7 @@ use super::balance::Balance;
 use super::exit::{compute_lag_tolerance, must_peer_exit_first};
 use super::{PeerMonitor, ProbeReply, STABLE_ROUND_COUNT, ServerState};
 use crate::catalog::{Catalog, Change, FollowerChange, NodeState, ShardServers};
+use crate::page::shards::PAUSED_LAG;
 use crate::{NodeId, ShardId};
 
 /// The lag of a server that has not loaded a shard.
@@ -59,10 +60,9 @@ impl PeerMonitor {
         let mut changes = Vec::new();
         for (&shard, servers) in shards {
             let is_ready = |&other: &NodeId| {
-                planner.has_caught_up(shard, other, node)
-                    || (!self.load_ages.is_catching_up(other, shard)
-                        && planner.get_lag(shard, other) - planner.get_lag(shard, node)
-                            <= tolerance)
+                let is_catching_up = self.load_ages.is_catching_up(other, shard);
+                let max_excess = if is_catching_up { 0 } else { tolerance };
+                planner.compute_excess_lag(shard, other, node) <= max_excess
             };
             let Some(substitute) = planner.find_substitute(shard, node).filter(is_ready) else {
                 return Vec::new();
@@ -93,7 +93,7 @@ impl<'a> Planner<'a> {
         let (mut moves, mut orphans) = (BTreeMap::new(), BTreeSet::new());
         for (&shard, &ShardServers { owner, .. }) in &self.shards {
             let is_draining = !self.is_active(owner) && self.get_reply(owner).is_some();
-            if is_draining || self.monitor.get_state(owner) != ServerState::Up {
+            if is_draining || self.monitor.must_replace_owner(shard, owner) {
                 match self.find_substitute(shard, owner) {
                     Some(node) => _ = moves.insert(shard, node),
                     None => _ = orphans.insert(shard),
@@ -197,7 +197,14 @@ impl<'a> Planner<'a> {
     }
 
     fn has_caught_up(&self, shard: ShardId, node: NodeId, replaced: NodeId) -> bool {
-        self.get_lag(shard, node) <= self.get_lag(shard, replaced)
+        self.compute_excess_lag(shard, node, replaced) == 0
+    }
+
+    fn compute_excess_lag(&self, shard: ShardId, node: NodeId, replaced: NodeId) -> u32 {
+        match self.get_lag(shard, replaced) {
+            PAUSED_LAG => self.get_lag(shard, node),
+            replaced_lag => self.get_lag(shard, node).saturating_sub(replaced_lag),
+        }
     }
 
     fn get_lag(&self, shard: ShardId, node: NodeId) -> u32 {

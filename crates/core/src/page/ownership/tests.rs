@@ -1,6 +1,7 @@
 use super::*;
-use crate::catalog::{Change, NodeRegistration, NodeState, TimelineRequest};
+use crate::catalog::{Change, FollowerChange, NodeRegistration, NodeState, TimelineRequest};
 use crate::page::handover::may_claim_shard;
+use crate::page::shards::PAUSED_LAG;
 
 const LOG_NODES: [u32; 3] = [1001, 1002, 1003];
 
@@ -12,6 +13,7 @@ struct Fleet {
     /// The servers whose writes to the store fail.
     unwritable_servers: Vec<usize>,
     probe_nonces: BTreeMap<NodeId, u64>,
+    urgent_shards: BTreeSet<ShardId>,
 }
 
 impl Fleet {
@@ -28,6 +30,7 @@ impl Fleet {
             move_count: 0,
             unwritable_servers: Vec::new(),
             probe_nonces: BTreeMap::new(),
+            urgent_shards: BTreeSet::new(),
         };
         for id in (0..count).chain(LOG_NODES) {
             fleet.add_node(id);
@@ -115,6 +118,7 @@ impl Fleet {
                     && self.get_shard_counts()[index] > 0,
                 has_store_error: !is_writable && self.get_shard_counts()[index] > 0,
                 store_probe,
+                urgent_shards: self.urgent_shards.clone(),
             };
             self.monitors[index].handle_round(&self.catalog, round);
             if is_writable {
@@ -318,6 +322,43 @@ fn exit_tolerates_lag_only_near_a_timeout_and_never_an_unloaded_shard() {
             !changes.is_empty(),
             is_permit_expected,
             "own_seconds {own_seconds}, peer_seconds {peer_seconds:?}, lag {lag:?}"
+        );
+    }
+}
+
+#[test]
+fn follower_that_is_short_of_memory_takes_that_shard_early() {
+    let mut fleet = Fleet::new(2);
+    fleet.urgent_shards.insert(ShardId(0));
+    let is_linked = |node, _| node != 0;
+    // Without a third server, the first round does not count, because it has probed no log node.
+    fleet.run_rounds(URGENT_ROUND_COUNT, is_linked);
+    assert_eq!(fleet.get_shard_counts(), [16, 16]);
+    fleet.run_rounds(1, is_linked);
+    assert_eq!(fleet.get_shard_counts(), [15, 17]);
+}
+
+#[test]
+fn shard_does_not_return_to_a_lagging_server_while_its_owner_is_paused() {
+    for (lag, owner_lag, is_return_expected) in [
+        (PAUSED_LAG, PAUSED_LAG, false),
+        (100, PAUSED_LAG, false),
+        (PAUSED_LAG, 4096, false),
+        (0, PAUSED_LAG, true),
+        (4096, 4096, true),
+    ] {
+        let (mut fleet, shard, node) = (Fleet::new(2), ShardId(16), NodeId(0));
+        let succession = Change::ChangeFollowers(FollowerChange::SetSuccessor { shard, node });
+        fleet.catalog.apply_changes([succession]).unwrap();
+        let round = &mut fleet.monitors[0].round;
+        round.own_reply.lags.insert(shard, lag);
+        let owner_reply = round.replies.get_mut(&NodeId(1)).unwrap();
+        owner_reply.lags.insert(shard, owner_lag);
+        let changes = fleet.monitors[0].plan_moves(&fleet.catalog);
+        assert_eq!(
+            changes.contains(&Change::AssignShard { shard, owner: node }),
+            is_return_expected,
+            "lag {lag}, owner_lag {owner_lag}"
         );
     }
 }

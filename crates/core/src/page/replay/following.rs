@@ -4,6 +4,8 @@
 //! anywhere at or below the checkpoint's position, provided that it ends at or above it. This lets a
 //! follower use its owner's checkpoints without knowing in advance where they end.
 
+use std::collections::BTreeSet;
+
 use super::{Replay, SHARD_INVARIANT};
 use crate::ShardId;
 use crate::page::{PageChanges, ReplayPosition};
@@ -50,6 +52,20 @@ impl Replay {
             timeline.pages.discard_changes(pool, timeline.durable_lsn);
         });
         !is_covered
+    }
+
+    /// Returns whether a timeline of `shard` waits for memory.
+    pub(in crate::page) fn has_paused_timeline(&self, shard: ShardId) -> bool {
+        !self.shards[&shard].paused_timelines.is_empty()
+    }
+
+    /// Returns the followed shards that may fill the memory within seconds, unless they get a checkpoint.
+    pub fn list_urgent_shards(&self) -> BTreeSet<ShardId> {
+        let is_memory_short = self.memory.followed_bytes >= self.memory.limit_bytes / 4;
+        (self.shards.iter())
+            .filter(|&(&id, shard)| is_memory_short && shard.is_followed && self.is_full(id))
+            .map(|(&id, _)| id)
+            .collect()
     }
 
     /// Returns whether the deltas of a followed shard are so large that a newer checkpoint is likely.

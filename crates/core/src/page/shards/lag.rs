@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::{CheckpointView, ShardTable};
-use crate::catalog::ConsumerSpec;
+use super::{CheckpointView, ShardTable, Slot};
 use crate::{Instant, Lsn, ShardId, TimelineId};
 
 /// A timeline lags if it has not reached the commit LSN that was measured this long ago.
@@ -18,6 +17,10 @@ const PREFETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The most MiB that one timeline adds to a lag, and what one without a source adds.
 pub(super) const MAX_TIMELINE_LAG: u32 = 4096;
+
+/// The lag of a shard with a timeline that waits for memory. Its backlog is unknown, and the wait ends
+/// with a checkpoint, which a move would abandon.
+pub(in crate::page) const PAUSED_LAG: u32 = u32::MAX - 1;
 
 /// The backlog of the lagging timelines in each loaded shard, each rounded up to MiB, plus one during the
 /// first prefetch. A server has caught up if its lag is at most that of the server that it replaces, so
@@ -49,19 +52,16 @@ impl<V: CheckpointView> ShardTable<V> {
     ) -> ShardLags {
         let mut targets = BTreeMap::<_, FxHashMap<_, _>>::new();
         for (timeline, commit_lsn) in backlog {
-            let consumer = self
-                .catalog
-                .get_timeline(timeline)
-                .map(|spec| spec.consumer);
-            let Some(ConsumerSpec::Shard(shard)) = consumer else {
+            let Some((shard, applied_lsn)) = self.replay.find_progress(timeline) else {
                 continue;
             };
-            let Some(tracker) = self.slots.get(&shard).map(|slot| &slot.lag) else {
+            let slot = self.slots.get(&shard);
+            let Some(Slot { lag: tracker, .. }) = slot.filter(|slot| slot.suspension.is_none())
+            else {
                 continue;
             };
-            let applied_lsn = self.replay.get_applied_lsn(timeline);
             let (lsn, deadline) = match tracker.targets.get(&timeline) {
-                Some(target) if target.lsn.is_none() || applied_lsn < target.lsn => {
+                Some(target) if target.lsn.is_none_or(|lsn| applied_lsn < lsn) => {
                     (target.lsn.or(commit_lsn), target.deadline)
                 }
                 _ => (
@@ -69,9 +69,8 @@ impl<V: CheckpointView> ShardTable<V> {
                     tracker.start_time.map_or(now, |_| now + LAG_TIMEOUT),
                 ),
             };
-            let backlog_bytes = commit_lsn.map_or(u64::MAX, |lsn| {
-                lsn.0.saturating_sub(applied_lsn.unwrap_or_default().0)
-            });
+            let backlog_bytes =
+                commit_lsn.map_or(u64::MAX, |lsn| lsn.0.saturating_sub(applied_lsn.0));
             let backlog_mib = backlog_bytes
                 .div_ceil(1 << 20)
                 .clamp(1, MAX_TIMELINE_LAG.into()) as u32;
@@ -96,10 +95,11 @@ impl<V: CheckpointView> ShardTable<V> {
                     .values()
                     .filter(|target| target.deadline <= now);
                 let backlogs = overdue.map(|target| target.backlog_mib);
-                lags.insert(
-                    shard,
-                    backlogs.fold(is_prefetching.into(), u32::saturating_add),
-                );
+                let lag = match self.replay.has_paused_timeline(shard) {
+                    true => PAUSED_LAG,
+                    false => backlogs.fold(is_prefetching.into(), u32::saturating_add),
+                };
+                lags.insert(shard, lag);
             }
         }
         lags

@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use self::checkpoints::{CheckpointRequest, CheckpointStatus};
+pub(super) use self::lag::PAUSED_LAG;
 pub use self::lag::ShardLags;
 use self::lifecycle::{Phase, Slot};
 pub use self::messages::{CheckpointView, PageLookup, ShardCommand, StoreTask, TaskEvent, TaskId};

@@ -93,8 +93,13 @@ fn follower_of_a_stalled_owner_pauses_within_its_limit_and_resumes_at_the_next_c
         }
         let follower = &fleet.servers[1];
         assert!(follower.is_paused);
-        assert!(expected_bytes.contains(&follower.table.get_replay().get_memory_bytes()));
+        let replay = follower.table.get_replay();
+        assert!(expected_bytes.contains(&replay.get_memory_bytes()));
+        assert_eq!(replay.list_urgent_shards(), [fleet.shard].into());
+        assert_eq!(measure_lag(&mut fleet, None), Some(PAUSED_LAG));
         fleet.run_servers(0..2, 10);
+        let replay = fleet.servers[1].table.get_replay();
+        assert!(replay.list_urgent_shards().is_empty());
         assert!(is_current(&fleet, 1) && !fleet.servers[1].is_paused);
         assert_eq!(fleet.servers[1].table.get_replay().get_memory_bytes(), 0);
     }
