@@ -98,6 +98,9 @@ struct Context {
     due_announcements: Vec<TimelineIndex>,
     /// Announcements that become due later, in order of time.
     delayed_announcements: VecDeque<(Instant, TimelineIndex)>,
+    /// The last timeline that appended, and the LSN from which its buffer waits for further appends
+    /// to share a request. Like bytes in the network, they may also arrive through a resend.
+    unsent: Option<(TimelineIndex, Lsn)>,
     buffered_bytes: u64,
     flow: FlowControl,
 }
@@ -166,6 +169,7 @@ impl Writer {
 
     /// Announces the last commit and forgets the timeline. Uncommitted appends may be lost.
     pub fn close_timeline(&mut self, id: TimelineId) {
+        self.send_unsent();
         if let Some(mut timeline) = self.timelines.remove_timeline(id) {
             timeline.announce_commit(&mut self.context);
             self.context.buffered_bytes -= timeline.get_buffered_bytes();
@@ -182,9 +186,16 @@ impl Writer {
         data: Bytes,
     ) -> Result<Lsn, WriterError> {
         self.context.now = now;
+        let index = self
+            .timelines
+            .find_index(timeline)
+            .ok_or(WriterError::NotOpen)?;
+        if self.context.unsent.is_some_and(|unsent| unsent.0 != index) {
+            self.send_unsent();
+        }
         let timeline = self
             .timelines
-            .get_timeline_mut(timeline)
+            .get_at_mut(index)
             .ok_or(WriterError::NotOpen)?;
         timeline.append_data(&mut self.context, data)
     }
@@ -310,6 +321,7 @@ impl Writer {
     /// Returns the outgoing requests, after adding the appends for which the sessions now have credit,
     /// and the commit announcements that no append carried.
     pub fn links_mut(&mut self) -> &mut Links {
+        self.send_unsent();
         self.release_appends();
         while let Some(index) = self.context.due_announcements.pop() {
             if let Some(timeline) = self.timelines.get_at_mut(index) {
@@ -376,6 +388,14 @@ impl Writer {
             }
         }
         raised
+    }
+
+    fn send_unsent(&mut self) {
+        if let Some((index, start_lsn)) = self.context.unsent.take()
+            && let Some(timeline) = self.timelines.get_at_mut(index)
+        {
+            timeline.send_chunks(&mut self.context, start_lsn);
+        }
     }
 
     fn release_appends(&mut self) {

@@ -9,7 +9,7 @@ use crate::prefetch::prefetch_object;
 
 /// The position of a timeline in its table. A later timeline may reuse it, so a queued index serves
 /// only for work that is harmless on any timeline.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct TimelineIndex(u32);
 
 #[derive(Clone, Debug, Default)]

@@ -444,3 +444,36 @@ fn writer_requests_no_reservation_from_a_node_that_sends_no_credit() {
         }
     }
 }
+
+#[test]
+fn consecutive_appends_of_a_timeline_share_a_request() {
+    let mut fleet = start_fleet([(1, 0), (1, 0)]);
+    for (index, byte_count) in [
+        (0, 10),
+        (0, 20),
+        (1, 5),
+        (0, 7),
+        (0, 20_000),
+        (0, 1),
+        (0, 2),
+    ] {
+        assert!(fleet.append_record(index, byte_count));
+    }
+    let Some((_, LinkCommand::Send(requests))) = fleet.writers[0].links_mut().poll_command() else {
+        panic!("expected a batch of requests");
+    };
+    let appends = requests.iter().filter_map(|request| match &request.body {
+        RequestBody::Append(append) => {
+            Some((request.timeline.low, append.lsn.0, append.data.len()))
+        }
+        _ => None,
+    });
+    let expected = [
+        (0, 0, 30),
+        (1, 0, 5),
+        (0, 30, 7),
+        (0, 37, 20_000),
+        (0, 20_037, 3),
+    ];
+    assert_eq!(Vec::from_iter(appends), expected);
+}

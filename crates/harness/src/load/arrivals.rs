@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use super::{Plan, TimelineIndex};
+use super::{Plan, TimelineIndex, mix_seed};
 use crate::history::{Micros, to_micros};
 use crate::scenario::{Arrival, Scenario};
 
@@ -41,7 +41,9 @@ pub(super) struct Arrivals<'a> {
     queue: BinaryHeap<DueRecord>,
     bucket_index: u64,
     later_buckets: BTreeMap<u64, Vec<DueRecord>>,
-    random: Xoshiro256PlusPlus,
+    /// The next record of the timeline that was returned last.
+    following_record: Option<(Micros, Schedule)>,
+    seed: u64,
 }
 
 impl<'a> Arrivals<'a> {
@@ -61,35 +63,50 @@ impl<'a> Arrivals<'a> {
             queue: BinaryHeap::new(),
             bucket_index: 0,
             later_buckets: BTreeMap::new(),
-            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            following_record: None,
+            seed,
         };
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         for &index in timelines {
             let timeline = &plan.timelines[index as usize];
             let creation = timeline
                 .lifetime
                 .as_ref()
                 .map_or(0, |lifetime| to_micros(lifetime.start));
-            let phase = arrivals.random.random();
+            let phase = random.random();
             let schedule = Schedule {
                 index,
                 class_index: timeline.class_index as u32,
                 rate_bits: timeline.rate.to_bits(),
             };
-            arrivals.schedule_record(schedule, start.max(creation), phase);
+            if let Some(due_time) = arrivals.find_due_time(schedule, start.max(creation), phase) {
+                arrivals.push_record(due_time, schedule);
+            }
         }
         arrivals
     }
 
-    /// Removes and returns the earliest record that is due at `now`.
+    /// Removes and returns a record that is due at `now`. Timelines come in the order of their oldest
+    /// records, and each with all that are due, as a database would pass on its pending log.
     pub(super) fn pop_due_record(&mut self, now: Micros) -> Option<(Micros, TimelineIndex)> {
+        let (due_time, schedule) = self
+            .following_record
+            .take()
+            .or_else(|| self.pop_oldest(now))?;
+        match self.find_due_time(schedule, due_time, 1.0) {
+            Some(time) if time <= now => self.following_record = Some((time, schedule)),
+            Some(time) => self.push_record(time, schedule),
+            None => {}
+        }
+        Some((due_time, schedule.index))
+    }
+
+    fn pop_oldest(&mut self, now: Micros) -> Option<(Micros, Schedule)> {
         if self.queue.is_empty() {
             let (bucket_index, records) = self.later_buckets.pop_first()?;
             (self.bucket_index, self.queue) = (bucket_index, records.into());
         }
-        let Reverse((due_time, schedule)) =
-            PeekMut::pop(self.queue.peek_mut().filter(|next| next.0.0 <= now)?);
-        self.schedule_record(schedule, due_time, 1.0);
-        Some((due_time, schedule.index))
+        Some(PeekMut::pop(self.queue.peek_mut().filter(|next| next.0.0 <= now)?).0)
     }
 
     fn push_record(&mut self, due_time: Micros, schedule: Schedule) {
@@ -104,12 +121,21 @@ impl<'a> Arrivals<'a> {
         }
     }
 
-    /// Schedules a record after `time`. A periodic timeline waits `period_count` periods.
-    fn schedule_record(&mut self, schedule: Schedule, mut time: Micros, period_count: f64) {
+    /// Returns when the record after `time` is due. A periodic timeline waits `period_count` periods.
+    fn find_due_time(
+        &self,
+        schedule: Schedule,
+        mut time: Micros,
+        period_count: f64,
+    ) -> Option<Micros> {
         let class = &self.plan.classes[schedule.class_index as usize];
         let interval_count = match class.arrival {
             Arrival::Periodic => period_count,
-            Arrival::Poisson => -(1.0 - self.random.random::<f64>()).ln(),
+            // The order of the calls depends on the generator's lag, which must not change the load.
+            Arrival::Poisson => {
+                let seed = mix_seed(mix_seed(self.seed, schedule.index.into()), time);
+                -(1.0 - Xoshiro256PlusPlus::seed_from_u64(seed).random::<f64>()).ln()
+            }
         };
         // The wait is measured at factor 1. A surge consumes it `factor` times as fast.
         let mut wait = interval_count * 1e6 / f64::from_bits(schedule.rate_bits);
@@ -123,14 +149,13 @@ impl<'a> Arrivals<'a> {
                         .as_ref()
                 };
                 let lifetime = class.lifetime.and_then(get_lifetime);
-                if lifetime.is_none_or(|lifetime| due_time < to_micros(lifetime.end)) {
-                    self.push_record(due_time, schedule);
-                }
-                return;
+                let is_alive = lifetime.is_none_or(|lifetime| due_time < to_micros(lifetime.end));
+                return is_alive.then_some(due_time);
             }
             wait -= capacity;
             time = time.max(period.end);
         }
+        None
     }
 }
 
@@ -164,6 +189,10 @@ mod tests {
     use super::*;
 
     fn collect_arrivals(text: &str) -> Vec<(Micros, TimelineIndex)> {
+        collect_arrivals_every(text, 1000)
+    }
+
+    fn collect_arrivals_every(text: &str, step: usize) -> Vec<(Micros, TimelineIndex)> {
         let plan = Plan::new(Scenario::parse_text(text).unwrap(), 0);
         let timelines: Vec<_> = plan
             .timelines
@@ -171,7 +200,23 @@ mod tests {
             .map(|timeline| timeline.index)
             .collect();
         let mut arrivals = Arrivals::new(&plan, &timelines, 0, 7);
-        std::iter::from_fn(|| arrivals.pop_due_record(Micros::MAX)).collect()
+        let mut records = Vec::new();
+        for now in (0..=10_000_000).step_by(step) {
+            records.extend(std::iter::from_fn(|| arrivals.pop_due_record(now)));
+            assert!(records.last().is_none_or(|record| record.0 <= now));
+        }
+        records
+    }
+
+    #[test]
+    fn lag_groups_the_records_by_timeline_and_changes_no_due_time() {
+        let text = "classes.a = { count = 10, rate = 100 }";
+        let [mut timely, mut late] =
+            [1000, 10_000_000].map(|step| collect_arrivals_every(text, step));
+        assert_eq!(late.chunk_by(|left, right| left.1 == right.1).count(), 10);
+        timely.sort_by_key(|record| record.1);
+        late.sort_by_key(|record| record.1);
+        assert_eq!(timely, late);
     }
 
     #[test]

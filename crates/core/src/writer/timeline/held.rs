@@ -6,7 +6,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use super::TimelineWriter;
-use super::resend::merge_chunks;
+use super::merging::{MAX_MERGED_BYTES, merge_chunks};
+use super::reservations::count_chunks_below;
 use crate::Lsn;
 use crate::protocol::compute_cost;
 use crate::writer::Context;
@@ -28,12 +29,18 @@ impl TimelineWriter {
         self.held.as_ref().map_or(0, |held| held.byte_count)
     }
 
-    /// Sends `chunk`, or queues it if a replica lacks credit.
+    /// Sends `chunk` with the appends that directly follow it, or queues it if a replica lacks credit.
     pub(super) fn submit_chunk(&mut self, context: &mut Context, chunk: Bytes) {
         if self.held.is_none() {
             let (flow, route) = (&mut context.flow, self.get_route());
             if flow.may_bypass_queue(&route) {
-                return self.send_chunk(context, chunk);
+                let (_, start_lsn) = *context.unsent.get_or_insert((self.index, self.end_lsn));
+                self.buffer_chunk(chunk);
+                if self.end_lsn - start_lsn >= MAX_MERGED_BYTES as u64 {
+                    context.unsent = None;
+                    self.send_chunks(context, start_lsn);
+                }
+                return;
             }
             flow.queue.enqueue_flow(self.id, self.tenant, route);
             flow.is_dirty |= flow.may_send(context.now, self.id, &route);
@@ -50,11 +57,12 @@ impl TimelineWriter {
         let (start_lsn, mut cost) = (self.end_lsn, 0);
         for (_, chunk) in merge_chunks(held.chunks.iter()) {
             cost += compute_cost(1, chunk.len());
-            self.send_chunk(context, chunk);
+            self.buffer_chunk(chunk);
             if cost >= TURN_COST {
                 break;
             }
         }
+        self.send_chunks(context, start_lsn);
         // A backlog from before the others waited exceeds its share of the buffer. It gets as many
         // shares of the rate, so that all backlogs commit in about the same time.
         let queue = &mut context.flow.queue;
@@ -78,11 +86,19 @@ impl TimelineWriter {
         }
     }
 
-    fn send_chunk(&mut self, context: &mut Context, chunk: Bytes) {
+    fn buffer_chunk(&mut self, chunk: Bytes) {
         let lsn = self.end_lsn;
         self.end_lsn = lsn + chunk.len() as u64;
-        let has_limited_replica = self.broadcast_append(context, lsn, &chunk);
         self.buffer.push((lsn, chunk));
+    }
+
+    /// Sends the buffer from `start_lsn` on.
+    pub(in crate::writer) fn send_chunks(&mut self, context: &mut Context, start_lsn: Lsn) {
+        let (buffer, mut has_limited_replica) = (std::mem::take(&mut self.buffer), false);
+        for (lsn, data) in merge_chunks(buffer[count_chunks_below(&buffer, start_lsn)..].iter()) {
+            has_limited_replica |= self.broadcast_append(context, lsn, &data);
+        }
+        self.buffer = buffer;
         if has_limited_replica {
             for (index, node) in self.membership.iter_nodes().enumerate() {
                 self.request_reservation(context, index, node);

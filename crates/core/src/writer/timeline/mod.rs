@@ -2,8 +2,8 @@
 
 mod election;
 mod held;
+mod merging;
 mod refusals;
-mod resend;
 mod reservations;
 mod unanimity;
 
@@ -14,7 +14,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use self::held::HeldChunks;
-use self::resend::merge_chunks;
+use self::merging::merge_chunks;
 use self::reservations::{LimitedReplica, count_chunks_below};
 use self::unanimity::Unanimity;
 use super::table::TimelineIndex;

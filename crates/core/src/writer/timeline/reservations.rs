@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 
-use super::resend::merge_chunks;
+use super::merging::merge_chunks;
 use super::{Phase, TimelineWriter};
 use crate::protocol::{RequestBody, Reserve, Reserved};
 use crate::writer::Context;

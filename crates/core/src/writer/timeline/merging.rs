@@ -1,14 +1,14 @@
-//! Sending the buffer again, after an election or on a new session.
+//! Joins small appends into one request.
 
 use bytes::Bytes;
 
 use crate::Lsn;
 
 /// From this size, copying a chunk costs more than a request of its own.
-const MAX_MERGED_BYTES: usize = 16 << 10;
+pub(super) const MAX_MERGED_BYTES: usize = 16 << 10;
 
 /// Joins runs of small, contiguous `chunks`. A request costs the same at any small size, so a writer
-/// that resent each record would add the most load when it is furthest behind.
+/// that sent each record would add the most load when it is furthest behind.
 pub(super) fn merge_chunks<'a>(
     chunks: impl Iterator<Item = &'a (Lsn, Bytes)>,
 ) -> impl Iterator<Item = (Lsn, Bytes)> {
