@@ -160,6 +160,17 @@ impl StoreService {
             .objects
     }
 
+    /// Inverts a bit in the last byte of an object, as a fault of the store's own disks would.
+    pub fn corrupt_object(&self, key: &str) -> io::Result<()> {
+        let objects = &self.state.objects;
+        let object = objects.get_object(key).ok_or(io::ErrorKind::NotFound)?;
+        let mut data = Vec::from(object.read_range(0..object.byte_count)?);
+        *data.last_mut().ok_or(io::ErrorKind::UnexpectedEof)? ^= 1;
+        let corrupt = objects.create_object(data, object.content_hash, object.metadata.clone())?;
+        objects.insert_object(key, corrupt, false);
+        Ok(())
+    }
+
     /// Returns the content of an object, without a fault or a record. It blocks on the disk.
     pub fn read_object(&self, key: &str) -> io::Result<Option<Bytes>> {
         let object = self.state.objects.get_object(key);

@@ -189,15 +189,8 @@ async fn ranged_read_detects_corruption_inside_the_store() {
     let store = fixture.open_store("test");
     upload_segment(&store).await.unwrap();
     read_segment_end(&store).await.unwrap();
-    let list_directory = |path| {
-        std::fs::read_dir(path)
-            .unwrap()
-            .map(|entry| entry.unwrap().path())
-    };
-    for path in list_directory(fixture.directory.path().to_owned()).flat_map(list_directory) {
-        let mut content = std::fs::read(&path).unwrap();
-        *content.last_mut().unwrap() ^= 1;
-        std::fs::write(path, content).unwrap();
+    for object in fixture.service.list_objects("segments/") {
+        fixture.service.corrupt_object(&object.key).unwrap();
     }
     assert!(matches!(
         read_segment_end(&store).await,
