@@ -214,6 +214,8 @@ impl BatchWriter {
 
     /// Queues `data` and returns the LSN at which it ends. It is durable once a `Committed` event
     /// reaches that LSN. After an error, no byte of `data` is in the log.
+    ///
+    /// Small appends to one timeline share a request if no other timeline's append comes between them.
     pub fn append_data(&mut self, timeline: TimelineId, data: Bytes) -> Result<Lsn, ClientError> {
         if data.len() > MAX_APPEND_BYTES {
             return Err(ClientError::AppendTooLarge(data.len()));
