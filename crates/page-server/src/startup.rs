@@ -16,7 +16,7 @@ use walbroker_proto::v1::pages_server::PagesServer;
 use walbroker_remote_store::{CatalogClient, RemoteStore, make_path_private, retry_transient};
 use walbroker_service::{
     HealthMonitor, NodeServer, ServiceContext, StoreGuard, add_catalog_services,
-    set_allocator_thresholds,
+    release_free_memory_above, set_allocator_thresholds,
 };
 
 use crate::PageServerSettings;
@@ -82,6 +82,10 @@ pub async fn run_page_server(
     let address = registration.address.clone();
 
     let (_runtime, background) = BackgroundRuntime::start("page-store", BACKGROUND_THREAD_COUNT)?;
+    // The threads' arenas have their peaks at different times, and each keeps its own.
+    background.spawn(release_free_memory_above(
+        settings.memory_limit.0 + memory.cache_bytes,
+    ));
     let opening = background.spawn(async move {
         retry_transient(|| CatalogClient::open(store.clone(), CatalogScope::All, None)).await
     });

@@ -2,7 +2,17 @@
 
 use std::time::Duration;
 
+use procfs::FromRead;
+use procfs::process::StatM;
+use tokio::time::sleep;
+
 const RELEASE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A process allocates at most a few tens of MiB in this time.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Memory that is in use cannot be released, so the next attempt waits for this much growth.
+const MIN_GROWTH_BYTES: u64 = 8 << 20;
 
 /// Makes glibc map each allocation of at least `mmap_threshold` bytes separately, and shrink an arena
 /// that ends with `trim_threshold` free bytes. By default it raises both to the size of a freed buffer,
@@ -21,38 +31,67 @@ pub fn set_allocator_thresholds(mmap_threshold: i32, trim_threshold: i32) {
 /// on another thread raises the resident size for good. See `journal/allocator.md`.
 pub async fn release_free_memory() {
     loop {
-        // SAFETY: `malloc_trim` is thread-safe and affects no allocated memory.
-        #[cfg(target_env = "gnu")]
-        tokio::task::spawn_blocking(|| unsafe { libc::malloc_trim(0) });
-        tokio::time::sleep(RELEASE_INTERVAL).await;
+        trim_arenas().await;
+        sleep(RELEASE_INTERVAL).await;
     }
+}
+
+/// Like [`release_free_memory`], but only while the resident size exceeds `limit_bytes`. It suits a
+/// process that soon reuses its free memory, whose allocations a release would block and then slow.
+pub async fn release_free_memory_above(limit_bytes: u64) {
+    let mut min_bytes = 0;
+    loop {
+        let resident_bytes = get_resident_bytes();
+        min_bytes = resident_bytes.min(min_bytes);
+        if resident_bytes > limit_bytes.max(min_bytes + MIN_GROWTH_BYTES) {
+            trim_arenas().await;
+            min_bytes = get_resident_bytes();
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn trim_arenas() {
+    // SAFETY: `malloc_trim` is thread-safe and affects no allocated memory.
+    #[cfg(target_env = "gnu")]
+    let _ = tokio::task::spawn_blocking(|| unsafe { libc::malloc_trim(0) }).await;
+}
+
+fn get_resident_bytes() -> u64 {
+    StatM::from_file("/proc/self/statm").map_or(0, |sizes| sizes.resident * procfs::page_size())
 }
 
 #[cfg(all(test, target_env = "gnu"))]
 mod tests {
     use super::*;
 
-    fn get_resident_page_count() -> u64 {
-        let statistics = std::fs::read_to_string("/proc/self/statm").unwrap();
-        statistics.split(' ').nth(1).unwrap().parse().unwrap()
-    }
-
     #[tokio::test]
     async fn memory_between_live_allocations_is_released() {
-        let mut buffers = std::hint::black_box(vec![vec![1_u8; 64 << 10]; 1024]);
-        let peak_page_count = get_resident_page_count();
-        for group in buffers.chunks_mut(64) {
-            group[..63].fill_with(Vec::new);
-        }
-        assert!(get_resident_page_count() > peak_page_count / 2);
-        tokio::spawn(release_free_memory());
-        let release = async {
-            while get_resident_page_count() > peak_page_count / 2 {
-                tokio::time::sleep(Duration::from_millis(10)).await;
+        for is_periodic in [true, false] {
+            let mut buffers = std::hint::black_box(vec![vec![1_u8; 64 << 10]; 4096]);
+            let limit_bytes = get_resident_bytes() / 2;
+            for group in buffers.chunks_mut(64) {
+                group[..63].fill_with(Vec::new);
             }
-        };
-        tokio::time::timeout(Duration::from_secs(60), release)
-            .await
-            .unwrap();
+            _ = tokio::time::timeout(
+                3 * POLL_INTERVAL,
+                release_free_memory_above(4 * limit_bytes),
+            )
+            .await;
+            assert!(get_resident_bytes() > limit_bytes);
+            let task = match is_periodic {
+                true => tokio::spawn(release_free_memory()),
+                false => tokio::spawn(release_free_memory_above(limit_bytes)),
+            };
+            let release = async {
+                while get_resident_bytes() > limit_bytes {
+                    sleep(Duration::from_millis(10)).await;
+                }
+            };
+            tokio::time::timeout(Duration::from_secs(60), release)
+                .await
+                .unwrap();
+            task.abort();
+        }
     }
 }
