@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use walbroker_core::NodeId;
 use walbroker_core::catalog::TimelineSpec;
+use walbroker_core::log_node::list_stored_replicas;
 
 use crate::process::{BrokerProcess, LogNodeProcess, PageServerProcess};
 use crate::timeline::round_to_segment;
@@ -22,7 +23,10 @@ impl Simulation {
     /// # Panics
     /// If that takes too long.
     pub fn check_convergence(&mut self) {
+        let start_time = self.world.now;
         self.wait_for_absence(CONVERGENCE_TIMEOUT, Self::find_unfinished_work);
+        let seconds = (self.world.now - start_time).as_secs();
+        (self.world.coverage).count_path(&format!("convergence.{seconds:02}_s"));
         self.wait_for_absence(CLEANUP_TIMEOUT, |simulation| {
             simulation
                 .find_leak()
@@ -152,13 +156,15 @@ impl Simulation {
                 ));
             }
         }
-        for (&(node, tail), object) in &world.store.tails {
-            let is_needed = object.ranges.iter().any(|(timeline, range)| {
-                is_member(node, *timeline)
-                    && range.end > self.get_stored_lsn(*timeline)
-                    && range.end <= self.get_disk_range(node, *timeline).start
+        for &(node, tail) in world.store.tails.keys().filter(|key| is_running(key.0)) {
+            let replicas = list_stored_replicas(&world.disks[&node].to_stored_state());
+            let is_needed = replicas.expect("stored metadata").iter().any(|replica| {
+                let stored_lsn = || self.get_stored_lsn(replica.spec.id);
+                is_member(node, replica.spec.id)
+                    && (replica.extents.iter())
+                        .any(|(range, id, _)| *id == tail && range.end > stored_lsn())
             });
-            if !is_needed && is_running(node) {
+            if !is_needed {
                 return Some(format!(
                     "an unused tail object remains: {tail:?} of node {node}"
                 ));

@@ -183,6 +183,47 @@ fn concurrent_offloads_keep_up_with_a_slow_store() {
     simulation.check_recovery();
 }
 
+/// Returns a fleet whose disks are full of incomplete segments, and whose store takes 2 s per request.
+fn fill_disks_beside_slow_store() -> (Simulation, Vec<TimelineId>) {
+    let mut simulation = start_small_disks(4 * SEGMENT_BYTES);
+    let timelines = open_timelines(&mut simulation, 12);
+    simulation.add_fault(Fault::SlowStore {
+        latency: Duration::from_secs(2),
+        bytes_per_second: 1000 * SEGMENT_BYTES,
+    });
+    for _ in 0..100 {
+        append_to_each(&mut simulation, &timelines, 10);
+    }
+    (simulation, timelines)
+}
+
+#[test]
+fn offloads_to_a_slow_store_overlap_their_checkpoints() {
+    let (mut simulation, timelines) = fill_disks_beside_slow_store();
+    simulation.wait_until(13, |simulation| {
+        (timelines.iter()).all(|&timeline| simulation.get_committed_lsn(timeline) == Lsn(1000))
+    });
+    simulation.check_recovery();
+}
+
+#[test]
+fn early_offload_frees_nothing_before_its_checkpoint_and_is_not_repeated() {
+    let (mut simulation, timelines) = fill_disks_beside_slow_store();
+    for node in PAGE_SERVERS {
+        simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
+    }
+    simulation.run_seconds(40);
+    let put_count = simulation.get_count("store.tail_put");
+    simulation.run_seconds(100);
+    assert_eq!(simulation.get_count("store.tail_put"), put_count);
+    for timeline in timelines {
+        let range = simulation.get_disk_range(MEMBERS[0], timeline);
+        assert!(range.start <= simulation.get_checkpoint_lsn(timeline));
+    }
+    assert!(simulation.get_count("blocker.Checkpoint") > 0);
+    simulation.check_recovery();
+}
+
 /// Offers 30 timelines more than a store with a latency of 8 s can offload.
 fn overload_offloading() -> Simulation {
     let mut simulation = start_small_disks(8 * SEGMENT_BYTES);

@@ -76,8 +76,11 @@ impl Replica {
         let byte_count = range.end - range.start.max(received_lsn);
         let unreserved_bytes = byte_count.saturating_sub(self.reserved_bytes);
         let is_reserved = byte_count > 0 && unreserved_bytes == 0;
+        // On a small disk, one merged append could exceed the reserve that copies uncommitted bytes.
+        let needs_reservation = byte_count > context.disk_usage.budget_bytes / 8
+            && context.admission.is_credit_enabled(session);
         let is_admitted = self.is_within_uncommitted_allowance(context, range.start, commit_lsn)
-            && (is_reserved || self.admit_backlog(context, range.clone()));
+            && (is_reserved || (!needs_reservation && self.admit_backlog(context, range.clone())));
         if !is_admitted {
             return Err(Refusal::Backpressure);
         }

@@ -11,25 +11,48 @@ use crate::log_node::tail_table::TailState;
 use crate::rules::compute_trim_lsn;
 
 impl Replica {
-    /// Returns the checkpointed bytes of the incomplete segment, if no earlier segment is retained.
-    pub(in crate::log_node) fn get_offloadable_range(&self) -> Option<Range<Lsn>> {
+    /// Returns the committed bytes of the incomplete segment: all if `is_early`, and otherwise those
+    /// that an extent could replace now.
+    pub(in crate::log_node) fn get_offloadable_range(
+        &self,
+        context: &Context,
+        is_early: bool,
+    ) -> Option<Range<Lsn>> {
         let readable_lsn = self.get_readable_lsn();
-        let is_incomplete = self.spec.segment_size.round_down(readable_lsn)
-            == self.uploader.get_uploaded_lsn()
-            && self.log.get_start_lsn() >= self.uploader.get_uploaded_lsn();
-        Some(self.log.get_start_lsn()..self.get_released_lsn().min(readable_lsn))
-            .filter(|range| is_incomplete && self.alarm.is_none() && !range.is_empty())
+        let segment_lsn = self.spec.segment_size.round_down(readable_lsn);
+        let range = self.log.get_start_lsn().max(segment_lsn)..readable_lsn;
+        let end_lsn = self.find_replaceable_lsn(context, &range)?;
+        Some(if is_early {
+            range
+        } else {
+            range.start..end_lsn
+        })
+        .filter(|_| self.alarm.is_none())
     }
 
-    /// Frees the bytes that a tail object now holds, unless they were trimmed in the meantime.
+    /// Returns the end of the prefix of `range` that an extent can replace now: the checkpointed
+    /// bytes at the start of the disk's log. Returns `None` if it can never replace any.
+    pub(in crate::log_node) fn find_replaceable_lsn(
+        &self,
+        context: &Context,
+        range: &Range<Lsn>,
+    ) -> Option<Lsn> {
+        let start_lsn = self.log.get_start_lsn();
+        let segment_lsn = self.spec.segment_size.round_down(range.start);
+        let is_needed = range.start == start_lsn.max(segment_lsn)
+            && segment_lsn >= self.uploader.get_uploaded_lsn()
+            && range.end <= self.acceptor.commit_lsn;
+        is_needed.then(
+            || match range.start == start_lsn && !context.store.is_suspended {
+                true => self.get_released_lsn().min(range.end).max(range.start),
+                false => range.start,
+            },
+        )
+    }
+
+    /// Frees the bytes of `extent`, which [`Self::find_replaceable_lsn`] has allowed.
     pub(in crate::log_node) fn add_extent(&mut self, context: &mut Context, extent: TailExtent) {
-        let lsn = extent.range.end;
-        if extent.range.start == self.log.get_start_lsn()
-            && lsn > self.uploader.get_uploaded_lsn()
-            && lsn <= self.acceptor.commit_lsn
-        {
-            self.log.add_extent(context, extent);
-        }
+        self.log.add_extent(context, extent);
     }
 
     pub(in crate::log_node) fn get_extents(&self) -> &[TailExtent] {

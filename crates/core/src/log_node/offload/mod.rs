@@ -4,6 +4,8 @@
 //! An extent is dropped only once its segment or a copy of it is stored, so a wrong answer of the
 //! store costs at most a copy.
 
+mod pending;
+
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -11,6 +13,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
+use self::pending::PendingExtents;
 use super::metadata::TailExtent;
 use super::tail_table::TailState;
 use super::transfers::TransferQueue;
@@ -21,6 +24,9 @@ use crate::{Instant, Lsn, TimelineId};
 
 /// The objects in flight. With one, the latency of its reads and PUT limits the append rate.
 const MAX_WRITE_COUNT: usize = 4;
+/// If objects take longer, bytes are copied while they await their checkpoint or an earlier segment.
+/// On a faster store that would only make the objects small.
+const EARLY_OFFLOAD_DURATION: Duration = Duration::from_secs(1);
 /// Segments that began together tend to complete together, which empties objects without a copy.
 const REWRITE_DELAY: Duration = Duration::from_secs(5);
 /// Each extent of a rewrite costs one GET.
@@ -36,6 +42,7 @@ const SUSPECT_LISTING_INTERVAL: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 struct TailWrite {
     source: TailSource,
+    start_time: Instant,
     extents: Vec<(TimelineId, TailExtent)>,
 }
 
@@ -60,8 +67,9 @@ pub(super) struct Offloader {
     /// When a PUT last failed, or else when this process replaced one that may have sent some.
     failed_put_time: Instant,
     writes: TransferQueue<TailId, (), TailWrite>,
-    /// The timelines with an offload in `writes`.
-    offloading_timelines: FxHashSet<TimelineId>,
+    pending: PendingExtents,
+    /// Of the last object that was stored.
+    write_duration: Duration,
     /// The bytes that `writes` are moving off the disk.
     offloading_bytes: u64,
     rewriter: Rewriter,
@@ -78,7 +86,8 @@ impl Offloader {
         Self {
             failed_put_time: now,
             writes: TransferQueue::new(MAX_WRITE_COUNT, transfer_bytes),
-            offloading_timelines: FxHashSet::default(),
+            pending: PendingExtents::default(),
+            write_duration: Duration::ZERO,
             offloading_bytes: 0,
             rewriter: Rewriter::default(),
             object_count: 0,
@@ -102,6 +111,7 @@ impl LogNode {
             self.offloader.expected_tails = Some(self.context.tails.list_objects());
             self.context.actions.push_back(Action::ListTails);
         }
+        self.apply_pending_extents();
         self.maintain_rewrite();
         while self.has_disk_pressure()
             && self.offloader.writes.has_capacity()
@@ -131,9 +141,18 @@ impl LogNode {
 
     /// Packs the largest tails into one object, which keeps the number of extents low.
     fn start_offload(&mut self) {
+        let is_early = self.offloader.write_duration >= EARLY_OFFLOAD_DURATION;
         let mut candidates: Vec<_> = (self.replicas.iter_replicas())
-            .filter_map(|replica| Some((replica.spec.id, replica.get_offloadable_range()?)))
-            .filter(|(timeline, _)| !self.offloader.offloading_timelines.contains(timeline))
+            .filter_map(|replica| {
+                let (timeline, range) = (
+                    replica.spec.id,
+                    replica.get_offloadable_range(&self.context, is_early)?,
+                );
+                Some((
+                    timeline,
+                    self.offloader.pending.find_remainder(timeline, range)?,
+                ))
+            })
             .collect();
         if candidates.is_empty() {
             self.offloader.next_offload_time = self.context.now + RETRY_DELAY;
@@ -181,7 +200,6 @@ impl LogNode {
                 break;
             }
         }
-        rewriter.is_active = true;
         let mut extents: Vec<_> = (self.replicas.iter_replicas())
             .flat_map(|replica| {
                 replica
@@ -191,6 +209,12 @@ impl LogNode {
             })
             .filter(|(_, extent)| inputs.contains(&extent.tail))
             .collect();
+        if extents.is_empty() {
+            // Only pending extents refer to the inputs.
+            rewriter.due_time = Some(self.context.now + REWRITE_DELAY);
+            return;
+        }
+        rewriter.is_active = true;
         extents.sort_by_key(|(_, extent)| extent.tail);
         let ranges = (extents.into_iter().take(MAX_REWRITE_EXTENT_COUNT))
             .map(|(timeline, extent)| (timeline, extent.range.clone()))
@@ -218,13 +242,7 @@ impl LogNode {
                 break;
             }
         }
-        if source == TailSource::Disk {
-            offloader
-                .offloading_timelines
-                .extend(plans.iter().map(|plan| plan.timeline));
-            offloader.offloading_bytes += object_bytes;
-        }
-        let extents = (plans.iter().zip(offsets))
+        let extents: Vec<_> = (plans.iter().zip(offsets))
             .map(|(plan, offset)| {
                 let extent = TailExtent {
                     tail,
@@ -235,9 +253,27 @@ impl LogNode {
                 (plan.timeline, extent)
             })
             .collect();
-        offloader
-            .writes
-            .start_transfer(tail, object_bytes, TailWrite { source, extents });
+        if source == TailSource::Disk {
+            for (timeline, extent) in &extents {
+                offloader.pending.push_extent(*timeline, extent.clone());
+            }
+            offloader.offloading_bytes += object_bytes;
+            if object_bytes < max_bytes {
+                // Otherwise a burst of small objects would leave the next bytes waiting for all.
+                offloader.next_offload_time =
+                    self.context.now + offloader.write_duration / MAX_WRITE_COUNT as u32;
+            }
+        }
+        let start_time = self.context.now;
+        offloader.writes.start_transfer(
+            tail,
+            object_bytes,
+            TailWrite {
+                source,
+                start_time,
+                extents,
+            },
+        );
         offloader
             .next_listing_time
             .get_or_insert(self.context.now + LISTING_INTERVAL);
@@ -248,13 +284,23 @@ impl LogNode {
 
     pub(super) fn handle_offload_result(&mut self, tail: TailId, is_stored: bool) {
         let (now, offloader) = (self.context.now, &mut self.offloader);
-        let Some(TailWrite { source, extents }) = offloader.writes.finish_transfer(&tail) else {
+        let Some(TailWrite {
+            source,
+            start_time,
+            extents,
+        }) = offloader.writes.finish_transfer(&tail)
+        else {
             return;
         };
         match source {
             TailSource::Disk => {
                 for (timeline, extent) in &extents {
-                    offloader.offloading_timelines.remove(timeline);
+                    (offloader.pending).finish_write(
+                        &mut self.context,
+                        *timeline,
+                        extent,
+                        is_stored,
+                    );
                     offloader.offloading_bytes -= extent.get_byte_count();
                 }
                 self.context.offloads.finish_offload(now, is_stored);
@@ -271,10 +317,13 @@ impl LogNode {
             }
         }
         if is_stored {
-            for (timeline, extent) in extents {
-                self.update_replica(timeline, |replica, context| match source {
-                    TailSource::Disk => replica.add_extent(context, extent),
-                    TailSource::Objects => replica.relocate_extent(context, extent),
+            offloader.write_duration = now - start_time;
+            for (timeline, extent) in extents
+                .into_iter()
+                .filter(|_| source == TailSource::Objects)
+            {
+                self.update_replica(timeline, |replica, context| {
+                    replica.relocate_extent(context, extent)
                 });
             }
         } else {
@@ -287,6 +336,7 @@ impl LogNode {
             );
         }
         self.context.delete_unreferenced_tail(tail);
+        self.apply_pending_extents();
     }
 
     pub(super) fn handle_tail_listing(&mut self, listing: Option<TailListing>) {
