@@ -327,6 +327,7 @@ impl Samples {
                 is_granted: self.get_flag(0),
                 promise,
                 uploaded_lsn,
+                stored_segments: self.numbers.map(walbroker_core::SegmentIndex).into(),
             }),
         ];
         let [

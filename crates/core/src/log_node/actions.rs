@@ -178,6 +178,11 @@ pub enum Event {
         epoch: LeaseEpoch,
         segment: SegmentIndex,
     },
+    /// An upload without the lease, of a segment that its holder would not reach in time.
+    AssistanceStarted {
+        timeline: TimelineId,
+        segment: SegmentIndex,
+    },
     UploadFinished {
         timeline: TimelineId,
         segment: SegmentIndex,

@@ -233,6 +233,9 @@ impl LogNode {
                     segment,
                     outcome,
                 });
+                if outcome == UploadOutcome::Stored {
+                    self.announce_segment(timeline, segment);
+                }
                 self.update_replica(timeline, |replica, context| {
                     replica.handle_upload_result(context, segment, outcome)
                 });

@@ -7,8 +7,8 @@ use super::{Alarm, Refusal, RequestTag};
 use crate::progress::{Incarnation, LeasePromise, NodeLoad, Progress};
 use crate::rules::Exclusion;
 use crate::{
-    Generation, LogPosition, Lsn, MembershipVersion, NodeId, StreamEpoch, Term, TermHistory,
-    TimelineId, WriterId,
+    Generation, LogPosition, Lsn, MembershipVersion, NodeId, SegmentIndex, StreamEpoch, Term,
+    TermHistory, TimelineId, WriterId,
 };
 
 /// A message from a log node.
@@ -186,13 +186,15 @@ pub struct Fetched {
     pub data: Bytes,
 }
 
-/// The answer to a [`super::LeaseRequest`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// The answer to a [`super::LeaseRequest`]. With `request_id` 0, it only announces a stored segment.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct LeaseReply {
     pub request_id: u64,
     pub is_granted: bool,
     pub promise: LeasePromise,
     pub uploaded_lsn: Lsn,
+    /// Segments above `uploaded_lsn` that are stored. Version 0.3.0 sends none.
+    pub stored_segments: Vec<SegmentIndex>,
 }
 
 /// A request had no effect on the log, or a stream has ended.

@@ -97,6 +97,7 @@ generate_with! { input:
     u32 => input.take_number(4, 700) as u32;
     Bytes => vec![0; input.take_number(6, 512) as usize % 5000].into();
     Lsn => Self(input.take_number(6, 512));
+    Vec<SegmentIndex> => (0..input.take_index(3)).map(|_| SegmentIndex(input.take_value())).collect();
     Term => Self(input.take_number(5, 1));
     LeaseEpoch => Self(input.take_number(4, 1));
     Generation => Self(input.take_number(2, 1).saturating_add(1));
@@ -135,7 +136,7 @@ generate_structs! {
     Exclusion { node, generation, partner }
     Flushed { membership_version, term, flush_lsn }
     Fetched { state, lsn, data }
-    LeaseReply { request_id, is_granted, promise, uploaded_lsn }
+    LeaseReply { request_id, is_granted, promise, uploaded_lsn, stored_segments }
     Refused { tag, refusal }
     Incarnation { generation, boot_count }
 }

@@ -127,7 +127,8 @@ impl BatchItem for Response {
 
 fn get_reply_bytes(body: &ReplyBody) -> usize {
     match body {
-        ReplyBody::Flushed(_) | ReplyBody::Reserved(_) | ReplyBody::Lease(_) => ITEM_BYTES,
+        ReplyBody::Flushed(_) | ReplyBody::Reserved(_) => ITEM_BYTES,
+        ReplyBody::Lease(lease) => ITEM_BYTES + ENTRY_BYTES * lease.stored_segments.len(),
         ReplyBody::Data(chunk) => ITEM_BYTES + chunk.data.len(),
         ReplyBody::Read(read) => ITEM_BYTES + read.data.len(),
         ReplyBody::Voted(state) | ReplyBody::State(state) => get_history_item_bytes(&state.history),

@@ -136,7 +136,8 @@ fn upload_wait_is_the_age_of_the_oldest_segment_while_uploads_advance() {
     simulation.commit_bytes(100 * SEGMENT_BYTES);
     simulation.run_seconds(20);
     simulation.commit_bytes(100 * SEGMENT_BYTES);
-    simulation.heal_fleet();
+    // The peers cannot assist the holder.
+    simulation.remove_fault(Fault::Store(MEMBERS[0], StoreFault::Refusal));
     slow_down_store(&mut simulation, 200, 5);
     // The store takes 20 s for each of the two commits.
     for (seconds, expected_seconds) in [(15, 34..36), (15, 29..31), (15, 0..1)] {

@@ -230,6 +230,69 @@ fn start_backlog(seed: u64, segment_count: u64) -> (Simulation, Lsn) {
     (simulation, end_lsn)
 }
 
+/// Returns [`start_backlog`] at the end of an outage of the store.
+fn start_outage_backlog(segment_count: u64) -> (Simulation, Lsn) {
+    let (mut simulation, _) = start_backlog(0, 0);
+    simulation.impair_member_uploads(StoreFault::Refusal);
+    let end_lsn = simulation.commit_bytes(segment_count * SEGMENT_BYTES);
+    simulation.run_seconds(12);
+    for node in MEMBERS {
+        simulation.remove_fault(Fault::Store(node, StoreFault::Refusal));
+    }
+    (simulation, end_lsn)
+}
+
+/// The holder alone needs 107 s.
+#[test]
+fn peers_share_the_backlog_of_an_outage_without_a_duplicate() {
+    let (mut simulation, end_lsn) = start_outage_backlog(200);
+    simulation.wait_until(55, |simulation| {
+        simulation.get_stored_lsn(TIMELINE) == end_lsn
+    });
+    simulation.check_convergence();
+    assert_eq!(simulation.get_count("store.duplicate_upload"), 0);
+}
+
+#[test]
+fn next_holder_learns_what_its_peers_have_stored() {
+    let (mut simulation, end_lsn) = start_outage_backlog(200);
+    simulation.run_seconds(30);
+    let assisted_count = simulation.get_count("event.AssistanceStarted");
+    simulation.restart_node(MEMBERS[0], Shutdown::Crash);
+    simulation.wait_for_upload(end_lsn);
+    let duplicate_count = simulation.get_count("store.duplicate_upload");
+    assert!(
+        duplicate_count < assisted_count / 3,
+        "{duplicate_count} of {assisted_count}"
+    );
+}
+
+#[test]
+fn peers_that_never_finish_an_upload_delay_no_segment() {
+    let (mut simulation, end_lsn) = start_outage_backlog(40);
+    simulation.run_seconds(6);
+    let latency = StoreFault::Latency(Duration::from_secs(600));
+    for &node in &MEMBERS[1..] {
+        simulation.add_fault(Fault::Store(node, latency));
+    }
+    simulation.wait_until(24, |simulation| {
+        simulation.get_stored_lsn(TIMELINE) == end_lsn
+    });
+    assert!(simulation.get_count("event.AssistanceStarted") > 0);
+}
+
+#[test]
+fn upload_in_flight_counts_after_its_replica_has_moved() {
+    let mut simulation = start_scenario(0);
+    let latency = StoreFault::Latency(Duration::from_secs(2));
+    simulation.add_fault(Fault::Store(MEMBERS[0], latency));
+    simulation.commit_bytes(SEGMENT_BYTES);
+    finish_move(&mut simulation, MEMBERS[0]);
+    assert_eq!(simulation.get_count("event.UploadFinished"), 0);
+    simulation.check_convergence();
+    assert_eq!(simulation.get_count("event.UploadStarted"), 1);
+}
+
 /// Calls `step` every `period_ms`, and expects `end_lsn` to be stored within the 30 s of P2.
 #[track_caller]
 fn expect_upload(

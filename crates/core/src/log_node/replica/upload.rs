@@ -3,9 +3,37 @@
 use super::Replica;
 use crate::log_node::context::Context;
 use crate::log_node::uploader::{ReplicaView, Uploader};
-use crate::log_node::{SessionId, UploadOutcome};
-use crate::protocol::{Alarm, LeaseReply, LeaseRequest, RequestBody};
-use crate::{Lsn, NodeId, SegmentIndex};
+use crate::log_node::{LogNode, SessionId, UploadOutcome};
+use crate::protocol::{Alarm, LeaseReply, LeaseRequest, ReplyBody, RequestBody, SessionRole};
+use crate::{Lsn, NodeId, SegmentIndex, TimelineId};
+
+impl LogNode {
+    /// Tells the replicas of a segment that this node has stored without their lease: it assists the
+    /// holder, or has lost the lease or its replica. Each answer to a lease request repeats that.
+    pub(in crate::log_node) fn announce_segment(
+        &mut self,
+        timeline: TimelineId,
+        segment: SegmentIndex,
+    ) {
+        let (replica, context) = (self.replicas.get_replica(timeline), &mut self.context);
+        if replica
+            .is_some_and(|replica| replica.uploader.get_promise().holder == Some(context.node))
+        {
+            return;
+        }
+        let may_be_member =
+            |node| replica.is_none_or(|replica| replica.spec.membership.contains(node));
+        for (session, role) in Vec::from_iter(context.sessions.iter_roles()) {
+            if matches!(role, SessionRole::Peer { node, .. } if may_be_member(node)) {
+                let reply = LeaseReply {
+                    stored_segments: vec![segment],
+                    ..LeaseReply::default()
+                };
+                context.send_reply(session, timeline, ReplyBody::Lease(reply));
+            }
+        }
+    }
+}
 
 impl Replica {
     pub(in crate::log_node) fn admit_upload(&mut self, context: &mut Context) {
@@ -29,13 +57,19 @@ impl Replica {
             context.store.failure_time = Some(context.now);
         }
         let segment_size = self.spec.segment_size;
-        let Some(lsn) = (self.uploader).finish_upload(context.now, segment_size, segment, outcome)
-        else {
+        if !(self.uploader).finish_upload(context.now, segment_size, segment, outcome) {
             return;
-        };
+        }
         if outcome == UploadOutcome::Mismatch {
             self.raise_alarm(context, Alarm::SegmentMismatch);
-        } else if lsn > self.uploader.get_uploaded_lsn() {
+        }
+        self.advance_over_stored_segments(context);
+    }
+
+    /// Raises `uploaded_lsn` if the segment that follows it has been stored.
+    fn advance_over_stored_segments(&mut self, context: &mut Context) {
+        let lsn = (self.uploader).find_stored_lsn(self.spec.segment_size, Lsn(0));
+        if lsn > self.uploader.get_uploaded_lsn() {
             self.learn_uploaded(context, lsn);
             // Without the broker, peers would take the segment for one that is still waiting.
             for peer in self.spec.membership.iter_peers(context.node) {
@@ -51,7 +85,7 @@ impl Replica {
 
     /// Learns that every segment below `lsn` is stored, and trims what the positions now allow.
     pub(in crate::log_node) fn learn_uploaded(&mut self, context: &mut Context, lsn: Lsn) {
-        let lsn = self.spec.segment_size.round_down(lsn);
+        let lsn = self.uploader.find_stored_lsn(self.spec.segment_size, lsn);
         if lsn > self.uploader.get_uploaded_lsn() {
             self.witnessed.lsn = self.witnessed.lsn.max(lsn);
             self.update_uploader(|uploader, view| uploader.advance_uploaded(context, view, lsn));
@@ -83,8 +117,10 @@ impl Replica {
     ) {
         self.update_uploader(|uploader, view| uploader.learn_lease(context, view, reply.promise));
         self.learn_uploaded(context, reply.uploaded_lsn);
+        (self.uploader).learn_segments(self.spec.segment_size, &reply.stored_segments);
+        self.advance_over_stored_segments(context);
         self.update_uploader(|uploader, view| {
-            uploader.handle_lease_reply(context, view, peer, reply)
+            uploader.handle_lease_reply(context, view, peer, &reply)
         });
     }
 

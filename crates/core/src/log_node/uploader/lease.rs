@@ -75,6 +75,12 @@ impl Uploader {
             is_granted,
             promise: self.grantor.promise,
             uploaded_lsn: self.uploaded_lsn,
+            stored_segments: Vec::from_iter(
+                self.backlog
+                    .iter()
+                    .flat_map(|backlog| &backlog.stored_segments)
+                    .copied(),
+            ),
         };
         replica.log.emit_when_durable(
             context,
@@ -88,7 +94,7 @@ impl Uploader {
         context: &mut Context,
         replica: &mut ReplicaView<'_>,
         peer: NodeId,
-        reply: LeaseReply,
+        reply: &LeaseReply,
     ) {
         let has_segment =
             replica.spec.segment_size.round_down(replica.readable_lsn) > self.uploaded_lsn;

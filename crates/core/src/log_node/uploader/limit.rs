@@ -16,6 +16,11 @@ const STORED_BYTES_PER_APPENDED_BYTE: u64 = 2;
 /// A candidate replaces a working holder only if the store answers it this many times faster.
 const MIN_TAKEOVER_SPEEDUP: u32 = 4;
 
+/// The backlog from before a limit took effect can exceed the ordinary timeout.
+fn get_limited_timeout(context: &Context) -> Duration {
+    context.settings.upload_stall_timeout * 3 / 2
+}
+
 impl Uploader {
     /// Returns whether [`Self::admit_backlog`] can refuse.
     pub(in crate::log_node) fn is_limited(&self, context: &Context) -> bool {
@@ -50,20 +55,21 @@ impl Uploader {
 
     /// Returns whether the holder is late only because of a store that serves this node no better.
     pub(super) fn is_holder_store_bound(&self, context: &Context) -> bool {
-        // The backlog from before the limit took effect can exceed the ordinary timeout.
-        let timeout = context.settings.upload_stall_timeout * 3 / 2;
-        let is_late = self.get_stall_duration(context.now) >= timeout;
         // Something else may block this timeline, while the holder uploads others.
-        let may_be_blocked = self.get_idle_duration(context.now) >= timeout;
+        let may_be_blocked = self.get_idle_duration(context.now) >= get_limited_timeout(context);
         self.get_holder_limit(context).is_some_and(|limit| {
             let is_faster = context.uploads.get_limit().is_none()
                 && context.store.get_probe_duration() * MIN_TAKEOVER_SPEEDUP
                     < Duration::from_millis(limit.upload_millis.into());
-            !(may_be_blocked || (is_late && is_faster))
+            !(may_be_blocked || (self.is_holder_late(context) && is_faster))
         })
     }
 
-    fn get_holder_limit(&self, context: &Context) -> Option<UploadLimit> {
+    pub(super) fn is_holder_late(&self, context: &Context) -> bool {
+        self.get_stall_duration(context.now) >= get_limited_timeout(context)
+    }
+
+    pub(super) fn get_holder_limit(&self, context: &Context) -> Option<UploadLimit> {
         let holder = self.grantor.promise.holder?;
         if holder == context.node {
             return context.uploads.get_limit();

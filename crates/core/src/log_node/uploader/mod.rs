@@ -1,10 +1,12 @@
 //! Uploading complete, committed segments under the lease.
 
+mod assistance;
 mod commit_times;
 mod lease;
 mod limit;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use self::commit_times::CommitTimes;
@@ -56,6 +58,17 @@ struct Backlog {
 impl Backlog {
     fn record_progress(&mut self, now: Instant) {
         (self.progress_time, self.has_unknown_wait, self.has_failed) = (now, false, false);
+    }
+
+    /// Returns whether `segment` is stored, or in flight from this node.
+    fn has_started(
+        &self,
+        context: &Context,
+        replica: &ReplicaView<'_>,
+        segment: SegmentIndex,
+    ) -> bool {
+        self.stored_segments.contains(&segment)
+            || context.uploads.is_active(replica.spec.id, segment)
     }
 }
 
@@ -112,25 +125,24 @@ impl Uploader {
         if let Some(backlog) = &mut self.backlog {
             backlog.is_queued = false;
         }
-        if let Some(epoch) = self.prepare_upload(context, replica)
-            && let Some(segment) = self.find_next_segment(context, replica)
-        {
+        if let Some((segment, epoch)) = self.prepare_upload(context, replica) {
             self.start_upload(context, replica, epoch, segment);
             self.maintain_upload(context, replica);
         }
     }
 
-    /// Returns the end of the segments that are now known to be stored, or `None` if `segment` was
-    /// among them already.
+    /// Returns false if `segment` was known to be stored already.
     pub(super) fn finish_upload(
         &mut self,
         now: Instant,
         segment_size: SegmentSize,
         segment: SegmentIndex,
         outcome: UploadOutcome,
-    ) -> Option<Lsn> {
-        let mut next_segment = segment_size.get_index(self.uploaded_lsn);
-        let backlog = self.backlog.as_mut().filter(|_| segment >= next_segment)?;
+    ) -> bool {
+        let next_segment = segment_size.get_index(self.uploaded_lsn);
+        let Some(backlog) = self.backlog.as_mut().filter(|_| segment >= next_segment) else {
+            return false;
+        };
         if outcome != UploadOutcome::Stored {
             backlog.cursor = backlog.cursor.min(segment);
         }
@@ -145,10 +157,31 @@ impl Uploader {
                 backlog.mismatched_segment = backlog.mismatched_segment.max(Some(segment));
             }
         }
-        while backlog.stored_segments.contains(&next_segment) {
-            next_segment = next_segment.next();
+        true
+    }
+
+    /// Records the `segments` that a peer knows to be stored.
+    pub(super) fn learn_segments(&mut self, segment_size: SegmentSize, segments: &[SegmentIndex]) {
+        let first_index = segment_size.get_index(self.uploaded_lsn).0;
+        let indexes = first_index..first_index + MAX_SEGMENTS_AHEAD;
+        if let Some(backlog) = &mut self.backlog {
+            (backlog.stored_segments).extend(
+                segments
+                    .iter()
+                    .filter(|segment| indexes.contains(&segment.0)),
+            );
         }
-        Some(segment_size.get_range(next_segment).start)
+    }
+
+    /// Returns the end of the stored segments, given that those below `lsn` are stored.
+    pub(super) fn find_stored_lsn(&self, segment_size: SegmentSize, lsn: Lsn) -> Lsn {
+        let mut segment = segment_size.get_index(lsn.max(self.uploaded_lsn));
+        while (self.backlog.as_ref())
+            .is_some_and(|backlog| backlog.stored_segments.contains(&segment))
+        {
+            segment = segment.next();
+        }
+        segment_size.get_range(segment).start
     }
 
     /// Raises `uploaded_lsn` to the segment boundary `lsn`.
@@ -168,11 +201,7 @@ impl Uploader {
         backlog.is_inherited |= context.now - backlog.progress_time >= stall_timeout
             && context.store.get_healthy_duration() < stall_timeout / 3;
         backlog.record_progress(context.now);
-        // If the next segment is listed too, it is confirmed again by its upload.
-        if backlog.stored_segments.contains(&next_segment) {
-            backlog.cursor = next_segment;
-        }
-        backlog.stored_segments = backlog.stored_segments.split_off(&next_segment.next());
+        backlog.stored_segments = backlog.stored_segments.split_off(&next_segment);
         backlog.commit_times.remove_stored(lsn);
     }
 
@@ -208,8 +237,7 @@ impl Uploader {
     }
 
     pub(super) fn maintain_upload(&mut self, context: &mut Context, replica: &mut ReplicaView<'_>) {
-        if self.prepare_upload(context, replica).is_some()
-            && let Some(segment) = self.find_next_segment(context, replica)
+        if let Some((segment, _)) = self.prepare_upload(context, replica)
             && let Some(backlog) = self.backlog.as_mut().filter(|backlog| !backlog.is_queued)
         {
             backlog.is_queued = true;
@@ -223,12 +251,13 @@ impl Uploader {
         }
     }
 
-    /// Maintains the backlog and the lease. Returns the epoch under which an upload may start now.
+    /// Maintains the backlog and the lease. Returns the segment whose upload may start now, with the
+    /// epoch of this node's lease unless it assists the holder.
     fn prepare_upload(
         &mut self,
         context: &mut Context,
         replica: &mut ReplicaView<'_>,
-    ) -> Option<LeaseEpoch> {
+    ) -> Option<(SegmentIndex, Option<LeaseEpoch>)> {
         let has_segment = |lsn| replica.spec.segment_size.round_down(lsn) > self.uploaded_lsn;
         let can_upload = replica.reconciliation.is_none() && has_segment(replica.readable_lsn);
         // A replica that cannot upload the segment must still notice a stalled holder.
@@ -262,7 +291,20 @@ impl Uploader {
         } else if epoch.is_none() {
             self.acquire_lease(context, replica);
         }
-        epoch
+        let segment = match epoch {
+            Some(_) => self.find_next_segment(context, replica),
+            None => self.find_assisted_segment(context, replica),
+        };
+        Some((segment?, epoch))
+    }
+
+    /// Returns the segments that may be uploaded, some of which may be stored or in flight.
+    fn get_waiting_range(&self, replica: &ReplicaView<'_>) -> Range<SegmentIndex> {
+        let segment_size = replica.spec.segment_size;
+        let first_segment = segment_size.get_index(self.uploaded_lsn);
+        let end_segment = (segment_size.get_index(replica.readable_lsn))
+            .min(SegmentIndex(first_segment.0 + MAX_SEGMENTS_AHEAD));
+        first_segment..end_segment
     }
 
     /// Returns the first segment that is readable, and neither stored nor in flight.
@@ -271,33 +313,31 @@ impl Uploader {
         context: &Context,
         replica: &ReplicaView<'_>,
     ) -> Option<SegmentIndex> {
-        let segment_size = replica.spec.segment_size;
-        let first_segment = segment_size.get_index(self.uploaded_lsn);
-        let end_segment = (segment_size.get_index(replica.readable_lsn))
-            .min(SegmentIndex(first_segment.0 + MAX_SEGMENTS_AHEAD));
+        let segments = self.get_waiting_range(replica);
         let backlog = self.backlog.as_mut()?;
-        backlog.cursor = backlog.cursor.max(first_segment);
-        while backlog.stored_segments.contains(&backlog.cursor)
-            || context.uploads.is_active(replica.spec.id, backlog.cursor)
-        {
+        backlog.cursor = backlog.cursor.max(segments.start);
+        while backlog.has_started(context, replica, backlog.cursor) {
             backlog.cursor = backlog.cursor.next();
         }
-        Some(backlog.cursor).filter(|&segment| segment < end_segment)
+        Some(backlog.cursor).filter(|&segment| segment < segments.end)
     }
 
     fn start_upload(
         &self,
         context: &mut Context,
         replica: &ReplicaView<'_>,
-        epoch: LeaseEpoch,
+        epoch: Option<LeaseEpoch>,
         segment: SegmentIndex,
     ) {
         let (timeline, segment_size) = (replica.spec.id, replica.spec.segment_size);
         (context.uploads).start_upload(context.now, timeline, segment, segment_size.to_bytes());
-        context.record_event(Event::UploadStarted {
-            timeline,
-            epoch,
-            segment,
+        context.record_event(match epoch {
+            Some(epoch) => Event::UploadStarted {
+                timeline,
+                epoch,
+                segment,
+            },
+            None => Event::AssistanceStarted { timeline, segment },
         });
         context.actions.push_back(Action::Upload {
             plan: replica.log.plan_read(

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use walbroker_core::progress::{Incarnation, LeasePromise, NodeLoad};
 use walbroker_core::protocol::TermPromise;
 use walbroker_core::{
-    ClusterId, Generation, LeaseEpoch, Lsn, MembershipVersion, NodeId, ShardId, StreamEpoch,
-    TenantId, Term, TermHistory, TermStart, TimelineId, WriterId,
+    ClusterId, Generation, LeaseEpoch, Lsn, MembershipVersion, NodeId, SegmentIndex, ShardId,
+    StreamEpoch, TenantId, Term, TermHistory, TermStart, TimelineId, WriterId,
 };
 
 use super::{Convert, MalformedMessage};
@@ -48,7 +48,7 @@ macro_rules! convert_integers {
 }
 
 convert_integers! {
-    Lsn => u64, Term => u64, LeaseEpoch => u64, Generation => u64, WriterId => u64,
+    Lsn => u64, SegmentIndex => u64, Term => u64, LeaseEpoch => u64, Generation => u64, WriterId => u64,
     MembershipVersion => u32, NodeId => u32, ShardId => u32, TenantId => u32
 }
 
