@@ -21,10 +21,11 @@ use crate::v1::node_client::NodeClient;
 
 /// A connection that has waited this long is refused, well before its client would time out.
 pub(super) const MAX_QUEUE_DURATION: Duration = Duration::from_secs(1);
-/// The first byte of both prefaces. Neither HTTP/2 nor TLS starts with it.
+/// The first byte of all prefaces. Neither HTTP/2 nor TLS starts with it.
 pub(super) const PREFACE_START: u8 = b'W';
-const PLAINTEXT_PREFACE: &[u8; 8] = b"WALBRK1P";
-const TLS_PREFACE: &[u8; 8] = b"WALBRK1T";
+/// For a session, and for a probe that ends before the hello.
+const PLAINTEXT_PREFACES: [&[u8; 8]; 2] = [b"WALBRK1P", b"WALBRK1p"];
+const TLS_PREFACES: [&[u8; 8]; 2] = [b"WALBRK1T", b"WALBRK1t"];
 /// The answer of a server whose [`super::handshake_queue`] is too long.
 const BUSY_PREFACE: &[u8; 8] = b"WALBRK1B";
 
@@ -54,19 +55,37 @@ impl Transport {
         address: &str,
         server: Identity,
     ) -> io::Result<Option<Handshake>> {
+        let [preface, _] = self.get_prefaces();
+        self.start_handshake(address, server, preface).await
+    }
+
+    /// Takes the steps that precede the hello of a session with the log node `node`. The preface
+    /// says that no hello follows. Version 0.3.0 does not repeat it, and so passes like a proxy.
+    pub async fn probe_session_port(&self, address: &str, node: NodeId) -> io::Result<()> {
+        let [_, preface] = self.get_prefaces();
+        let connecting = self.start_handshake(address, Identity::LogNode(node), preface);
+        connecting.await.map(drop)
+    }
+
+    async fn start_handshake(
+        &self,
+        address: &str,
+        server: Identity,
+        preface: &[u8; 8],
+    ) -> io::Result<Option<Handshake>> {
         let uri = format!("http://{address}").parse();
         let mut stream = connect_tcp(uri.map_err(io::Error::other)?)
             .await
             .map_err(|error| io::Error::other(format_error_chain(&*error)))?;
-        stream.write_all(self.get_preface()).await?;
-        let preface = tokio::select! {
+        stream.write_all(preface).await?;
+        let answer = tokio::select! {
             biased;
-            preface = read_preface(&mut stream) => preface,
+            answer = read_preface(&mut stream) => answer,
             Some(()) = self.detect_proxy(address, server) => return Ok(None),
         };
-        match &preface {
+        match &answer {
             BUSY_PREFACE => return Err(io::Error::other("it is busy with other new connections")),
-            preface if preface != self.get_preface() => return Ok(None),
+            answer if answer != preface => return Ok(None),
             _ => {}
         }
         let Some(credentials) = &self.credentials else {
@@ -77,12 +96,6 @@ impl Transport {
             TlsConnector::from(credentials.reload_files().socket_configs.client.clone());
         let stream = connector.connect(name, stream).await?;
         Ok(Some(Either::Right(Box::new(stream.into()))))
-    }
-
-    /// Takes the steps that precede the hello of a session with the log node `node`.
-    pub async fn probe_session_port(&self, address: &str, node: NodeId) -> io::Result<()> {
-        let connecting = self.connect_framed(address, Identity::LogNode(node));
-        connecting.await.map(drop)
     }
 
     /// A proxy that awaits the rest of an HTTP request is as silent as a paused node. It differs
@@ -102,23 +115,29 @@ impl Transport {
         &self,
         mut stream: TcpStream,
     ) -> io::Result<(Handshake, Result<Identity, Status>)> {
-        if read_preface(&mut stream).await != *self.get_preface() {
+        let (preface, prefaces) = (read_preface(&mut stream).await, self.get_prefaces());
+        if !prefaces.contains(&&preface) {
             return Err(io::Error::other("unexpected preface"));
         }
-        stream.write_all(self.get_preface()).await?;
-        let Some(credentials) = &self.credentials else {
-            return Ok((Either::Left(stream), Ok(Identity::Unrestricted)));
+        stream.write_all(&preface).await?;
+        let accepted = match &self.credentials {
+            None => (Either::Left(stream), Ok(Identity::Unrestricted)),
+            Some(credentials) => {
+                let acceptor = TlsAcceptor::from(credentials.socket_configs.server.clone());
+                let stream = acceptor.accept(stream).await?;
+                let identity = Identity::from_peer_chain(stream.get_ref().1.peer_certificates());
+                (Either::Right(Box::new(stream.into())), identity)
+            }
         };
-        let acceptor = TlsAcceptor::from(credentials.socket_configs.server.clone());
-        let stream = acceptor.accept(stream).await?;
-        let identity = Identity::from_peer_chain(stream.get_ref().1.peer_certificates());
-        Ok((Either::Right(Box::new(stream.into())), identity))
+        let is_session = &preface == prefaces[0];
+        (is_session.then_some(accepted))
+            .ok_or_else(|| io::Error::other("the connection is a probe"))
     }
 
-    fn get_preface(&self) -> &'static [u8; 8] {
+    fn get_prefaces(&self) -> [&'static [u8; 8]; 2] {
         match self.credentials {
-            None => PLAINTEXT_PREFACE,
-            Some(_) => TLS_PREFACE,
+            None => PLAINTEXT_PREFACES,
+            Some(_) => TLS_PREFACES,
         }
     }
 }
