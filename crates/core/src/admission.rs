@@ -167,6 +167,12 @@ impl RegistrationRequest {
         Ok((changes, new_generation))
     }
 
+    /// Forgets a commit that the catalog has refused, and that was planned when the history had
+    /// `request_count` requests. If a stale catalog led to it, another disk has had its generation.
+    pub fn cancel_commit(&mut self, request_count: usize) {
+        self.disk.history.requests.truncate(request_count);
+    }
+
     /// Records that the process has its id, with `new_generation` or else that of its disk.
     pub fn complete_registration(&mut self, new_generation: Option<Generation>) {
         let generation = new_generation.unwrap_or(self.disk.generation);
@@ -176,13 +182,13 @@ impl RegistrationRequest {
         };
     }
 
+    /// A later request shows that this disk has been judged against `spec`, or that the catalog is stale.
     fn has_generation_of(&self, spec: &NodeSpec) -> bool {
         spec.generation <= self.disk.generation
-            || self
-                .disk
-                .history
-                .requests
-                .contains(&(spec.address.clone(), spec.generation))
+            || (self.disk.history.requests.iter()).any(|(address, generation)| {
+                *generation > spec.generation
+                    || (address, *generation) == (&spec.address, spec.generation)
+            })
     }
 
     fn check_admission(
@@ -326,6 +332,7 @@ mod tests {
             ("address change of a 0.2.0 disk", 3, &[], "Admitted"),
             ("restored backup", 1, &[(REGISTERED, 1)], "Admitted"),
             ("lost reply", 2, &[("a:1", 2), (REGISTERED, 3)], "Admitted"),
+            ("stale catalog", 0, &[(OTHER, 5)], "Admitted"),
             ("replaced machine", 2, &[(OTHER, 2)], "Superseded"),
             (
                 "replaced, with a new address",

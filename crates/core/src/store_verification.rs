@@ -1,20 +1,25 @@
 //! When a stored object counts, and what a process does when its store contradicts it.
 //!
 //! `uploaded_lsn` and `page_durable_lsn` are facts about one store, and a copy of that store has the
-//! same cluster id and catalog. So an object counts only once a log node other than its writer has
-//! found it in its own store. No false position then arises, and a second-hand one needs no check.
+//! same cluster id and catalog. So an object counts only once log nodes other than its writer have
+//! found it in their own stores. No false position then arises, and a second-hand one needs no check.
 
 use std::time::Duration;
 
 use crate::Instant;
+use crate::links::HedgeSettings;
 
 /// The interval between the checks of a process whose last check has passed.
 pub const CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// The number of keys over which a node's write counter rotates. A late PUT can lower the current
 /// key only if it is this many checks old, which exceeds [`crate::storage::MAX_PUT_DELAY`].
 pub const COUNTER_SLOT_COUNT: u64 = 128;
-/// The next verifier is asked after this delay plus the duration of the last successful call.
-pub const MIN_HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// When a further verifier is asked, and for how long a round does not wait for a silent one.
+pub const HEDGE_SETTINGS: HedgeSettings = HedgeSettings {
+    min_delay: Duration::from_millis(300),
+    max_delay: Duration::from_secs(2),
+    silence_duration: Duration::from_secs(10),
+};
 /// For how long every check must contradict a process before it reacts.
 const MIN_CONTRADICTION_DURATION: Duration = Duration::from_secs(1);
 /// For how long a process that has passed no check counts as starting.
@@ -49,14 +54,17 @@ pub enum VerificationResult {
 
 /// Collects the replies on one object, at most one from each verifier.
 ///
-/// One reply suffices unless both processes are untrusted: two nodes that an operator has restarted
-/// on a copy must not verify each other. After a move of the whole fleet nobody is trusted, and more
-/// than three quarters of the verifiers must find the object.
+/// Two nodes whose store name leads to one copy must not verify each other. An object therefore needs
+/// two matches, unless its writer and one verifier are a majority of the nodes that answer. One of
+/// the processes must be trusted, because an operator may restart any number on a copy. After a move
+/// of the whole fleet nobody is, and more than three quarters of the verifiers must find the object.
 #[derive(Clone, Debug)]
 pub struct VerificationRound {
     is_writer_trusted: bool,
     verifier_count: usize,
-    untrusted_match_count: usize,
+    has_trusted_match: bool,
+    match_count: usize,
+    miss_count: usize,
     trusted_miss_count: usize,
 }
 
@@ -66,32 +74,47 @@ impl VerificationRound {
         Self {
             is_writer_trusted,
             verifier_count,
-            untrusted_match_count: 0,
+            has_trusted_match: false,
+            match_count: 0,
+            miss_count: 0,
             trusted_miss_count: 0,
         }
     }
 
-    /// Returns the result, or `None` if the writer must ask another verifier.
+    /// Returns how many verifiers the writer asks at once.
+    pub fn get_required_count(&self) -> usize {
+        if self.verifier_count > 2 { 2 } else { 1 }
+    }
+
+    /// Returns the result, or `None` if the writer needs another reply.
     pub fn record_reply(&mut self, reply: VerifierReply) -> Option<VerificationResult> {
         if !reply.has_object {
+            self.miss_count += 1;
             self.trusted_miss_count += usize::from(reply.is_trusted);
             let is_denied = self.trusted_miss_count >= DENYING_MISS_COUNT;
             return is_denied.then_some(VerificationResult::Denied);
         }
-        self.untrusted_match_count += 1;
-        let has_fleet_moved = self.trusted_miss_count == 0
-            && 4 * self.untrusted_match_count > 3 * self.verifier_count;
-        let is_verified = self.is_writer_trusted || reply.is_trusted || has_fleet_moved;
-        is_verified.then_some(VerificationResult::Verified)
+        self.match_count += 1;
+        self.has_trusted_match |= reply.is_trusted;
+        (self.match_count >= self.get_required_count() && self.has_trusted_store())
+            .then_some(VerificationResult::Verified)
     }
 
     /// Returns the result when no further reply is expected.
     pub fn finish_round(&self) -> VerificationResult {
-        if !self.is_writer_trusted && self.trusted_miss_count > 0 {
+        if self.match_count >= self.miss_count.max(1) && self.has_trusted_store() {
+            VerificationResult::Verified
+        } else if !self.is_writer_trusted && self.trusted_miss_count > 0 {
             VerificationResult::Denied
         } else {
             VerificationResult::Unanswered
         }
+    }
+
+    fn has_trusted_store(&self) -> bool {
+        let has_fleet_moved =
+            self.trusted_miss_count == 0 && 4 * self.match_count > 3 * self.verifier_count;
+        self.is_writer_trusted || self.has_trusted_match || has_fleet_moved
     }
 }
 
@@ -112,6 +135,8 @@ pub enum CheckResult {
     Passed,
     /// The store lacks what the process knows to be stored, or the verification was denied.
     Contradicted,
+    /// The store lacks that too, but also denies objects that any backup has.
+    Unconfirmed,
     Inconclusive,
 }
 
@@ -151,13 +176,14 @@ impl StoreMonitor {
         match result {
             CheckResult::Passed => (self.state, self.startup_end_time) = (StoreState::Usable, now),
             CheckResult::Inconclusive => {}
-            CheckResult::Contradicted => {
+            CheckResult::Contradicted | CheckResult::Unconfirmed => {
                 self.contradiction_time = Some(first_time);
                 if now - first_time >= MIN_CONTRADICTION_DURATION {
-                    self.state = match now < self.startup_end_time {
-                        true => StoreState::Refused,
-                        false => StoreState::Suspended,
-                    };
+                    self.state =
+                        match now < self.startup_end_time && result == CheckResult::Contradicted {
+                            true => StoreState::Refused,
+                            false => StoreState::Suspended,
+                        };
                 }
             }
         }
@@ -196,16 +222,38 @@ mod tests {
             (false, &[UNTRUSTED_MATCH, UNTRUSTED_MATCH], Verified),
         ];
         for &(is_writer_trusted, replies, expected) in cases {
-            let mut round = VerificationRound::new(is_writer_trusted, 2);
-            let result = replies.iter().find_map(|&(has_object, is_trusted)| {
-                round.record_reply(VerifierReply {
-                    has_object,
-                    is_trusted,
-                })
-            });
-            let result = result.unwrap_or(round.finish_round());
+            let result = run_round(is_writer_trusted, 2, replies);
             assert_eq!(result, expected, "{is_writer_trusted} {replies:?}");
         }
+    }
+
+    #[test]
+    fn two_nodes_on_a_copy_verify_nothing_beside_two_others() {
+        let cases: &[(&[_], _)] = &[
+            (&[MATCH, MISS, MISS], Denied),
+            (&[MATCH, UNTRUSTED_MISS, UNTRUSTED_MISS], Unanswered),
+            (&[MATCH, MISS, MATCH], Verified),
+            (&[MATCH, MISS], Verified),
+            (&[MATCH], Verified),
+        ];
+        for &(replies, expected) in cases {
+            assert_eq!(run_round(true, 89, replies), expected, "{replies:?}");
+        }
+    }
+
+    fn run_round(
+        is_writer_trusted: bool,
+        verifier_count: usize,
+        replies: &[(bool, bool)],
+    ) -> VerificationResult {
+        let mut round = VerificationRound::new(is_writer_trusted, verifier_count);
+        let result = replies.iter().find_map(|&(has_object, is_trusted)| {
+            round.record_reply(VerifierReply {
+                has_object,
+                is_trusted,
+            })
+        });
+        result.unwrap_or(round.finish_round())
     }
 
     fn record_checks(checks: &[(u64, CheckResult)]) -> Option<StoreState> {
@@ -224,6 +272,7 @@ mod tests {
                 Usable,
             ),
             (&[(0, Contradicted), (1, Contradicted)], Refused),
+            (&[(0, Contradicted), (1, Unconfirmed)], Suspended),
             (
                 &[(0, Passed), (1, Contradicted), (2, Contradicted)],
                 Suspended,

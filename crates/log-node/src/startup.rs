@@ -155,6 +155,9 @@ pub(crate) async fn open_inputs(
     let disk = open_existing_disk(settings).await?;
     let remote = RemoteStore::open(&settings.store)?;
     remote.restrict_access()?;
+    if disk.is_some() && !history.has_other_settings() {
+        remote.confirm_location();
+    }
     let applied = (disk.as_ref()).map_or(Ok(None), |disk| {
         read_catalog_position(disk.cluster, &disk.recovery.state)
     })?;

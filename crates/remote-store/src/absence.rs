@@ -2,35 +2,57 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use walbroker_core::CatalogVersion;
 
-use crate::keys::format_batch_key;
+use crate::keys::{CATALOG_PREFIX, format_batch_key};
 use crate::{RemoteStore, StoreError};
 
-/// The delays between the GETs that must all miss an object.
+/// The delays between the samples that must all miss an object.
 const ABSENCE_DELAYS: [Duration; 2] = [Duration::from_millis(250), Duration::from_millis(750)];
+/// At any rate of random 404s, a pair of GETs errs with a probability of at most 1/4.
+const SAMPLE_PAIR_COUNT: usize = 3;
 
 impl RemoteStore {
-    /// Returns `true` if three GETs within a second miss `key` while the store still serves the
-    /// catalog, and `false` as soon as one finds it. After an error, nothing is known.
+    /// Returns `true` if three samples within a second miss `key`, and `false` as soon as one finds
+    /// it. After an error, nothing is known.
     pub async fn confirm_absence(&self, key: &str) -> Result<bool, StoreError> {
-        if self.has_object(key).await? {
-            return Ok(false);
-        }
         for delay in ABSENCE_DELAYS {
-            tokio::time::sleep(delay).await;
-            if self.has_object(key).await? {
+            if !self.sample_absence(key).await? {
                 return Ok(false);
             }
+            tokio::time::sleep(delay).await;
         }
-        // An unmounted directory, or a proxy without a route, misses every key without an error code.
+        self.sample_absence(key).await
+    }
+
+    /// Returns whether concurrent GETs all miss `key`, while as many find the catalog's first batch.
+    /// An unmounted directory, or a proxy without a route, misses every key.
+    pub(crate) async fn sample_absence(&self, key: &str) -> Result<bool, StoreError> {
         let first_batch = format_batch_key(CatalogVersion(1));
-        if !self.has_object(&first_batch).await? {
-            return Err(StoreError::UnconfirmedAbsence {
+        let read_pair =
+            |_| async { tokio::try_join!(self.has_object(key), self.has_object(&first_batch)) };
+        let pairs = try_join_all((0..SAMPLE_PAIR_COUNT).map(read_pair)).await?;
+        if pairs.iter().any(|&(has_key, _)| has_key) {
+            Ok(false)
+        } else if pairs.iter().all(|&(_, has_first_batch)| has_first_batch) {
+            Ok(true)
+        } else {
+            Err(StoreError::UnconfirmedAbsence {
                 key: key.to_owned(),
-            });
+            })
         }
-        Ok(true)
+    }
+
+    /// Confirms that a store which has denied the catalog's first batch holds no cluster: nothing
+    /// shows that its location has held one, and a listing agrees.
+    pub(crate) async fn confirm_missing_cluster(&self) -> Result<(), StoreError> {
+        if self.is_location_confirmed() || !self.list_directories(CATALOG_PREFIX).await?.is_empty()
+        {
+            let key = format_batch_key(CatalogVersion(1));
+            return Err(StoreError::UnconfirmedAbsence { key });
+        }
+        Ok(())
     }
 
     /// Sends a GET for `key`. `false` is one answer of the store, and may be wrong.

@@ -32,12 +32,15 @@ fn parse_trailer(data: &[u8]) -> u64 {
 }
 
 impl RemoteStore {
-    /// Returns whether the store holds `object`. `false` is one answer, and may be wrong.
+    /// Returns whether the store holds `object`. `false` rests on one instant, and may be wrong.
     pub async fn has_matching_object(&self, object: &ObjectReference) -> Result<bool, StoreError> {
         match self
             .read_digest(&object.key, object.digest.byte_count)
             .await
         {
+            Err(StoreError::NotFound { key }) if !self.sample_absence(&object.key).await? => {
+                Err(StoreError::UnconfirmedAbsence { key })
+            }
             Err(StoreError::NotFound { .. } | StoreError::MissingChecksums { .. }) => Ok(false),
             result => Ok(result? == object.digest),
         }

@@ -38,7 +38,7 @@ pub enum StoreError {
     #[error("object {key} does not exist")]
     NotFound { key: String },
     #[error(
-        "the request for {key} found no object store: check its mount or proxy, and --store-endpoint"
+        "the object store denies objects that must exist, so its answer for {key} proves nothing: check its mount or proxy, and --store-endpoint"
     )]
     UnconfirmedAbsence { key: String },
     #[error("the bucket of the object store does not exist, so check --store: {cause}")]

@@ -6,6 +6,7 @@ use std::error::Error;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -82,6 +83,9 @@ struct Shared {
     timeout: Duration,
     /// The positions that the store has not yet proved to hold.
     expected_positions: Mutex<Vec<CatalogPosition>>,
+    /// The highest version among all expected positions.
+    expected_version: AtomicU64,
+    is_location_confirmed: AtomicBool,
     suspension: Suspension,
     /// Set once the store has passed the checks that precede the first conditional create.
     validation: OnceCell<()>,
@@ -128,6 +132,8 @@ impl RemoteStore {
             directory,
             timeout,
             expected_positions: Mutex::default(),
+            expected_version: AtomicU64::default(),
+            is_location_confirmed: AtomicBool::default(),
             suspension: Suspension::default(),
             validation: OnceCell::new(),
             pending_uploads: PendingUploads::default(),
@@ -175,6 +181,22 @@ impl RemoteStore {
     /// `store` setting would otherwise treat foreign objects as its own.
     pub fn expect_position(&self, position: CatalogPosition) {
         self.shared.expected_positions.lock().push(position);
+        (self.shared.expected_version).fetch_max(position.version.0, Relaxed);
+    }
+
+    /// Returns the version that the catalog is known to have reached.
+    pub(crate) fn get_expected_version(&self) -> CatalogVersion {
+        CatalogVersion(self.shared.expected_version.load(Relaxed))
+    }
+
+    /// Records that the caller's disk has used this location. If it then seems to hold no cluster,
+    /// that is a fault of the store, and no wrong setting.
+    pub fn confirm_location(&self) {
+        self.shared.is_location_confirmed.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_location_confirmed(&self) -> bool {
+        self.shared.is_location_confirmed.load(Relaxed)
     }
 
     /// Does [`Self::expect_position`] for any history of `cluster`.

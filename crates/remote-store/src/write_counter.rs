@@ -34,6 +34,23 @@ impl RemoteStore {
             .transpose()
     }
 
+    /// Fails with [`StoreError::LostWrites`] if the slot of `counter` has a lower value, or is
+    /// confirmed to have none.
+    pub async fn check_counter(&self, node: NodeId, counter: u64) -> Result<(), StoreError> {
+        loop {
+            match self.read_counter(node, counter).await? {
+                Some(stored) if stored >= counter => return Ok(()),
+                None if !self
+                    .confirm_absence(&format_counter_key(node, counter))
+                    .await? => {}
+                _ => {
+                    let store = self.get_location().to_owned();
+                    return Err(StoreError::LostWrites { store, node });
+                }
+            }
+        }
+    }
+
     /// Overwrites the slot of `counter`.
     pub async fn write_counter(
         &self,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use walbroker_core::Generation;
 use walbroker_core::admission::{DiskState, ProbeResult, ProbeResults, RegistrationRequest};
 use walbroker_core::catalog::{Catalog, CatalogError, Change};
-use walbroker_remote_store::{CatalogClient, retry_transient};
+use walbroker_remote_store::{CatalogClient, StoreError, retry_transient};
 
 use crate::{FleetSettings, NodeServer, limits};
 
@@ -45,6 +45,7 @@ impl NodeServer {
                 current = retry_transient(|| catalog.refresh_for_registration()).await?;
                 current.plan_batch([registration.clone()])?;
                 let probes = self.probe_addresses(&current).await;
+                let request_count = request.disk.history.requests.len();
                 let plan = request.plan_commit(&current, probes);
                 save_changes(&request.disk)?;
                 let changes;
@@ -56,6 +57,13 @@ impl NodeServer {
                         tokio::time::sleep(RETRY_DELAY).await;
                     }
                     Err(error) => {
+                        if matches!(
+                            error,
+                            StoreError::Catalog(_) | StoreError::CatalogRefusal(_)
+                        ) {
+                            request.cancel_commit(request_count);
+                            save_changes(&request.disk)?;
+                        }
                         let latest = retry_transient(|| catalog.refresh_for_registration()).await?;
                         let result = latest.plan_batch(changes);
                         if !matches!(result, Err(CatalogError::NodeChanged(_))) {

@@ -18,10 +18,12 @@ use crate::{FAULTY_WRITER, LOG_NODES, OPERATOR, PAGE_SERVERS, SEGMENT_BYTES, Sim
 impl World {
     /// Returns whether the catalog accepted `change`.
     pub(crate) fn commit_change(&mut self, change: Change) -> bool {
+        let previous = self.catalog.clone();
         let is_accepted = Rc::make_mut(&mut self.catalog)
             .apply_changes([change.clone()])
             .is_ok();
         if is_accepted {
+            self.earlier_catalogs.push(previous);
             self.trace_line(format_args!(
                 "catalog {}: {change:?}",
                 self.catalog.get_version()

@@ -1,7 +1,10 @@
 //! A log node's registration, which a power loss can interrupt after each durable step.
 
+use std::rc::Rc;
+
+use rand::seq::IteratorRandom;
 use walbroker_core::admission::{DiskState, ProbeResult, ProbeResults, RegistrationRequest};
-use walbroker_core::catalog::NodeRegistration;
+use walbroker_core::catalog::{Catalog, Change, NodeRegistration};
 use walbroker_core::log_node::DiskVerification;
 use walbroker_core::{Generation, NodeId};
 
@@ -74,18 +77,15 @@ impl World {
         if request.is_registered(&self.disks[&node].cached_catalog) {
             return DiskVerification::Verified;
         }
-        let registered = match self.catalog.get_node(node) {
-            Some(spec) if spec.address == request.registration.address => ProbeResult::ThisProcess,
-            _ => ProbeResult::Silent,
-        };
-        let probes = ProbeResults {
-            advertised: ProbeResult::ThisProcess,
-            registered,
-        };
-        let (changes, new_generation) = request
-            .plan_commit(&self.catalog, probes)
-            .unwrap_or_else(|error| panic!("identity: node {node} cannot start: {error}"));
-        self.get_disk_mut(node).save_state(&request.disk);
+        if let Some(stale) = self.draw_stale_catalog(node) {
+            let request_count = request.disk.history.requests.len();
+            let (changes, _) = self.plan_registration(&mut request, &stale);
+            if self.catalog.plan_batch(changes).is_err() {
+                self.coverage.count_path("start.stale_catalog");
+                request.cancel_commit(request_count);
+            }
+        }
+        let (changes, new_generation) = self.plan_registration(&mut request, &self.catalog.clone());
         if last_step >= StartupStep::CommitGeneration {
             assert!(changes.into_iter().all(|change| self.commit_change(change)));
         }
@@ -99,6 +99,36 @@ impl World {
             disk.is_damaged = false;
         }
         request.disk.verification
+    }
+
+    /// Returns the version at which false 404s end the chain for a starting node, if they do.
+    fn draw_stale_catalog(&mut self, node: NodeId) -> Option<Rc<Catalog>> {
+        self.draw_false_not_found().then_some(())?;
+        let cached_version = self.disks[&node].cached_catalog.get_version();
+        let catalogs = self.earlier_catalogs.iter();
+        (catalogs.filter(|catalog| catalog.get_version() >= cached_version))
+            .choose(&mut self.rng)
+            .cloned()
+    }
+
+    fn plan_registration(
+        &mut self,
+        request: &mut RegistrationRequest,
+        catalog: &Catalog,
+    ) -> (Vec<Change>, Option<Generation>) {
+        let node = request.registration.id;
+        let registered = match catalog.get_node(node) {
+            Some(spec) if spec.address == request.registration.address => ProbeResult::ThisProcess,
+            _ => ProbeResult::Silent,
+        };
+        let probes = ProbeResults {
+            advertised: ProbeResult::ThisProcess,
+            registered,
+        };
+        let plan = (request.plan_commit(catalog, probes))
+            .unwrap_or_else(|error| panic!("identity: node {node} cannot start: {error}"));
+        self.get_disk_mut(node).save_state(&request.disk);
+        plan
     }
 
     /// Checks the result of an unverified start, whose first batch is durable.

@@ -63,5 +63,6 @@ impl Simulation {
             disk.recovered_version = catalog.get_version();
         }
         world.catalog = Rc::new(catalog);
+        world.earlier_catalogs.clear();
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use walbroker_core::NodeId;
 use walbroker_core::store_verification::{
-    MIN_HEDGE_DELAY, VerificationResult, VerificationRound, VerifierReply,
+    HEDGE_SETTINGS, VerificationResult, VerificationRound, VerifierReply,
 };
 
 use crate::process::Input;
@@ -20,6 +20,10 @@ impl World {
         let latency = self.draw_latency();
         self.schedule_event(latency, Event::Store(request, Some(process)));
     }
+
+    fn is_trusted(&self, process: ProcessId) -> bool {
+        self.relocated_processes.get(&process) != Some(&false)
+    }
 }
 
 impl Simulation {
@@ -27,7 +31,7 @@ impl Simulation {
     /// is, so the checkers fail if it makes a replica trim.
     pub(crate) fn answer_store_request(&mut self, process: ProcessId, request: StoreRequest) {
         use StoreRequest::*;
-        let is_relocated = self.world.relocated_processes.contains(&process);
+        let is_relocated = self.world.relocated_processes.contains_key(&process);
         let (reply, duration) = match request {
             VerifySegment(..) | VerifyManifest(..) => self.verify_object(process),
             PutTail(..) => {
@@ -51,11 +55,11 @@ impl Simulation {
 
     fn verify_object(&mut self, writer: ProcessId) -> (StoreReply, Duration) {
         let world = &mut self.world;
-        let is_writer_relocated = world.relocated_processes.contains(&writer);
+        let is_writer_relocated = world.relocated_processes.contains_key(&writer);
         let mut verifiers =
             Vec::from_iter(LOG_NODES.into_iter().filter(|&node| node != writer.node));
         verifiers.shuffle(&mut world.rng);
-        let mut round = VerificationRound::new(!is_writer_relocated, verifiers.len());
+        let mut round = VerificationRound::new(world.is_trusted(writer), verifiers.len());
         let mut duration = world.reserve_link(verifiers[0], 0);
         let result = verifiers.into_iter().find_map(|node| {
             let host = &self.hosts[&node];
@@ -63,13 +67,13 @@ impl Simulation {
                 fault.blocks_packet(writer.node, node) || fault.blocks_packet(node, writer.node)
             });
             if host.process.is_none() || is_cut_off || !world.draw_store_success(node) {
-                duration += MIN_HEDGE_DELAY;
+                duration += HEDGE_SETTINGS.min_delay;
                 return None;
             }
-            let is_relocated = world.relocated_processes.contains(&host.id);
+            let is_relocated = world.relocated_processes.contains_key(&host.id);
             round.record_reply(VerifierReply {
                 has_object: is_relocated == is_writer_relocated && !world.draw_false_not_found(),
-                is_trusted: !is_relocated,
+                is_trusted: world.is_trusted(host.id),
             })
         });
         let result = result.unwrap_or(round.finish_round());
@@ -82,7 +86,7 @@ impl Simulation {
         match result {
             VerificationResult::Verified => (StoreReply::Success, duration),
             // A denied process keeps writing here, which can only do more harm than its suspension.
-            _ => (StoreReply::Failure, duration + MIN_HEDGE_DELAY),
+            _ => (StoreReply::Failure, duration + HEDGE_SETTINGS.min_delay),
         }
     }
 
@@ -90,6 +94,15 @@ impl Simulation {
     pub fn relocate_store(&mut self, node: NodeId) {
         self.stop_node(node, Shutdown::Crash);
         self.start_node(node);
-        self.world.relocated_processes.push(self.hosts[&node].id);
+        self.world
+            .relocated_processes
+            .insert(self.hosts[&node].id, false);
+    }
+
+    /// Makes the store name of the running `node` lead to that copy, until its next start.
+    pub fn redirect_store(&mut self, node: NodeId) {
+        self.world
+            .relocated_processes
+            .insert(self.hosts[&node].id, true);
     }
 }

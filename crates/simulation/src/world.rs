@@ -1,6 +1,6 @@
 //! Everything outside the processes: time, randomness, network, disks and the object store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -47,9 +47,11 @@ pub(crate) struct World {
     pub(crate) endpoints: Vec<Endpoint>,
     pub(crate) disks: BTreeMap<NodeId, Disk>,
     pub(crate) store: ObjectStore,
-    /// The processes that were started on a copy of `store`.
-    pub(crate) relocated_processes: Vec<ProcessId>,
+    /// The processes that use a copy of `store`, each with whether its settings are unchanged.
+    pub(crate) relocated_processes: HashMap<ProcessId, bool>,
     pub(crate) catalog: Rc<Catalog>,
+    /// The earlier versions since the last restore, which false 404s can pass off as the latest.
+    pub(crate) earlier_catalogs: Vec<Rc<Catalog>>,
     pub(crate) history: History,
     pub(crate) coverage: Coverage,
 }
@@ -66,8 +68,9 @@ impl World {
             endpoints: Vec::new(),
             disks: BTreeMap::new(),
             store: ObjectStore::default(),
-            relocated_processes: Vec::new(),
+            relocated_processes: HashMap::new(),
             catalog: Rc::new(Catalog::new(1.into())),
+            earlier_catalogs: Vec::new(),
             history: History::default(),
             coverage: Coverage::default(),
         }

@@ -9,6 +9,7 @@ use walbroker_core::page::Record;
 use walbroker_core::{Lsn, NodeId, SegmentIndex, TimelineId};
 use walbroker_harness::cluster::{FIRST_PAGE_SERVER_ID, NodeName};
 use walbroker_harness::faults::disk::{restore_directory, snapshot_directory};
+use walbroker_harness::store_service::{FaultRule, StoreFault, StoreService, StoreServiceSettings};
 use walbroker_remote_store::keys::{format_segment_key, format_segment_prefix};
 use walbroker_remote_store::{StoreError, StoreSettings};
 
@@ -275,6 +276,53 @@ async fn wait_for_suspension(cluster: &TestCluster, name: NodeName, is_expected:
         })
     })
     .await;
+}
+
+#[tokio::test]
+async fn nodes_that_start_during_false_404s_serve_or_wait() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = StoreService::start(StoreServiceSettings::new(directory.path())).unwrap();
+    let mut cluster = TestCluster::start(|settings| {
+        settings.store = Some(store.get_store_settings("cluster"));
+        (settings.page_server_arguments).push("--checkpoint-interval=200ms".into());
+    })
+    .await;
+    let client = cluster.connect_client().await;
+    let mut log = Log::create(&client).await;
+    for (probability, segment_count) in [(1.0, 1), (0.7, 2)] {
+        log.wait_for_segments(&client, true).await;
+        cluster.stop_nodes().await.unwrap();
+        // One log node reboots, and the others restart with their markers.
+        std::fs::remove_dir_all(&cluster.get_node(LOG_NODES[2]).runtime_directory).unwrap();
+        store.add_fault(FaultRule {
+            probability,
+            callers: vec!["node".to_owned()],
+            ..FaultRule::new(StoreFault::FalseAbsence)
+        });
+        for node in cluster.iter_nodes_mut() {
+            node.store = store.get_store_settings("node");
+            node.start_process().unwrap();
+        }
+        log.extend_to(&client, segment_count).await;
+        if probability == 1.0 {
+            wait_for_suspension(&cluster, LOG_NODES[0], true).await;
+        }
+        // A refusal takes about 2 s.
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        for node in cluster.iter_nodes_mut() {
+            node.check_process().unwrap();
+        }
+        store.clear_faults();
+    }
+    log.wait_for_segments(&client, true).await;
+    log.verify_content(&client, 0).await;
+
+    for name in [LOG_NODES[0], PAGE_SERVER] {
+        cluster.stop_node(name).await.unwrap();
+        let location = cluster.get_node_mut(name).store.store.as_mut().unwrap();
+        location.push_str("/mistyped");
+        expect_failure(cluster.get_node(name).build_command(), "heck --store").await;
+    }
 }
 
 #[tokio::test]

@@ -54,7 +54,7 @@ define_causes! {
     "requests to the object store fail",
     "Check the store, the route to it and the node's credentials. Uploads and trimming then resume by themselves.";
     WrongStore, "wrong_store", Critical,
-    "the node stores and trims nothing, because its object store is a copy or was restored from a backup",
+    "the node stores and trims nothing, because its object store is a copy, was restored from a backup, or denies stored objects",
     "Correct the node's store and store_endpoint, or follow 'Recover from a restored bucket' in docs/operations.md.";
     ClockSkew, "clock_skew", Critical,
     "the object store refuses requests, because the node's clock is too far off",

@@ -31,6 +31,8 @@ pub enum StoreFault {
     BrokenBody,
     /// Closes the connection of a PUT without a reply, and applies the PUT this much later.
     LatePut(#[serde(with = "humantime_serde")] Duration),
+    /// Answers a GET with `NoSuchKey`, even if the object exists.
+    FalseAbsence,
     /// Lets a conditional PUT overwrite, as a store without conditional writes does.
     IgnoredCondition,
 }
@@ -42,6 +44,7 @@ impl StoreFault {
             Self::Bandwidth(_) | Self::Conflict | Self::LatePut(_) | Self::IgnoredCondition => {
                 method == RequestMethod::Put
             }
+            Self::FalseAbsence => method == RequestMethod::Get,
             Self::BrokenBody => matches!(method, RequestMethod::Put | RequestMethod::Get),
         }
     }

@@ -193,7 +193,9 @@ impl Exchange {
     }
 
     fn get_object(&mut self, input: &GetObjectInput) -> S3Result<GetObjectOutput> {
-        let Some(object) = self.state.objects.get_object(&input.key) else {
+        let object = self.state.objects.get_object(&input.key);
+        let Some(object) = object.filter(|_| self.record.fault != Some(StoreFault::FalseAbsence))
+        else {
             self.record.outcome = RequestOutcome::NotFound;
             return Err(s3_error!(NoSuchKey));
         };

@@ -30,8 +30,6 @@ const RETAINED_SNAPSHOT_COUNT: usize = 2;
 const MAX_PARALLEL_READS: u64 = 64;
 /// The pauses between attempts to learn the outcome of a create whose request failed.
 pub(super) const CREATE_RETRY_DELAYS_MS: [u64; 4] = [50, 200, 800, 2000];
-/// The pauses between the reads of a batch that should exist.
-const ABSENCE_RETRY_DELAYS_MS: [u64; 3] = [50, 200, 750];
 /// The pause between the two reads that establish the end of the chain.
 const END_CONFIRMATION_DELAY: Duration = Duration::from_millis(5);
 
@@ -54,19 +52,33 @@ pub async fn initialize_cluster(store: &RemoteStore) -> Result<ClusterId, StoreE
 }
 
 impl RemoteStore {
-    /// Fails with [`StoreError::WrongStore`] if the chain has another batch at `position`, or if
-    /// repeated reads find none.
+    /// Fails with [`StoreError::WrongStore`] if the chain has another batch at `position`, or is
+    /// confirmed to have none.
     pub async fn check_catalog_position(
         &self,
         position: CatalogPosition,
     ) -> Result<(), StoreError> {
-        match repeat_while_absent(|| self.find_catalog_position(position)).await? {
-            Some(true) => Ok(()),
-            Some(false) | None => Err(StoreError::WrongStore {
+        loop {
+            match self.find_catalog_position(position).await? {
+                Some(true) => return Ok(()),
+                Some(false) => {}
+                None => match self
+                    .confirm_absence(&format_batch_key(position.version))
+                    .await
+                {
+                    Ok(false) => continue,
+                    Ok(true) => {}
+                    Err(StoreError::UnconfirmedAbsence { .. }) => {
+                        self.confirm_missing_cluster().await?
+                    }
+                    Err(error) => return Err(error),
+                },
+            }
+            return Err(StoreError::WrongStore {
                 store: self.get_location().to_owned(),
                 cluster: position.cluster,
                 version: position.version,
-            }),
+            });
         }
     }
 
@@ -123,6 +135,7 @@ impl RemoteStore {
             .unwrap_or_default();
         batches.extend(self.read_batches_after(version).await?);
         let Some(first) = batches.first() else {
+            self.confirm_missing_cluster().await?;
             return Err(StoreError::NotInitialized {
                 store: self.get_location().to_owned(),
             });
@@ -232,7 +245,11 @@ impl RemoteStore {
             );
             count = MAX_PARALLEL_READS.min(4 * count);
             if end == ReadEnd::Absent {
-                if has_found_end {
+                let next_version = CatalogVersion(version.0 + 1 + batches.len() as u64);
+                if has_found_end && next_version <= self.get_expected_version() {
+                    let key = format_batch_key(next_version);
+                    return Err(StoreError::UnconfirmedAbsence { key });
+                } else if has_found_end {
                     return Ok(batches);
                 }
                 (has_found_end, count) = (true, 1);
@@ -292,19 +309,6 @@ impl RemoteStore {
         let keys = superseded.map(|object| object.key).collect();
         self.delete_objects(keys).await
     }
-}
-
-/// Returns `None` only if every read does, because one 404 may be a transient fault.
-async fn repeat_while_absent<T, F: Future<Output = Result<Option<T>, StoreError>>>(
-    start_read: impl Fn() -> F,
-) -> Result<Option<T>, StoreError> {
-    for delay in ABSENCE_RETRY_DELAYS_MS {
-        if let Some(value) = start_read().await? {
-            return Ok(Some(value));
-        }
-        tokio::time::sleep(Duration::from_millis(delay)).await;
-    }
-    start_read().await
 }
 
 pub(super) async fn apply_batches(

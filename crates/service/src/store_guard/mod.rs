@@ -103,8 +103,10 @@ impl StoreGuard {
                         return Ok(());
                     }
                 }
-                (Err(error), StoreState::Usable)
-                    if error.is_transient() || error.is_wrong_store() => {}
+                (Err(error), _) if error.is_transient() => {
+                    tracing::warn!(%error, "waiting for the object store")
+                }
+                (Err(error), StoreState::Usable) if error.is_wrong_store() => {}
                 (Err(error), _) => return Err(error),
             }
             sleep(STARTUP_TIMEOUT).await;
@@ -133,7 +135,8 @@ impl StoreGuard {
             if state == StoreState::Refused {
                 return Err(error);
             }
-            if state == StoreState::Suspended && error.is_wrong_store() {
+            if state == StoreState::Suspended && classify_error(&error) != CheckResult::Inconclusive
+            {
                 tracing::error!(%error, "store writes, deletions and trimming are suspended");
                 let cause = Some(error.to_string());
                 self.store.get_suspension().set_cause(cause.clone());
@@ -201,11 +204,7 @@ impl StoreGuard {
         let position = self.verifier.catalog.get_catalog().get_position();
         let result = self.check_store(verifier_timeout).await;
         self.checked_position = result.is_ok().then_some(position);
-        let check_result = match &result {
-            Ok(()) => CheckResult::Passed,
-            Err(error) if error.is_wrong_store() => CheckResult::Contradicted,
-            Err(_) => CheckResult::Inconclusive,
-        };
+        let check_result = (result.as_ref().err()).map_or(CheckResult::Passed, classify_error);
         let state = self.monitor.record_check(self.clock.now(), check_result);
         (result, state)
     }
@@ -241,19 +240,16 @@ impl StoreGuard {
         let last_counter = self
             .verified_counter
             .unwrap_or_else(|| rand::random_range(0..COUNTER_SLOT_COUNT));
-        let read_last = self
+        let check_last = self
             .verified_counter
-            .map(|counter| store.read_counter(node, counter));
+            .map(|counter| store.check_counter(node, counter));
         let (position_result, last_result, next_result) = tokio::join!(
             store.check_catalog_position(self.verifier.catalog.get_catalog().get_position()),
-            OptionFuture::from(read_last),
+            OptionFuture::from(check_last),
             store.read_counter(node, last_counter + 1),
         );
         position_result?;
-        if last_result.transpose()?.flatten() < self.verified_counter {
-            let store = store.get_location().to_owned();
-            return Err(StoreError::LostWrites { store, node });
-        }
+        last_result.transpose()?;
         let next_slot_counter = match next_result {
             // The write replaces it.
             Err(StoreError::Corrupt { .. }) => None,
@@ -274,5 +270,13 @@ impl StoreGuard {
         {
             tracing::warn!(%error, "cannot record the store's write counter");
         }
+    }
+}
+
+fn classify_error(error: &StoreError) -> CheckResult {
+    match error {
+        error if error.is_wrong_store() => CheckResult::Contradicted,
+        StoreError::UnconfirmedAbsence { .. } => CheckResult::Unconfirmed,
+        _ => CheckResult::Inconclusive,
     }
 }

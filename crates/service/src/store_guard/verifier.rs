@@ -3,17 +3,19 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
-use walbroker_core::catalog::{NodeSpec, NodeState};
+use walbroker_client::internal::Clock;
+use walbroker_core::catalog::{Catalog, NodeSpec, NodeState};
+use walbroker_core::links::HedgePolicy;
 use walbroker_core::progress::NodeRole;
 use walbroker_core::store_verification::{
-    MIN_HEDGE_DELAY, VerificationResult, VerificationRound, VerifierReply,
+    HEDGE_SETTINGS, VerificationResult, VerificationRound, VerifierReply,
 };
 use walbroker_core::{NodeId, TimelineId};
 use walbroker_proto::v1::VerifyObjectRequest;
@@ -36,18 +38,14 @@ pub struct ObjectVerifier {
     is_trusted: AtomicBool,
     /// Orders the verifiers, so that processes spread over them.
     seed: u128,
-    connections: Mutex<Connections>,
+    /// By node and address.
+    clients: Mutex<FxHashMap<(NodeId, String), ObjectVerificationClient<Channel>>>,
+    /// The verifiers of the last object, which are asked first.
+    preferred_nodes: Mutex<Vec<NodeId>>,
+    hedging: Mutex<HedgePolicy>,
+    clock: Clock,
     /// Since when every round has failed. Meanwhile only the guard's checks start rounds.
     pub(super) failure_time: watch::Sender<Option<Instant>>,
-}
-
-#[derive(Default)]
-struct Connections {
-    /// By node and address.
-    clients: FxHashMap<(NodeId, String), ObjectVerificationClient<Channel>>,
-    /// The verifier of the last object, which is asked first.
-    preferred_node: Option<NodeId>,
-    call_duration: Duration,
 }
 
 impl ObjectVerifier {
@@ -63,12 +61,15 @@ impl ObjectVerifier {
             catalog,
             is_trusted: is_trusted.into(),
             seed: rand::random(),
-            connections: Mutex::default(),
+            clients: Mutex::default(),
+            preferred_nodes: Mutex::default(),
+            hedging: Mutex::new(HedgePolicy::new(HEDGE_SETTINGS)),
+            clock: Clock::start(),
             failure_time: watch::Sender::default(),
         }
     }
 
-    /// Succeeds once another log node has found `object`. After an error the object does not count,
+    /// Succeeds once other log nodes have found `object`. After an error the object does not count,
     /// and the call may be repeated.
     pub async fn wait_for_verification(&self, object: &ObjectReference) -> Result<(), StoreError> {
         let mut failure_time = self.failure_time.subscribe();
@@ -95,23 +96,37 @@ impl ObjectVerifier {
         spec.role == NodeRole::LogNode && spec.state != NodeState::Removed && spec.id != self.node
     }
 
-    /// Asks one verifier after another, without cancelling those that are slow.
+    /// Returns the verifiers, of which the last is asked first. A wrong store is often shared by a rack.
+    fn list_verifiers<'a>(&self, catalog: &'a Catalog) -> Vec<&'a NodeSpec> {
+        let (now, hedging, preferred_nodes) = (
+            self.clock.now(),
+            self.hedging.lock(),
+            self.preferred_nodes.lock(),
+        );
+        let rack = catalog.get_node(self.node).map(|spec| &spec.rack);
+        let mut nodes = Vec::from_iter(catalog.iter_nodes().filter(|spec| self.is_verifier(spec)));
+        nodes.sort_by_cached_key(|spec| {
+            let rank = TimelineId::from(self.seed).hash_with_node(spec.id);
+            (
+                !hedging.is_silent(now, &spec.id),
+                preferred_nodes.contains(&spec.id),
+                Some(&spec.rack) != rack,
+                rank,
+            )
+        });
+        nodes
+    }
+
+    /// Asks further verifiers while replies are late or insufficient, without cancelling those that are slow.
     pub(super) async fn run_round(
         &self,
         object: &ObjectReference,
         round_timeout: Duration,
     ) -> VerificationResult {
-        let catalog = self.catalog.get_catalog();
-        let (preferred_node, call_duration) = {
-            let connections = self.connections.lock();
-            (connections.preferred_node, connections.call_duration)
-        };
-        let mut nodes = Vec::from_iter(catalog.iter_nodes().filter(|spec| self.is_verifier(spec)));
-        nodes.sort_by_cached_key(|spec| {
-            let rank = TimelineId::from(self.seed).hash_with_node(spec.id);
-            (Some(spec.id) == preferred_node, rank)
-        });
-        let hedge_delay = (MIN_HEDGE_DELAY + call_duration).min(round_timeout / MIN_VERIFIER_COUNT);
+        let (catalog, start_time) = (self.catalog.get_catalog(), self.clock.now());
+        let mut nodes = self.list_verifiers(&catalog);
+        let hedge_delay =
+            (self.hedging.lock().get_hedge_delay()).min(round_timeout / MIN_VERIFIER_COUNT);
         let request = VerifyObjectRequest {
             cluster: catalog.get_cluster_id().to_string(),
             key: object.key.clone(),
@@ -119,66 +134,93 @@ impl ObjectVerifier {
             checksum: object.digest.checksum,
         };
         let mut round = VerificationRound::new(self.is_trusted(), nodes.len());
+        let is_awaited = |node: &NodeId| !self.hedging.lock().is_silent(start_time, node);
+        let mut awaited_nodes = Vec::from_iter(nodes.iter().map(|spec| spec.id).filter(is_awaited));
+        let (mut called_nodes, mut matching_nodes) = (Vec::new(), Vec::new());
         let collect_replies = async {
-            let mut calls = FuturesUnordered::new();
+            let (mut calls, mut new_call_count) =
+                (FuturesUnordered::new(), round.get_required_count());
             loop {
-                if let Some(spec) = nodes.pop() {
-                    calls.push(self.call_verifier(spec, request.clone()));
+                for spec in std::iter::from_fn(|| nodes.pop()).take(new_call_count) {
+                    called_nodes.push(spec.id);
+                    calls.push(
+                        self.call_verifier(spec, request.clone())
+                            .map(|reply| (spec.id, reply)),
+                    );
                 }
                 let answer = tokio::select! {
-                    answer = calls.next() => answer?,
+                    answer = calls.next() => Some(answer?),
                     () = sleep(hedge_delay), if !nodes.is_empty() => None,
                 };
-                let Some((node, duration, reply)) = answer else {
+                new_call_count = 1;
+                let Some((node, reply)) = answer else {
                     continue;
                 };
-                if let Some(result) = round.record_reply(reply) {
-                    return Some((result, node, duration));
+                awaited_nodes.retain(|&other| other != node);
+                if let Some(reply) = reply {
+                    matching_nodes.extend(reply.has_object.then_some(node));
+                    if let Some(result) = round.record_reply(reply) {
+                        return Some(result);
+                    }
                 }
-                // Most of the fleet must then answer within the round, so the calls double.
-                if reply.has_object
-                    && let Some(spec) = nodes.pop()
-                {
-                    calls.push(self.call_verifier(spec, request.clone()));
+                let is_sufficient = round.finish_round() == VerificationResult::Verified;
+                if is_sufficient && awaited_nodes.is_empty() {
+                    return None;
+                } else if reply.is_some_and(|reply| reply.has_object) {
+                    // Without a trusted node, most of the fleet must answer within the round.
+                    new_call_count = if is_sufficient {
+                        usize::from(calls.is_empty())
+                    } else {
+                        2
+                    };
                 }
             }
         };
-        let outcome = timeout(round_timeout, collect_replies).await.ok().flatten();
-        let mut connections = self.connections.lock();
-        if let Some((VerificationResult::Verified, node, duration)) = outcome {
-            connections.clients.retain(|(id, _), _| *id == node);
-            (connections.preferred_node, connections.call_duration) = (Some(node), duration);
+        let outcome = timeout(round_timeout, collect_replies).await;
+        if outcome.is_err() && round_timeout >= ROUND_TIMEOUT {
+            for node in called_nodes {
+                self.hedging
+                    .lock()
+                    .record_silence(self.clock.now(), start_time, node);
+            }
+        }
+        let result = outcome.ok().flatten().unwrap_or(round.finish_round());
+        // After a failure, a connection may be half-open.
+        matching_nodes.retain(|_| result == VerificationResult::Verified);
+        (self.clients.lock()).retain(|(node, _), _| matching_nodes.contains(node));
+        *self.preferred_nodes.lock() = matching_nodes;
+        if result == VerificationResult::Verified {
             self.is_trusted.store(true, Relaxed);
             self.failure_time
                 .send_if_modified(|time| time.take().is_some());
         } else {
-            // A connection may be half-open.
-            *connections = Connections::default();
             self.failure_time
                 .send_modify(|time| *time = time.or(Some(Instant::now())));
         }
-        outcome.map_or(round.finish_round(), |(result, ..)| result)
+        result
     }
 
     async fn call_verifier(
         &self,
         spec: &NodeSpec,
         request: VerifyObjectRequest,
-    ) -> Option<(NodeId, Duration, VerifierReply)> {
-        let start_time = Instant::now();
-        let response = self.get_client(spec)?.verify_object(request).await.ok()?;
-        let reply = VerifierReply {
+    ) -> Option<VerifierReply> {
+        let start_time = self.clock.now();
+        let response = self.get_client(spec)?.verify_object(request).await;
+        let (now, mut hedging) = (self.clock.now(), self.hedging.lock());
+        let Ok(response) = response else {
+            hedging.record_silence(now, start_time, spec.id);
+            return None;
+        };
+        hedging.record_answer(now, start_time, spec.id, spec.id);
+        Some(VerifierReply {
             has_object: response.get_ref().has_object,
             is_trusted: response.get_ref().is_trusted,
-        };
-        Some((spec.id, start_time.elapsed(), reply))
+        })
     }
 
     fn get_client(&self, spec: &NodeSpec) -> Option<ObjectVerificationClient<Channel>> {
-        let (key, clients) = (
-            (spec.id, spec.address.clone()),
-            &mut self.connections.lock().clients,
-        );
+        let (key, clients) = ((spec.id, spec.address.clone()), &mut self.clients.lock());
         if !clients.contains_key(&key) {
             let channel = self
                 .transport
@@ -191,6 +233,7 @@ impl ObjectVerifier {
 
 #[cfg(test)]
 mod tests {
+    use tempfile::TempDir;
     use tonic::{Request, Response, Status};
     use walbroker_core::catalog::{CatalogScope, Change, NodeRegistration};
     use walbroker_proto::Routes;
@@ -202,25 +245,34 @@ mod tests {
 
     use super::*;
 
-    /// Has new store settings, and answers before the hedge delay.
-    struct UntrustedVerifier;
+    /// Gives its reply after a delay in milliseconds.
+    struct MockVerifier(u64, VerifyObjectResponse);
 
     #[tonic::async_trait]
-    impl ObjectVerification for UntrustedVerifier {
+    impl ObjectVerification for MockVerifier {
         async fn verify_object(
             &self,
             _: Request<VerifyObjectRequest>,
         ) -> Result<Response<VerifyObjectResponse>, Status> {
-            sleep(Duration::from_millis(150)).await;
-            Ok(Response::new(VerifyObjectResponse {
-                has_object: true,
-                is_trusted: false,
-            }))
+            sleep(Duration::from_millis(self.0)).await;
+            Ok(Response::new(self.1))
         }
     }
 
-    #[tokio::test]
-    async fn node_of_a_large_fleet_becomes_trusted_after_a_move_of_the_store() {
+    fn build_mock(delay_ms: u64, has_object: bool, is_trusted: bool) -> MockVerifier {
+        MockVerifier(
+            delay_ms,
+            VerifyObjectResponse {
+                has_object,
+                is_trusted,
+            },
+        )
+    }
+
+    async fn start_fleet(
+        is_trusted: bool,
+        mocks: impl IntoIterator<Item = MockVerifier>,
+    ) -> (ObjectVerifier, ObjectReference, TempDir) {
         let (directory, transport) = (tempfile::tempdir().unwrap(), Transport::default());
         let settings = StoreSettings {
             store: Some(directory.path().display().to_string()),
@@ -229,7 +281,7 @@ mod tests {
         let store = RemoteStore::open(&settings).unwrap();
         initialize_cluster(&store).await.unwrap();
         let mut changes = Vec::new();
-        for id in 1..90 {
+        for (id, mock) in (1..).zip(mocks) {
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
             changes.push(Change::RegisterNode(NodeRegistration {
                 id: NodeId(id),
@@ -237,7 +289,7 @@ mod tests {
                 rack: "rack".to_owned(),
                 address: listener.local_addr().unwrap().to_string(),
             }));
-            let routes = Routes::new(ObjectVerificationServer::new(UntrustedVerifier));
+            let routes = Routes::new(ObjectVerificationServer::new(mock));
             let (transport, shutdown) = (transport.clone(), std::future::pending());
             tokio::spawn(async move { transport.serve_routes(listener, routes, shutdown).await });
         }
@@ -245,8 +297,39 @@ mod tests {
         let catalog = CatalogClient::open(store, CatalogScope::All, None).await;
         let catalog = catalog.unwrap();
         catalog.commit_unconditionally(changes).await.unwrap();
+        (
+            ObjectVerifier::new(NodeId(0), transport, catalog, is_trusted),
+            object,
+            directory,
+        )
+    }
 
-        let verifier = ObjectVerifier::new(NodeId(0), transport, catalog, false);
+    #[tokio::test]
+    async fn fast_peer_on_the_same_copy_verifies_nothing() {
+        let mocks = [(0, true), (100, false), (100, false), (100, false)];
+        let mocks = mocks.map(|(delay_ms, has_object)| build_mock(delay_ms, has_object, true));
+        let (verifier, object, _directory) = start_fleet(true, mocks).await;
+        *verifier.preferred_nodes.lock() = vec![NodeId(1)];
+        let result = verifier.run_round(&object, ROUND_TIMEOUT).await;
+        assert_eq!(result, VerificationResult::Denied);
+    }
+
+    #[tokio::test]
+    async fn only_live_verifier_suffices_and_the_others_are_awaited_once() {
+        let mocks = [0, 1_000_000, 1_000_000].map(|delay_ms| build_mock(delay_ms, true, true));
+        let (verifier, object, _directory) = start_fleet(true, mocks).await;
+        let result = verifier.run_round(&object, ROUND_TIMEOUT).await;
+        assert_eq!(result, VerificationResult::Verified);
+        let round = verifier.run_round(&object, Duration::from_secs(1000));
+        let result = timeout(Duration::from_secs(60), round).await;
+        assert_eq!(result, Ok(VerificationResult::Verified));
+    }
+
+    #[tokio::test]
+    async fn node_of_a_large_fleet_becomes_trusted_after_a_move_of_the_store() {
+        // Each has new store settings, and answers before the hedge delay.
+        let mocks = (1..90).map(|_| build_mock(150, true, false));
+        let (verifier, object, _directory) = start_fleet(false, mocks).await;
         let result = verifier.run_round(&object, ROUND_TIMEOUT).await;
         assert_eq!(result, VerificationResult::Verified);
         assert!(verifier.is_trusted());

@@ -42,6 +42,7 @@ impl CatalogFollower {
         (self.last_read_time, self.needs_refresh) = (environment.now, false);
         if environment.world.catalog.get_version() > self.current.get_version()
             && environment.world.draw_store_success(environment.id.node)
+            && !environment.world.draw_false_not_found()
         {
             environment.defer_input(Input::Catalog(CatalogSnapshot(read_catalog(environment))));
         }

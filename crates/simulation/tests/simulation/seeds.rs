@@ -99,6 +99,7 @@ fn store_fault_seeds_pass() {
         "interrupted_start.SaveRegistration",
         "interrupted_start.SaveRequest",
         "interrupted_start.WriteManifest",
+        "start.stale_catalog",
         "superseded_start.exit",
         "wrong_answer.EmptyListing",
         "wrong_answer.NotFound",

@@ -48,3 +48,16 @@ fn two_members_on_a_copy_lose_the_lease_to_the_third() {
     assert!(simulation.get_count("copy.Denied") > 0);
     assert_eq!(simulation.get_count("copy.Verified"), 0);
 }
+
+#[test]
+fn two_running_members_whose_store_becomes_a_copy_cause_no_early_trim() {
+    for seed in 0..16 {
+        let mut simulation = start_scenario(seed);
+        simulation.redirect_store(MEMBERS[0]);
+        simulation.redirect_store(MEMBERS[1]);
+        let end_lsn = simulation.commit_bytes(4 * SEGMENT_BYTES);
+        simulation.wait_until(60, |simulation| simulation.get_trimmed_lsn() == end_lsn);
+        assert!(simulation.get_count("copy.Denied") > 0);
+        assert_eq!(simulation.get_count("copy.Verified"), 0);
+    }
+}
