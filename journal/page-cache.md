@@ -37,6 +37,8 @@ follower downloads every checkpoint and every compaction. A merge of a large sha
 - **Prefetching supplies what replay cannot**: a newly loaded shard, changes that a follower skipped, and pages that are read only
   from the owner. For those, a probe reply lists the last 256 cache hits. Tests cover each case, and none was timed.
 
+A later run of the same load, starved of processors, had a total traffic of 1.50 times the log over its 400 s.
+
 A cache below the live pages makes compaction read its inputs again. On paper that doubles the traffic, to three times the log.
 
 In a run of 640 s, one of the two servers froze after ten minutes. The other read no block meanwhile, and the read stall was 69 ms at

@@ -54,8 +54,21 @@ One run each of 40 s of random page writes at 100 MiB/s on 1 GiB, with a 25 ms s
 | Default, which holds the database | 16 | 2.8 | 340 / 1 |
 | 128 MiB | 27 | 4.2 | 230 / 200 |
 
-The second row exceeds the 3.5 GiB that a merge in progress explains. The transfer budget probably limits it: a part reserved twice
-its input until its upload ended. It now keeps only its own size, which was not measured again.
+The second row exceeds the 3.5 GiB that a merge in progress explains. A merge of 1 GiB took 10 s, in which another GiB arrived. The profile is flat:
+96 MiB of buffers hold about eight parts, and each waits for the slowest of a dozen requests.
+
+A merge now omits the pages of which a later run has an image. That shortens it, and its smaller output starts the next one earlier. These
+runs had the 128 MiB cache, and 50 s of that load with all processes on four cores of a busy machine. They were not alternated.
+
+| Change | Most runs | Most GiB stored | Read p99, s |
+|---|---|---|---|
+| A part keeps only its own size during its upload | 26 | 4.09 | 0.17 |
+| **And overwritten pages are omitted** | 26 | 3.43 | 0.18 |
+| The same, starved of processors | 20 | 3.39 | 3.8 |
+| And a part reserves the larger of its input and output, with one built at a time; starved | 19 | 3.57 | 4.8 |
+
+The last change showed no gain and was not kept. The margin is small, updates of partial pages gain nothing, and nothing slows a writer
+whose compaction falls behind.
 
 Checkpoints upload their parts concurrently too. A load of 2 GiB was readable 1.3 s after its last commit, against 7 to 20 s.
 

@@ -22,11 +22,53 @@ One run each, on a busy machine.
 glibc raises its threshold for `mmap` to the size of a freed buffer, and each thread's arena then keeps its own peak. A fixed
 threshold costs page faults for each part. 1 MiB keeps most socket buffers on the heap.
 
+That margin was luck: later runs reached 744 MiB. `mallinfo2` showed at most 500 MiB in use in one of the starved runs below, and up to 280 MiB free. The event loop's arena
+keeps the peak of the changes, and each background thread's arena that of the cache and of the store's responses below 1 MiB. A server
+now reads its resident size every 50 ms, and calls `malloc_trim` while it exceeds `memory_limit` plus `cache_size`. A periodic call, as on
+a log node, would lock the event loop's arena and cause page faults on servers that have memory to spare.
+
+The runs had default settings and a busy machine, and the last two on the left alternated with those on the right. Two more runs without
+the release peaked at 618 and 490 MiB, but were starved of processors. Each server read a `/proc/meminfo` with the stated size. No cgroup enforced it.
+
+| Machine, MiB | Default cache, MiB | Stated need, MiB | Peak before, MiB | Peak with the release, MiB |
+|---|---|---|---|---|
+| 704 | 128 | 704 | 744, 736, 690, 734 | 654, 650, 659 |
+| 2,048 | 368 | 944 | 904 | 891 |
+
+## No default fits 704 MiB on a large machine
+
+With the [machine-sized cache](page-cache.md), this load takes 1,211 MiB, which is within the stated need. Three designs that might keep it at 704
+MiB were rejected on paper. The load writes each of its 640 MiB of pages about three times, and reads them uniformly. Serving repeatedly
+written pages locally therefore takes 640 MiB on each server, before any change or buffer.
+
+| Design | Why not |
+|---|---|
+| One budget, in which the cache yields to changes | It evicts pages during an outage, when a miss cannot be served. A budget of 704 MiB also holds less than these pages. |
+| Admission on reuse | Nearly every page here is reused. |
+| Growth only after read misses | Four fifths of the reads miss, so the cache grows unless a threshold is fitted to this load. A follower has no misses until the failover. |
+
 ## Which timelines pause
 
 None pauses until five sixths of the memory for changes is used. A timeline may then hold 1/64 of what is free, or an equal share
-of that sixth, so the largest pause first. In the unit test, 7,600 quiet timelines run for at least 200 s without a checkpoint,
-and for at least 40 s beside twenty databases that fill the rest in 8 s. Memory is finite, so they do pause in the end.
+of that sixth, so the largest pause first. But paused timelines kept their memory: beside twenty databases that fill it in 8 s, the
+unit test's 7,600 quiet timelines were assured only 40 s.
+
+| Option | Result |
+|---|---|
+| A larger reserve | A follower needs most of the memory for one database while its owner is frozen. Not built. |
+| Pause the busy ones early once checkpoints fail | A store that hangs is recognized only after seconds, in which they fill the memory. Not built. |
+| Discard changes under the claim | The pending checkpoint holds them too, and a claim would apply bytes twice, against P3. Not built. |
+| Discard once half of the reserve is used | It passed the unit test. But a timeline of 1 MiB pauses long before that, beside one of 320 MiB. |
+| **Discard whenever a timeline of less than half the size is about to pause** | The quiet ones run for the test's 360 s, with or without the databases. Their own changes fill the memory in about 380 s. |
+
+The log nodes retain every byte above the checkpoint, so discarding loses nothing. Giving up the claim cancels the pending checkpoint
+whatever its outcome, and a follower may restart at a checkpoint. Both paths existed, so neither the protocol nor the checker changed.
+The price is that a discarded timeline is readable only up to its checkpoint, and is streamed twice.
+
+One run had two servers, 7,600 quiet timelines, twenty databases at 6 MiB/s in all, and no store for 220 s. The servers gave up 20 of their
+32 claims, and held 281 MiB of changes near the end. The quiet timelines' delivery p99 was 2.7 s, beside a commit p99 of 0.9 s: other work
+starved the machine for the last minute. The databases' was 191 s. No byte or page was wrong or out of order. About 1,600 timelines paused on each
+server, which matches those whose owner still had its claim: a follower keeps them within half of its memory. The old version was not run.
 
 Followed shards have half of the memory, and all of it from 1.25 s after the owner's last probe reply. The freeze at 30 MiB/s then
 stalled delivery for 118 and 131 ms, at a load average over 100 with the load generator 71 and 51 ms late. A third run was starved

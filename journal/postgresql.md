@@ -97,3 +97,20 @@ Three alternating runs of 3 s at 78e3383, at a load average of 110 to 205, remai
 | 8 | 855, 633, 630 | 592, 567, 433 | 0.90 |
 
 Not tried: polling in ingest would save two wake-ups, at the cost of a core for each busy database.
+
+A later trace of one client, at `3e598dd` on four cores of a busy machine, found no thread hand-off and no timer on the path. One commit, in µs
+from the end of the primary's sync:
+
+| Step | Ends at |
+|---|---|
+| The WAL sender has sent the record | 65 |
+| Ingest has woken, and sent it to three log nodes | 196 |
+| The second log node starts its write | 256 |
+| That write is durable | 514 |
+| Ingest has woken, and sent the confirmation | 668 |
+| The backend has woken | 753 |
+
+Ingest spends about 20 µs in each direction outside system calls. The rest of the two extra hops is wake-ups and socket calls, so nothing in
+ingest was changed. Two costs lie elsewhere. The delay of an announcement does not restart when an append carries the commit, so this commit was
+followed by three more messages. And a run of 3 s on a new cluster writes much of its log to the [first file](commit-path.md), which is not filled
+with zeros, whereas `pg_receivewal` fills each segment. Throughput on that shared disk varied tenfold between runs, and gave no ratio.

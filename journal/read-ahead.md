@@ -38,3 +38,11 @@ runs of the second row, streams reached 180 to 382 MiB/s and `timeline read` 144
 
 A standby also polls its incomplete segment. With a checksum of the committed prefix and a hard link to the server's own file,
 ten idle polls write 20 KB instead of 168 MB.
+
+A real recovery of 1 GiB with replay, and `timeline read` with its start-up, stayed below 300 MiB/s in most runs. All processes, the store included,
+shared four cores of a machine with a load average of 76 to 280. Runs beside a full-machine load reached 18 to 212 MiB/s, and are omitted.
+
+| Reader | `--store`, MiB/s | `--nodes`, MiB/s |
+|---|---|---|
+| `timeline read` | 225, 265, 228, 249 | 268, 242 |
+| PostgreSQL's recovery | 245, 261, 249 | 325, 282 |

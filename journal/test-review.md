@@ -57,6 +57,19 @@ The system passes each restored check.
 The other deleted tests * belonged to removed code: marks and witnesses, `DelayWindow`, CPU sampling and the old pacer, page filters, block
 prefetching, `check_fenced`, previous owners, planned handovers, catalogs of one node's timelines, and the model's node of 0.2.0.
 
+## The tests of the page fetch's hedge
+
+A second model, which wrote none of them, reviewed `4f0f0ae` and `277153a` by reading. They replaced `only_one_server_fetches_an_uncached_page`,
+which depended on the machine's speed. **They were weaker, and are repaired.**
+
+| Change | Verdict |
+|---|---|
+| `second_server_fetches_…` calls `request_page` on a simulated clock | Stricter about the delay, which it checks to the millisecond. But the test itself shares one `Read` between two attempts. |
+| `cache_only_request_…` | Stricter about a server, but its count of store requests has only a lower bound. |
+| Both together | Nothing limited the fetches of a real `get_page`. The old test is back, and counts only the reads that end within the hedge delay. It allows 1.2 servers a read instead of 1.5. |
+| `277153a` moves the boundary from 25 to 250 ms | As strict. It follows `a9cd17d`, which changed the first delay on purpose. |
+| The adapted delay | No version tested it. A new test expects 5% to 15% of 2,000 reads to fetch twice. |
+
 ## Seeds that exceed the convergence limit
 
 At `f4f0223`, three seeds of an unfinished sweep need more than 30 s. Each has a store with a latency of 2 s that takes two segments
