@@ -61,4 +61,11 @@ and 0.75 s through the nodes, against 1.56 s and 1.15 s with the store. A third 
 
 Each new log node of 0.3.0 made one more commit after its start. That commit is gone. A library client's first creation took
 0.19 s with 90 log nodes, and 0.22 s on nodes of 0.3.0, so this method did not reproduce the reported 14 s. The benchmark now runs
-each release's own command instead. With 270 log nodes on 12 saturated cores, the creation took 4.1 s.
+each release's own command instead. With 270 log nodes on 12 saturated cores, the creation took 4.1 s. With 32 free cores it took 77 ms
+for 90 log nodes and 118 ms for 270.
+
+## Three fleets on one machine
+
+With 270 log nodes and 150 page servers on 32 cores, creating 600,000 timelines took 32.5 s, and all log nodes had them 0.12 s later. The nodes read
+520 MB from the store, where 0.3.0 had read 32 GB. Other writers' worst commit was 682 ms, and 457 ms in the deletion. Each of the 420 processes applies
+the whole change, and they share the processors. One run.
