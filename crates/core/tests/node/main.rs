@@ -5,3 +5,4 @@ mod fixture;
 mod fleet;
 mod overload;
 mod pauses;
+mod slow_disk;

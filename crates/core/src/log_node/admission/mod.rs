@@ -78,6 +78,12 @@ pub(super) struct AdmissionController {
 }
 
 impl AdmissionController {
+    pub(super) fn new(disk_stall_timeout: Duration) -> Self {
+        let mut controller = Self::default();
+        controller.batch_limit.stall_timeout = disk_stall_timeout;
+        controller
+    }
+
     pub(super) fn enable_credit(&mut self, session: SessionId) {
         let client = self.clients.entry(session).or_default();
         client.credit.get_or_insert_default();
@@ -146,7 +152,7 @@ impl AdmissionController {
         self.has_deferred_sessions |= !may_read;
         self.is_saturated |= !may_read && !is_for_consumer;
         if let Some(credit) = client.credit.as_mut().filter(|_| !may_read) {
-            let total_cost = ITERATION_COST.min(self.batch_limit.get_limit(now, Duration::ZERO));
+            let total_cost = ITERATION_COST.min(self.batch_limit.get_limit());
             let share_cost = self
                 .node_scheduler
                 .queue
@@ -214,8 +220,8 @@ impl AdmissionController {
         }
     }
 
-    pub(super) fn record_write(&mut self, now: Instant, byte_count: u64, delay: Duration) {
-        self.batch_limit.record_write(now, byte_count, delay);
+    pub(super) fn record_write(&mut self, _now: Instant, byte_count: u64, delay: Duration) {
+        self.batch_limit.record_write(byte_count, delay);
     }
 
     /// Notes that the consumer `node`, which timelines name as one of `specs`, is behind its input.
@@ -267,15 +273,9 @@ impl AdmissionController {
     }
 
     fn compute_budget(&mut self, now: Instant, disk: &DiskQueue) -> u64 {
-        // A driver that writes on its own thread reads what arrived meanwhile only afterwards.
-        let write_duration = disk
-            .get_write_start()
-            .map_or(self.batch_limit.last_delay, |start| now - start);
-        let limit_bytes = self.batch_limit.get_limit(now, write_duration);
         let rate_share = (1.0 - self.compaction_debt) / (1.0 - TOLERATED_DEBT);
         let rate = self.batch_limit.bytes_per_second * rate_share.powi(2);
-        limit_bytes
-            .saturating_sub(disk.open_batch.byte_count)
+        (self.batch_limit.compute_free_bytes(now, disk))
             .min(refill_bytes(&mut self.compaction_tokens, now, rate))
             .min(ITERATION_COST)
     }
