@@ -96,8 +96,8 @@ struct Context {
     timers: BinaryHeap<Reverse<(Instant, TimelineId)>>,
     /// Timelines whose commit LSN the next [`Writer::links_mut`] announces.
     due_announcements: Vec<TimelineIndex>,
-    /// Announcements that become due later, in order of time.
-    delayed_announcements: VecDeque<(Instant, TimelineIndex)>,
+    /// Commits whose announcement becomes due later, in order of time.
+    delayed_announcements: VecDeque<(Instant, TimelineIndex, Lsn)>,
     /// The last timeline that appended, and the LSN from which its buffer waits for further appends
     /// to share a request. Like bytes in the network, they may also arrive through a resend.
     unsent: Option<(TimelineIndex, Lsn)>,
@@ -278,8 +278,12 @@ impl Writer {
         self.context.now = now;
         self.context.flow.handle_tick(now);
         let delayed = &mut self.context.delayed_announcements;
-        while let Some((_, index)) = delayed.pop_front_if(|entry| entry.0 <= now) {
-            self.context.due_announcements.push(index);
+        while let Some((_, index, commit_lsn)) = delayed.pop_front_if(|entry| entry.0 <= now) {
+            // If an append has carried this commit, a later one has a delay of its own.
+            let timeline = self.timelines.get_at_mut(index);
+            if timeline.is_some_and(|timeline| timeline.announced_lsn < commit_lsn) {
+                self.context.due_announcements.push(index);
+            }
         }
         while let Some(&Reverse((deadline, timeline))) = self.context.timers.peek()
             && deadline <= now

@@ -1,5 +1,6 @@
 //! Log nodes and writers that a test drives step by step, with disks of a chosen speed.
 
+mod announcements;
 mod fencing;
 mod fixture;
 mod fleet;

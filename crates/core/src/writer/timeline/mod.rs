@@ -87,10 +87,8 @@ pub(super) struct TimelineWriter {
     end_lsn: Lsn,
     held: Option<Box<HeldChunks>>,
     commit_lsn: Lsn,
-    announced_lsn: Lsn,
+    pub(super) announced_lsn: Lsn,
     consumer: ConsumerSpec,
-    /// Whether the timeline is in `Context::delayed_announcements`.
-    is_announcement_delayed: bool,
     timer_deadline: Option<Instant>,
     retry_count: u8,
     short_election_count: u8,
@@ -123,7 +121,6 @@ impl TimelineWriter {
             commit_lsn: Lsn(0),
             announced_lsn: Lsn(0),
             consumer: spec.consumer,
-            is_announcement_delayed: false,
             timer_deadline: None,
             retry_count: 0,
             short_election_count: 0,
@@ -235,7 +232,6 @@ impl TimelineWriter {
     }
 
     pub(super) fn announce_commit(&mut self, context: &mut Context) {
-        self.is_announcement_delayed = false;
         if self.announced_lsn < self.commit_lsn {
             self.broadcast_append(context, self.commit_lsn, &Bytes::new());
         }
@@ -459,9 +455,11 @@ impl TimelineWriter {
     fn schedule_announcement(&mut self, context: &mut Context) {
         if matches!(self.consumer, ConsumerSpec::Shard(_)) {
             context.due_announcements.push(self.index);
-        } else if !std::mem::replace(&mut self.is_announcement_delayed, true) {
+        } else {
             let time = context.now + ANNOUNCEMENT_DELAY;
-            context.delayed_announcements.push_back((time, self.index));
+            context
+                .delayed_announcements
+                .push_back((time, self.index, self.commit_lsn));
         }
     }
 
