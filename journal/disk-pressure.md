@@ -59,6 +59,33 @@ at the commit LSN is always accepted, so every timeline advances. With the limit
 
 The limit follows the node's own budget. A peer with a much smaller one can still be unable to copy the tails.
 
+## A full disk beside a slow store
+
+The slowest random seeds had a disk of four segments and a store with 2 s per request. Their writers' buffers of 10 KB had to pass
+through that disk. A byte stayed for about 8 s: 2 to 4 s for its checkpoint and that manifest's cross-check, then for the upload of the
+previous segment or the previous offload, and then 4 s for its own object. These waits now overlap. An extent is written early, and
+stays pending until its bytes are checkpointed and first on the disk.
+
+The table counts only the seeds with that disk and store, among the first 200,000 or more, per 200,000 seeds. Single runs.
+
+| Option | 23 s or more | 25 s or more | Over 30 s |
+|---|---|---|---|
+| Before | 96 | 41 | 2 |
+| Offload down to 1/16 of the disk instead of 1/4 | 89 | 40 | 2 |
+| Several offloads of a timeline at once, of checkpointed bytes only | 68 | 24 | 0 |
+| Copy early, and discard what cannot be used when the object is stored | 38 | 8 | 0 |
+| Copy early, and keep the extent pending | 15 | 5.7 | 0.3 |
+| Also space out small objects | 14 | 5.5 | 0 |
+| **Also require a reservation for an append above 1/8 of the disk** | 10.5 | 1 | 0 |
+
+Rows 3 and 4 omit 4 and 28 seeds that failed in those prototypes, which could leave unused objects. Eight objects in flight, or longer queues
+of pending extents, gained little. Copying early is limited to stores on which an object takes over 1 s: on a fast one, it would write a
+small object at every tick. A timeline has at most four pending extents, so a stalled page server costs a bounded number of objects.
+
+The last row has another cause. A writer merges its buffer into one append when it resends, and an append at the commit LSN was always
+accepted. On this disk that left uncommitted tails of half the budget, which waited for all other writers, and once in about 3 million
+seeds deadlocked. With the least real budget an append is at most 1/32 of it, so the rule applies only on a smaller file system.
+
 ## A reboot rewrote every tail object
 
 The DELETE of a previous generation could land after a restored disk had listed the object, so each new generation copied

@@ -61,7 +61,8 @@ now take six times the requests. Verification explains at most 1,600 of those, a
 
 ## What remains
 
-- Two running nodes whose store name begins to lead to one copy verify each other. Their objects are then in the copy only.
+- Three running nodes on one copy still verify each other, and so do two that reach at most one other log node. In a fleet of three,
+  the two are the majority, and the third is suspended. A catalog batch still needs only one other node.
 - The first upgraded log node has no verifier. In a three-node upgrade its segments waited 14 s for a peer, and it cannot offload tails.
 - Restoring a backup that is less than a minute old can go unnoticed by a given node. `store verify` finds the missing objects.
 
@@ -69,3 +70,18 @@ now take six times the requests. Verification explains at most 1,600 of those, a
 
 A round first asked one verifier at a time. With 89 untrusted verifiers that answer in 150 ms, it timed out before three quarters
 had answered, so no node ever became trusted. Each insufficient match now starts two further calls.
+
+## Two nodes on one copy
+
+With one verifier, two running nodes whose store name led to the same copy confirmed each other. In the simulation, replicas then
+trimmed segments that only the copy had. A node also keeps its last verifier, so its own check did not notice.
+
+| Option | Verdict |
+|---|---|
+| Rotate the verifier | Argued: it notices sooner, but the first object is still lost. |
+| A second verifier for only the latest object | Argued: pooled connections can reach both stores at once. |
+| Always two verifiers | Argued: P2 must hold with only two live nodes. |
+| **Two, unless one and the writer are a majority of those that answer** | Built. Each object costs one more call and one more GET of 8 bytes. The cost in CPU was not measured. |
+
+Verifiers in other racks come first, because a wrong name is often shared by a rack. The wait for a second verifier is skipped for
+10 s if all others have failed or timed out, which `HedgePolicy` records. A fleet of three still asks one.

@@ -32,3 +32,9 @@ That also keeps a new timeline, whose reports are still missing, from counting i
   again. For 5 s after a return the state is unknown instead.
 - "Every refusal passes through `Context::send_refusal`." Refused appends do not. The end-to-end test found the counter at 0.
 - "A timeline's badge can show its worst cause." A timeline with one dead replica then read "down".
+
+## Probes of the session port
+
+A probe sent a session's preface and closed, so a proxy that counts sessions took it for one. It now has a preface of its own, which
+differs in the last byte. The port, the routing by the first byte, the handshake queue and TLS are the same. Probing only while no session
+is open was rejected on paper: an old connection survives a firewall rule or an expired certificate.

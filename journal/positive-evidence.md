@@ -39,6 +39,29 @@ until every replica is verified. And one listing could delete an intent, which n
 - btrfs needs space to overwrite allocated blocks. Writing the frame again could mix two frames in a crash, so the node reopens its store, as a
   verified restart with a new salt, until there is space.
 
+## False 404s at a start
+
+A node that started while the store answered 404 exited and blamed a restored bucket, even on a warm restart. A restored bucket and a
+mistyped prefix must still end a start within seconds, so waiting in every case was no option.
+
+| Question | Evidence |
+|---|---|
+| Is this object missing? | Nine GETs within a second miss it, while nine concurrent ones find the catalog's first batch. At any rate of random 404s, that errs at most once in 260,000 times. |
+| Does this location hold no cluster? | The first batch is missing, a listing agrees, and the node's disk has not used these settings. |
+
+Without that evidence a node waits, or serves suspended. Writing and reading a probe would be a better control, but a node must write
+nothing to a store that may be another's. A page server or an empty disk therefore still exits if reads and listings are wrong together.
+A fault that denies only some keys, constantly, cannot be told from a restore.
+
+The simulated registration now gets a stale catalog during false 404s. That found two faults, in 3,000 seeds from 2^32:
+
+| Fault | Fix | Failing seeds without it |
+|---|---|---|
+| A new machine recorded a request that the catalog then refused. No longer empty, it was refused for good. | A refused request is withdrawn. | 162 |
+| After an interrupted start, an older entry looked like another disk's. The node exited, or marked its disk as damaged. | A request for a later generation covers it. | 141 |
+
+A power loss between a refusal and the withdrawal keeps the request. That is not simulated.
+
 ## What the tests find
 
 Faults were put back one at a time, and 2,000 seeds from 2^32 ran on each.

@@ -73,9 +73,38 @@ What did not work:
 - Judging every holder by the age of the oldest segment. After an outage that age says nothing, and holders that were advancing lost their leases.
 - Slowing writers whenever a segment is old was rejected on paper: one holder's fault would stop commits.
 
-What remains: a backlog that builds up while no replica can upload may exceed what one node's link carries in the 30 s that the
-simulation allows for convergence. P2 does not cover that. Uploading from all three replicas would triple the rate, but gives up the
-single uploader.
+## Backlogs that exceeded the convergence limit
+
+Two of 100,000 seeds needed over 30 s after their faults had ended, and [four changes to the lease](test-review.md#seeds-that-exceed-the-convergence-limit)
+had not helped. Traces of the slowest seeds showed three causes, none of them in the lease. The third, a full disk, is in
+[disk-pressure.md](disk-pressure.md#a-full-disk-beside-a-slow-store).
+
+1. A fault left up to 60 segments for one link that carries two a second, while two other replicas were idle.
+2. A move ended once the segments of its barrier were stored, and discarded the holder's later uploads. They were stored and
+   cross-checked, but nobody learned of it. The next holder waited 3 s and repeated them from a small window.
+
+A node that stores a segment without the lease now tells the replicas, in an optional field of the lease reply. Each answer to a
+lease request repeats the list, so a lost message or a new holder needs no other mechanism. That alone settles the second cause, with
+no state that outlives the replica. For the first, the holder's peers upload from the newest segment down.
+
+| Option | Result |
+|---|---|
+| The holder assigns segments to its peers | Argued: a failed peer blocks the oldest segments until a timeout. |
+| Peers upload upwards from the holder's limit | Argued: the holder skips what they have stored, and meets their uploads in flight in every round. |
+| Peers assist whenever the backlog exceeds the limit | 0 of 3,000 stress seeds failed, instead of 3. But a slow holder was never late, and kept its lease beside fast peers. |
+| Only after an outage or a lease move, or once the holder is late | 3 of 6,000 failed: one after a restart, two by the second cause. |
+| **Also after a restart, with the announcement after a move** | 0 of 6,000, and the slowest took 25 s. Those two changes were not measured apart. |
+
+Peers leave the holder 1.5 times its limit. With the limit itself, `moves_of_every_holder_delay_no_segment` had a duplicate. In the
+simulation, the 200 segments of an outage take 49 s with no duplicate, and 107 s if the peers' uploads never finish. Under the most
+faults on a slow store, duplicates rose from 19% to 22% of the uploads. A holder of 0.3.0 ignores the list, and repeats those segments.
+
+| Seeds 0 to 99,999 | 20 s or more | 25 s or more | Over 30 s |
+|---|---|---|---|
+| Before, counting only the eighth with the slow store and all faults | 163 | 20 | 2 |
+| With all three causes fixed | 34 | 2 | 0 |
+
+The slowest now takes 26 s. The tail halves about every second, so a failure among some millions of seeds remains likely.
 
 ## A limit on an idle node
 

@@ -94,4 +94,11 @@ Each option ran on 3,000 seeds with the most faults and a slow store (2^31 + 2, 
 | The last two together | 8.84 s | 22 | 2 | 24.8 s | 28.9 s |
 
 None was kept. They improve the seeds that suggested them but not the failure rate, and each can delay the takeovers that P2 needs. No
-option changes 76506. The limit stays, and these seeds fail. Uploads from several replicas would remove the bottleneck.
+option changes 76506. The limit stayed.
+
+These seeds [now pass](slow-store.md#backlogs-that-exceeded-the-convergence-limit), under the same limit. That work changed two tests:
+
+| Test | Change |
+|---|---|
+| `upload_wait_is_the_age_of_the_oldest_segment_…` | Only the holder's store recovers, because its peers would now share the backlog. The expected ages are the same. |
+| The simulation's check for unused tail objects | An object must be named by a needed extent in the node's stored metadata. Before, any object whose whole range lay below the disk's log passed. An object of which only a prefix is in use now passes too. |
