@@ -294,10 +294,11 @@ impl EventLoop {
             self.health.start_write();
             self.disk.start_write(operations, self.pacer.get_interval())
         });
-        while let Some((session, responses)) = self.node.poll_responses() {
-            if !self.sessions.send_responses(session.0, responses) {
+        while let Some((session, mut responses)) = self.node.poll_responses() {
+            if !self.sessions.send_responses(session.0, &mut responses) {
                 self.node.close_session(session);
             }
+            self.node.recycle_responses(responses);
         }
         if self.peers.execute_commands(self.node.links_mut()) > 0 {
             self.peer_reply_deadline = tokio::time::Instant::now() + PEER_REPLY_TIMEOUT;

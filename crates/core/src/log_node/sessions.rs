@@ -5,10 +5,14 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::SessionId;
+use super::{LogNode, SessionId};
 use crate::protocol::{Heartbeat, Hello, Request, Response, STREAM_WINDOW_BYTES, SessionRole};
 use crate::timeouts::{IDLE_SESSION_DELAY, MAX_HEARTBEAT_INTERVAL};
 use crate::{Instant, TimelineId};
+
+/// Together they limit the spare vectors to about 1 MiB.
+const MAX_SPARE_VECTOR_COUNT: usize = 160;
+const MAX_SPARE_CAPACITY: usize = 64;
 
 #[derive(Debug)]
 pub(super) struct Session {
@@ -30,9 +34,16 @@ pub(super) struct Session {
 }
 
 #[derive(Debug, Default)]
+struct Outbox {
+    ready_sessions: VecDeque<SessionId>,
+    /// Most batches have a few responses, and cost less to encode than to allocate.
+    spare_vectors: Vec<Vec<Response>>,
+}
+
+#[derive(Debug, Default)]
 pub(super) struct Sessions {
     sessions: FxHashMap<SessionId, Session>,
-    ready_sessions: VecDeque<SessionId>,
+    outbox: Outbox,
     /// Accepted sessions whose first response waits for the node's return.
     pub(super) deferred_hellos: BTreeMap<SessionId, Hello>,
     /// Closed sessions whose streams the replicas still list.
@@ -84,13 +95,13 @@ impl Sessions {
 
     pub(super) fn send_response(&mut self, id: SessionId, response: Response) {
         if let Some(session) = self.sessions.get_mut(&id) {
-            push_response(&mut self.ready_sessions, id, session, response);
+            self.outbox.push_response(id, session, response);
         }
     }
 
     pub(super) fn broadcast_response(&mut self, response: &Response) {
         for (&id, session) in &mut self.sessions {
-            push_response(&mut self.ready_sessions, id, session, response.clone());
+            self.outbox.push_response(id, session, response.clone());
         }
     }
 
@@ -125,13 +136,13 @@ impl Sessions {
                     && session.responses.is_empty()
                     && now - session.last_reply_time >= IDLE_SESSION_DELAY;
                 let heartbeat = Response::Heartbeat(build_heartbeat(session.role, session.is_idle));
-                push_response(&mut self.ready_sessions, id, session, heartbeat);
+                self.outbox.push_response(id, session, heartbeat);
             }
         }
     }
 
     pub(super) fn poll_responses(&mut self, now: Instant) -> Option<(SessionId, Vec<Response>)> {
-        while let Some(id) = self.ready_sessions.pop_front() {
+        while let Some(id) = self.outbox.ready_sessions.pop_front() {
             if let Some(session) = self.sessions.get_mut(&id) {
                 session.last_response_time = now;
                 if (session.responses.iter()).any(|response| response.get_timeline().is_some()) {
@@ -145,19 +156,28 @@ impl Sessions {
     }
 }
 
-fn push_response(
-    ready_sessions: &mut VecDeque<SessionId>,
-    id: SessionId,
-    session: &mut Session,
-    response: Response,
-) {
-    if session.responses.is_empty() {
-        ready_sessions.push_back(id);
-        session
-            .responses
-            .reserve(session.last_response_count * 3 / 2);
+impl LogNode {
+    /// Lets a later batch use the allocation of one from [`Self::poll_responses`].
+    pub fn recycle_responses(&mut self, mut responses: Vec<Response>) {
+        let vectors = &mut self.context.sessions.outbox.spare_vectors;
+        if vectors.len() < MAX_SPARE_VECTOR_COUNT
+            && (1..=MAX_SPARE_CAPACITY).contains(&responses.capacity())
+        {
+            responses.clear();
+            vectors.push(responses);
+        }
     }
-    session.responses.push(response);
+}
+
+impl Outbox {
+    fn push_response(&mut self, id: SessionId, session: &mut Session, response: Response) {
+        if session.responses.is_empty() {
+            self.ready_sessions.push_back(id);
+            session.responses = self.spare_vectors.pop().unwrap_or_default();
+            (session.responses).reserve(session.last_response_count * 3 / 2);
+        }
+        session.responses.push(response);
+    }
 }
 
 #[cfg(test)]

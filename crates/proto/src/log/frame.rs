@@ -37,7 +37,8 @@ pub struct FrameWriter {
 }
 
 impl FrameWriter {
-    /// Adds the frames of `items`, whose size is at most `byte_count`, to `chunks`.
+    /// Adds the frames of `items`, whose size is at most `byte_count`, to `chunks`. It reuses the
+    /// buffer of the previous call if those chunks were dropped.
     pub(super) fn write_items<T: FrameItem>(
         &mut self,
         items: impl Iterator<Item = T>,
@@ -46,7 +47,9 @@ impl FrameWriter {
         self.buffer.reserve(byte_count.min(TARGET_BATCH_BYTES));
         items.for_each(|item| item.encode_frame(self));
         self.split_chunk();
-        // An idle session keeps no buffer.
+    }
+
+    pub(super) fn release_buffer(&mut self) {
         self.buffer = BytesMut::new();
     }
 

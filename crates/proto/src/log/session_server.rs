@@ -1,5 +1,6 @@
 //! A log node's incoming sessions, framed and gRPC alike, as its event loop reads them.
 
+use std::borrow::BorrowMut;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -240,10 +241,14 @@ impl SessionServer {
     }
 
     /// Sends without waiting. Returns false, and closes the session, if its peer reads too slowly.
-    pub fn send_responses(&mut self, session: u64, responses: Vec<Response>) -> bool {
+    pub fn send_responses(
+        &mut self,
+        session: u64,
+        mut responses: impl BorrowMut<Vec<Response>>,
+    ) -> bool {
         let grpc_responses = (self.sessions.get(&session)).map(|state| &state.grpc_responses);
         let result = match grpc_responses {
-            Some(Some(sender)) => (sender.send_batch(responses))
+            Some(Some(sender)) => (sender.send_batch(std::mem::take(responses.borrow_mut())))
                 .map_err(|error| Status::unavailable(error.to_string())),
             _ => self.sockets.send_items(session, responses),
         };

@@ -1,8 +1,10 @@
 //! The framed sessions of one event loop, which reads and writes their sockets on its own thread.
 
+use std::borrow::BorrowMut;
 use std::collections::vec_deque::Drain;
 use std::io::{self, ErrorKind};
 use std::marker::PhantomData;
+use std::mem;
 use std::os::fd::{AsRawFd, RawFd};
 use std::time::Duration;
 
@@ -49,6 +51,8 @@ impl<Output: BatchItem + FrameItem> Session<Output> {
                     if !is_complete || self.queue.take_batch(encode).is_none() {
                         return;
                     }
+                    // An idle session keeps no buffer.
+                    self.writer.release_buffer();
                 }
                 // The next reads yield the peer's status frame, if any, and then the failure.
                 Err(_) => self.is_closing = true,
@@ -80,6 +84,8 @@ pub struct SocketSet<Input, Output> {
     sessions: FxHashMap<u64, Session<Output>>,
     ready_ids: Vec<u64>,
     scratch: Box<[u8]>,
+    /// Encodes the small batches of all sessions, so its buffer stays in the processor's cache.
+    small_writer: FrameWriter,
     input: PhantomData<fn() -> Input>,
 }
 
@@ -92,6 +98,7 @@ impl<Input, Output> Default for SocketSet<Input, Output> {
             sessions: FxHashMap::default(),
             ready_ids: Vec::new(),
             scratch: vec![0; READ_BYTES].into(),
+            small_writer: FrameWriter::default(),
             input: PhantomData,
         }
     }
@@ -135,15 +142,35 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
 
     /// Writes `items` to the socket now, and queues what it does not accept. An error means that the
     /// queue would exceed [`BatchItem::MAX_QUEUED_BYTES`], and the caller must close the session.
-    pub fn send_items(&mut self, id: u64, items: Vec<Output>) -> Result<(), Status> {
+    ///
+    /// A small batch leaves its vector's allocation to the caller, and allocates nothing.
+    pub fn send_items(
+        &mut self,
+        id: u64,
+        mut items: impl BorrowMut<Vec<Output>>,
+    ) -> Result<(), Status> {
         let Some(session) = self.sessions.get_mut(&id) else {
             return Ok(());
         };
-        session.queue.push_items(items)?;
-        if !session.is_write_blocked {
+        let items = items.borrow_mut();
+        let mut sizes = items.iter().map(Output::get_size_bound);
+        let is_small = (sizes.try_fold(UNCHARGED_BYTES, usize::checked_sub)).is_some();
+        if session.is_write_blocked || session.is_closing {
+            session.queue.push_items(mem::take(items))?;
+        } else if is_small {
+            // A session that is not blocked has nothing queued.
+            (self.small_writer).write_items(items.drain(..), UNCHARGED_BYTES);
+            match session.socket.write_chunks(&mut self.small_writer.chunks) {
+                Ok(true) => return Ok(()),
+                Ok(false) => session.is_write_blocked = true,
+                Err(_) => session.is_closing = true,
+            }
+            (session.writer.chunks).extend(self.small_writer.chunks.drain(..));
+        } else {
+            session.queue.push_items(mem::take(items))?;
             session.write_output();
         }
-        if session.is_closing && !std::mem::replace(&mut session.is_ready, true) {
+        if session.is_closing && !mem::replace(&mut session.is_ready, true) {
             self.ready_ids.push(id);
         }
         Ok(())
@@ -288,7 +315,7 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
                 }
                 session.is_closing |= event.is_read_closed() || event.is_error();
                 if (event.is_readable() || session.is_closing)
-                    && !std::mem::replace(&mut session.is_ready, true)
+                    && !mem::replace(&mut session.is_ready, true)
                 {
                     self.ready_ids.push(id);
                 }
