@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
+use tonic::transport::Channel;
 use tonic::{Request, Response, Status};
 use walbroker_core::catalog::NodeSpec;
 use walbroker_core::health::{
@@ -28,6 +30,12 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// A node that has just started or moved must soon stop counting as unreachable.
 const PROBE_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// Old connections survive a firewall rule or an expired certificate, but new ones for every probe
+/// cost a busy node several percent of its processor time.
+const PROBE_CONNECTION_LIFETIME: Duration = Duration::from_secs(10);
+
+/// The connections of the last successful probes, by node and address.
+type Channels = FxHashMap<(NodeId, String), Channel>;
 
 /// A handle to the monitor of one log node or page server.
 #[derive(Clone)]
@@ -147,18 +155,31 @@ impl HealthMonitor {
     }
 
     async fn probe_nodes(self) {
+        let (mut channels, mut connection_time) = (Channels::default(), Instant::now());
         loop {
+            if connection_time.elapsed() >= PROBE_CONNECTION_LIFETIME {
+                (channels, connection_time) = (Channels::default(), Instant::now());
+            }
             let roster = Roster::new(&self.catalog.get_catalog());
             let specs = roster.list_probed_nodes(self.node);
-            let probes = join_all(specs.into_iter().map(async |spec| Probe {
-                node: spec.id,
-                address: spec.address.clone(),
-                error: match timeout(REQUEST_TIMEOUT, self.probe_node(spec)).await {
-                    Ok(result) => result.err().map(|it| format_error_chain(it.as_ref())),
-                    Err(_) => Some(format!("no answer within {REQUEST_TIMEOUT:?}")),
-                },
+            let results = join_all(specs.into_iter().map(async |spec| {
+                let key = (spec.id, spec.address.clone());
+                let probe = self.probe_node(spec, channels.get(&key).cloned());
+                let result = match timeout(REQUEST_TIMEOUT, probe).await {
+                    Ok(result) => result.map_err(|error| format_error_chain(error.as_ref())),
+                    Err(_) => Err(format!("no answer within {REQUEST_TIMEOUT:?}")),
+                };
+                (key, result)
             }));
-            let probes = probes.await;
+            let results = results.await;
+            let probes = Vec::from_iter(results.iter().map(|((node, address), result)| Probe {
+                node: *node,
+                address: address.clone(),
+                error: result.as_ref().err().cloned(),
+            }));
+            channels = (results.into_iter())
+                .filter_map(|(key, result)| Some((key, result.ok()?)))
+                .collect();
             let interval = match probes.iter().any(|probe| probe.error.is_some()) {
                 true => PROBE_RETRY_INTERVAL,
                 false => PROBE_INTERVAL,
@@ -168,21 +189,25 @@ impl HealthMonitor {
         }
     }
 
-    /// Uses a new connection, because old ones survive a firewall rule or an expired certificate.
-    async fn probe_node(&self, spec: &NodeSpec) -> anyhow::Result<()> {
-        let identity = Identity::from_node(spec.role, spec.id);
-        if let Identity::LogNode(node) = identity {
-            self.transport
-                .probe_session_port(&spec.address, node)
-                .await?;
-        }
-        let channel = self
-            .transport
-            .connect_channel(&spec.address, identity)
-            .await?;
-        let mut client = NodeClient::new(channel);
+    /// Returns `channel`, or a new one if there is none.
+    async fn probe_node(
+        &self,
+        spec: &NodeSpec,
+        channel: Option<Channel>,
+    ) -> anyhow::Result<Channel> {
+        let (transport, identity) = (&self.transport, Identity::from_node(spec.role, spec.id));
+        let channel = match channel {
+            Some(channel) => channel,
+            None => {
+                if let Identity::LogNode(node) = identity {
+                    transport.probe_session_port(&spec.address, node).await?;
+                }
+                transport.connect_channel(&spec.address, identity).await?
+            }
+        };
+        let mut client = NodeClient::new(channel.clone());
         match client.identify_process(IdentifyProcessRequest {}).await {
-            Ok(answer) if answer.get_ref().node == spec.id.0 => Ok(()),
+            Ok(answer) if answer.get_ref().node == spec.id.0 => Ok(channel),
             Ok(answer) => anyhow::bail!("node {} answers there", answer.get_ref().node),
             Err(status) => anyhow::bail!("{}", status.message()),
         }
