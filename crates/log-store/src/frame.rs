@@ -2,11 +2,15 @@
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
+use walbroker_core::prefetch::prefetch_object;
 use walbroker_core::storage::WriteOperation;
 use walbroker_core::{Lsn, TimelineId};
 
 /// The limit on the encoded size of a batch.
 pub const MAX_BATCH_BYTES: u64 = 1 << 30;
+const PREFETCH_DISTANCE: usize = 8;
+/// The processor's own prefetcher follows a longer copy.
+const MAX_PREFETCH_BYTES: usize = 1024;
 
 /// An operation without its appended bytes.
 #[derive(Serialize, Deserialize)]
@@ -54,6 +58,23 @@ pub(crate) fn get_appended_data(operation: &WriteOperation) -> &[u8] {
         WriteOperation::Append { data, .. } => data,
         _ => &[],
     }
+}
+
+/// Returns the bytes of each operation, and loads those of later ones meanwhile. Another core has
+/// received them, and each short copy would wait for its own cache misses.
+pub(crate) fn iter_appended_data<'a>(
+    operations: &'a [&'a WriteOperation],
+) -> impl Iterator<Item = &'a [u8]> {
+    operations.iter().enumerate().map(|(index, operation)| {
+        if let Some(later) = operations.get(index + 2 * PREFETCH_DISTANCE) {
+            prefetch_object::<WriteOperation>(later);
+        }
+        if let Some(later) = operations.get(index + PREFETCH_DISTANCE) {
+            let data = get_appended_data(later);
+            prefetch_object(&data[..data.len().min(MAX_PREFETCH_BYTES)]);
+        }
+        get_appended_data(operation)
+    })
 }
 
 /// Returns the header of a frame and the bytes that precede its appended data.

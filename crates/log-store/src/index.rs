@@ -4,13 +4,14 @@ use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use walbroker_core::prefetch::prefetch_object;
 use walbroker_core::storage::{StoredState, StoredTimeline, WriteOperation};
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::StoreError;
 use crate::append_buffer::{AppendBuffer, MAX_RECORD_SIZE};
 use crate::block::{BLOCK_SIZE, FileId, FileKey, PAYLOAD_SIZE};
-use crate::frame::{FrameHeader, get_appended_data};
+use crate::frame::{FrameHeader, get_appended_data, iter_appended_data};
 use crate::timeline::{Copier, Extent, FileState, FileTable, Location, Timeline};
 
 /// From this length, a timeline's appends in one batch are *large*, and may be read from the log
@@ -185,10 +186,11 @@ impl Index {
             let Some(id) = group[0].get_timeline_id() else {
                 continue;
             };
-            let range = self
-                .timelines
-                .get(&id)
-                .map(|timeline| timeline.start_lsn..timeline.end_lsn);
+            let range = self.timelines.get(&id).map(|timeline| {
+                // For `apply_batch`.
+                prefetch_object(timeline);
+                timeline.start_lsn..timeline.end_lsn
+            });
             group
                 .iter()
                 .try_fold(range, |range, operation| operation.apply_to_range(range))
@@ -215,11 +217,9 @@ impl Index {
         let max_allowance = (size / IN_PLACE_DIVISOR) as i64;
         let frame_allowance = header.length.max(BLOCK_SIZE as u64) / IN_PLACE_DIVISOR;
         let mut data_position = position + header.data_offset;
+        let mut lengths = iter_appended_data(operations).map(<[u8]>::len);
         for group in operations.chunk_by(are_appends_to_one_timeline) {
-            let length: usize = group
-                .iter()
-                .map(|operation| get_appended_data(operation).len())
-                .sum();
+            let length: usize = lengths.by_ref().take(group.len()).sum();
             self.apply_group(group, data_position..data_position + length as u64);
             data_position += length as u64;
         }
