@@ -16,6 +16,7 @@ mod settings;
 mod startup;
 mod store_recovery;
 mod tasks;
+mod upload_cache;
 
 use std::sync::Arc;
 use std::time::Duration;
