@@ -31,7 +31,6 @@ use crate::metrics::Metrics;
 use crate::read_ahead::{BlockRequest, PrefetchedBlocks};
 use crate::startup::RecoveredNode;
 use crate::tasks::{ReadBatch, Storage};
-use crate::upload_cache::UploadCache;
 
 /// The limit on what one iteration reads of one session.
 const MAX_SESSION_BYTES: usize = 4 << 20;
@@ -60,7 +59,6 @@ pub(crate) struct EventLoop {
     tasks: JoinSet<Vec<Completion>>,
     read_batch: ReadBatch,
     read_ahead: ReadAhead<BlockRequest>,
-    upload_cache: UploadCache,
     publications: Vec<(TimelineId, Progress)>,
     publication_time: Instant,
     health: HealthHooks,
@@ -134,7 +132,6 @@ impl EventLoop {
             tasks: JoinSet::new(),
             read_batch: ReadBatch::default(),
             read_ahead: ReadAhead::new(context.transport.get_memory_budget().clone()),
-            upload_cache: UploadCache::default(),
             publications: Vec::new(),
             publication_time: Instant::ZERO,
             tick_time: tokio::time::Instant::now(),
@@ -242,7 +239,6 @@ impl EventLoop {
             self.node.close_session(SessionId(session));
         }
         self.read_ahead.handle_tick(self.clock.now());
-        self.upload_cache.handle_tick(self.clock.now());
         self.disk.publish_stall(self.node.is_writing());
         self.node
             .handle_tick(self.clock.now(), self.disk.get_usage());
@@ -296,7 +292,6 @@ impl EventLoop {
         self.health.track_changes(&self.clock, &self.node);
         let write = self.node.poll_write_batch().and_then(|operations| {
             self.health.start_write();
-            self.upload_cache.apply_batch(&operations);
             self.disk.start_write(operations, self.pacer.get_interval())
         });
         while let Some((session, mut responses)) = self.node.poll_responses() {
@@ -335,9 +330,7 @@ impl EventLoop {
                 }
             }
             Action::Upload { plan, segment } => {
-                let (now, range) = (self.clock.now(), plan.range.clone());
-                let parts = self.upload_cache.take_segment(now, plan.timeline, range);
-                self.start_task(|storage| storage.upload_segment(plan, parts, segment))
+                self.start_task(|storage| storage.upload_segment(plan, segment))
             }
             Action::VerifySegment(written) => {
                 self.start_task(|storage| storage.verify_segment(written))

@@ -16,7 +16,6 @@ mod settings;
 mod startup;
 mod store_recovery;
 mod tasks;
-mod upload_cache;
 
 use std::sync::Arc;
 use std::time::Duration;

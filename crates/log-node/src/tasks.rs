@@ -24,7 +24,6 @@ use walbroker_service::ObjectVerifier;
 
 use crate::peer_reader::{PeerReader, read_from_peers};
 use crate::read_ahead::PrefetchedBlocks;
-use crate::upload_cache::SegmentPart;
 
 const MAX_DISK_READ_COUNT: usize = 4;
 const MAX_TAIL_DELETION_COUNT: usize = 16;
@@ -133,15 +132,10 @@ impl Storage {
         (tokio::task::spawn_blocking(|| completions.collect()).await).unwrap_or_default()
     }
 
-    pub(crate) async fn upload_segment(
-        self,
-        plan: ReadPlan,
-        parts: Vec<SegmentPart>,
-        segment: SegmentIndex,
-    ) -> Completion {
+    pub(crate) async fn upload_segment(self, plan: ReadPlan, segment: SegmentIndex) -> Completion {
         let (timeline, segment_size) = (plan.timeline, plan.segment_size);
         let upload = async {
-            let data = self.read_segment(plan, parts).await?;
+            let data = self.execute_plan(plan).await?;
             // The reads can outlast the sweeps that follow a deletion.
             anyhow::ensure!(
                 (self.catalog.get_catalog().get_timeline(timeline))
@@ -285,19 +279,6 @@ impl Storage {
         }
     }
 
-    async fn read_segment(&self, plan: ReadPlan, parts: Vec<SegmentPart>) -> anyhow::Result<Bytes> {
-        if !matches!(plan.parts[..], [ReadPart::Disk(_)]) {
-            return self.execute_plan(plan).await;
-        }
-        let reads = parts.into_iter().map(|part| async {
-            match part {
-                SegmentPart::Cached(data) => Ok(data),
-                SegmentPart::Missing(range) => self.read_part(&plan, ReadPart::Disk(range)).await,
-            }
-        });
-        concatenate_reads(reads.collect()).await
-    }
-
     async fn execute_plan(&self, plan: ReadPlan) -> anyhow::Result<Bytes> {
         concatenate_reads(
             plan.parts
@@ -336,6 +317,6 @@ async fn concatenate_reads(
         .await?;
     Ok(match parts.as_slice() {
         [part] => part.clone(),
-        _ => tokio::task::spawn_blocking(move || parts.concat().into()).await?,
+        parts => parts.concat().into(),
     })
 }
