@@ -186,6 +186,45 @@ async fn requests_arrive_whole_and_in_order_through_full_sockets() {
     }
 }
 
+/// Sessions share the buffer in which small batches are encoded.
+#[tokio::test]
+async fn small_batches_of_full_sockets_reach_only_their_own_sessions() {
+    let directory = tempfile::tempdir().unwrap();
+    let tls = [SERVER, Identity::Writer(TenantId(4))]
+        .map(|identity| create_transport(directory.path(), identity));
+    for [server, client] in [Default::default(), tls] {
+        let mut server = TestServer::start(server, true).await;
+        let mut clients = Vec::new();
+        for _ in 0..2 {
+            let (sockets, session, _) = server.connect(&client, CLIENT_ROLE).await;
+            clients.push((sockets, session, Vec::new()));
+        }
+        let mut sent_count = 0_u64;
+        while (clients.iter()).any(|client| server.sessions.get_queued_bytes(client.1) == 0) {
+            for (_, session, expected) in &mut clients {
+                sent_count += 1;
+                let reply = build_reply(sent_count.to_le_bytes().repeat(601).into());
+                assert!(
+                    server
+                        .sessions
+                        .send_responses(*session, vec![reply.clone()])
+                );
+                expected.push(reply);
+            }
+        }
+        for (mut sockets, _, expected) in clients {
+            let mut actual = Vec::new();
+            while actual.len() < expected.len() {
+                // Continues the blocked writes.
+                server.sessions.start_iteration();
+                actual.extend(sockets.read_items(0).unwrap().items);
+                tokio::task::yield_now().await;
+            }
+            assert!(actual == expected);
+        }
+    }
+}
+
 #[tokio::test]
 async fn certificates_are_verified_at_both_ends() {
     let (directory, foreign) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
