@@ -148,6 +148,7 @@ pub(crate) fn measure_usage(reader: &LogReader, budget_bytes: u64) -> DiskUsage 
         used_bytes: usage.used_bytes,
         live_bytes: usage.live_bytes,
         budget_bytes: budget_bytes.min(usage.used_bytes.saturating_add(usage.available_bytes)),
+        compaction_debt: usage.compaction_debt,
     }
 }
 

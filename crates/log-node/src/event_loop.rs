@@ -194,8 +194,6 @@ impl EventLoop {
         result?;
         self.disk.finish_write();
         self.metrics.syncs.inc();
-        let debt = self.disk.reader.get_usage().compaction_debt;
-        self.node.set_compaction_debt(debt.into());
         self.health.finish_write(self.clock.now());
         self.node
             .handle_write_synced(self.clock.now(), self.disk.get_usage());

@@ -135,6 +135,7 @@ impl World {
             used_bytes: live_bytes + disk.garbage_bytes,
             live_bytes,
             budget_bytes: self.settings.disk_budget_bytes,
+            compaction_debt: 0.0,
         }
     }
 

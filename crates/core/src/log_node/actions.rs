@@ -205,13 +205,15 @@ pub enum Event {
 }
 
 /// The state of the disk, as the driver measures it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct DiskUsage {
     /// The size of the node's files.
     pub used_bytes: u64,
     /// The part of `used_bytes` that compaction cannot free.
     pub live_bytes: u64,
     pub budget_bytes: u64,
+    /// Slows admission: 0 while compaction keeps up, and at most 1.
+    pub compaction_debt: f32,
 }
 
 /// Gauges over all replicas, at most a sweep old.

@@ -144,9 +144,11 @@ impl LogNode {
         self.context.now = now;
         self.context.disk_usage = usage;
         let (start_time, batch) = self.context.disk.finish_batch();
-        self.context
-            .admission
-            .record_write(now, batch.byte_count, now - start_time);
+        self.context.admission.record_write(
+            batch.byte_count,
+            now - start_time,
+            usage.compaction_debt,
+        );
         for output in batch.outputs {
             self.context.emit_output(output);
         }
@@ -292,11 +294,6 @@ impl LogNode {
     /// Makes clients' reads share `budget` with the driver's buffers.
     pub fn set_memory_budget(&mut self, budget: MemoryBudget) {
         self.context.reads.memory = budget;
-    }
-
-    /// Slows admission by `debt`: 0 while compaction keeps up, and at most 1.
-    pub fn set_compaction_debt(&mut self, debt: f64) {
-        self.context.admission.compaction_debt = debt;
     }
 
     /// Renews the budget for [`Self::request_read`].

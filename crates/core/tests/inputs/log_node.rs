@@ -120,6 +120,7 @@ impl Disk {
             used_bytes: self.used_percent << 20,
             live_bytes: self.used_percent << 20,
             budget_bytes: 100 << 20,
+            compaction_debt: 0.0,
         }
     }
 

@@ -16,6 +16,7 @@ pub(crate) fn get_disk_usage() -> DiskUsage {
         used_bytes: 0,
         live_bytes: 0,
         budget_bytes: 1 << 50,
+        compaction_debt: 0.0,
     }
 }
 

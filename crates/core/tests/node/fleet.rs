@@ -34,6 +34,7 @@ pub(crate) struct Node {
     pub(crate) state: LogNode,
     pub(crate) disk_bytes_per_step: u64,
     pub(crate) sync_delay: Duration,
+    pub(crate) compaction_debt: f32,
     /// Without it, the node gets no request for credit, as from a client of version 0.3.0.
     pub(crate) sends_credit: bool,
     pub(crate) received_bytes: u64,
@@ -106,6 +107,7 @@ impl Fleet {
                 state,
                 disk_bytes_per_step: DISK_BYTES,
                 sync_delay: Duration::ZERO,
+                compaction_debt: 0.0,
                 sends_credit: true,
                 received_bytes: 0,
                 sync_time: None,
@@ -226,7 +228,9 @@ impl Fleet {
         // The next write starts when the last one has ended, which may be between two steps.
         let sync_time = node.sync_time.take_if(|time| *time <= now);
         if let Some(time) = sync_time {
-            state.handle_write_synced(time, get_disk_usage());
+            let mut usage = get_disk_usage();
+            usage.compaction_debt = node.compaction_debt;
+            state.handle_write_synced(time, usage);
         }
         if let Some(operations) = state.poll_write_batch() {
             let sizes = operations.iter().map(|operation| match operation {

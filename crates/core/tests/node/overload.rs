@@ -215,7 +215,7 @@ fn compaction_debt_slows_heavy_timelines_and_no_quiet_one() {
     for (debt, expected_mib) in [(0.5, 220..250), (0.875, 15..45), (1.0, 18..24)] {
         let mut fleet = start_fleet([(1, 0), (1, 1)]);
         for node in &mut fleet.nodes {
-            node.state.set_compaction_debt(debt);
+            node.compaction_debt = debt;
         }
         let millis = measure_quiet_millis(&mut fleet);
         let committed_mib = fleet.sum_committed_bytes(0..1) >> 20;
@@ -421,6 +421,30 @@ fn writer_ends_its_backoff_when_a_refusing_replica_advances() {
         writer.get_next_deadline(),
         Some(now + Duration::from_millis(20))
     );
+}
+
+#[test]
+fn writer_waits_for_an_unverified_replica_until_that_reports_its_verification() {
+    let mut fleet = start_fleet([(1, 0)]);
+    fleet.run_steps(3000, 0..0);
+    let (now, writer) = (fleet.now, &mut fleet.writers[0]);
+    let commands = [Refusal::Unverified, Refusal::NotElected].map(|refusal| {
+        let tag = RequestTag::Write(Term(1));
+        let event = LinkEvent::Responses(vec![Response::Reply {
+            timeline: TimelineId::from(0),
+            body: ReplyBody::Refused(Refused { tag, refusal }.into()),
+        }]);
+        writer.handle_link_event(now, LOG_NODES[0], event);
+        assert_eq!(
+            writer.get_next_deadline(),
+            Some(now + Duration::from_millis(640))
+        );
+        writer.links_mut().poll_command()
+    });
+    let [None, Some((_, LinkCommand::Send(requests)))] = commands else {
+        panic!("expected requests after only the second refusal: {commands:?}");
+    };
+    assert!(matches!(requests[0].body, RequestBody::Elected(_)));
 }
 
 /// Version 0.3.0 sends no credit, and ends a session on a request that it does not know.

@@ -57,7 +57,7 @@ struct AppendTotals {
 pub(super) struct AdmissionController {
     pub(super) tenants: TenantBuckets,
     /// From 0, while compaction keeps up, to 1, where the log store blocks writes.
-    pub(super) compaction_debt: f64,
+    compaction_debt: f64,
     batch_limit: BatchLimit,
     consumers: ConsumerRates,
     /// All requests share the processor, the disk and compaction.
@@ -220,7 +220,8 @@ impl AdmissionController {
         }
     }
 
-    pub(super) fn record_write(&mut self, _now: Instant, byte_count: u64, delay: Duration) {
+    pub(super) fn record_write(&mut self, byte_count: u64, delay: Duration, compaction_debt: f32) {
+        self.compaction_debt = compaction_debt.into();
         self.batch_limit.record_write(byte_count, delay);
     }
 

@@ -3,7 +3,7 @@ use std::collections::BTreeMap;
 use super::*;
 use crate::catalog::tests::build_catalog;
 use crate::links::{LinkCommand, LinkEvent};
-use crate::log_node::{DiskUsage, DiskVerification, LogNode, NodeIdentity, Startup};
+use crate::log_node::{DiskUsage, DiskVerification, LogNode, NodeIdentity, Startup, TICK_INTERVAL};
 use crate::progress::Incarnation;
 use crate::protocol::{
     Fetch, Fetched, MAX_CHUNK_BYTES, ReplicaState, ReplyBody, RequestBody, Response,
@@ -18,6 +18,7 @@ const DISK_USAGE: DiskUsage = DiskUsage {
     used_bytes: 0,
     live_bytes: 0,
     budget_bytes: 1 << 50,
+    compaction_debt: 0.0,
 };
 static CHUNK: [u8; MAX_CHUNK_BYTES] = [0; MAX_CHUNK_BYTES];
 
@@ -171,6 +172,26 @@ fn fetches_that_are_lost_with_a_session_are_repeated_without_a_timeout() {
         lagging.count_unanswered().iter().sum::<usize>(),
         timeline_count
     );
+}
+
+#[test]
+fn all_takeovers_start_in_time_although_none_is_answered() {
+    let timeline_count = 1000;
+    let mut lagging = LaggingNode::start(timeline_count, 0);
+    while let Some(&peer) = lagging.unanswered.keys().next() {
+        lagging.answer_fetches(peer);
+    }
+    let [partner, absent] = PEERS;
+    (lagging.node).handle_link_event(NOW, absent, LinkEvent::Closed);
+    let exclusion = Response::Generations(vec![(absent, Generation(1).to_excluded())]);
+    (lagging.node).handle_link_event(NOW, partner, LinkEvent::Responses(vec![exclusion]));
+    lagging.run_sweeps();
+    assert_eq!(lagging.count_unanswered(), [0, 0]);
+    for tick in 1..=12 {
+        (lagging.node).handle_tick(NOW + TICK_INTERVAL * tick, DISK_USAGE);
+    }
+    lagging.collect_fetches();
+    assert_eq!(lagging.count_unanswered(), [timeline_count, 0]);
 }
 
 #[test]

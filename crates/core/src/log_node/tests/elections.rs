@@ -1,6 +1,7 @@
 use super::fixture::*;
 use crate::Lsn;
 use crate::log_node::SessionId;
+use crate::protocol::Refusal;
 use crate::protocol::ReplyBody;
 
 /// Announces term 2 like a correct writer, which repeats that only after a refusal. Returns the last
@@ -50,4 +51,27 @@ fn late_announcement_on_an_abandoned_session_does_not_block_the_opening() {
             Some(Lsn(100))
         );
     }
+}
+
+#[test]
+fn refused_writer_learns_when_the_replica_is_verified() {
+    let mut cluster = Cluster::start();
+    cluster.open_writer();
+    cluster.isolate_nodes(&NODES);
+    cluster.replace_disk(NODES[0]);
+    let session = cluster.open_client(NODES[0]);
+    cluster.send_request(session, build_vote(2));
+    cluster.isolate_nodes(&[]);
+    cluster.run_millis(1000);
+    let refusals = cluster
+        .take_replies(session)
+        .into_iter()
+        .map(|reply| match reply {
+            ReplyBody::Refused(refused) => refused.refusal,
+            reply => panic!("expected a refusal: {reply:?}"),
+        });
+    assert_eq!(
+        Vec::from_iter(refusals),
+        [Refusal::Unverified, Refusal::NotElected]
+    );
 }

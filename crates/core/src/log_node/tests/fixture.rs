@@ -17,6 +17,7 @@ const DISK_USAGE: DiskUsage = DiskUsage {
     used_bytes: 0,
     live_bytes: 0,
     budget_bytes: 1 << 30,
+    compaction_debt: 0.0,
 };
 
 pub(super) struct Cluster {
