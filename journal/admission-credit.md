@@ -39,7 +39,7 @@ bucket, and without tests. Read admission is new, and not counted.
 | Constants | 43 | 31 |
 | Lines | 1,264 | 1,555 |
 
-The goal of fewer lines was missed. Reservations, which did not exist, take about 280.
+The goal of fewer lines was missed. Reservations, which did not exist, take about 280. The changes for [slow disks](#slow-disks) added about 45.
 
 ## Overload scenarios
 
@@ -63,6 +63,53 @@ queue entry without allocations.
 Four minutes of quiet, busy and bulk writers on six log nodes ran only on the shared machine, at load averages up to 350. No
 quiet append was rejected, but 2,621 commits took over 10 s, and a node reached 338 MiB. Three nodes at the reference load, with TLS
 and a minute without power, stayed below 165 MiB for 400 s.
+
+## Slow disks
+
+Three log nodes on their own machines had disks capped at 150 operations and 10 MiB a second. One tenant offered 160 MiB/s for 25 s, beside another with 1,000 small
+appends a second. The nodes reported `disk_stalled` for the whole overload: the rate started at 256 MiB/s, fell by only a quarter per full batch, and let the next
+batch grow while a write lasted. So each write had 16 MiB. Single runs, in which the light tenant's commit p50 is 52 ms before the overload:
+
+| Batch limit | Light commit p50 / p99, ms | Light delivery p99, ms | Source changes | Heavy MiB/s |
+|---|---|---|---|---|
+| Before | 3,047 / 4,522 | 7,832 | 110 | 8.3 |
+| The rate excludes the sync, a long write has more weight, and a batch at most doubles | 262 / 1,655 | 34 | 1 | 8.1 |
+| Also half a sync of transfer instead of one, and the cap below | 200 / 840 | 9 | 1 | 8.2 |
+
+After the first 4 s, that p99 is 461 ms. The heavy tenant's own commits take 19 s at p99, which the checker reports as late: its writers hold 32 MiB each, and
+as much again is in their sockets.
+
+Nodes that share a disk take each other's batches for a longer sync, and so drove one another to writes of seconds. No batch is now sized beyond a third of
+`disk_stall_timeout`. The price is that a disk whose syncs alone take that long gets only the smallest batches.
+
+### Shorter batches
+
+Three alternating runs on 8-core machines, before and after all of these changes:
+
+| Scenario | Figure | Before | After |
+|---|---|---|---|
+| `bulk-neighbour` | Quiet commit p99, ms (bound 20) | 54, 64, 47 | 33, 35, 38 |
+| | Bulk MiB/s (bound 260) | 216, 244, 220 | 241, 221, 217 |
+| `overload` | Fair commit p99 in the surge, ms (bound 60) | 55, 47, 45 | 36, 35, 37 |
+| | Heavy commit p99 after it, ms (bound 30) | 195, 13, 15 | 96, 13, 18 |
+
+`bulk-neighbour` still misses its bounds there: three nodes, the writers and the store share one disk and eight cores. `overload` passed two of three runs with either
+version. After the surge, the backlog takes up to 2.2 s to commit, and the nodes then merge its gigabytes on their two cores.
+
+| Tried | Result |
+|---|---|
+| A quarter of a sync of transfer | Quiet p99 22, 23 and 32 ms on three machines, but a saturated disk with slow syncs can then use only a fifth of its bandwidth. It also showed that a limit at its minimum never measured a rate again, which is fixed. In the unit test of tenant limits, one of two timelines got under a sixth of the rate, so that share depends on timing. |
+| An mmap threshold of 32 MiB, so that uploads cause no page faults | 2 to 31% more bulk throughput, no lower latency, and up to 305 MiB |
+| A writer backlog of 16 MiB | Heavy p99 in the surge halves. After the surge: 21, 37 and 105 ms, within the noise. |
+| That, and the merge thread at nice 10 | 27, 38 and 43 ms |
+| Slow consumers get 85% of their rate instead of 60% | 18, 74 and 131 ms |
+
+## A long mixed load
+
+`scenarios/mixed-load.toml` runs six log nodes for five minutes on one 8-core machine, with 940,000 checked log reads. No quiet or busy append was rejected, no source changed, and nodes used up to
+264 MiB. Quiet commit p99 was 7 ms before the bulk surge and 27 ms after it. During the surge it was 213 ms (369 before the shorter batches), which misses
+the scenario's 60 ms, with the machine's processors saturated. All commits also paused four times for 100 to 200 ms, after the store service had begun to
+write its objects to the nodes' disk.
 
 ## What failed
 

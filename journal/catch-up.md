@@ -78,7 +78,7 @@ each is given in calm seconds of the same processes in the same run.
   works for writers of 0.3.0, unlike the two alternatives that were considered: skipping an excluded node in the writer, and announcing
   a timeline only with its next append. Discarding expired input was not measured by itself.
 - A lagging replica costs a visit in every sweep and a copy of every append. Slow catch-up was therefore also the more expensive one.
-  Takeovers keep the window of 24, because 75 nodes run them at once: 200,000 fetches of about 17 µs each.
+  Takeovers kept a window of 24, because 75 nodes run them at once: 200,000 fetches of about 17 µs each. That was [too slow](exclusion.md#a-busy-fleet).
 - After an outage, links had reached their longest reconnection delay, and kept it when the returning node reopened its sessions. The
   first session now resets it. This is from reading the code, and was not timed.
 

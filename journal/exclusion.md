@@ -108,6 +108,29 @@ One run each of the small `reboot-beside-dead-rack`, in a debug build on a busy 
 | The same with writers of 0.2.0 | 2.5 s |
 | 13,400 timelines, mostly idle: 6,700 replicas a node | 2.4 s |
 
+## A busy fleet
+
+At full size, `reboot-beside-dead-rack` reported 7,980 timelines with a late commit. A quarter of the fleet (24 log nodes, 12 page servers, 53,000
+timelines) on six cores reproduced it in two of six runs.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Takeovers shared a window of 24 fetches, so 2,600 took 110 round trips | In two runs, 517 and 572 timelines waited 37 s, from the first reboot until the dead rack returned | They start within 2 s of the exclusion, at a time that depends on the partner. The slot weights are gone. |
+| A fetch that was lost with its session held the window for its 3 s timeout. A slow reboot is excluded, and reopens its sessions twice. | The last tenth of a node's replicas took 1.4 to 3.1 s longer than the rest | A closed session ends its fetches, and an opened one ends their backoff. |
+| Writers polled each unverified replica from 20 ms on, and then waited up to 640 ms after its verification | By reading | They poll every 640 ms, and the replica reports its verification. |
+
+With only the first change, no commit waited for the rack, but one of two runs missed the 5 s after the second reboot on 192 timelines. Catch-up took 6.5 and
+7.9 s. The other two changes were measured together: 4.0 and 5.5 s, without a violation.
+
+Three later alternating runs of all three changes had no violation with either version:
+
+| | Before | After |
+|---|---|---|
+| Catch-up, s | 6.7, 6.8, 6.9 | 4.3, 6.2, 4.7 |
+| Longest commit, s, with 2 s without power | 8.8, 9.9, 9.2 | 6.6, 8.1, 6.6 |
+
+At full size, on a machine with other load, one run then had no violation. Its longest commit still took 15.9 s, which includes the power loss and the start of 30 processes.
+
 ## Mistakes
 
 - The first single-writer models were nearly vacuous. "A member holds every commit" was satisfied by the excluded node,

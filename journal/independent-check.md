@@ -164,7 +164,7 @@ uploads lagged by 72 s, probably because the one proxy process lacked CPU. Later
 2. **Overload on slow disks delays a lighter tenant too.** In Y, with disks capped at 150 operations/s and 10 MiB/s, the probe's light
    writers waited up to 8.3 s, of which a power loss explains about 4. Four writers timed out with three reachable replicas. In a 25 s repeat
    without a power loss, the heavy tenant's acknowledged records took 9.0 s to be delivered at p99, and up to 10.1 s. The probe's record
-   of that repeat was lost unchecked, and the cause is unknown.
+   of that repeat was lost unchecked, and the cause was [found later](admission-credit.md#slow-disks).
 3. A node that starts while the store answers with spurious 404s exits, and its error blames another or a restored store. That includes a
    verified restart. It recovers when it is started again after the fault.
 4. Two segments waited 52 s in an episode of a 50 s death, a reboot right beside it, and empty listings. The guarantees state that such

@@ -74,6 +74,29 @@ So log files are preallocated, recycled, and written with `O_DIRECT | O_DSYNC`: 
 | O_DSYNC instead of fdatasync | C program, 90 writers at 9,500 commits/s, four runs: p99 2.8–4.0 ms → 1.7–2.4 ms. The higher throughput of the table above recurred in only one run. No visible effect on one store. | Yes |
 | Eight spare log files instead of two | Bulk 368–675 MiB/s → 408–549 MiB/s: noise | No |
 
+## Checkpoints that read
+
+With every `pread` delayed by 400 ms, three nodes at the reference load stopped committing for 13 s. A batch waits for the checkpoint once the append
+buffer is full, and the checkpoint waited for reads in four ways: it copied the live bytes of nearly empty files, one extent at a time; its thread
+scrubbed; it waited for all readers before removing a file; and a repair held its lock.
+
+| Option | Result |
+|---|---|
+| Abandon a checkpoint's reads once it is urgent | Rejected on paper: under sustained load nothing would be reclaimed. |
+| Copy a log file's few large appends on another thread | Rejected on paper: they would no longer join the small appends between them. |
+| **All reading on the merge thread, and pinned files instead of a barrier** | Chosen. |
+| **Buffer large appends while they are under a quarter of the log** | Chosen with it. Such a log file has no live byte, and is recycled without a read. |
+
+The two were measured together, with slow reads for 45 of 65 s, alternately on one 8-core machine:
+
+| | Before | After |
+|---|---|---|
+| Commit p99, ms | 12,386; 13,304; 12,845 | 6.6; 7.0; 6.3 |
+| The worst p99 of 100 ms, s | 13.0; 13.7; 13.3 | 2.5; 2.4; 3.0 |
+| Source changes | 8,929; 7,964; 7,962 | 0 |
+
+The remaining wait affects under 1% of the commits. It is probably the upload backlog limit, and was not traced.
+
 ## Results
 
 **An hour of one node**, at six times its rate (`BENCH --appends 36000000 --rate 60000 --batch-size 600`, one run):
