@@ -92,6 +92,10 @@ async fn prefetch_pages(
     previous: &ShardView,
     view: &ShardView,
 ) -> Result<(), StoreError> {
+    // A claim or a compaction changes no page, but the latter lists them all.
+    if view.iter_positions().eq(previous.iter_positions()) {
+        return Ok(());
+    }
     let cache = &shared.page_cache;
     let mut pages = view.iter_changed_pages(previous);
     while cache.has_free_space() {

@@ -35,6 +35,9 @@ use crate::shared::Shared;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
+/// A measurement visits every stream, so the probes of all peers share it for this long.
+const MAX_LAG_AGE: Duration = Duration::from_millis(400);
+
 pub(crate) type Reply<T> = oneshot::Sender<Result<T, Status>>;
 
 /// An input from the gRPC service or a background task. Its sender waits while the queue is full.
@@ -73,6 +76,7 @@ pub(crate) struct Server {
     checkpoint_waiters: Vec<CheckpointWaiter>,
     waiting_reads: WaitingReads,
     read_count: u64,
+    last_lags: Option<(Instant, ShardLags)>,
     drain_start_time: Option<Instant>,
 }
 
@@ -100,6 +104,7 @@ impl Server {
             checkpoint_waiters: Vec::new(),
             waiting_reads: WaitingReads::new(),
             read_count: 0,
+            last_lags: None,
             drain_start_time: None,
         }
     }
@@ -195,13 +200,7 @@ impl Server {
             Command::ListShards(reply) => {
                 _ = reply.send(Ok(self.shards.iter_served_shards(true).collect()))
             }
-            Command::MeasureLags(reply) => {
-                // The backlog must include the streams of a shard that has just been loaded.
-                self.execute_shard_commands();
-                _ = reply.send(Ok(self
-                    .shards
-                    .measure_lags(now, self.consumer.iter_backlog())));
-            }
+            Command::MeasureLags(reply) => _ = reply.send(Ok(self.measure_lags(now))),
             Command::ListUrgentShards(reply) => {
                 _ = reply.send(self.shards.get_replay().list_urgent_shards())
             }
@@ -219,6 +218,20 @@ impl Server {
             Command::ReportSilentPeer(peer) => self.shards.handle_silent_peer(now, peer),
             Command::ReportMissingObject(shard) => self.shards.handle_missing_object(now, shard),
         }
+    }
+
+    fn measure_lags(&mut self, now: Instant) -> ShardLags {
+        self.last_lags
+            .take_if(|(time, _)| now - *time >= MAX_LAG_AGE);
+        // The backlog must include the streams of a shard that has just been loaded.
+        self.execute_shard_commands();
+        let scan_streams = || {
+            (
+                now,
+                self.shards.measure_lags(now, self.consumer.iter_backlog()),
+            )
+        };
+        self.last_lags.get_or_insert_with(scan_streams).1.clone()
     }
 
     fn handle_tick(&mut self) {
