@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 use tokio_util::task::AbortOnDropHandle;
@@ -37,6 +38,9 @@ const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A measurement visits every stream, so the probes of all peers share it for this long.
 const MAX_LAG_AGE: Duration = Duration::from_millis(400);
+
+/// A command that visits a shard's timelines takes longer. Records are applied between any two of those.
+const SLOW_COMMAND_DURATION: Duration = Duration::from_micros(500);
 
 pub(crate) type Reply<T> = oneshot::Sender<Result<T, Status>>;
 
@@ -133,18 +137,27 @@ impl Server {
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut problem_times = health::ProblemTimes::default();
         self.apply_catalog()?;
+        let mut is_batch_due = false;
         loop {
             self.execute_shard_commands();
             // The consumer publishes durable positions when it is polled, after this flush.
             shared.context.event_log.flush_events();
+            if std::mem::take(&mut is_batch_due)
+                && let Some(batch) = self.consumer.next_batch().now_or_never()
+            {
+                self.handle_batch(batch);
+                continue;
+            }
             tokio::select! {
                 batch = self.consumer.next_batch() => {
                     self.handle_batch(batch);
-                    while let Ok(command) = self.commands.try_recv() {
-                        self.handle_command(command);
+                    while !is_batch_due && let Ok(command) = self.commands.try_recv() {
+                        is_batch_due = self.handle_command(command) >= SLOW_COMMAND_DURATION;
                     }
                 }
-                Some(command) = self.commands.recv() => self.handle_command(command),
+                Some(command) = self.commands.recv() => {
+                    is_batch_due = self.handle_command(command) >= SLOW_COMMAND_DURATION;
+                }
                 Ok(()) = catalog_updates.changed() => self.apply_catalog()?,
                 Some(inspection) = inspections.recv() => {
                     _ = inspection.reply.send(self.inspect_health(&mut problem_times));
@@ -192,7 +205,8 @@ impl Server {
         }
     }
 
-    fn handle_command(&mut self, command: Command) {
+    /// Returns the time that it took.
+    fn handle_command(&mut self, command: Command) -> Duration {
         let now = self.clock.now();
         match command {
             Command::ReadPage(read) => self.handle_read(read),
@@ -218,6 +232,7 @@ impl Server {
             Command::ReportSilentPeer(peer) => self.shards.handle_silent_peer(now, peer),
             Command::ReportMissingObject(shard) => self.shards.handle_missing_object(now, shard),
         }
+        self.clock.now() - now
     }
 
     fn measure_lags(&mut self, now: Instant) -> ShardLags {

@@ -16,6 +16,9 @@ const BURST_DURATION: Duration = Duration::from_millis(20);
 pub(super) enum RoleChange {
     /// Starts or ends a shard's streams, or gives up its claim. A peer's exit may wait for it.
     Streams,
+    /// Continues a shard's streams after a pause of the process, probably while its rack's log nodes
+    /// catch up. It ends well before a second rack may fail, 10 s after the return.
+    Resumption,
     /// Also costs a checkpoint and the broker's routes. Only trimming waits for it.
     Claim,
 }
@@ -32,6 +35,7 @@ impl<V: CheckpointView> ShardTable<V> {
         // The time for all of the server's timelines. Health reports a shard that is unclaimed for 10 s.
         let (budget, duration_seconds) = match change {
             RoleChange::Streams => (&mut self.change_budgets.streams, 3.0),
+            RoleChange::Resumption => (&mut self.change_budgets.streams, 6.0),
             RoleChange::Claim => (&mut self.change_budgets.claims, 8.0),
         };
         let count_timelines = |&shard| self.catalog.get_shard_timeline_count(shard);

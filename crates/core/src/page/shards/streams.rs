@@ -45,10 +45,13 @@ impl<V: CheckpointView> ShardTable<V> {
                     self.replay.record_manifest(shard);
                 }
                 for timeline in self.replay.list_timelines(shard) {
-                    let spec = catalog.get_timeline(timeline).expect(TIMELINE_INVARIANT);
-                    if self.replay.adopt_position(find_start_position(&view, spec)) {
+                    // The lookup costs more than the rest, and few timelines need it.
+                    let get_spec = || catalog.get_timeline(timeline).expect(TIMELINE_INVARIANT);
+                    let position = (view.find_position(timeline).cloned())
+                        .unwrap_or_else(|| find_start_position(&view, get_spec()));
+                    if self.replay.adopt_position(position) {
                         self.replay.clear_pause(timeline);
-                        self.start_stream(spec, None);
+                        self.start_stream(get_spec(), None);
                     }
                 }
                 self.resume_streams();

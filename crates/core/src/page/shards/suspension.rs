@@ -41,7 +41,7 @@ impl<V: CheckpointView> ShardTable<V> {
             (Some(Suspension::Catalog { deadline }), ..) if self.now < deadline => {}
             (Some(_), Role::Owner, _) => self.set_suspension(shard, None),
             (Some(Suspension::Catalog { .. }), Role::Follower { owner }, Phase::Idle)
-                if self.try_start_change(shard, RoleChange::Streams) =>
+                if self.try_start_change(shard, RoleChange::Resumption) =>
             {
                 self.get_slot_mut(shard).suspension = Some(Suspension::Checkpoint);
                 let task = StoreTask::RequestCheckpoint(owner);
