@@ -65,6 +65,11 @@ The log nodes retain every byte above the checkpoint, so discarding loses nothin
 whatever its outcome, and a follower may restart at a checkpoint. Both paths existed, so neither the protocol nor the checker changed.
 The price is that a discarded timeline is readable only up to its checkpoint, and is streamed twice.
 
+A review found that a slow store looks like a stall. Its claims succeed, the backlog refills the memory, and each checkpoint was cancelled
+after 10 s again. With checkpoints of 12 s, a unit test's shard committed none for 166 s at a time, and 5 MB in 600 s. Each cancellation now doubles
+the shard's timeout until a checkpoint covers the discarded changes: 27 MB, with at most 23 s between commits. Resetting it at any commit was
+rejected on paper, because the small checkpoint right after a claim can lack that timeline. A third of the checkpoints are still cancelled.
+
 One run had two servers, 7,600 quiet timelines, twenty databases at 6 MiB/s in all, and no store for 220 s. The servers gave up 20 of their
 32 claims, and held 281 MiB of changes near the end. The quiet timelines' delivery p99 was 2.7 s, beside a commit p99 of 0.9 s: other work
 starved the machine for the last minute. The databases' was 191 s. No byte or page was wrong or out of order. About 1,600 timelines paused on each

@@ -1,8 +1,10 @@
 //! Accounts for the memory of changes, and decides which timelines pause or lose their changes.
 
+use std::time::Duration;
+
 use super::{BufferPool, Replay, SHARD_INVARIANT, STALL_TIMEOUT, Shard, Timeline};
 use crate::page::{Checkpoint, ReplayPosition, TimelineCheckpoint};
-use crate::{Instant, ShardId, TimelineId};
+use crate::{Instant, Lsn, ShardId, TimelineId};
 
 /// This fraction of a limit is reserved for timelines with few changes.
 const RESERVE_DIVISOR: usize = 6;
@@ -13,6 +15,17 @@ const RESERVE_SHARE_DIVISOR: usize = 64;
 
 /// A timeline resumes once it would run with this fraction of the limit more in use.
 const HYSTERESIS_DIVISOR: usize = 16;
+
+/// The last discard that cancelled a checkpoint of a shard. The store may only have been slow, and would
+/// never finish a checkpoint if each were cancelled after the same time.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Cancellation {
+    timeline: TimelineId,
+    /// The end of the discarded changes.
+    lsn: Lsn,
+    /// Replaces [`STALL_TIMEOUT`] for the shard's checkpoints until one covers `lsn`.
+    next_timeout: Duration,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct MemoryUsage {
@@ -80,7 +93,7 @@ impl Replay {
 
     /// Returns the timeline whose changes must be freed for smaller ones. Of the timelines that are paused or
     /// about to pause, it is the largest, if its shard is stalled and another has less than half its size.
-    /// The caller polls this regularly.
+    /// The caller polls this regularly, and discards each result.
     pub(in crate::page) fn poll_discard(&mut self, now: Instant) -> Option<(ShardId, TimelineId)> {
         for id in Vec::from_iter(self.shards.keys().copied()) {
             let is_waiting = self.shards[&id].pending.is_some() || self.is_full(id);
@@ -105,10 +118,32 @@ impl Replay {
                 candidates.extend(sizes.filter(|(byte_count, ..)| *byte_count > limit));
             }
         }
-        let (&(min_bytes, ..), &(max_bytes, shard, timeline)) =
+        let (&(min_bytes, ..), &(max_bytes, id, timeline)) =
             (candidates.iter().min()?, candidates.iter().max()?);
-        (max_bytes > 2 * min_bytes && now - self.shards[&shard].wait_start_time? >= STALL_TIMEOUT)
-            .then_some((shard, timeline))
+        let timeout = self.get_stall_timeout(id);
+        let shard = self.shards.get_mut(&id).expect(SHARD_INVARIANT);
+        if max_bytes <= 2 * min_bytes || now - shard.wait_start_time? < timeout {
+            return None;
+        }
+        if shard.pending.is_some() {
+            shard.cancellation = Some(Cancellation {
+                timeline,
+                lsn: self.timelines[&timeline].position.lsn,
+                next_timeout: 2 * timeout,
+            });
+        }
+        Some((id, timeline))
+    }
+
+    fn get_stall_timeout(&self, shard: ShardId) -> Duration {
+        let shard = &self.shards[&shard];
+        let is_uncovered = |cancellation: &Cancellation| {
+            (self.timelines.get(&cancellation.timeline))
+                .is_some_and(|timeline| timeline.durable_lsn < cancellation.lsn)
+        };
+        (shard.cancellation)
+            .filter(|cancellation| shard.pending.is_some() && is_uncovered(cancellation))
+            .map_or(STALL_TIMEOUT, |cancellation| cancellation.next_timeout)
     }
 
     /// Returns a timeline of a followed shard to `position`, from a committed checkpoint, and pauses it.

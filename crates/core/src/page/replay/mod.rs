@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use self::memory::MemoryUsage;
+use self::memory::{Cancellation, MemoryUsage};
 pub(super) use self::schedule::CheckpointTicket;
 use self::schedule::Schedule;
 use super::changes::BufferPool;
@@ -75,6 +75,7 @@ struct Shard {
     discarded_timelines: BTreeSet<TimelineId>,
     /// Since when the shard has needed a checkpoint without getting a manifest.
     wait_start_time: Option<Instant>,
+    cancellation: Option<Cancellation>,
     memory_bytes: usize,
     /// The checkpoint that is being written.
     pending: Option<Arc<Checkpoint>>,
@@ -122,6 +123,7 @@ impl Replay {
             paused_timelines: BTreeSet::new(),
             discarded_timelines: BTreeSet::new(),
             wait_start_time: None,
+            cancellation: None,
             memory_bytes: 0,
             pending: None,
             schedule: Schedule::new(now, self.settings.checkpoint_interval, jitter_seed),

@@ -206,6 +206,45 @@ fn quiet_timelines_fill_the_whole_memory_beside_busy_ones_without_checkpoints() 
     }
 }
 
+/// The busy timeline has an endless backlog, and each claim succeeds at once.
+#[test]
+fn checkpoints_that_outlast_the_stall_timeout_advance_the_largest_timeline() {
+    for checkpoint_seconds in [12, 50] {
+        let mut replay = create_replay();
+        let mut records = (0..).map(|page_number| encode_update(page_number, &[1; PAGE_SIZE]));
+        for second in 0..600 {
+            let now = Instant::ZERO + Duration::from_secs(second);
+            if replay.get_pending_duration(now).as_secs() >= checkpoint_seconds {
+                replay.handle_commit(SHARD);
+            }
+            replay.take_resumable_timelines();
+            while !replay.shards[&SHARD].paused_timelines.contains(&BUSY) {
+                apply_bytes(&mut replay, BUSY, &records.next().unwrap());
+            }
+            if !replay.shards[&SHARD].paused_timelines.contains(&QUIET) {
+                apply_bytes(&mut replay, QUIET, &records.next().unwrap());
+            }
+            replay.poll_checkpoint(now, SHARD, |_| false);
+            if let Some((shard, timeline)) = replay.poll_discard(now) {
+                replay.set_followed(shard, true);
+                replay.discard_timeline(ReplayPosition {
+                    timeline,
+                    lsn: replay.get_durable_lsn(timeline),
+                    ..ReplayPosition::default()
+                });
+                replay.set_followed(shard, false);
+            }
+        }
+        // Without any discard, each checkpoint would cover most of the memory.
+        let min_bytes = 600 / checkpoint_seconds * MEMORY_LIMIT_BYTES as u64 / 5;
+        let durable_lsn = replay.get_durable_lsn(BUSY);
+        assert!(
+            durable_lsn >= Lsn(min_bytes),
+            "durable_lsn is {durable_lsn} with checkpoint_seconds {checkpoint_seconds}"
+        );
+    }
+}
+
 #[test]
 fn changes_are_discarded_only_in_a_stall_and_for_a_smaller_timeline() {
     let mut replay = create_replay();
