@@ -55,11 +55,10 @@ impl Compactor {
         self.shared.refresh_available_bytes()?;
         let state = self.shared.state.lock();
         state.check_failure()?;
-        let index = state.clone_removable_files();
         let backlog_percent = state.get_backlog_percent(&self.shared.limits);
         drop(state);
-        let is_due =
-            backlog_percent >= 100 || is_release_due(&index, &self.shared.limits, activity);
+        let is_due = backlog_percent >= 100
+            || is_release_due(&self.shared.clone_files(), &self.shared.limits, activity);
         if is_due {
             self.write_checkpoint()?;
         }

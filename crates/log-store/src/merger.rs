@@ -94,14 +94,13 @@ impl Merger {
         if state.is_awaiting_repair() {
             return Ok(false);
         }
-        let index = state.clone_removable_files();
         drop(state);
         // The file system may have less space than the budget.
         let mut limits = shared.limits;
         let file_bytes = shared.directory.file_bytes.load(Relaxed);
         let space_bytes = file_bytes.saturating_add(shared.available_bytes.load(Relaxed));
         limits.pressure_bytes = limits.pressure_bytes.min(space_bytes / 3);
-        let files = plan_reclamation(&index, &limits, is_idle);
+        let files = plan_reclamation(&shared.clone_files(), &limits, is_idle);
         if let Some(files) = &files {
             let is_paced = self.is_paced && self.reclamation_time.elapsed() >= MIN_PACED_INTERVAL;
             self.reclaim_files(files, is_paced)?;
@@ -111,7 +110,7 @@ impl Merger {
 
     fn advance_merge(&mut self) -> Result<bool, StoreError> {
         let shared = &*self.shared;
-        let index = shared.state.lock().index.clone_files();
+        let index = shared.clone_files();
         let tier_limit = self
             .merges
             .last()

@@ -51,7 +51,7 @@ impl Scrubber {
         if now < self.due_time {
             return Ok(());
         }
-        let index = shared.state.lock().index.clone_files();
+        let index = shared.clone_files();
         self.urgent_file_count = self.urgent_file_count.saturating_sub(1);
         let interval = match self.urgent_file_count {
             0 => PASS_DURATION / index.files.len().max(1) as u32,

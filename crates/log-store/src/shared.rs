@@ -23,7 +23,7 @@ pub(crate) struct Shared {
     /// Readers hold it shared during their I/O, so that closing the store can wait for them.
     pub(crate) read_barrier: RwLock<()>,
     pub(crate) log_files: LogFiles,
-    /// Keeps a merge from pointing timelines at files that the snapshot in progress lacks.
+    /// Keeps a relocation from overlapping a snapshot or [`Self::clone_files`]. Locked before `state`.
     pub(crate) snapshot_lock: Mutex<()>,
     /// Numbers both run files and runs.
     next_number: AtomicU64,
@@ -178,15 +178,6 @@ impl State {
 
     pub(crate) fn is_pinned(&self, id: FileId) -> bool {
         (self.pins.get(&id)).is_some_and(|pin| Arc::strong_count(pin) > 1)
-    }
-
-    /// Like [`Index::clone_files`], without the files that a checkpoint could not remove.
-    pub(crate) fn clone_removable_files(&self) -> Index {
-        let mut index = self.index.clone_files();
-        index
-            .files
-            .retain(|&id, file| file.live_bytes > 0 || !self.is_pinned(id));
-        index
     }
 
     pub(crate) fn get_marker(&mut self) -> &mut Marker {

@@ -22,9 +22,6 @@ pub(crate) struct FileState {
     pub(crate) extent_count: u64,
     #[serde(skip)]
     pub(crate) live_bytes: u64,
-    /// The highest value of `live_bytes` in this boot.
-    #[serde(skip)]
-    pub(crate) peak_live_bytes: u64,
 }
 
 pub(crate) type FileTable = FxHashMap<FileId, FileState>;
@@ -97,7 +94,6 @@ impl Extent {
         if let Some(file) = self.find_file(files) {
             file.extent_count += 1;
             file.live_bytes += u64::from(self.length);
-            file.peak_live_bytes = file.peak_live_bytes.max(file.live_bytes);
         }
     }
 

@@ -43,6 +43,16 @@ impl Shared {
         snapshot
     }
 
+    /// Like [`Index::clone_files`], without the unreferenced files that a pin keeps. It waits for a
+    /// relocation, whose new files would look like garbage, and could not be pinned yet.
+    pub(crate) fn clone_files(&self) -> Index {
+        let _guard = self.snapshot_lock.lock();
+        let state = self.state.lock();
+        let mut index = state.index.clone_files();
+        (index.files).retain(|&id, file| file.live_bytes > 0 || !state.is_pinned(id));
+        index
+    }
+
     /// A copy has the same bytes as its source, so readers may see any prefix of the changes.
     pub(crate) fn apply_relocation(&self, relocation: &Relocation) {
         let _guard = self.snapshot_lock.lock();

@@ -130,7 +130,7 @@ async fn start_with_disk_faults() -> (TestCluster, ProcessFaults) {
     (cluster, faults)
 }
 
-/// The event loop makes small writes itself, so it relies on its watchdog here.
+/// The event loop makes small writes itself, so it relies on its standby thread here.
 #[tokio::test]
 async fn event_loop_outlives_a_stalled_write() {
     let (mut cluster, faults) = start_with_disk_faults().await;

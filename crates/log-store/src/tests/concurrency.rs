@@ -84,6 +84,28 @@ fn batches_and_checkpoints_complete_during_a_merge_step_and_are_kept() {
 }
 
 #[test]
+fn plans_see_no_run_of_a_checkpoint_before_its_extents() {
+    let mut fixture = Fixture::new(0);
+    fixture.limits = Limits::new(1 << 30, NodeId(1));
+    fixture.restart_store().unwrap();
+    let shared = fixture.get_store().create_reader().shared;
+    let checkpoints = std::thread::spawn(move || {
+        for _ in 0..5 {
+            fixture.append_bytes(0..10_000, 10);
+            let store = fixture.get_store();
+            store.compactor.lock().write_checkpoint().unwrap();
+        }
+        fixture
+    });
+    while !checkpoints.is_finished() {
+        for file in shared.clone_files().files.values() {
+            assert!(file.run.is_none() || file.live_bytes == 100_000, "{file:?}");
+        }
+    }
+    checkpoints.join().unwrap().assert_content();
+}
+
+#[test]
 fn debt_rises_without_compaction_and_ends_with_it() {
     let mut fixture = Fixture::new(0);
     fixture.limits = Limits::new(1 << 30, NodeId(1));
