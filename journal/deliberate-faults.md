@@ -53,3 +53,6 @@ among the log node's tests.
 | Clients are not told of an exclusion | `client_learns_of_an_exclusion_before_the_next_acknowledgement` |
 | Commit inference ignores admission | `log_of_an_excluded_node_proves_no_commit` |
 | `inherit_exclusion` lacks its check | `only_a_timeline_created_during_an_exclusion_starts_with_its_takeover` |
+
+At `6dd0bb8`, these six and eleven other faults in exclusions, commits, claims and syncs were planted again, one at a time. Unit tests
+caught eleven, the simulation's directed tests four, and the models two.

@@ -85,3 +85,6 @@ trimmed segments that only the copy had. A node also keeps its last verifier, so
 
 Verifiers in other racks come first, because a wrong name is often shared by a rack. The wait for a second verifier is skipped for
 10 s if all others have failed or timed out, which `HedgePolicy` records. A fleet of three still asks one.
+
+With two of five real nodes redirected and ten segments, `uploaded_lsn` covered segments that the original lacked in three of six runs
+before, and in none of six after.
