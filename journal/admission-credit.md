@@ -106,10 +106,18 @@ version. After the surge, the backlog takes up to 2.2 s to commit, and the nodes
 
 ## A long mixed load
 
-`scenarios/mixed-load.toml` runs six log nodes for five minutes on one 8-core machine, with 940,000 checked log reads. No quiet or busy append was rejected, no source changed, and nodes used up to
-264 MiB. Quiet commit p99 was 7 ms before the bulk surge and 27 ms after it. During the surge it was 213 ms (369 before the shorter batches), which misses
-the scenario's 60 ms, with the machine's processors saturated. All commits also paused four times for 100 to 200 ms, after the store service had begun to
-write its objects to the nodes' disk.
+`scenarios/mixed-load.toml` runs six log nodes for five minutes on one 8-core machine, with 940,000 checked log reads. No quiet or busy append was rejected,
+and no source changed. During the bulk surge, the store service exceeds its memory and starts to write objects to files:
+
+| Those files | Quiet commit p99 before, in and after the surge, ms | Later pauses of all commits | Largest node, MiB |
+|---|---|---|---|
+| On the nodes' disk, before the shorter batches | 9, 369, 34 | Four of 110 to 230 ms | 271 |
+| On the nodes' disk | 7, 213, 27 | Four of 100 to 210 ms | 264 |
+| The same, at a later commit | 5, 313, 29 | Not examined | 309 |
+| On tmpfs | 7, 46, 12 | None above 60 ms | 260 |
+
+Only the last run meets the scenario's 60 ms. So the pauses probably come from the kernel's write-back of those files, which a real store does not cause.
+A first attempt with tmpfs was void: the mount hid the service's directory, and every later PUT failed.
 
 ## What failed
 
