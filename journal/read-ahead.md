@@ -40,7 +40,7 @@ A standby also polls its incomplete segment. With a checksum of the committed pr
 ten idle polls write 20 KB instead of 168 MB.
 
 A real recovery of 1 GiB with replay, and `timeline read` with its start-up, stayed below 300 MiB/s in most runs. All processes, the store included,
-shared four cores of a machine with a load average of 76 to 280. Runs beside a full-machine load reached 18 to 212 MiB/s, and are omitted.
+shared four cores of a machine with a load average of 76 to 280. Runs beside a full-machine load reached 18 to 237 MiB/s, and are omitted.
 
 | Reader | `--store`, MiB/s | `--nodes`, MiB/s |
 |---|---|---|

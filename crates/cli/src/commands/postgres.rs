@@ -17,7 +17,7 @@ use walbroker_service::{LogFormat, initialize_logging, listen_for_shutdown};
 
 use crate::brokers::BrokerAddresses;
 use crate::output::OutputArguments;
-use crate::runtime::run_client;
+use crate::runtime::{run_client, run_parallel};
 
 /// PostgreSQL aborts recovery only for an exit code above 125.
 const FATAL_RESTORE_CODE: u8 = 200;
@@ -152,6 +152,10 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Ingest(arguments) => {
             initialize_logging(arguments.log_format, "info".parse()?);
             run_client(ingest_wal(arguments))
+        }
+        // On one thread, receiving a segment and writing the previous one would take turns.
+        Command::RestoreWal(arguments) if arguments.prefetch => {
+            run_parallel(restore_wal(arguments))
         }
         Command::RestoreWal(arguments) => run_client(restore_wal(arguments)),
         Command::ReportDurable(arguments) => run_client(report_durable(arguments)),
