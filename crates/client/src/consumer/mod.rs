@@ -151,6 +151,12 @@ impl LogConsumer {
         self.consumer.set_paused(timeline, is_paused);
     }
 
+    /// Makes the log nodes slow this consumer's heaviest writers for the next 150 ms. Unread chunks do
+    /// that by themselves, but a paused timeline does not.
+    pub fn signal_backlog(&mut self) {
+        self.sessions.signal_backlog(self.consumer.links_mut());
+    }
+
     /// Permits trimming below `lsn`: see [`Consumer::report_durable`].
     pub fn report_durable(&mut self, timeline: TimelineId, lsn: Lsn) {
         self.consumer.report_durable(timeline, lsn);

@@ -153,14 +153,19 @@ impl SessionPool {
         !self.has_flushed || !self.is_batching()
     }
 
+    /// Tells every log node that this consumer is behind its input.
+    pub(crate) fn signal_backlog(&self, links: &mut Links) {
+        for node in self.iter_open_nodes() {
+            links.send_request(node, TimelineId::from(0), RequestBody::Credit(0));
+        }
+    }
+
     /// Executes every pending command of `links` without waiting, and returns the number of batches
     /// sent. Every event that the pool has returned must already be applied to `links`.
     pub fn execute_commands(&mut self, links: &mut Links) -> usize {
         self.has_flushed = true;
         if (self.backlog.as_mut()).is_some_and(|backlog| backlog.finish_batch(self.clock.now())) {
-            for node in self.iter_open_nodes() {
-                links.send_request(node, TimelineId::from(0), RequestBody::Credit(0));
-            }
+            self.signal_backlog(links);
         }
         let mut batch_count = 0;
         while let Some((node, command)) = links.poll_command() {

@@ -143,6 +143,7 @@ impl Server {
             ShardCommand::ReportDurable(timeline, lsn) => {
                 self.consumer.report_durable(timeline, lsn)
             }
+            ShardCommand::SignalBacklog => self.consumer.signal_backlog(),
             ShardCommand::RefreshCatalog => self.shared.catalog.request_refresh(),
             ShardCommand::RecordEvent(event) => {
                 match &event {

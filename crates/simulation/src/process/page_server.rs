@@ -255,7 +255,8 @@ impl PageServerProcess {
                 self.consumer.report_durable(timeline, lsn);
             }
             ShardCommand::RefreshCatalog => self.catalog.needs_refresh = true,
-            ShardCommand::FreeCheckpoint(_) => {}
+            // Simulated logs change no page, so no timeline pauses.
+            ShardCommand::FreeCheckpoint(_) | ShardCommand::SignalBacklog => {}
             ShardCommand::RecordEvent(event) => {
                 (environment.world)
                     .trace_line(format_args!("{} records {event:?}", environment.id.node));

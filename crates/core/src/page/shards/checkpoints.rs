@@ -1,9 +1,14 @@
 //! The checkpoints of claimed shards.
 
+use std::time::Duration;
+
 use super::{CheckpointView, Role, ShardCommand, ShardTable, Slot};
 use crate::ShardId;
 use crate::page::replay::CheckpointTicket;
 use crate::page::{Checkpoint, PageServerEvent};
+
+/// A checkpoint that is pending for longer may have met an outage, which must slow no writer.
+const MAX_BACKPRESSURE_DURATION: Duration = Duration::from_secs(3);
 
 /// A caller's wait for a checkpoint: the claim under which it was requested, and its ticket.
 #[derive(Clone, Copy, Debug, Default)]
@@ -81,6 +86,15 @@ impl<V: CheckpointView> ShardTable<V> {
                 checkpoint,
                 catalog_version: self.catalog.get_version(),
             });
+        }
+    }
+
+    /// Slows the writers while they are faster than working checkpoints, so that an owned timeline is paused.
+    pub(super) fn apply_backpressure(&mut self) {
+        if self.replay.get_paused_count(false) > 0
+            && self.replay.get_pending_duration(self.now) < MAX_BACKPRESSURE_DURATION
+        {
+            self.commands.push(ShardCommand::SignalBacklog);
         }
     }
 

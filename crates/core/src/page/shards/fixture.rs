@@ -58,6 +58,7 @@ pub(super) struct Server {
     pub(super) reported_lsn: Lsn,
     pub(super) claim: Option<u64>,
     pub(super) is_paused: bool,
+    pub(super) has_signalled_backlog: bool,
     pub(super) stream_start_count: usize,
 }
 
@@ -102,6 +103,7 @@ impl Fleet {
             reported_lsn: Lsn(0),
             claim: None,
             is_paused: false,
+            has_signalled_backlog: false,
             stream_start_count: 0,
         };
         let mut fleet = Self {
@@ -379,6 +381,7 @@ impl Fleet {
                     server.stream_start_count += 1;
                 }
                 ShardCommand::ChangeClaim(_, claim) => server.claim = Some(claim),
+                ShardCommand::SignalBacklog => server.has_signalled_backlog = true,
                 ShardCommand::StopStream(_) => server.claim = None,
                 ShardCommand::SetPaused(timeline, is_paused) if timeline == self.spec.id => {
                     server.is_paused = is_paused

@@ -87,6 +87,8 @@ pub enum ShardCommand<V> {
     ChangeClaim(TimelineSpec, u64),
     StopStream(TimelineId),
     SetPaused(TimelineId, bool),
+    /// Tells the log nodes that this server is behind its input.
+    SignalBacklog,
     ReportDurable(TimelineId, Lsn),
     RefreshCatalog,
     RecordEvent(PageServerEvent),

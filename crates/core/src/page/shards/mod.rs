@@ -130,6 +130,7 @@ impl<V: CheckpointView> ShardTable<V> {
         }
         self.discard_largest_timeline();
         self.resume_streams();
+        self.apply_backpressure();
     }
 
     /// Records that `peer` has missed a probe or is about to exit. A false alarm costs a standby some replay, and moves

@@ -106,6 +106,26 @@ fn follower_of_a_stalled_owner_pauses_within_its_limit_and_resumes_at_the_next_c
 }
 
 #[test]
+fn paused_timeline_slows_its_writer_only_on_the_owner_and_not_in_an_outage() {
+    let mut fleet = Fleet::new(true);
+    let mut poll_signals = |page_count, millis| {
+        for page_number in 0..page_count {
+            fleet.append_update(page_number, 0, &[1; 8000]);
+        }
+        fleet.advance_time(Duration::from_millis(millis));
+        [0, 1].map(|index| {
+            fleet.deliver_bytes(index, usize::MAX);
+            fleet.handle_tick(index);
+            std::mem::take(&mut fleet.servers[index].has_signalled_backlog)
+        })
+    };
+    assert_eq!(poll_signals(0, 100), [false, false]);
+    assert_eq!(poll_signals(PAGE_COUNT, 100), [true, false]);
+    assert_eq!(poll_signals(0, 2900), [true, false]);
+    assert_eq!(poll_signals(0, 100), [false, false]);
+}
+
+#[test]
 fn discarded_changes_are_replayed_whatever_became_of_the_pending_checkpoint() {
     for is_committed in [false, true] {
         let mut fleet = Fleet::new(true);
