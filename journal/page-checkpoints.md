@@ -72,6 +72,15 @@ whose compaction falls behind.
 
 Checkpoints upload their parts concurrently too. A load of 2 GiB was readable 1.3 s after its last commit, against 7 to 20 s.
 
+That held only while checkpoints were faster than the log. A paused stream leaves no unread input, so nothing slowed its writer. An owner with a paused
+timeline now signals a backlog, until a checkpoint has been pending for 3 s, because an outage must slow nobody. The same load, alternating,
+with all processes on four cores:
+
+| Signal | Last commit, s | Readable after it, s |
+|---|---|---|
+| No | 12.7, 13.3, 10.8 | 4.6, 5.2, 4.9 |
+| **Yes** | 15.8, 17.0, 15.7 | 0.2, 0.1, 1.0 |
+
 ## Reads
 
 Uncached reads were the slowest case, and the allocator took about 30% of the profile of a replay with checkpoints. Two

@@ -111,6 +111,6 @@ from the end of the primary's sync:
 | The backend has woken | 753 |
 
 Ingest spends about 20 µs in each direction outside system calls. The rest of the two extra hops is wake-ups and socket calls, so nothing in
-ingest was changed. Two costs lie elsewhere. The delay of an announcement does not restart when an append carries the commit, so this commit was
-followed by three more messages. And a run of 3 s on a new cluster writes much of its log to the [first file](commit-path.md), which is not filled
+ingest was changed. Two costs lie elsewhere. The delay of an announcement did not restart when an append carried the commit, so three more
+messages followed this one, until `e566bc5`. And a run of 3 s on a new cluster writes much of its log to the [first file](commit-path.md), which is not filled
 with zeros, whereas `pg_receivewal` fills each segment. Throughput on that shared disk varied tenfold between runs, and gave no ratio.

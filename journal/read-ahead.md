@@ -46,3 +46,7 @@ shared four cores of a machine with a load average of 76 to 280. Runs beside a f
 |---|---|---|
 | `timeline read` | 225, 265, 228, 249 | 268, 242 |
 | PostgreSQL's recovery | 245, 261, 249 | 325, 282 |
+
+With `--store`, the prefetching process received and wrote segments on one thread. With the requests on other threads, the same recovery reached
+358, 325, 344 and 395 MiB/s, in alternation with 299, 327, 292 and 262, at a load average of 61 to 73. `timeline read` was not changed, and three
+more runs gave 245 to 280 MiB/s. Its profile is flat, and the log node spends over 3 s of processor time on each GiB.
