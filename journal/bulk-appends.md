@@ -51,3 +51,26 @@ transport were left alone.
 At `49c760b`, small appends reached 448,000 to 476,000/s, against 654,000 to 724,000/s at an earlier commit on another
 machine. In alternation on one busy machine, `abb6f35` made 382,000, 376,000 and 388,000/s, and `49c760b` 389,000, 386,000
 and 396,000/s.
+
+## The disk is the limit at 1,000 MiB/s
+
+A trace of the frames showed the disk thread writing for 70% to 89% of the time, syncing for 6% to 17%, and idle for 5% to 12%. The event loop was
+about half busy. Without admission control, frames grew from 13 to 50 MB, for 553 and 611 MiB/s against 409 and 564, and 100 MiB more. This disk shares its
+bandwidth between reads and writes, so the target of 75% is the roofline itself, unless uploads read nothing back. A run of 3.5 s also averaged
+up to a fifth less than its middle part.
+
+The variants alternated on a disk of 700 to 1,750 MiB/s, which other work also used. The first four had 8 vCPUs for the node.
+
+| Variant | MiB/s | Share of the disk | Peak MiB | Kept |
+|---|---|---|---|---|
+| Before | 560, 631, 567 | 55%, 55%, 36% | 137 | |
+| A frame's parts copied outside the lock | 516, 555, 599 | 60%, 32%, 53% | 155 | Yes, with the [prefetching](log-store-cost.md#a-disk-of-1000-mibs). It gains nothing here. |
+| Also 64 MiB of appends kept for their upload (`865f04e`) | 570, 753, 626 | 61%, 77%, 66% | 226 | No |
+| That, with eight threads per frame | 548, 530, 566 | 59%, 49%, 53% | 236 | No |
+| Large frames through the page cache, in another series | 450, 439, 504 → 568, 750, 509 | 48%, 45%, 57% → 49%, 81%, 44% | 154 | No |
+
+The upload cache cut the reads from about 700 MB to 230 MB, but gained only 2% to 19%, for 85 MiB. A node beside a bulk writer already
+uses 249 of its 320 MiB. Three earlier pairs on a starved machine were 4% to 28% slower with it.
+
+The page cache costs 14% to 55% more processor time per byte, and ext4 copies buffered writes under the file's lock, which would probably limit a faster
+disk. The target stays missed.

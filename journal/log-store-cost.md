@@ -97,3 +97,33 @@ allows 1,400 MiB/s, and uploads read a third of the bytes back.
 
 On an 8-core machine that also ran the peers and writers, small appends rose from 519,000 and 596,000/s in 0.3.0 to 809,000 and
 838,000/s, and bulk appends from 254 to 391 MiB/s, on a disk of 1,300 to 1,600 MiB/s.
+
+## A disk of 1,000 MiB/s
+
+The node had 8 of 32 vCPUs, on a busy host whose disk other work also used. Builds have no link-time optimization.
+
+**Roofline.** An append of 200 bytes writes 228 to the log and 200 in a checkpoint, and a merge reads and writes it again. This disk
+therefore allows 2,400,000 a second before the first merge and 1,250,000 afterwards. The loop needed 0.55 to 1.0 µs for an append, and the disk
+thread about as much without its waits, so each allows 1,000,000 to 1,800,000.
+
+**The credit window is not the limit.** One run each, in thousands of appends a second. The second build read every session regardless of admission,
+so its window never shrank.
+
+| Writers, in flight | With admission | Event loop | Without | Event loop | Peak MiB, with and without |
+|---|---|---|---|---|---|
+| 4, 16,000 | 607 | 63% | 769 | 62% | 167, 171 |
+| 8, 32,000 | 801 | 63% | 1,035 | 90% | 215, 301 |
+| 8, 64,000 | 858 | 61% | 959 | 89% | 210, 266 |
+| The same, with the node on tmpfs | 1,414 | 61% | 747 | 99% | 189, 221 |
+
+With admission, writers merge what waits: at 64,000 in flight a request had about ten records, and a frame of 2 MB took 5 to 8 ms beside the
+checkpoint. The disk is then the limit, as the last row shows. Without admission nothing merges, and the loop saturates at about 1,000,000.
+
+| Change | Its effect | Kept |
+|---|---|---|
+| Prefetching the records that a frame and the buffer copy, and copying a frame's parts outside the lock | Thousand appends/s per core on tmpfs, alternating: 481, 485, 478 → 647, 732, 509. The build also sends small batches without an allocation. | Yes |
+| Decoding and socket calls on another thread | Not built. They are about a quarter of the loop, which is 61% busy under admission. | |
+| Several loops | Not built. They would share the disk, its one write in flight and the checkpoint thread. | |
+
+On the disk, the kept change is within the noise. With 4 writers and 16,000 in flight, 762, 386 and 696 became 839, 702 and 611 thousand a second. With 8
+and 48,000, 990, 625 and 941 became 660, 917 and 997. The target stays missed.
