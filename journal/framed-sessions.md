@@ -12,7 +12,7 @@ connection task, a session task, the loop and the disk thread.
 - **Frames instead of HTTP/2**, on the same port. The loop that owns a session reads and writes its socket.
 - **A private poller.** The sockets are in an epoll instance of their own, which the runtime watches only while the loop
   is not batching. A pause is then an ordinary timer that no packet interrupts, in a node and in an embedding program alike.
-- **The log node's loop has a thread** and makes small writes itself. A watchdog continues the loop on a new thread if a
+- **The log node's loop has a thread** and makes small writes itself. [Another thread](rack-return.md) continues the loop if a
   write blocks, so that a node with a hung disk still drains and reports its health.
 - **The interval follows three measurements**: processor use, message rate, and the time between one timeline's messages.
 

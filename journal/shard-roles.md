@@ -17,7 +17,7 @@ before they were loaded, and timers decided when the previous server left.
 - **"Caught up" is relative:** no larger backlog than the replaced server has. With an absolute rule, one timeline
   without a quorum would block every restart. Counting lagging timelines failed when both servers lagged. On one busy core, a
   shard returned to a server that was 77 MiB further behind. The former owner abandoned its checkpoint and paused at a follower's
-  memory limit. Delivery stalled for 17 s. The lag is now in MiB. Two such runs then still stalled for 15 s, so it was not the only cause.
+  memory limit. Delivery stalled for 17 s. The lag is now in MiB. Two such runs then still stalled for 15 s, so it was not the only cause: see [below](#a-starved-follower).
 - **A terminated server without a permit still counts** as a substitute. Otherwise two of them would wait for each other.
 - **The table is advisory and stored whole,** because 0.3.0 drops it from relayed batches and snapshots. `small/rolling-restart`
   passes as an upgrade from 0.3.0, with its clients.
@@ -64,9 +64,55 @@ Only the last was measured alone for its effect on the stall.
 
 Lowering the priority of checkpoint threads changed nothing on four cores: 42 / 71 and 43 / 60, one run each.
 
-## Exit permits queue when processors are scarce
+## Exit permits reached their timeout
 
-At `f4f0223`, the full-size `rolling-restart` stalled for 51 ms at p99 and 105 ms at most on one 32-vCPU machine. Version 0.3.0 had 2,474 and 3,326 ms there,
-on a more contended host. On a machine where the same fleet needs about 15% more processor time, `277153a` stalled for 12.1 and 12.8 s. From about the
-tenth of the 50 restarts, most lasted for the whole 25 s shutdown timeout, and `f4f0223` did the same there. The scenario stops a server every second, so once
-catching up takes longer, the waiting servers accumulate and then exit without a permit. Nothing was tried against it.
+At `f4f0223`, the full-size `rolling-restart` stalled for 51 ms at p99 and 105 ms at most on one 32-vCPU machine. On a machine where the same
+fleet needs about 15% more processor time, `277153a` stalled for 12.1 and 12.8 s, and most restarts lasted for the whole shutdown timeout.
+The first guess was a queue that one restart a second overfills. There is none: a server waits only for its two neighbours, and half of the
+fleet can be away at once. It waits for one neighbour's return and, if the other leaves meanwhile, for that one's too. So the cliff is where
+a return takes half of the 22 s. Two neighbours then time out together, and their shards have no server.
+
+- **The prefetch fetched one batch at a time,** 107 MB in 4 s after a minute of load. With more data or a slower store it reaches its limit
+  of 10 s, which alone passes the cliff.
+- **"No larger lag" had to hold in 32 shards at once.** Two overloaded servers almost never show that. The simulation shows this with
+  random lags. It was not observed in a fleet.
+
+Four batches are now fetched at once, and `ownership::exit` divides the timeouts: a server tolerates a lag that doubles every 156 ms once a
+terminated neighbour, or it itself, is short of time. It never tolerates an unloaded shard. What failed in the simulation:
+
+| Attempt | Failure |
+|---|---|
+| Tolerance for any loaded substitute | A server left up to 2 s before its substitute would have caught up. A load must now be two rounds old. |
+| Leaving the neighbour the time for one restart | When all get SIGTERM at once, a ring can need three turns. |
+| Counting those rounds across generations | A fast restart inherited its predecessor's count. |
+
+Twelve servers with 3,000 timelines and a store of 150 / 600 ms got SIGTERM 10 ms apart. Old and new alternated, and the two changes were not
+measured apart.
+
+| | Exits by timeout | Longest wait, s | Read stall p99, ms |
+|---|---|---|---|
+| Before | 4, 2 | 23.6, 23.4 | 668, 315 |
+| After | 0, 0 | 12.6, 19.5 | 13, 11 |
+
+With 200 ms between the signals, neither timed out in one run each. The full-size cliff did not recur on the machine of these runs, even with the old code:
+
+| `rolling-restart`, one run each | Log node cores | Calm commit p99, ms | Longest wait, s | Stall p99 / maximum; read stall, ms |
+|---|---|---|---|---|
+| `667e86f` | 12.9 | 33 | 14.0 | 37 / 99; 41 |
+| With all changes, while the host was slower | 15.6 | 93 | 14.3 | 118 / 266; 182 |
+
+The two are not comparable, and neither meets the target. [Stalls at a return](rack-return.md) are processor time.
+
+## A starved follower
+
+With a database at 30 MiB/s, frozen owners and the whole fleet on one core, delivery stalled for seconds. There were three causes:
+
+- **The follower's memory lasts 10 s, and the takeover took 6 s of them.** Its first checkpoint of 250 MB then ended 4 s after the timeline had
+  paused. A follower that is short of memory now takes that shard after two missed probes.
+- **A paused timeline counted as one without a source,** on both servers alike, so a shard could return to the one that was far behind. Its lag is now
+  a value that only a lag of zero matches. This is from reading the code.
+- **A server that continued after a pause took its shards back within 3 ms.** Its probe preceded the tick that detects the pause, so all streams
+  appeared current, and the owner abandoned its checkpoint. A lag measurement now detects the pause too.
+
+The worst stall was 9,699, 2,490, 2,753 and 3,883 ms before, and 33, 762, 3,310 and 85 ms with the first two changes, side by side.
+The run with 3,310 ms revealed the third.

@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 
 use crate::event_loop::EventLoop;
 
-/// The longest time for which a write blocks the loop. See `journal/blocked-loop.md`.
+/// The longest time for which a write blocks the loop. See `journal/rack-return.md`.
 const INLINE_WRITE_TIMEOUT: Duration = Duration::from_millis(5);
 const IMMEDIATE_TIMEOUT: Duration = Duration::from_nanos(1);
 const THREAD_COUNT: usize = 2;

@@ -50,6 +50,9 @@ impl<V: CheckpointView> ShardTable<V> {
         now: Instant,
         backlog: impl Iterator<Item = (TimelineId, Option<Lsn>)>,
     ) -> ShardLags {
+        // A probe can precede the first tick after a pause, when the streams still appear to be current.
+        self.now = now;
+        self.detect_pause();
         let mut targets = BTreeMap::<_, FxHashMap<_, _>>::new();
         for (timeline, commit_lsn) in backlog {
             let Some((shard, applied_lsn)) = self.replay.find_progress(timeline) else {

@@ -312,3 +312,14 @@ fn lag_increases_with_the_backlog_and_is_highest_without_a_source() {
         .map(|commit_lsn| measure_lag(&mut Fleet::new(true), commit_lsn).unwrap());
     assert!(lags.is_sorted_by(|left, right| left < right), "{lags:?}");
 }
+
+/// Otherwise the server would take its shards back at once, although it lacks the log of the whole pause.
+#[test]
+fn server_has_not_caught_up_between_a_pause_and_its_next_tick() {
+    let mut fleet = Fleet::new(true);
+    fleet.run_servers(0..2, 1);
+    assert!(measure_lag(&mut fleet, Some(0)).is_some());
+    let table = &mut fleet.servers[1].table;
+    let now = table.now + Duration::from_secs(10);
+    assert_eq!(table.measure_lags(now, std::iter::empty()), [].into());
+}
