@@ -113,4 +113,12 @@ from the end of the primary's sync:
 Ingest spends about 20 µs in each direction outside system calls. The rest of the two extra hops is wake-ups and socket calls, so nothing in
 ingest was changed. Two costs lie elsewhere. The delay of an announcement did not restart when an append carried the commit, so three more
 messages followed this one, until `e566bc5`. And a run of 3 s on a new cluster writes much of its log to the [first file](commit-path.md), which is not filled
-with zeros, whereas `pg_receivewal` fills each segment. Throughput on that shared disk varied tenfold between runs, and gave no ratio.
+with zeros, whereas `pg_receivewal` fills each segment.
+
+Alternating runs of 8 s after `e566bc5`, on four cores and a disk that other work shared, remain below the target. Their spread hides any effect of the first file.
+
+| Clients | `pg_receivewal`, TPS | walbroker, TPS | Ratio of medians |
+|---|---|---|---|
+| 1 | 288, 293, 342 | 213, 247, 391 | 0.84 |
+| 8 | 1,832, 1,050, 2,365 | 1,338, 1,611, 1,924 | 0.88 |
+| 32 | 2,470, 2,969, 2,606 | 2,515, 2,900, 2,075 | 0.97 |
