@@ -99,6 +99,11 @@ impl StoreSettings {
             .with_disable_bulk_delete(true)
             // `RemoteStore` applies timeouts by body size. This one only bounds a listing's page.
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "300s")
+            // A slow period opens hundreds of connections, which hold ports and descriptors at both ends.
+            .with_config(
+                AmazonS3ConfigKey::Client(ClientConfigKey::PoolIdleTimeout),
+                "15s",
+            )
             .with_retry(RetryConfig {
                 backoff: BackoffConfig {
                     init_backoff: Duration::from_millis(25),
