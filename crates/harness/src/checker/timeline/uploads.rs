@@ -87,19 +87,13 @@ impl TimelineCheck<'_> {
         }
         let segments = &self.evidence.final_segments;
         for &(index, checksum) in segments {
-            if checksum.is_none()
-                || checksum
-                    != self
-                        .model
-                        .compute_checksum(self.plan.segment_size.get_range(index))
-            {
-                self.add_violation(
-                    WrongBytes,
-                    format_args!(
-                        "the stored segment {index} is unreadable or differs from the log"
-                    ),
-                );
-            }
+            let range = self.plan.segment_size.get_range(index);
+            let (kind, defect) = match checksum {
+                None => (Unreadable, "cannot be read"),
+                _ if checksum == self.model.compute_checksum(range) => continue,
+                _ => (WrongBytes, "differs from the log"),
+            };
+            self.add_violation(kind, format_args!("the stored segment {index} {defect}"));
         }
         for index in (0..segment_count).map(SegmentIndex) {
             if segments
