@@ -116,3 +116,5 @@ With a database at 30 MiB/s, frozen owners and the whole fleet on one core, deli
 
 The worst stall was 9,699, 2,490, 2,753 and 3,883 ms before, and 33, 762, 3,310 and 85 ms with the first two changes, side by side.
 The run with 3,310 ms revealed the third.
+With all three it was 55, 111, 311 and 4,260 ms, so the stall is rarer but not gone. In most of these runs, old and new, the starved writer also
+overflowed its buffer. A follower still pauses if its first checkpoint is slower than its memory fills, because the memory is freed only at the commit.
