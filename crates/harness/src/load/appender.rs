@@ -145,9 +145,9 @@ impl<'a> Appender<'a> {
         timelines.for_each(|index| prefetch_object(&self.timelines[index]));
     }
 
-    /// Offers each record of `records`, given by its due time and its timeline, oldest first.
+    /// Offers each record of `records`, given by its due time and its timeline. Each timeline's are in order.
     pub(super) fn offer_records(&mut self, now: Micros, records: &[(Micros, TimelineIndex)]) {
-        if let Some(&(due_time, _)) = records.first() {
+        if let Some(&(due_time, _)) = records.iter().min() {
             self.history.record_entry(&Entry::OfferLag {
                 time: now,
                 lag: now - due_time,

@@ -82,9 +82,11 @@ fn wrong_bytes_are_detected_on_every_path() {
     expect_timeline_violations(&[WrongBytes], |timeline| {
         timeline.final_segments[2].1 = Some(1)
     });
-    expect_timeline_violations(&[WrongBytes], |timeline| {
-        timeline.final_segments.push((SegmentIndex(29), None))
-    });
+    for (kind, checksum) in [(WrongBytes, Some(1)), (Unreadable, None)] {
+        expect_timeline_violations(&[kind], |timeline| {
+            timeline.final_segments.push((SegmentIndex(29), checksum))
+        });
+    }
     // The log has the bytes of another writer at the same LSNs.
     expect_timeline_violations(&[WrongBytes, WrongPage], |timeline| {
         timeline.openings[1].content_seed ^= 1
