@@ -102,3 +102,33 @@ These seeds [now pass](slow-store.md#backlogs-that-exceeded-the-convergence-limi
 |---|---|
 | `upload_wait_is_the_age_of_the_oldest_segment_…` | Only the holder's store recovers, because its peers would now share the backlog. The expected ages are the same. |
 | The simulation's check for unused tail objects | An object must be named by a needed extent in the node's stored metadata. Before, any object whose whole range lay below the disk's log passed. An object of which only a prefix is in use now passes too. |
+
+## The changes after `667e86f`
+
+A third model, which wrote none of them, read each change to an existing test, the simulation, the scenarios and the harness up to `7ceb59a`.
+It planted no faults. No limit, timeout or seed was relaxed.
+
+These changes make a scenario easier, so its figures are not comparable with earlier ones.
+
+| Change | Verdict |
+|---|---|
+| The recording store keeps objects in memory | Its faults, latency and records are the same. But its writes no longer compete with the log nodes' disk, until an eighth of the memory is used. Its 16 runtimes likewise only bring it closer to the configured latency. |
+| The generator offers a timeline's due records together | It stays open-loop: no record is early or dropped, and latency counts from the due time. But the writer merges those records, so a rate counts records, not requests. With the 5 ms tick, that saves by calculation up to about 6% of the requests at the reference load and 10% at three times that. A generator that lags saves more, so the nodes' load is no longer independent of its lag. |
+
+| Test | Verdict |
+|---|---|
+| The generator polls after 512 records | The same load. It also offers every overdue record after the run's end. A writer that is behind no longer falls silent, so no scenario tests that by accident. |
+| Poisson intervals from a hash | The same distribution, with other times for each seed. A test shows that lag changes no due time. |
+| `generator_lag_p99_ms` | It took the lag of a slice's first record, which grouping had made younger than others in it. It now takes the oldest. |
+| `ranged_read_detects_corruption_…` | As strict. `corrupt_object` inverts the same bit and keeps the ETag and the metadata. |
+| An unreadable stored segment is `unreadable`, not `wrong_bytes` | As strict, since either fails a run. The checker's test expected the old kind, and now covers both. |
+| The convergence checker | The limits of 30 and 70 s are unchanged. The check for unused tail objects is stricter about objects that no metadata names. It is **weaker** in that it trusts that metadata, and passes an object whose range is also still on the disk. |
+| False 404s in the simulation | Stricter: they now reach catalog polls and starts. |
+| `upload_wait_is_the_age_of_the_oldest_segment_…` | As strict about the ages. Its check for no takeover is **weaker**, since the peers cannot write. The preceding tests of a slow store check that with working peers. |
+| `batches_and_checkpoints_complete_during_a_merge_step_…` | Slightly **weaker**: it writes nothing while the step holds the compactor's lock. Another test now writes during those steps, and a new one while reads hang. |
+| `quiet_timelines_fill_the_whole_memory_…`, `stalled_checkpoints_pause_…`, `follower_of_a_stalled_owner_…` | Stricter. The first needs 360 s instead of 40 and 200. |
+| The ownership simulation | The old tests are as strict. The new one of overloaded servers requires only a loaded substitute, not one that has caught up. |
+| The others | Renamed, moved or adapted to a signature, with the same assertions. |
+
+Simulated logs change no page, so no seed pauses a timeline or discards its changes. Only unit tests and one end-to-end test do.
+None had a slow store, which hid [a fault](page-memory.md#which-timelines-pause).

@@ -28,7 +28,7 @@ pub(crate) fn run_client(command: impl Future<Output = anyhow::Result<()>>) -> a
     block_on(Builder::new_current_thread(), command)
 }
 
-/// Runs a command that generates load, with a worker thread per core.
+/// Runs a client command with a worker thread per core.
 pub(crate) fn run_parallel(
     command: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
