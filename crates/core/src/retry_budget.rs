@@ -9,6 +9,7 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Instant;
+use crate::flow::TokenBucket;
 
 /// While the circuit is open, one request passes per interval. It bounds the recovery time.
 pub const TRIAL_INTERVAL: Duration = Duration::from_millis(250);
@@ -18,8 +19,7 @@ const TOKEN_BYTES: u64 = 512 << 10;
 const OPENING_TOKEN_COUNT: u32 = 8;
 /// How long a success shows that the store works.
 const SUCCESS_VALIDITY: Duration = Duration::from_secs(2);
-/// The bucket gains one token per interval.
-const REFILL_INTERVAL: Duration = Duration::from_millis(500);
+const TOKENS_PER_SECOND: f64 = 2.0;
 /// The size of the bucket: 128 tokens cover the uploads that are in flight when an outage begins.
 const BURST_DURATION: Duration = Duration::from_secs(64);
 /// The longest time for which an overdrawn bucket refuses retries.
@@ -63,8 +63,7 @@ pub struct RetryBudget {
     failed_token_count: u32,
     success_expiry: Instant,
     next_trial_time: Instant,
-    /// When the bucket will be full again.
-    refill_time: Instant,
+    tokens: TokenBucket,
     failed_groups: FxHashSet<u64>,
 }
 
@@ -72,7 +71,10 @@ impl RetryBudget {
     /// Decides whether `request` is sent. The caller passes its outcome to [`Self::record_result`].
     pub fn admit_request(&mut self, now: Instant, request: BudgetedRequest) -> Admission {
         let is_retry = self.failed_groups.contains(&request.group);
-        if is_retry && self.refill_time - now > BURST_DURATION {
+        let balance = self
+            .tokens
+            .refill_tokens(now, TOKENS_PER_SECOND, BURST_DURATION);
+        if is_retry && balance < 0.0 {
             Admission::Refused
         } else if self.failed_token_count < OPENING_TOKEN_COUNT {
             Admission::Send { is_retry }
@@ -86,12 +88,13 @@ impl RetryBudget {
 
     /// Records the outcome of a request that was sent.
     pub fn record_result(&mut self, now: Instant, request: BudgetedRequest, is_success: bool) {
-        let (token_count, debt) = (request.get_token_count(), self.refill_time - now);
-        let cost = REFILL_INTERVAL * token_count;
+        let token_count = request.get_token_count();
+        self.tokens
+            .refill_tokens(now, TOKENS_PER_SECOND, BURST_DURATION);
         if is_success {
             (self.failed_token_count, self.success_expiry) = (0, now + SUCCESS_VALIDITY);
             self.failed_groups.remove(&request.group);
-            self.refill_time = now + debt.saturating_sub(cost * REFUND_FACTOR);
+            self.tokens.add_tokens((token_count * REFUND_FACTOR).into());
             return;
         }
         if self.failed_groups.len() >= MAX_FAILED_GROUP_COUNT {
@@ -101,7 +104,9 @@ impl RetryBudget {
         if self.failed_groups.insert(request.group) || now >= self.success_expiry {
             self.failed_token_count = self.failed_token_count.saturating_add(token_count);
         }
-        self.refill_time = now + (debt + cost).min(BURST_DURATION + MAX_OVERDRAFT);
+        self.tokens.take_tokens(token_count.into());
+        self.tokens
+            .limit_deficit(TOKENS_PER_SECOND * (BURST_DURATION + MAX_OVERDRAFT).as_secs_f64());
     }
 }
 

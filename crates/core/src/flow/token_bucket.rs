@@ -16,8 +16,18 @@ impl TokenBucket {
     /// Adds `rate` tokens per elapsed second, up to those of `burst`, and returns the balance.
     pub fn refill_tokens(&mut self, now: Instant, rate: f64, burst: Duration) -> f64 {
         let elapsed = now - std::mem::replace(&mut self.refill_time, now);
-        self.deficit = (self.deficit - rate * elapsed.as_secs_f64()).max(0.0);
+        self.add_tokens(rate * elapsed.as_secs_f64());
         rate * burst.as_secs_f64() - self.deficit
+    }
+
+    /// Adds tokens that do not come from time, until the bucket is full.
+    pub fn add_tokens(&mut self, token_count: f64) {
+        self.deficit = (self.deficit - token_count).max(0.0);
+    }
+
+    /// Returns the tokens that are missing from a full bucket, without a refill.
+    pub fn get_deficit(&self) -> f64 {
+        self.deficit
     }
 
     /// The balance may become negative, so that work of any size can pass.

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use super::SessionId;
 use super::context::Context;
+use crate::flow::TokenBucket;
 use crate::protocol::{Refusal, ReplyBody, RequestTag, STREAM_WINDOW_BYTES, StreamData, Subscribe};
 use crate::{Instant, Lsn, StreamEpoch, Term, TimelineId};
 
@@ -50,8 +51,7 @@ struct Stream {
     session: SessionId,
     epoch: StreamEpoch,
     next_lsn: Lsn,
-    /// When the bytes committed so far would have been sent at `max_copy_rate`.
-    drain_time: Instant,
+    copy_tokens: TokenBucket,
     max_copy_rate: Option<u32>,
     flow: Flow,
     is_follower: bool,
@@ -165,7 +165,7 @@ impl Streams {
             session,
             epoch,
             next_lsn: lsn,
-            drain_time: context.now,
+            copy_tokens: TokenBucket::default(),
             max_copy_rate: subscribe.max_copy_rate,
             flow: Flow::Idle,
             is_follower,
@@ -301,13 +301,11 @@ impl Stream {
     /// Returns whether the timeline's recent bytes are within `rate`. Skipped bytes count too, so a
     /// timeline above the rate gets no copies at all.
     fn charge_bytes(&mut self, now: Instant, byte_count: u64, rate: u32) -> bool {
-        let micros = byte_count
-            .saturating_mul(1_000_000)
-            .checked_div(rate.into());
-        let cost = micros.map_or(Duration::MAX, Duration::from_micros);
-        let backlog = (self.drain_time - now).saturating_add(cost);
-        self.drain_time = now + backlog.min(2 * COPY_BURST_DURATION);
-        backlog <= COPY_BURST_DURATION
+        let (tokens, rate) = (&mut self.copy_tokens, f64::from(rate));
+        let balance = tokens.refill_tokens(now, rate, COPY_BURST_DURATION);
+        tokens.take_tokens(byte_count as f64);
+        tokens.limit_deficit(2.0 * rate * COPY_BURST_DURATION.as_secs_f64());
+        rate > 0.0 && balance >= byte_count as f64
     }
 
     fn send_data(&mut self, context: &mut Context, header: StreamHeader, data: Bytes) -> u64 {
