@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::failure_detector::RunningClock;
 use crate::{Instant, NodeId};
 
 /// What a process expects of a peer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PeerState {
     /// It is connected and responds.
     Alive,
@@ -16,11 +15,12 @@ pub enum PeerState {
     Suspect,
     /// It has been silent for [`PeerTimeouts::dead`]. Only [`PeerTable::confirm_failure`] tells that
     /// from a cut link.
+    #[default]
     Dead,
 }
 
 /// The silences after which a peer changes its state.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct PeerTimeouts {
     pub suspect: Duration,
     /// Also the lifetime of a report.
@@ -41,6 +41,7 @@ struct Report {
 #[derive(Clone, Debug, Default)]
 struct Entry<T> {
     response_time: Instant,
+    grace_period: Duration,
     is_connected: bool,
     has_timed_out: bool,
     report: Option<Report>,
@@ -48,26 +49,37 @@ struct Entry<T> {
 }
 
 /// The failure detector of one process. `T` is whatever else its owner knows about a peer.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct PeerTable<T = ()> {
     timeouts: PeerTimeouts,
-    clock: RunningClock,
+    tick_time: Instant,
+    /// The running time at `tick_time`.
+    running_time: Instant,
     entries: FxHashMap<NodeId, Entry<T>>,
+    untracked_entry: Entry<T>,
 }
 
-impl<T: Copy + Default> PeerTable<T> {
+impl<T: Default> PeerTable<T> {
     /// Creates a table in which every node has been silent since `now`.
     pub fn new(now: Instant, timeouts: PeerTimeouts) -> Self {
         Self {
             timeouts,
-            clock: RunningClock::new(now, timeouts.max_tick_gap),
-            entries: FxHashMap::default(),
+            tick_time: now,
+            ..Self::default()
         }
     }
 
-    /// See [`RunningClock::handle_tick`].
+    /// Converts `now` to the time for which this process has been running. While it is paused or
+    /// starved it cannot receive anything, so that time must not count toward a peer's timeout.
+    pub fn get_running_time(&self, now: Instant) -> Instant {
+        self.running_time + (now - self.tick_time).min(self.timeouts.max_tick_gap)
+    }
+
+    /// Notes that the process has handled its input. Returns whether it was paused since the last tick.
     pub fn handle_tick(&mut self, now: Instant) -> bool {
-        self.clock.handle_tick(now)
+        let was_paused = now - self.tick_time > self.timeouts.max_tick_gap;
+        (self.running_time, self.tick_time) = (self.get_running_time(now), now);
+        was_paused
     }
 
     /// Counts the silence of `peer` from `now`, unless it is tracked already.
@@ -75,6 +87,16 @@ impl<T: Copy + Default> PeerTable<T> {
         if !self.entries.contains_key(&peer) {
             self.record_response(now, peer);
         }
+    }
+
+    /// Forgets the peers that fail `is_needed`.
+    pub fn retain_peers(&mut self, is_needed: impl Fn(&NodeId) -> bool) {
+        self.entries.retain(|peer, _| is_needed(peer));
+    }
+
+    /// Extends both timeouts of `peer` by `grace_period`, which replaces the previous one.
+    pub fn set_grace_period(&mut self, peer: NodeId, grace_period: Duration) {
+        self.entries.entry(peer).or_default().grace_period = grace_period;
     }
 
     /// Records that this process's connection to `peer` has opened or closed, which ends its report.
@@ -85,8 +107,9 @@ impl<T: Copy + Default> PeerTable<T> {
 
     /// Ends the silence of `peer`.
     pub fn record_response(&mut self, now: Instant, peer: NodeId) {
+        let time = self.get_running_time(now);
         let entry = self.entries.entry(peer).or_default();
-        (entry.response_time, entry.has_timed_out) = (self.clock.get_time(now), false);
+        (entry.response_time, entry.has_timed_out) = (time, false);
     }
 
     /// Records that a request of `start_time` has timed out. If `peer` has sent nothing since then,
@@ -107,7 +130,7 @@ impl<T: Copy + Default> PeerTable<T> {
         dead_nodes: Vec<NodeId>,
     ) {
         self.entries.entry(reporter).or_default().report = Some(Report {
-            time: self.clock.get_time(now),
+            time: self.get_running_time(now),
             alive_nodes,
             suspect_nodes,
             dead_nodes,
@@ -116,12 +139,13 @@ impl<T: Copy + Default> PeerTable<T> {
 
     /// Returns the state of `peer` as this process alone observes it.
     pub fn get_state(&self, now: Instant, peer: NodeId) -> PeerState {
-        let silence = self.get_silence(now, peer);
-        let is_usable = |entry: &Entry<T>| entry.is_connected && !entry.has_timed_out;
+        let entry = self.get_entry(peer);
+        let silence = self
+            .get_silence(now, peer)
+            .saturating_sub(entry.grace_period);
         if silence >= self.timeouts.dead {
             PeerState::Dead
-        } else if silence < self.timeouts.suspect && self.entries.get(&peer).is_some_and(is_usable)
-        {
+        } else if silence < self.timeouts.suspect && entry.is_connected && !entry.has_timed_out {
             PeerState::Alive
         } else {
             PeerState::Suspect
@@ -130,8 +154,7 @@ impl<T: Copy + Default> PeerTable<T> {
 
     /// Returns the time since the last response of `peer`, without this process's own pauses.
     pub fn get_silence(&self, now: Instant, peer: NodeId) -> Duration {
-        let entry = self.entries.get(&peer);
-        self.clock.get_time(now) - entry.map_or(Instant::ZERO, |entry| entry.response_time)
+        self.get_running_time(now) - self.get_entry(peer).response_time
     }
 
     /// Returns whether `peer` has responded after `time`, or may have done so during a pause.
@@ -166,9 +189,8 @@ impl<T: Copy + Default> PeerTable<T> {
     }
 
     /// Returns the owner's details of `peer`, or their default.
-    pub fn get_details(&self, peer: NodeId) -> T {
-        let entry = self.entries.get(&peer);
-        entry.map(|entry| entry.details).unwrap_or_default()
+    pub fn get_details(&self, peer: NodeId) -> &T {
+        &self.get_entry(peer).details
     }
 
     /// Returns the owner's details of `peer`, to change them.
@@ -176,11 +198,23 @@ impl<T: Copy + Default> PeerTable<T> {
         &mut self.entries.entry(peer).or_default().details
     }
 
-    fn is_alive_anywhere(&self, now: Instant, peer: NodeId) -> bool {
+    /// Iterates over the tracked peers and their details.
+    pub fn iter_peers(&self) -> impl Iterator<Item = (NodeId, &T)> {
+        self.entries
+            .iter()
+            .map(|(&peer, entry)| (peer, &entry.details))
+    }
+
+    /// Returns whether `peer` is alive here or for any reporter.
+    pub fn is_alive_anywhere(&self, now: Instant, peer: NodeId) -> bool {
         self.get_state(now, peer) == PeerState::Alive
             || self
                 .iter_reports(now)
                 .any(|(_, report)| report.alive_nodes.contains(&peer))
+    }
+
+    fn get_entry(&self, peer: NodeId) -> &Entry<T> {
+        self.entries.get(&peer).unwrap_or(&self.untracked_entry)
     }
 
     fn iter_reports(&self, now: Instant) -> impl Iterator<Item = (NodeId, &Report)> {
@@ -190,7 +224,7 @@ impl<T: Copy + Default> PeerTable<T> {
 
     fn find_report(&self, now: Instant, reporter: NodeId) -> Option<&Report> {
         let report = self.entries.get(&reporter)?.report.as_ref()?;
-        (self.clock.get_time(now) - report.time < self.timeouts.dead).then_some(report)
+        (self.get_running_time(now) - report.time < self.timeouts.dead).then_some(report)
     }
 }
 
@@ -231,6 +265,14 @@ mod tests {
         assert_eq!(table.get_state(to_time(6), PEER), Alive);
         table.set_connected(PEER, false);
         assert_eq!(table.get_state(to_time(6), PEER), Suspect);
+    }
+
+    #[test]
+    fn grace_period_delays_both_timeouts() {
+        let mut table = create_table();
+        table.set_grace_period(PEER, Duration::from_secs(5));
+        let states = [6, 7, 8].map(|seconds| table.get_state(to_time(seconds), PEER));
+        assert_eq!(states, [Alive, Suspect, Dead]);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::hedge::HedgeBudget;
 use super::lease::{Arrivals, Lease, Role};
-use super::nodes::{LinkStatus, NodeTable};
+use super::nodes::NodeTable;
 use super::{Chunk, ConsumerEvent, ConsumerSettings};
 use crate::flow::TokenBucket;
 use crate::links::Links;
@@ -91,10 +91,9 @@ impl Context {
     }
 
     pub(super) fn add_member(&mut self, id: NodeId) {
-        let node = self.nodes.get_node_mut(id);
-        node.timeline_count += 1;
+        self.nodes.get_node_mut(id).timeline_count += 1;
         if !self.links.is_requested(id) && !self.links.is_open(id) {
-            node.reset_session(self.now, LinkStatus::Connecting);
+            self.nodes.reset_session(id, true);
         }
         self.links.connect_node(id);
     }

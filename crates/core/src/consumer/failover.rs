@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use super::context::{Context, Timer};
 use super::lease::{Lease, Role};
-use super::nodes::LinkStatus;
 use super::stream::{Member, Request, Stream, StreamState};
 use super::{ChangeReason, ConsumerEvent, MissingSources};
+use crate::peer_table::PeerState;
 use crate::protocol::{Refusal, RequestBody};
 use crate::{Backoff, Instant, NodeId};
 
@@ -304,7 +304,7 @@ impl Stream {
         // The first selection waits for all sessions, or the first one to open would get every stream.
         let is_connecting = self.sources == [None; 2]
             && (self.members.iter())
-                .any(|member| context.nodes.get_node(member.node).status == LinkStatus::Connecting);
+                .any(|member| context.nodes.get_node(member.node).is_connecting);
         let outage = self.outage.get_or_insert_with(|| {
             Box::new(Outage {
                 round_start_time: now,
@@ -391,7 +391,7 @@ impl Stream {
 fn find_fault(context: &Context, lease: &Lease) -> Option<ChangeReason> {
     let node = context.nodes.get_node(lease.node);
     let timely_delay = context.nodes.get_timely_delay();
-    if node.status == LinkStatus::Failed {
+    if node.state == PeerState::Dead {
         Some(ChangeReason::Silent)
     } else if node.is_draining {
         Some(ChangeReason::Draining)

@@ -9,6 +9,7 @@ use super::ChangeReason;
 use super::context::{Context, Timer};
 use super::lease::{Lease, Role};
 use super::stream::Stream;
+use crate::flow::TokenBucket;
 
 /// The time that a primary has after a standby's notice, plus the time of the bytes at this rate.
 const HEDGE_DELAY: Duration = Duration::from_millis(10);
@@ -17,28 +18,25 @@ const MIN_BYTES_PER_MICROSECOND: u64 = 100;
 /// Beyond the budget, only a primary whose whole session has been silent this long is hedged.
 const MIN_UNBUDGETED_SILENCE: Duration = Duration::from_millis(30);
 
-/// One in this many delivered bytes may arrive twice because of hedges.
-const DELIVERED_BYTES_PER_DUPLICATE: u64 = 25;
-const MAX_DUPLICATE_BURST_BYTES: u64 = 1 << 20;
+/// The share of the delivered bytes that may arrive twice because of hedges.
+const DUPLICATE_SHARE: f64 = 0.04;
+const MAX_DUPLICATE_BURST_BYTES: f64 = (1 << 20) as f64;
 
 /// Limits the bytes that needless hedges cost. A hedge of a failed primary duplicates nothing.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct HedgeBudget {
-    /// The bytes that must still be delivered to pay for past duplicates.
-    debt_bytes: u64,
-}
+pub(super) struct HedgeBudget(TokenBucket);
 
 impl HedgeBudget {
     pub(super) fn record_delivery(&mut self, byte_count: u64) {
-        self.debt_bytes = self.debt_bytes.saturating_sub(byte_count);
+        self.0.add_tokens(byte_count as f64 * DUPLICATE_SHARE);
     }
 
     pub(super) fn record_duplicate(&mut self, byte_count: u64) {
-        self.debt_bytes += byte_count * DELIVERED_BYTES_PER_DUPLICATE;
+        self.0.take_tokens(byte_count as f64);
     }
 
     fn is_exhausted(self) -> bool {
-        self.debt_bytes > MAX_DUPLICATE_BURST_BYTES * DELIVERED_BYTES_PER_DUPLICATE
+        self.0.get_deficit() > MAX_DUPLICATE_BURST_BYTES
     }
 }
 
@@ -66,7 +64,7 @@ impl Stream {
                 return;
             }
             let is_affordable = primary.is_none_or(|primary| {
-                let silence = context.now - context.nodes.get_node(primary.node).last_event_time;
+                let silence = context.nodes.get_silence(primary.node);
                 !context.hedge_budget.is_exhausted() || silence >= MIN_UNBUDGETED_SILENCE
             });
             if is_affordable {

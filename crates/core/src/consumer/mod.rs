@@ -21,13 +21,12 @@ use std::time::Duration;
 
 use self::context::{Context, Timer};
 use self::lease::Role;
-use self::nodes::LinkStatus;
+use self::nodes::NodeTable;
 pub use self::output::{ChangeReason, Chunk, ConsumerEvent, MissingSources};
 pub use self::settings::{ConsumerSettings, ConsumerSettingsError};
 use self::stream::{Stream, StreamState};
 use self::stream_table::StreamTable;
 use crate::catalog::TimelineSpec;
-use crate::failure_detector::RunningClock;
 use crate::links::{LinkEvent, Links};
 use crate::prefetch::prefetch_values;
 use crate::progress::{NodeRole, Progress, Report};
@@ -54,10 +53,6 @@ const CREDIT_UNIT_BYTES: u64 = STREAM_WINDOW_BYTES / 8;
 pub struct Consumer {
     context: Context,
     streams: StreamTable,
-    /// The caller's time at `context.now`.
-    clock_time: Instant,
-    /// The source of `context.now`. It starts with the first input, and ticks at each step.
-    clock: Option<RunningClock>,
     last_step_time: Instant,
     /// The streams below this index have yet to be visited by the current sweep.
     sweep_index: usize,
@@ -78,6 +73,7 @@ impl Consumer {
         Ok(Self {
             context: Context {
                 settings,
+                nodes: NodeTable::new(&settings),
                 ..Context::default()
             },
             ..Self::default()
@@ -163,17 +159,16 @@ impl Consumer {
 
     /// Sets the time at which the following inputs arrive.
     pub fn advance_clock(&mut self, now: Instant) {
-        let start_clock = || RunningClock::new(now, TICK_INTERVAL + MAX_WAKE_DELAY);
-        self.context.now = self.clock.get_or_insert_with(start_clock).get_time(now);
-        self.clock_time = now;
+        self.context.nodes.clock_time = now;
+        self.context.now = self.context.nodes.get_running_time();
     }
 
     /// Handles an event of the session with `node`.
     pub fn handle_link_event(&mut self, node: NodeId, event: LinkEvent) {
         match event {
             // The node becomes eligible with its first responses, which carry its load.
-            LinkEvent::Opened => self.reset_link(node, LinkStatus::Connecting),
-            LinkEvent::Closed => self.reset_link(node, LinkStatus::Closed),
+            LinkEvent::Opened => self.reset_link(node, true),
+            LinkEvent::Closed => self.reset_link(node, false),
             LinkEvent::Responses(responses) => self.handle_responses(node, responses),
         }
     }
@@ -205,7 +200,7 @@ impl Consumer {
         };
         let timer = self.context.timers.peek();
         let deadline = timer.map_or(step_time, |Reverse((time, ..))| step_time.min(*time));
-        self.clock_time + (deadline - self.context.now)
+        self.context.nodes.clock_time + (deadline - self.context.now)
     }
 
     /// Runs what is due. It visits all timelines at once only when a node changes its status.
@@ -214,9 +209,6 @@ impl Consumer {
         let context = &mut self.context;
         if context.now - self.last_step_time >= TICK_INTERVAL {
             self.last_step_time = context.now;
-            if let Some(clock) = &mut self.clock {
-                clock.handle_tick(now);
-            }
             self.needs_review |= context.nodes.check_timeouts(context.now, &context.settings);
             context.subscription_budget.stream_count = self.streams.as_slice().len();
             self.advance_sweep();
@@ -345,23 +337,23 @@ impl Consumer {
         }
     }
 
-    fn reset_link(&mut self, node: NodeId, status: LinkStatus) {
+    fn reset_link(&mut self, node: NodeId, is_open: bool) {
         let context = &mut self.context;
         let was_open = context.links.is_open(node);
-        context.links.set_open(node, status != LinkStatus::Closed);
+        context.links.set_open(node, is_open);
         if was_open {
             for stream in self.streams.as_mut_slice() {
                 stream.leave_node(context, node, ChangeReason::Disconnected);
             }
         }
-        (context.nodes.get_node_mut(node)).reset_session(context.now, status);
+        context.nodes.reset_session(node, is_open);
         self.checkpoint_requesters.remove(&node);
         self.needs_review = true;
     }
 
     fn handle_responses(&mut self, id: NodeId, responses: Vec<Response>) {
         let now = self.context.now;
-        self.needs_review |= self.context.nodes.get_node_mut(id).record_response(now);
+        self.needs_review |= self.context.nodes.record_response(now, id);
         // The streams do not fit the processor's caches, so all loads start before any is needed.
         let indexes: Vec<_> = (responses.iter())
             .map(|response| self.streams.find_index(response.get_timeline()?))

@@ -1,11 +1,10 @@
-//! What the consumer knows of each log node: its session's status, its lateness and its load.
+//! What the consumer knows of each log node: its state, its lateness and its load.
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-
-use super::ConsumerSettings;
 use super::lease::Arrivals;
+use super::{ConsumerSettings, MAX_WAKE_DELAY, TICK_INTERVAL};
+use crate::peer_table::{PeerState, PeerTable, PeerTimeouts};
 use crate::protocol::Heartbeat;
 use crate::timeouts::MAX_HEARTBEAT_INTERVAL;
 use crate::{Instant, NodeId, TimelineId};
@@ -32,19 +31,6 @@ const MAX_JITTER: Duration = Duration::from_secs(2);
 /// A peak delay loses this fraction at each check of the timeouts, and so halves in about 3 s.
 const PEAK_DECAY_DIVISOR: u32 = 90;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum LinkStatus {
-    /// The first session is being opened, for at most one heartbeat interval.
-    Connecting,
-    Responsive,
-    /// Open, but silent for `suspicion_timeout`. Any response makes it responsive again.
-    Suspected,
-    /// Open, but silent for `failure_timeout`. Any response makes it responsive again.
-    Failed,
-    #[default]
-    Closed,
-}
-
 /// An unbroken series of late arrivals on any of a node's streams.
 #[derive(Clone, Copy, Debug)]
 struct LateSeries {
@@ -55,8 +41,10 @@ struct LateSeries {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Node {
-    pub(super) status: LinkStatus,
-    pub(super) last_event_time: Instant,
+    /// The state that the streams have been reviewed for. A session is dead until its first response.
+    pub(super) state: PeerState,
+    /// The session is being opened, for at most one heartbeat interval.
+    pub(super) is_connecting: bool,
     pub(super) is_draining: bool,
     pub(super) is_recovering: bool,
     pub(super) is_slow: bool,
@@ -80,7 +68,7 @@ pub(super) struct Node {
 
 impl Node {
     pub(super) fn is_responsive(&self) -> bool {
-        self.status == LinkStatus::Responsive
+        self.state == PeerState::Alive
     }
 
     /// Returns whether the node may get streams that work elsewhere.
@@ -88,30 +76,9 @@ impl Node {
         !self.is_recovering && !self.is_slow && now - self.return_time >= MIN_STABLE_DURATION
     }
 
-    /// Forgets everything that the last session said.
-    pub(super) fn reset_session(&mut self, now: Instant, status: LinkStatus) {
-        *self = Self {
-            status,
-            last_event_time: now,
-            timeline_count: self.timeline_count,
-            own_stream_count: self.own_stream_count,
-            ..Self::default()
-        };
-    }
-
     pub(super) fn add_streams(&mut self, count: i32) {
         self.own_stream_count = self.own_stream_count.saturating_add_signed(count);
         self.added_stream_count += count;
-    }
-
-    /// Records a response, and returns whether the node became responsive.
-    pub(super) fn record_response(&mut self, now: Instant) -> bool {
-        (self.last_event_time, self.is_idle) = (now, false);
-        let previous = std::mem::replace(&mut self.status, LinkStatus::Responsive);
-        if !matches!(previous, LinkStatus::Responsive | LinkStatus::Suspected) {
-            self.return_time = now;
-        }
-        previous != LinkStatus::Responsive
     }
 
     /// Returns whether the node's load has changed.
@@ -148,50 +115,81 @@ impl Node {
         }
     }
 
-    /// Returns whether the status changed.
-    fn check_timeouts(
-        &mut self,
-        now: Instant,
-        settings: &ConsumerSettings,
-        jitter: Duration,
-    ) -> bool {
-        (self.late_series).take_if(|series| now - series.last_time >= SLOW_NODE_TIMEOUT);
+    fn decay_delays(&mut self, now: Instant) {
+        self.late_series
+            .take_if(|series| now - series.last_time >= SLOW_NODE_TIMEOUT);
         self.peak_delay -= self.peak_delay / PEAK_DECAY_DIVISOR;
         self.is_slow &= self.late_series.is_some();
-        let expected_silence = MAX_HEARTBEAT_INTERVAL * u32::from(self.is_idle) + jitter;
-        let silence = now - (self.last_event_time + expected_silence);
-        self.status = match self.status {
-            LinkStatus::Connecting if silence >= settings.heartbeat_interval => LinkStatus::Closed,
-            LinkStatus::Responsive if silence >= settings.suspicion_timeout => {
-                LinkStatus::Suspected
-            }
-            LinkStatus::Suspected if silence >= settings.failure_timeout => LinkStatus::Failed,
-            _ => return false,
-        };
-        true
     }
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct NodeTable {
-    nodes: FxHashMap<NodeId, Node>,
-    unknown_node: Node,
+    peers: PeerTable<Node>,
+    /// The time of the last input, on the caller's clock.
+    pub(super) clock_time: Instant,
     /// The streams of all consumers per stream of this one, on the nodes that it uses.
     consumer_count: f64,
     jitter: Duration,
 }
 
 impl NodeTable {
+    pub(super) fn new(settings: &ConsumerSettings) -> Self {
+        let timeouts = PeerTimeouts {
+            suspect: settings.suspicion_timeout,
+            dead: settings.failure_timeout,
+            max_tick_gap: TICK_INTERVAL + MAX_WAKE_DELAY,
+        };
+        Self {
+            peers: PeerTable::new(Instant::ZERO, timeouts),
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn get_running_time(&self) -> Instant {
+        self.peers.get_running_time(self.clock_time)
+    }
+
     pub(super) fn get_node(&self, node: NodeId) -> &Node {
-        self.nodes.get(&node).unwrap_or(&self.unknown_node)
+        self.peers.get_details(node)
     }
 
     pub(super) fn get_node_mut(&mut self, node: NodeId) -> &mut Node {
-        self.nodes.entry(node).or_default()
+        self.peers.get_details_mut(node)
+    }
+
+    pub(super) fn get_silence(&self, node: NodeId) -> Duration {
+        self.peers.get_silence(self.clock_time, node)
     }
 
     pub(super) fn has_responsive_node(&self) -> bool {
-        self.nodes.values().any(Node::is_responsive)
+        self.peers
+            .iter_peers()
+            .any(|(_, node)| node.is_responsive())
+    }
+
+    /// Forgets everything that the last session with `id` said.
+    pub(super) fn reset_session(&mut self, id: NodeId, is_connecting: bool) {
+        self.peers.set_connected(id, is_connecting);
+        self.peers.record_response(self.clock_time, id);
+        let node = self.get_node_mut(id);
+        *node = Node {
+            is_connecting,
+            timeline_count: node.timeline_count,
+            own_stream_count: node.own_stream_count,
+            ..Node::default()
+        };
+    }
+
+    /// Records a response, and returns whether the node became responsive.
+    pub(super) fn record_response(&mut self, now: Instant, id: NodeId) -> bool {
+        self.peers.record_response(self.clock_time, id);
+        let node = self.get_node_mut(id);
+        (node.is_connecting, node.is_idle) = (false, false);
+        if node.state == PeerState::Dead {
+            node.return_time = now;
+        }
+        std::mem::replace(&mut node.state, PeerState::Alive) != PeerState::Alive
     }
 
     /// Returns the delay that any node may show under the present load. A source that is no later
@@ -205,10 +203,13 @@ impl NodeTable {
         self.jitter.max(MIN_TIMELY_DELAY)
     }
 
-    /// Applies the timeouts, and returns whether any node's status changed.
+    /// Applies the timeouts, and returns whether any node's state changed.
     pub(super) fn check_timeouts(&mut self, now: Instant, settings: &ConsumerSettings) -> bool {
+        self.peers.handle_tick(self.clock_time);
+        let ids = Vec::from_iter(self.peers.iter_peers().map(|(id, _)| id));
         // The median ignores the delays of a failed rack.
-        let used_nodes = self.nodes.values().filter(|node| node.timeline_count > 0);
+        let nodes = ids.iter().map(|&id| self.get_node(id));
+        let used_nodes = nodes.filter(|node| node.timeline_count > 0);
         let mut delays: Vec<_> = used_nodes.map(|node| node.peak_delay).collect();
         delays.sort_unstable();
         let median_delay = delays.get(delays.len().saturating_sub(1) / 2);
@@ -216,13 +217,28 @@ impl NodeTable {
             MAX_JITTER.min(delay * JITTER_FACTOR)
         });
         let (mut has_changed, mut reported_count, mut own_count) = (false, 0.0, 0.0);
-        for node in self.nodes.values_mut() {
-            has_changed |= node.check_timeouts(now, settings, self.jitter);
+        for id in ids {
+            has_changed |= self.update_state(id, settings);
+            let node = self.get_node_mut(id);
+            node.decay_delays(now);
             reported_count += f64::from(node.reported_stream_count);
             own_count += f64::from(node.own_stream_count);
         }
         self.consumer_count = (reported_count / own_count.max(1.0)).max(1.0);
         has_changed
+    }
+
+    /// Returns whether the state has changed. Only a response improves it.
+    fn update_state(&mut self, id: NodeId, settings: &ConsumerSettings) -> bool {
+        let idle_period = MAX_HEARTBEAT_INTERVAL * u32::from(self.get_node(id).is_idle);
+        self.peers.set_grace_period(id, idle_period + self.jitter);
+        let state = self.peers.get_state(self.clock_time, id);
+        let may_be_connecting = self.get_silence(id) < settings.heartbeat_interval + self.jitter;
+        let node = self.get_node_mut(id);
+        let previous = (node.state, node.is_connecting);
+        node.state = node.state.max(state);
+        node.is_connecting &= may_be_connecting;
+        previous != (node.state, node.is_connecting)
     }
 
     /// Returns the cost of `node` as one of a timeline's first sources.

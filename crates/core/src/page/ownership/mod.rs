@@ -22,18 +22,24 @@ pub use self::store_probes::StoreProbe;
 use self::store_probes::StoreProbes;
 use super::ShardLags;
 use crate::catalog::{Catalog, NodeSpec};
+use crate::peer_table::{PeerState, PeerTable, PeerTimeouts};
 use crate::progress::NodeRole;
-use crate::{Generation, NodeId, ShardId, TimelineId};
+use crate::{Generation, Instant, NodeId, ShardId, TimelineId};
 
 /// The interval between probe rounds, and the timeout of a probe.
 pub const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The consecutive silent rounds after which a peer is down. A restart takes fewer. Counting
-/// rounds instead of time keeps the server's own pause from counting against its peers.
+/// The consecutive silent rounds after which a peer is down. A restart takes fewer.
 const FAILURE_ROUND_COUNT: u32 = 5;
 
 /// Replaces that for a shard whose follower would run out of memory before its first checkpoint.
 const URGENT_ROUND_COUNT: u32 = 2;
+
+const PEER_TIMEOUTS: PeerTimeouts = PeerTimeouts {
+    suspect: PROBE_INTERVAL.saturating_mul(URGENT_ROUND_COUNT),
+    dead: PROBE_INTERVAL.saturating_mul(FAILURE_ROUND_COUNT),
+    max_tick_gap: PROBE_INTERVAL,
+};
 
 // One round passes before the first failed probe, and 4 s remain to claim and replay a shard.
 const _: () = assert!((FAILURE_ROUND_COUNT as u64 + 1) * PROBE_INTERVAL.as_secs() + 4 <= 10);
@@ -120,8 +126,11 @@ pub struct PeerMonitor {
     connected_round_count: u32,
     /// Set while no log node answers: the rounds in a row in which most peers accepted shards.
     isolated_round_count: Option<u32>,
-    /// For each peer that missed the last round, the connected rounds that it missed in a row.
-    silent_round_counts: BTreeMap<NodeId, u32>,
+    /// The clock of `peers`. It advances by [`PROBE_INTERVAL`] per round, however late that is.
+    round_time: Instant,
+    peers: PeerTable,
+    /// The peers that missed the last round.
+    silent_peers: BTreeSet<NodeId>,
     contested_peers: BTreeSet<NodeId>,
     store_probes: StoreProbes,
     load_ages: LoadAges,
@@ -134,6 +143,7 @@ impl PeerMonitor {
     pub fn new(node: NodeId) -> Self {
         Self {
             node,
+            peers: PeerTable::new(Instant::ZERO, PEER_TIMEOUTS),
             ..Self::default()
         }
     }
@@ -141,10 +151,8 @@ impl PeerMonitor {
     /// Returns the page servers to probe in a round with `catalog`.
     pub fn list_peers(&mut self, catalog: &Catalog) -> BTreeSet<NodeId> {
         // A server that is cut off would otherwise extend its probes to the whole fleet.
-        let counts = self.silent_round_counts.iter();
-        let silent_peers = counts
-            .filter_map(|(&peer, &count)| (count > 0).then_some(peer))
-            .collect();
+        let mut silent_peers = self.silent_peers.clone();
+        silent_peers.retain(|&peer| self.is_silent_for(peer, 1));
         self.neighbours
             .update_from_catalog(catalog, self.node, silent_peers);
         self.neighbours.peers.clone()
@@ -153,7 +161,7 @@ impl PeerMonitor {
     /// Returns the log nodes to probe in a round with `catalog`. A server with silent peers needs them to
     /// distinguish its own isolation from their failure.
     pub fn list_log_nodes<'a>(&self, catalog: &'a Catalog) -> Vec<&'a NodeSpec> {
-        if self.silent_round_counts.is_empty() && !self.round.lacks_sources && !self.is_isolated() {
+        if self.silent_peers.is_empty() && !self.round.lacks_sources && !self.is_isolated() {
             return Vec::new();
         }
         let seed = TimelineId::from(u128::from(self.node.0));
@@ -176,7 +184,7 @@ impl PeerMonitor {
 
     /// If a store probe is due after the last round, returns the peers whose objects it reads.
     pub fn plan_store_probe(&self) -> Option<Vec<NodeId>> {
-        let is_periodic_probe_due = !self.silent_round_counts.is_empty()
+        let is_periodic_probe_due = !self.silent_peers.is_empty()
             && self.connected_round_count % STORE_PROBE_ROUND_COUNT == STORE_PROBE_ROUND_COUNT - 1;
         (is_periodic_probe_due
             || self.round.has_store_error
@@ -186,46 +194,37 @@ impl PeerMonitor {
 
     /// Records a round that probed the peers in `catalog`.
     pub fn handle_round(&mut self, catalog: &Catalog, mut round: ProbeRound) {
-        let mut silent_peers = self.list_peers(catalog);
+        let peers = self.list_peers(catalog);
+        let mut silent_peers = peers.clone();
         silent_peers.retain(|peer| !round.replies.contains_key(peer));
         let log_node_count = self.list_log_nodes(catalog).len();
         self.update_isolation(&round, log_node_count);
         let has_peer_majority = round.replies.len() + 1 > silent_peers.len();
         let is_connected = has_peer_majority || 2 * round.reachable_log_node_count > log_node_count;
-        let count_round = |count: u32| {
-            if is_connected {
-                count.saturating_add(1)
-            } else {
-                0
-            }
+        self.connected_round_count = match is_connected {
+            true => self.connected_round_count.saturating_add(1),
+            false => 0,
         };
-        self.connected_round_count = count_round(self.connected_round_count);
-        self.silent_round_counts = silent_peers
-            .iter()
-            .map(|&peer| {
-                (
-                    peer,
-                    count_round(self.silent_round_counts.get(&peer).copied().unwrap_or(0)),
-                )
-            })
-            .collect();
-
-        self.contested_peers
-            .retain(|peer| silent_peers.contains(peer));
+        self.record_replies(&peers, &round.replies);
         for peer in self.store_probes.handle_round(&round) {
-            (self.silent_round_counts.entry(peer)).and_modify(|count| *count = 0);
+            self.peers.record_response(self.round_time, peer);
         }
-        if (self
+        let is_contested = self
             .owned_shards
             .iter()
-            .filter_map(|&shard| catalog.get_shard(shard)))
-        .any(|shard| silent_peers.contains(&shard.owner))
-        {
-            self.silent_round_counts
-                .values_mut()
-                .for_each(|count| *count = 0);
-            self.contested_peers = silent_peers;
+            .filter_map(|&shard| catalog.get_shard(shard))
+            .any(|shard| silent_peers.contains(&shard.owner));
+        if is_contested || !is_connected {
+            // The silence so far may be a fault of this server's own links.
+            for &peer in &silent_peers {
+                self.peers.record_response(self.round_time, peer);
+            }
         }
+        self.contested_peers = match is_contested {
+            true => silent_peers.clone(),
+            false => &self.contested_peers & &silent_peers,
+        };
+        self.silent_peers = silent_peers;
         self.owned_shards.clone_from(&self.neighbours.owned_shards);
         round.own_reply.has_store_failure = self.has_store_failure();
         round.own_reply.accepts_shards &= !self.is_isolated() && !self.has_store_failure();
@@ -239,6 +238,28 @@ impl PeerMonitor {
             .peers
             .iter()
             .any(|&peer| self.get_state(peer) != ServerState::Lost)
+    }
+
+    fn record_replies(&mut self, peers: &BTreeSet<NodeId>, replies: &BTreeMap<NodeId, ProbeReply>) {
+        let (start_time, now) = (self.round_time, self.round_time + PROBE_INTERVAL);
+        self.peers.retain_peers(|peer| peers.contains(peer));
+        for &peer in peers {
+            self.peers.track_peer(start_time, peer);
+            // Each probe counts as a new connection, so a report lasts for one round.
+            self.peers.set_connected(peer, true);
+        }
+        for (&peer, reply) in replies {
+            self.peers.record_response(now, peer);
+            let alive_nodes = reply.reachable_peers.clone();
+            self.peers
+                .record_report(now, peer, alive_nodes, Vec::new(), Vec::new());
+        }
+        self.peers.handle_tick(now);
+        self.round_time = now;
+    }
+
+    fn is_silent_for(&self, peer: NodeId, round_count: u32) -> bool {
+        self.peers.get_silence(self.round_time, peer) >= PROBE_INTERVAL * round_count
     }
 
     fn update_isolation(&mut self, round: &ProbeRound, log_node_count: usize) {
@@ -261,32 +282,31 @@ impl PeerMonitor {
     }
 
     fn must_replace_owner(&self, shard: ShardId, owner: NodeId) -> bool {
-        let round_count = match self.round.urgent_shards.contains(&shard) {
-            true => URGENT_ROUND_COUNT,
-            false => FAILURE_ROUND_COUNT,
+        let down_state = match self.round.urgent_shards.contains(&shard) {
+            true => PeerState::Suspect,
+            false => PeerState::Dead,
         };
-        self.judge_server(owner, round_count) != ServerState::Up
+        self.judge_server(owner, down_state) != ServerState::Up
     }
 
     fn get_state(&self, node: NodeId) -> ServerState {
-        self.judge_server(node, FAILURE_ROUND_COUNT)
+        self.judge_server(node, PeerState::Dead)
     }
 
-    /// A server that reaches no log node judges only itself.
-    fn judge_server(&self, node: NodeId, failure_round_count: u32) -> ServerState {
-        let mut replies = self.round.replies.values();
-        let silent_round_count = match self.silent_round_counts.get(&node) {
-            Some(&count) if !replies.any(|reply| reply.reachable_peers.contains(&node)) => count,
-            _ => 0,
-        };
-        match (self.isolated_round_count, silent_round_count) {
-            (Some(ISOLATION_ROUND_COUNT..), _) if node == self.node => ServerState::Lost,
-            (Some(_), _) => ServerState::Up,
-            _ if self.store_probes.has_peer_failure(node) => ServerState::Lost,
-            (_, ..CONTESTED_ROUND_COUNT) if self.contested_peers.contains(&node) => ServerState::Up,
-            (_, EVICTION_ROUND_COUNT..) => ServerState::Lost,
-            (_, count) if count >= failure_round_count => ServerState::Down,
-            _ => ServerState::Up,
+    /// A peer is down from `down_state` on. A server that reaches no log node judges only itself.
+    fn judge_server(&self, node: NodeId, down_state: PeerState) -> ServerState {
+        let is_down = self.silent_peers.contains(&node)
+            && self.peers.get_state(self.round_time, node) >= down_state
+            && !self.peers.is_alive_anywhere(self.round_time, node)
+            && (!self.contested_peers.contains(&node)
+                || self.is_silent_for(node, CONTESTED_ROUND_COUNT));
+        match self.isolated_round_count {
+            Some(ISOLATION_ROUND_COUNT..) if node == self.node => ServerState::Lost,
+            Some(_) => ServerState::Up,
+            None if self.store_probes.has_peer_failure(node) => ServerState::Lost,
+            None if !is_down => ServerState::Up,
+            None if self.is_silent_for(node, EVICTION_ROUND_COUNT) => ServerState::Lost,
+            None => ServerState::Down,
         }
     }
 }
