@@ -53,23 +53,29 @@ fn batches_between_the_calls_of_a_compaction_step_are_kept() {
 #[test]
 fn batches_and_checkpoints_complete_during_a_merge_step_and_are_kept() {
     let mut step_count = 0;
-    for seed in 0..60 {
+    for seed in 0..120 {
         println!("seed {seed}");
         let mut fixture = Fixture::with_steps(seed, 0);
+        // A batch inside a checkpoint cannot wait for that checkpoint to free the buffer.
+        let is_buffer_unlimited = seed >= 60;
+        if is_buffer_unlimited {
+            fixture.limits.buffer_bytes = u64::MAX;
+            fixture.restart_store().unwrap();
+        }
         let merger = fixture.get_store().merger.clone();
         let file_system = fixture.file_system.clone();
         let fixture = Arc::new(Mutex::new(fixture));
         let hook_fixture = fixture.clone();
         let write_and_checkpoint = move || {
             let mut fixture = hook_fixture.lock();
-            // A reclamation ends with a checkpoint of its own.
-            if fixture.get_store().compactor.is_locked() {
-                return;
+            // A reclamation ends with a checkpoint of its own, which holds the lock.
+            if is_buffer_unlimited || !fixture.get_store().compactor.is_locked() {
+                fixture.write_random_batch().unwrap();
             }
-            fixture.write_random_batch().unwrap();
-            let mut compactor = fixture.get_store().compactor.lock();
-            compactor.write_checkpoint().unwrap();
-            compactor.run_step(Activity::Idle).unwrap();
+            if let Some(mut compactor) = fixture.get_store().compactor.try_lock() {
+                compactor.write_checkpoint().unwrap();
+                compactor.run_step(Activity::Idle).unwrap();
+            }
         };
         for _ in 0..30 {
             write_and_checkpoint();
@@ -80,7 +86,7 @@ fn batches_and_checkpoints_complete_during_a_merge_step_and_are_kept() {
         }
         fixture.lock().assert_power_loss_recovery();
     }
-    assert!(step_count > 500, "only {step_count} merge steps ran");
+    assert!(step_count > 1000, "only {step_count} merge steps ran");
 }
 
 #[test]
@@ -143,6 +149,27 @@ fn file_is_not_removed_during_a_read() {
     fixture.write_batch(vec![WriteOperation::Delete { timeline: 1.into() }]);
     fixture.finish_compaction(Activity::Idle);
     assert!(read.join().unwrap().unwrap() == expected);
+}
+
+#[test]
+fn files_of_one_frame_are_synced_at_the_same_time() {
+    let mut fixture = Fixture::new(0);
+    fixture.limits = Limits::new(256 << 20, NodeId(1));
+    fixture.restart_store().unwrap();
+    let length = fixture.limits.file_size as usize * 3 / 4;
+    fixture.append_bytes([1], length);
+    let shared = fixture.get_store().create_reader().shared;
+    assert!(shared.log_files.prepare_file().unwrap());
+    let (sender, requests) = std::sync::mpsc::channel();
+    *fixture.file_system.sync_requests.lock() = Some(sender);
+    let write = std::thread::spawn(move || {
+        fixture.append_bytes([1], length);
+        fixture
+    });
+    let pending_syncs = [(); 2].map(|()| requests.recv_timeout(Duration::from_secs(60)).unwrap());
+    assert!(!write.is_finished());
+    drop((pending_syncs, requests, shared));
+    write.join().unwrap().assert_power_loss_recovery();
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::mpsc::{Sender, channel};
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::RngExt;
@@ -156,6 +157,8 @@ pub(super) struct MemoryFileSystem {
     hook: Arc<Mutex<Option<Hook>>>,
     /// Reads of blocks wait while it is locked exclusively.
     pub(super) read_gate: Arc<parking_lot::RwLock<()>>,
+    /// Each sync of a file sends a channel to it, and waits until the receiver drops that.
+    pub(super) sync_requests: Arc<Mutex<Option<Sender<Sender<()>>>>>,
 }
 
 impl std::fmt::Debug for MemoryFileSystem {
@@ -314,6 +317,12 @@ impl File for MemoryFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
+        let requests = self.file_system.sync_requests.lock().clone();
+        if let Some(requests) = requests {
+            let (request, release) = channel();
+            _ = requests.send(request);
+            _ = release.recv();
+        }
         let _disk = self.file_system.begin_sync()?;
         let Content { current, synced } = &mut *self.inode.lock();
         synced.clone_from(current);
