@@ -441,6 +441,38 @@ async fn only_the_consumer_of_a_timeline_advances_its_durability() {
 }
 
 #[tokio::test]
+async fn status_names_a_rate_limit_to_the_tenant_and_the_administrator() {
+    let cluster = TestCluster::start(|settings| {
+        settings.use_tls = true;
+        settings
+            .log_node_arguments
+            .push("--tenant-rate-limit=7=4KiB".into());
+    })
+    .await;
+    let output = cluster
+        .run_command(&["timeline", "create", "--tenant=7"])
+        .await;
+    let (timeline, admin) = (output.trim(), cluster.connect_client().await);
+    let writer = admin.open_writer(timeline.parse().unwrap()).await.unwrap();
+    let check_statuses = async {
+        for identity in [OWNER, Identity::Admin] {
+            let settings = cluster.create_transport_settings(identity).unwrap();
+            wait_until("timeline status names the limit", async || {
+                let mut command = cluster.build_command(&["timeline", "status", timeline]);
+                command.arg("--tls-directory").args(&settings.tls_directory);
+                let output = String::from_utf8(expect_success(command, b"").await).unwrap();
+                output.contains("tenant 7 exceeds its tenant_rate_limit of 4096 bytes")
+            })
+            .await;
+        }
+    };
+    tokio::select! {
+        () = check_statuses => {}
+        result = writer.append(vec![0; 1 << 20]) => panic!("the append has ended: {result:?}"),
+    }
+}
+
+#[tokio::test]
 async fn administrative_commands_refuse_other_certificates() {
     let (cluster, admin) = start_cluster(false).await;
     let (timeline, tls_directory) = (

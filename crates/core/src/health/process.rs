@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use rustc_hash::FxHashMap;
 
 use super::{Cause, Finding, ReplicaDetail, TimelineFinding};
-use crate::TimelineId;
 use crate::page::has_compaction_backlog;
 use crate::progress::NodeLoad;
 use crate::timeouts::{STREAMING_PROMISE, UPLOAD_PROMISE};
+use crate::{TenantId, TimelineId};
 
 const MAX_CHECKPOINT_DURATION: Duration = Duration::from_secs(60);
 /// A retry usually overcomes a shorter series of failures.
@@ -52,6 +53,8 @@ pub struct LogNodeFacts {
     pub is_upload_limited: bool,
     /// Every replica that has an alarm or would refuse an append, with the detail.
     pub replica_problems: Vec<(TimelineId, Cause, String)>,
+    /// The tenants that are at their rate limits, with the detail.
+    pub limited_tenants: FxHashMap<TenantId, String>,
     /// Those of the requested timelines.
     pub replicas: Vec<ReplicaDetail>,
 }

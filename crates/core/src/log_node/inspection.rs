@@ -50,6 +50,7 @@ impl LogNode {
             max_upload_wait: statistics.max_upload_wait,
             is_upload_limited: context.uploads.is_limit_exceeded(),
             replica_problems,
+            limited_tenants: context.admission.tenants.list_limited_tenants(context.now),
             replicas: (timelines.iter())
                 .filter_map(|timeline| Some(self.replicas.get_replica(*timeline)?.build_detail()))
                 .collect(),

@@ -273,6 +273,31 @@ fn tenant_limit_holds_at_any_rate_and_record_size_without_resends() {
 }
 
 #[test]
+fn tenant_limit_is_named_while_the_writer_waits_to_retry() {
+    let mut fleet = start_fleet([(1, 0)]);
+    for node in &mut fleet.nodes {
+        node.state.set_tenant_limits(TenantLimits {
+            default_rate: NonZeroU64::new(512 << 10),
+            ..TenantLimits::default()
+        });
+    }
+    let is_named = |fleet: &Fleet| {
+        let facts = fleet.nodes[0]
+            .state
+            .inspect_health(fleet.now, &[TimelineId::from(0)]);
+        assert_eq!(facts.replica_problems.len(), facts.limited_tenants.len());
+        facts.limited_tenants.contains_key(&TenantId(1))
+    };
+    fleet.record_bytes = 1 << 20;
+    for index in 0..1000 {
+        fleet.run_steps(10, 0..1);
+        assert!(is_named(&fleet), "sample {index}");
+    }
+    fleet.run_steps(20_000, 0..0);
+    assert!(fleet.is_committed(0..1) && !is_named(&fleet));
+}
+
+#[test]
 fn tenant_limit_holds_within_one_percent_and_spares_other_tenants() {
     let mut fleet = start_fleet([(1, 0), (2, 0)]);
     for node in &mut fleet.nodes {

@@ -13,9 +13,10 @@ use tonic::transport::Channel;
 use tonic::{Request, Response, Status};
 use walbroker_core::catalog::NodeSpec;
 use walbroker_core::health::{
-    NodeReport, Probe, REPORT_INTERVAL, ReportReceipt, Roster, diagnose_process,
+    Cause, Finding, NodeReport, Probe, REPORT_INTERVAL, ReportReceipt, Roster, TimelineFinding,
+    diagnose_process,
 };
-use walbroker_core::{NodeId, TimelineId};
+use walbroker_core::{NodeId, TenantId, TimelineId};
 use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
 use walbroker_proto::v1::node_client::NodeClient;
 use walbroker_proto::v1::node_health_server::{NodeHealth, NodeHealthServer};
@@ -47,6 +48,8 @@ pub struct HealthMonitor {
     catalog: CatalogClient,
     inspections: mpsc::Sender<Inspection>,
     probes: Arc<Mutex<Vec<Probe>>>,
+    /// As of the last inspection.
+    limited_tenants: Arc<Mutex<FxHashMap<TenantId, String>>>,
 }
 
 impl HealthMonitor {
@@ -70,6 +73,7 @@ impl HealthMonitor {
             catalog,
             inspections,
             probes: Arc::default(),
+            limited_tenants: Arc::default(),
         };
         let mut tasks = JoinSet::new();
         for address in &settings.brokers {
@@ -114,10 +118,12 @@ impl HealthMonitor {
         let (findings, timeline_findings) = diagnose_process(&facts);
         let findings = findings.into_iter().map(|it| it.with_node(self.node));
         self.health.set_findings(findings.collect());
+        let log_node = facts.log_node.unwrap_or_default();
+        *self.limited_tenants.lock() = log_node.limited_tenants;
         Some(NodeReport {
             timeline_findings,
             probes: self.probes.lock().clone(),
-            replicas: facts.log_node.map(|it| it.replicas).unwrap_or_default(),
+            replicas: log_node.replicas,
             ..self.get_last_report()
         })
     }
@@ -221,15 +227,20 @@ impl NodeHealth for HealthMonitor {
         request: Request<GetNodeHealthRequest>,
     ) -> Result<Response<HealthDocument>, Status> {
         let identity = self.transport.get_identity(&request)?;
-        let report = if matches!(identity, Identity::Writer(_) | Identity::Consumer(..)) {
+        let timeline = request.get_ref().timeline.parse().ok();
+        let report = if let Identity::Writer(tenant) | Identity::Consumer(_, tenant) = identity {
             // It costs the event loop nothing, and names no other tenant's timeline.
             let mut report = self.get_last_report();
             (report.timeline_count, report.replica_count) = (None, 0);
             (report.findings.iter_mut()).for_each(|finding| finding.detail.clear());
+            if let Some((timeline, detail)) = timeline.zip(self.limited_tenants.lock().get(&tenant))
+            {
+                let finding = Finding::new(Cause::RateLimited, detail);
+                report.timeline_findings = vec![TimelineFinding { timeline, finding }];
+            }
             report
         } else {
-            let timelines = request.get_ref().timeline.parse().into_iter().collect();
-            (self.build_report(timelines).await)
+            (self.build_report(Vec::from_iter(timeline)).await)
                 .ok_or_else(|| Status::unavailable("the node's event loop does not answer"))?
         };
         Ok(Response::new(HealthDocument::from_value(&report)))

@@ -56,6 +56,16 @@ impl TenantBuckets {
         let bucket = self.buckets.get(&tenant)?;
         bucket.is_near_limit(now).then(|| bucket.build_refusal())
     }
+
+    /// Returns the tenants that are at their limits, with the messages of their refusals.
+    pub(in crate::log_node) fn list_limited_tenants(
+        &self,
+        now: Instant,
+    ) -> FxHashMap<TenantId, String> {
+        (self.buckets.keys())
+            .filter_map(|&tenant| Some((tenant, self.find_refusal(now, tenant)?.to_string())))
+            .collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -63,6 +73,8 @@ pub(in crate::log_node) struct TenantBucket {
     tenant: TenantId,
     bytes_per_second: u64,
     tokens: TokenBucket,
+    /// The bucket refills while refused writers wait to retry, so it counts as used until this time.
+    refusal_expiry: Instant,
 }
 
 impl TenantBucket {
@@ -76,6 +88,7 @@ impl TenantBucket {
     ) -> Result<(), Refusal> {
         let burst = BURST_DURATION + PRIORITY_DURATION * priority.into();
         if self.refill_tokens(now, burst) < required_bytes as f64 {
+            self.refusal_expiry = now + BURST_DURATION;
             return Err(self.build_refusal());
         }
         self.tokens.take_tokens(byte_count as f64);
@@ -94,9 +107,9 @@ impl TenantBucket {
         first_bytes.clamp(min_bytes, 2 * min_bytes)
     }
 
-    /// Returns whether half of the burst is used.
-    pub(in crate::log_node) fn is_near_limit(mut self, now: Instant) -> bool {
-        self.refill_tokens(now, BURST_DURATION / 2) < 0.0
+    /// Returns whether half of the burst is used, or a refused writer may be waiting.
+    fn is_near_limit(mut self, now: Instant) -> bool {
+        now < self.refusal_expiry || self.refill_tokens(now, BURST_DURATION / 2) < 0.0
     }
 
     fn refill_tokens(&mut self, now: Instant, burst: Duration) -> f64 {
