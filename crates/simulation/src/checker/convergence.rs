@@ -1,10 +1,11 @@
 //! Convergence: without faults and writes, all work finishes and nothing is left behind.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use walbroker_core::NodeId;
 use walbroker_core::catalog::TimelineSpec;
 use walbroker_core::log_node::list_stored_replicas;
+use walbroker_core::{Lsn, NodeId};
 
 use crate::process::{BrokerProcess, LogNodeProcess, PageServerProcess};
 use crate::timeline::round_to_segment;
@@ -156,13 +157,24 @@ impl Simulation {
                 ));
             }
         }
-        for &(node, tail) in world.store.tails.keys().filter(|key| is_running(key.0)) {
+        for (&(node, tail), object) in
+            (world.store.tails.iter()).filter(|(key, _)| is_running(key.0))
+        {
             let replicas = list_stored_replicas(&world.disks[&node].to_stored_state());
             let is_needed = replicas.expect("stored metadata").iter().any(|replica| {
-                let stored_lsn = || self.get_stored_lsn(replica.spec.id);
-                is_member(node, replica.spec.id)
+                let timeline = replica.spec.id;
+                let is_only_copy = |range: &Range<Lsn>| {
+                    range.end > self.get_stored_lsn(timeline)
+                        && range.end <= self.get_disk_range(node, timeline).start
+                        && object.ranges.iter().any(|(owner, stored)| {
+                            *owner == timeline
+                                && stored.start <= range.start
+                                && range.end <= stored.end
+                        })
+                };
+                is_member(node, timeline)
                     && (replica.extents.iter())
-                        .any(|(range, id, _)| *id == tail && range.end > stored_lsn())
+                        .any(|(range, id, _)| *id == tail && is_only_copy(range))
             });
             if !is_needed {
                 return Some(format!(

@@ -149,3 +149,21 @@ fn upload_wait_is_the_age_of_the_oldest_segment_while_uploads_advance() {
     }
     assert_eq!(simulation.get_count("lease.takeover"), 0);
 }
+
+#[test]
+fn working_peers_leave_the_lease_to_a_holder_whose_old_backlog_shrinks() {
+    let mut simulation = start_small_fleet();
+    simulation.impair_member_uploads(StoreFault::Refusal);
+    simulation.commit_bytes(300 * SEGMENT_BYTES);
+    simulation.run_seconds(20);
+    let end_lsn = simulation.commit_bytes(300 * SEGMENT_BYTES);
+    simulation.heal_fleet();
+    // All three nodes together need 40 s.
+    slow_down_store(&mut simulation, 200, 5);
+    simulation.run_seconds(15);
+    assert!(simulation.get_upload_wait(MEMBERS[1]).unwrap() > Duration::from_secs(30));
+    simulation.wait_until(105, |simulation| {
+        simulation.get_stored_lsn(TIMELINE) == end_lsn
+    });
+    assert_eq!(simulation.get_count("lease.takeover"), 0);
+}
