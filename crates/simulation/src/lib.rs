@@ -18,6 +18,7 @@ mod fleet;
 mod host;
 mod machines;
 mod network;
+mod pages;
 mod process;
 mod random;
 mod simulation;
@@ -34,7 +35,9 @@ pub use host::{
     BROKERS, FAULTY_CONSUMER, FAULTY_WRITER, LOG_NODES, OPERATOR, PAGE_SERVERS, WRITERS,
 };
 pub use machines::ReplacedMachine;
-pub use random::{FIRST_STORE_FAULT_SEED, SeedResults, run_seed, run_seeds};
+pub use random::{
+    FIRST_PAGE_MEMORY_SEED, FIRST_STORE_FAULT_SEED, SeedResults, run_seed, run_seeds,
+};
 pub use simulation::{Simulation, SimulationSettings};
 pub use startup::StartupStep;
 pub use store::{StoreFault, WrongAnswer};

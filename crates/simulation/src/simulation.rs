@@ -31,6 +31,8 @@ pub struct SimulationSettings {
     pub max_latency: Duration,
     pub disk_budget_bytes: u64,
     pub checkpoint_interval: Duration,
+    /// With a limit on a page server's changes, logs hold page records instead of random bytes.
+    pub page_memory_bytes: Option<usize>,
     pub log_node: LogNodeSettings,
     pub consumer: ConsumerSettings,
     pub replacement: ReplacementSettings,
@@ -45,6 +47,7 @@ impl Default for SimulationSettings {
             max_latency: Duration::from_millis(2),
             disk_budget_bytes: 1 << 30,
             checkpoint_interval: Duration::from_secs(1),
+            page_memory_bytes: None,
             log_node: LogNodeSettings::default(),
             // Low enough that a standby sends both copies and notices.
             consumer: ConsumerSettings {

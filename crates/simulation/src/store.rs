@@ -14,6 +14,7 @@ use walbroker_core::retry_budget::{Admission, BudgetedRequest, RetryBudget, TRIA
 use walbroker_core::storage::{DeletionIntent, TailId, TailListing};
 use walbroker_core::{CatalogVersion, Instant, Lsn, NodeId, SegmentIndex, ShardId, TimelineId};
 
+use crate::pages::Pages;
 use crate::process::Input;
 use crate::world::{Event, ProcessId, World};
 use crate::{Fault, LOG_NODES, SEGMENT_BYTES};
@@ -57,6 +58,7 @@ pub(crate) struct Manifest {
     pub(crate) position: Option<ReplayPosition>,
     /// The LSN of the last position that the chain had, or the timeline's start.
     pub(crate) lsn: Lsn,
+    pub(crate) pages: Pages,
 }
 
 /// Returns the only timeline of `shard`.

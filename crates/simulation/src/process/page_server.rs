@@ -1,5 +1,4 @@
-//! The driver of [`ShardTable`] and [`Consumer`]. Simulated logs hold no page records, so reads are
-//! checked for their LSNs alone.
+//! The driver of [`ShardTable`] and [`Consumer`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,12 +10,14 @@ use walbroker_core::page::{
     ReplaySettings, ShardCommand, ShardSettings, ShardTable, StoreTask, TaskEvent, TaskId,
 };
 use walbroker_core::progress::{Incarnation, NodeRole};
+use walbroker_core::protocol::RequestBody;
 use walbroker_core::{Generation, Instant, Lsn, ShardId, TimelineId};
 
 use super::catalog::{CatalogFollower, read_catalog};
 use super::progress::ProgressClient;
 use super::sessions::SessionPool;
 use super::{Environment, Input, Process};
+use crate::LOG_NODES;
 use crate::checker::AppliedLog;
 use crate::store::{Manifest, StoreReply, StoreRequest, to_timeline};
 
@@ -56,7 +57,8 @@ impl PageServerProcess {
                 replay: ReplaySettings {
                     checkpoint_interval: environment.world.settings.checkpoint_interval,
                     checkpoint_bytes: 1 << 20,
-                    memory_limit_bytes: 1 << 30,
+                    memory_limit_bytes: (environment.world.settings.page_memory_bytes)
+                        .unwrap_or(1 << 30),
                     jitter_seed: environment.id.boot_count,
                 },
             }),
@@ -199,6 +201,11 @@ impl PageServerProcess {
                     .timelines
                     .first()
                     .map(|entry| entry.position.clone());
+                for entry in &checkpoint.timelines {
+                    for (page_number, delta) in entry.pages.list_deltas() {
+                        manifest.pages.apply_delta(page_number, delta);
+                    }
+                }
                 manifest.lsn = manifest
                     .position
                     .as_ref()
@@ -214,12 +221,17 @@ impl PageServerProcess {
                 lsn,
                 term,
             } => {
-                if self
+                if let Some(previous) = self
                     .streams
                     .insert(spec.id, AppliedLog::new(claim, lsn, term))
-                    .is_some()
                 {
-                    environment.world.coverage.count_path("follower.restarted");
+                    environment
+                        .world
+                        .coverage
+                        .count_path(match lsn < previous.lsn {
+                            true => "page.discarded",
+                            false => "follower.restarted",
+                        });
                 }
                 self.consumer.add_timeline(&spec, claim, lsn, term);
                 self.register_timeline(&spec);
@@ -245,6 +257,7 @@ impl PageServerProcess {
                 self.progress.unregister_timeline(timeline);
             }
             ShardCommand::SetPaused(timeline, is_paused) => {
+                (environment.world.coverage).add_count("page.paused", is_paused.into());
                 self.consumer.set_paused(timeline, is_paused)
             }
             ShardCommand::ReportDurable(timeline, lsn) => {
@@ -255,8 +268,16 @@ impl PageServerProcess {
                 self.consumer.report_durable(timeline, lsn);
             }
             ShardCommand::RefreshCatalog => self.catalog.needs_refresh = true,
-            // Simulated logs change no page, so no timeline pauses.
-            ShardCommand::FreeCheckpoint(_) | ShardCommand::SignalBacklog => {}
+            ShardCommand::SignalBacklog => {
+                environment.world.coverage.count_path("page.backlog");
+                let links = self.consumer.links_mut();
+                for node in LOG_NODES {
+                    if links.is_open(node) {
+                        links.send_request(node, TimelineId::from(0), RequestBody::Credit(0));
+                    }
+                }
+            }
+            ShardCommand::FreeCheckpoint(_) => {}
             ShardCommand::RecordEvent(event) => {
                 (environment.world)
                     .trace_line(format_args!("{} records {event:?}", environment.id.node));

@@ -10,6 +10,7 @@ use walbroker_core::{Instant, Lsn, TimelineId, WriterId};
 
 use super::sessions::SessionPool;
 use super::{Environment, Input, Process};
+use crate::pages::draw_record;
 use crate::timeline::LogExtent;
 
 const CATALOG_POLL_INTERVAL: Duration = Duration::from_secs(3);
@@ -99,6 +100,9 @@ impl WriterProcess {
         {
             let mut data = vec![0; byte_count as usize];
             environment.world.rng.fill(&mut data[..]);
+            if environment.world.settings.page_memory_bytes.is_some() {
+                data = draw_record(&mut environment.world.rng, data.len());
+            }
             if let Ok(end_lsn) =
                 self.writer
                     .append_data(environment.now, timeline, data.clone().into())

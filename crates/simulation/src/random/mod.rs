@@ -6,6 +6,7 @@
 
 mod deadlines;
 mod operations;
+mod page_memory;
 mod runner;
 mod store_faults;
 
@@ -23,6 +24,8 @@ use walbroker_core::{NodeId, TimelineId};
 
 use self::deadlines::Deadlines;
 use self::operations::{OPERATIONS, Repair};
+pub use self::page_memory::FIRST_PAGE_MEMORY_SEED;
+use self::page_memory::PAGE_MEMORY_SIZES;
 pub use self::runner::{SeedResults, run_seeds};
 pub use self::store_faults::FIRST_STORE_FAULT_SEED;
 use self::store_faults::STORE_OPERATIONS;
@@ -52,9 +55,11 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
     // A failed seed has left its counts on this thread.
     take_branch_counts();
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let has_pages = seed >= FIRST_PAGE_MEMORY_SEED;
     let faulty_node = (seed % 4 == 3).then_some(LOG_NODES[0]);
     let mut settings = SimulationSettings {
         is_traced,
+        page_memory_bytes: has_pages.then(|| draw_item(&mut rng, &PAGE_MEMORY_SIZES)),
         ..draw_settings(&mut rng, faulty_node.is_none())
     };
     let is_stressed = STRESS_SEEDS.contains(&seed);
@@ -140,6 +145,13 @@ impl RandomRun {
             Vec::from_iter(OPERATIONS.sample(&mut self.rng, operation_count).copied());
         if self.has_store_faults {
             operations.extend(STORE_OPERATIONS);
+        }
+        let stalls_checkpoints =
+            self.has_store_faults && self.simulation.world.settings.page_memory_bytes.is_some();
+        if stalls_checkpoints {
+            self.simulation.run_for(Duration::from_secs(1));
+            self.stall_checkpoints();
+            operations.push(Self::stall_checkpoints);
         }
         let (steps_per_operation, steps_per_append) = match self.is_stressed {
             true => (4, 1),

@@ -1,4 +1,4 @@
-use walbroker_simulation::{FIRST_STORE_FAULT_SEED, run_seed, run_seeds};
+use walbroker_simulation::{FIRST_PAGE_MEMORY_SEED, FIRST_STORE_FAULT_SEED, run_seed, run_seeds};
 
 const THREAD_COUNT: usize = 2;
 
@@ -108,6 +108,16 @@ fn store_fault_seeds_pass() {
             results.coverage.get_count(path) > 0,
             "no seed reached {path}"
         );
+    }
+}
+
+#[test]
+fn page_memory_seeds_pass() {
+    let seeds = Vec::from_iter((FIRST_PAGE_MEMORY_SEED..).take(200));
+    let results = run_seeds(&seeds, THREAD_COUNT);
+    assert!(results.failures.is_empty(), "{:#?}", results.failures);
+    for path in ["page.backlog", "page.discarded", "page.paused"] {
+        assert_ne!(results.coverage.get_count(path), 0, "{path}");
     }
 }
 
