@@ -198,9 +198,14 @@ impl LocalFleet {
     }
 }
 
+/// The store service stands for other machines, so it gets the CPU before nodes and writers. At equal
+/// priority, each handover of one of its locks would wait for hundreds of their threads.
+pub(super) const LOW_PRIORITY_WRAPPER: [&str; 2] = ["nice", "--adjustment=10"];
+
 /// Returns the program and arguments that run `binary` as a node of `fleet`.
 pub(super) fn build_launcher(fleet: &Fleet, binary: &Path) -> Vec<OsString> {
     let wrapper = (fleet.node_cpus.iter()).flat_map(|cpus| ["taskset", "--cpu-list", cpus]);
+    let wrapper = LOW_PRIORITY_WRAPPER.into_iter().chain(wrapper);
     wrapper.map(OsString::from).chain([binary.into()]).collect()
 }
 

@@ -8,6 +8,7 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use walbroker_client::ClientSettings;
 
+use super::fleet::LOW_PRIORITY_WRAPPER;
 use crate::cluster::{ChildProcess, set_store_credentials};
 
 /// Starts writer processes and holds the current one of each index.
@@ -35,8 +36,11 @@ impl Writers {
 
     /// Starts a process for writer `index`, and returns the one that it replaces.
     pub(super) fn start_writer(&mut self, index: u32) -> Result<Option<ChildProcess>> {
-        let mut command = Command::new(&self.binary);
+        let [wrapper, adjustment] = LOW_PRIORITY_WRAPPER;
+        let mut command = Command::new(wrapper);
         command
+            .arg(adjustment)
+            .arg(&self.binary)
             .args(["scenario", "writer", "--evidence-directory"])
             .arg(&self.evidence_directory);
         command.args([

@@ -30,9 +30,6 @@ pub use objects::ObjectSummary;
 pub use record::{RequestMethod, RequestOutcome, RequestRecord};
 
 const BUCKET: &str = "walbroker";
-/// The scheduler shares the CPU by thread, and a fleet on this machine has hundreds. The workers of one
-/// runtime would wake each other in turn, with a wait for a processor each time.
-const RUNTIME_COUNT: usize = 16;
 
 /// How to start a [`StoreService`].
 #[derive(Clone)]
@@ -65,7 +62,8 @@ impl StoreServiceSettings {
 pub struct StoreService {
     state: Arc<State>,
     address: SocketAddr,
-    runtimes: Vec<Runtime>,
+    /// `None` only during drop.
+    runtime: Option<Runtime>,
     _directory: tempfile::TempDir,
 }
 
@@ -83,24 +81,17 @@ impl StoreService {
         rustix::net::listen(&listener, 4096)?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
-        let service = builder.build();
-        let start_runtime = |_| {
-            let runtime = tokio::runtime::Builder::new_multi_thread()
-                .worker_threads(1)
-                .max_blocking_threads(4)
-                .thread_name("store-service")
-                .enable_all()
-                .build()?;
-            runtime.spawn(accept_connections(listener.try_clone()?, service.clone()));
-            Ok(runtime)
-        };
-        let runtimes = (0..RUNTIME_COUNT)
-            .map(start_runtime)
-            .collect::<io::Result<_>>()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(8)
+            .max_blocking_threads(16)
+            .thread_name("store-service")
+            .enable_all()
+            .build()?;
+        runtime.spawn(accept_connections(listener, builder.build()));
         Ok(Self {
             state,
             address,
-            runtimes,
+            runtime: Some(runtime),
             _directory: directory,
         })
     }
@@ -191,9 +182,9 @@ impl StoreService {
 impl Drop for StoreService {
     fn drop(&mut self) {
         // A plain drop would panic inside another runtime.
-        self.runtimes
-            .drain(..)
-            .for_each(Runtime::shutdown_background);
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
     }
 }
 
@@ -201,11 +192,7 @@ async fn accept_connections(listener: std::net::TcpListener, service: S3Service)
     let listener = TcpListener::from_std(listener).expect("the runtime has an I/O driver");
     loop {
         match listener.accept().await {
-            Ok((stream, _)) => {
-                tokio::spawn(serve_connection(stream, service.clone()));
-                // One runtime would otherwise take a whole burst of connections.
-                tokio::task::yield_now().await;
-            }
+            Ok((stream, _)) => drop(tokio::spawn(serve_connection(stream, service.clone()))),
             Err(error) => {
                 tracing::warn!(%error, "the store service cannot accept a connection");
                 tokio::time::sleep(Duration::from_millis(100)).await;
