@@ -50,7 +50,7 @@ mistyped prefix must still end a start within seconds, so waiting in every case 
 | Does this location hold no cluster? | The first batch is missing, a listing agrees, and the node's disk has not used these settings. |
 
 Without that evidence a node waits, or serves suspended. Writing and reading a probe would be a better control, but a node must write
-nothing to a store that may be another's. A page server or an empty disk therefore still exits if reads and listings are wrong together.
+nothing to a store that may be another's. A page server or an empty disk therefore still exits if reads and listings are wrong together for a second.
 A fault that denies only some keys, constantly, cannot be told from a restore.
 
 The simulated registration now gets a stale catalog during false 404s. That found two faults, in 3,000 seeds from 2^32:
@@ -61,6 +61,20 @@ The simulated registration now gets a stale catalog during false 404s. That foun
 | After an interrupted start, an older entry looked like another disk's. The node exited, or marked its disk as damaged. | A request for a later generation covers it. | 141 |
 
 A power loss between a refusal and the withdrawal keeps the request. That is not simulated.
+
+## The end of the catalog
+
+A load of the catalog ended at its second 404, even if the two were for different versions. With 40 timelines in as many batches, and
+2% of a client's GETs denied, 5 of 30 runs of `timeline list` omitted timelines, and 26 of 30 with 10%. `store verify` reported that the
+store holds "all 0 segments of 0 timelines". Both exited with code 0.
+
+| Option | Result |
+|---|---|
+| Confirm each 404 with six GETs and a listing | No short answer in 90 runs. Rejected on paper: under continuous commits the next batch exists by then, so a load might never end. |
+| **List the batches first, and repeat the GET of a listed one** | Kept. It costs one request. All 60 runs were complete, and with 50%, 12 were complete and 18 failed with an error. |
+
+A load can still be short if two GETs and the listing are wrong together, or two reads of a directory store. A process that already has a
+catalog refreshes it without a listing, so two false 404s can hide a batch from it until the next poll or relay.
 
 ## What the tests find
 

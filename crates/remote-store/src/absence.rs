@@ -9,7 +9,8 @@ use crate::keys::{CATALOG_PREFIX, format_batch_key};
 use crate::{RemoteStore, StoreError};
 
 /// The delays between the samples that must all miss an object.
-const ABSENCE_DELAYS: [Duration; 2] = [Duration::from_millis(250), Duration::from_millis(750)];
+pub(crate) const ABSENCE_DELAYS: [Duration; 2] =
+    [Duration::from_millis(250), Duration::from_millis(750)];
 /// At any rate of random 404s, a pair of GETs errs with a probability of at most 1/4.
 const SAMPLE_PAIR_COUNT: usize = 3;
 
@@ -89,6 +90,26 @@ mod tests {
             })
             .await;
         assert!(!store.confirm_absence("key").await.unwrap());
+    }
+
+    #[tokio::test]
+    async fn empty_listings_beside_false_404s_must_repeat_to_show_a_missing_cluster() {
+        let listing_count = AtomicUsize::new(0);
+        let (store, _requests) = start_mock_store(move |line| match line.contains("list-type") {
+            false => MISSING,
+            // The first two listings are those of the snapshots and the batches.
+            true if listing_count.fetch_add(1, Relaxed) < 3 => (200, "<ListBucketResult/>"),
+            true => (200, "<ListBucketResult><CommonPrefixes><Prefix>catalog/batches/</Prefix></CommonPrefixes></ListBucketResult>"),
+        })
+        .await;
+        let error = store
+            .load_catalog(crate::CatalogScope::All)
+            .await
+            .unwrap_err();
+        assert!(
+            matches!(error, StoreError::UnconfirmedAbsence { .. }),
+            "{error}"
+        );
     }
 
     #[tokio::test]

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
 use object_store::{Attributes, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions};
@@ -416,20 +416,23 @@ impl RemoteStore {
         Ok(objects)
     }
 
-    /// Returns any key below `prefix` that sorts after `start_key`.
-    pub(crate) async fn find_key_after(
+    /// Returns up to `max_count` keys below `prefix` that sort after `start_key`.
+    pub(crate) async fn list_keys_after(
         &self,
         prefix: &str,
         start_key: &str,
-    ) -> Result<Option<String>, StoreError> {
+        max_count: usize,
+    ) -> Result<Vec<String>, StoreError> {
         let (path, start) = (Path::from(prefix), Path::from(start_key));
         let listing = self.shared.backend.list_with_offset(Some(&path), &start);
         // Some stores ignore `start-after`.
-        let mut listing = listing.try_filter(|entry| std::future::ready(entry.location > start));
-        let request = listing.try_next();
+        let listing = listing.try_filter(|entry| std::future::ready(entry.location > start));
+        let request = (listing.take(max_count))
+            .map_ok(|entry| String::from(entry.location))
+            .try_collect();
         let list = |_| self.await_request(prefix, 0, request);
-        let entry = self.send_within_budget(RequestKind::List, prefix, 0, list);
-        Ok(entry.await?.map(|entry| entry.location.into()))
+        self.send_within_budget(RequestKind::List, prefix, 0, list)
+            .await
     }
 
     /// Returns the distinct path components that follow `prefix` and precede another component.

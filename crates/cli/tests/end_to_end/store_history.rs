@@ -11,7 +11,7 @@ use walbroker_harness::cluster::{FIRST_PAGE_SERVER_ID, NodeName};
 use walbroker_harness::faults::disk::{restore_directory, snapshot_directory};
 use walbroker_harness::store_service::{FaultRule, StoreFault, StoreService, StoreServiceSettings};
 use walbroker_remote_store::keys::{format_segment_key, format_segment_prefix};
-use walbroker_remote_store::{StoreError, StoreSettings};
+use walbroker_remote_store::{CatalogClient, CatalogScope, RemoteStore, StoreError, StoreSettings};
 
 use crate::support::{TestCluster, create_timelines, expect_failure, expect_success, wait_until};
 
@@ -322,6 +322,41 @@ async fn nodes_that_start_during_false_404s_serve_or_wait() {
         let location = cluster.get_node_mut(name).store.store.as_mut().unwrap();
         location.push_str("/mistyped");
         expect_failure(cluster.get_node(name).build_command(), "heck --store").await;
+    }
+}
+
+#[tokio::test]
+async fn false_404s_never_shorten_a_loaded_catalog() {
+    let directory = tempfile::tempdir().unwrap();
+    let service = StoreService::start(StoreServiceSettings::new(directory.path())).unwrap();
+    let open_store = |caller| RemoteStore::open(&service.get_store_settings(caller)).unwrap();
+    let open_catalog = |caller| CatalogClient::open(open_store(caller), CatalogScope::All, None);
+    let cluster = TestCluster::start(|settings| {
+        settings.store = Some(service.get_store_settings("cluster"));
+    })
+    .await;
+    let client = cluster.connect_client().await;
+    for _ in 0..20 {
+        Log::create(&client).await;
+    }
+    for probability in [0.1, 0.5] {
+        service.add_fault(FaultRule {
+            probability,
+            callers: vec!["reader".to_owned()],
+            ..FaultRule::new(StoreFault::FalseAbsence)
+        });
+        let mut success_count = 0;
+        for _ in 0..20 {
+            match open_catalog("reader").await {
+                Ok(reader) => {
+                    assert_eq!(reader.get_catalog().get_timeline_count(), 20);
+                    success_count += 1;
+                }
+                Err(error) => assert!(error.is_transient(), "{error}"),
+            }
+        }
+        assert!(success_count >= 10 || probability == 0.5, "{success_count}");
+        service.clear_faults();
     }
 }
 

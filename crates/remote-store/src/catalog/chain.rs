@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use backon::{ConstantBuilder, Retryable};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::PutOptions;
@@ -13,6 +14,7 @@ use walbroker_core::catalog::{Batch, BatchError, Catalog, CatalogPosition, Catal
 use walbroker_core::{CatalogVersion, ClusterId, TimelineId};
 
 use super::format::{HEADER_BYTES, decode_batch, decode_position, encode_batch};
+use crate::absence::ABSENCE_DELAYS;
 use crate::blocking::{ENCODED_TIMELINE_BYTES, run_blocking, run_work};
 use crate::envelope::Envelope;
 use crate::keys::{SNAPSHOTS_PREFIX, format_batch_key, format_snapshot_key};
@@ -28,6 +30,8 @@ const SNAPSHOT_HINT_ENVELOPE: Envelope = Envelope {
 /// The older snapshot serves readers that listed before the newer one was stored.
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
 const MAX_PARALLEL_READS: u64 = 64;
+/// One page of a listing, which covers the batches of several snapshots.
+const MAX_LISTED_COUNT: usize = 1000;
 /// The pauses between attempts to learn the outcome of a create whose request failed.
 pub(super) const CREATE_RETRY_DELAYS_MS: [u64; 4] = [50, 200, 800, 2000];
 /// The pause between the two reads that establish the end of the chain.
@@ -135,7 +139,10 @@ impl RemoteStore {
             .unwrap_or_default();
         batches.extend(self.read_batches_after(version).await?);
         let Some(first) = batches.first() else {
-            self.confirm_missing_cluster().await?;
+            for delay in ABSENCE_DELAYS {
+                tokio::time::sleep(delay).await;
+                self.confirm_missing_cluster().await?;
+            }
             return Err(StoreError::NotInitialized {
                 store: self.get_location().to_owned(),
             });
@@ -228,7 +235,8 @@ impl RemoteStore {
         version: CatalogVersion,
     ) -> Result<Vec<Batch>, StoreError> {
         let (mut batches, mut has_found_end) = (Vec::new(), false);
-        let mut count = 1;
+        let listed_keys = self.list_batches_after(version).await?;
+        let mut count = MAX_PARALLEL_READS.min(listed_keys.len() as u64 + 1);
         loop {
             let first = version.0 + 1 + batches.len() as u64;
             let (versions, max_bytes) = (first..first + count, None);
@@ -246,8 +254,13 @@ impl RemoteStore {
             count = MAX_PARALLEL_READS.min(4 * count);
             if end == ReadEnd::Absent {
                 let next_version = CatalogVersion(version.0 + 1 + batches.len() as u64);
-                if has_found_end && next_version <= self.get_expected_version() {
-                    let key = format_batch_key(next_version);
+                let key = format_batch_key(next_version);
+                if listed_keys.contains(&key) {
+                    let backoff = ConstantBuilder::new().with_delay(END_CONFIRMATION_DELAY);
+                    let read = || self.read_existing_batch(next_version);
+                    batches.push(Arc::unwrap_or_clone(read.retry(backoff).await?.batch));
+                    continue;
+                } else if has_found_end && next_version <= self.get_expected_version() {
                     return Err(StoreError::UnconfirmedAbsence { key });
                 } else if has_found_end {
                     return Ok(batches);
@@ -255,6 +268,17 @@ impl RemoteStore {
                 (has_found_end, count) = (true, 1);
                 tokio::time::sleep(END_CONFIRMATION_DELAY).await;
             }
+        }
+    }
+
+    /// Returns keys that overrule a 404. No batch is ever deleted, so the listing stays cheap on a
+    /// versioned bucket. A directory is not listed, because that would visit every batch.
+    async fn list_batches_after(&self, version: CatalogVersion) -> Result<Vec<String>, StoreError> {
+        let key = format_batch_key(version);
+        let (prefix, _) = key.rsplit_once('/').expect("the key has a prefix");
+        match self.get_directory() {
+            Some(_) => Ok(Vec::new()),
+            None => self.list_keys_after(prefix, &key, MAX_LISTED_COUNT).await,
         }
     }
 

@@ -78,7 +78,7 @@ impl RemoteStore {
             format_manifest_prefix(shard),
             format_manifest_key(shard, known),
         );
-        let key = self.find_key_after(&prefix, &start_key).await?;
+        let key = self.list_keys_after(&prefix, &start_key, 1).await?.pop();
         let number = key.and_then(|key| key.strip_prefix(&prefix)?.parse().ok());
         Ok(number.filter(|&number| number > known))
     }
