@@ -122,10 +122,12 @@ async fn overfill_follower_cache() -> (Fixture, u32) {
         let log = Vec::from_iter(log);
         timeline.writer.append(log).await.unwrap();
     }
-    fixture.wait_until_trimmed().await;
+    // Until the follower adopts the checkpoint, its changes hold every page.
+    wait_for_followers(&fixture, 0..1).await;
     let mut page_number = 0;
     while is_cached(&fixture, &fixture.timelines[0], page_number).await {
         page_number += 1;
+        assert!(page_number < 1024, "every written page is cached");
     }
     (fixture, page_number)
 }
