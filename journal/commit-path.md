@@ -38,3 +38,15 @@ That had been enough while input was delayed into large batches, but every frame
 
 On a tenth of the fleet with a machine per node, commit p50 then was 1.1 to 1.75 ms above the bare round trip and sync, with a
 median of 1.3 ms. The three changes were not measured separately.
+
+## A frame in two files
+
+A frame above 1 MiB that crossed the end of a file synced both files in turn. With syncs of 100 ms and a writer at 20 MiB/s, every eighth batch
+did that, and the writer's 8 MiB filled. Both are now synced at the same time. Three alternating runs of 69,118 appends, on a shared machine:
+
+| Syncs | Rejected appends | Commit p99, ms |
+|---|---|---|
+| In turn | 55, 1,920, 0 | 322, 913, 299 |
+| At the same time | 3,945, 0, 0 | 1,155, 204, 203 |
+
+The run with 3,945 had a load average of 41 to 59 from other work, and the others ended at 11 to 22. Syncs of 200 ms would fill that buffer in any case.

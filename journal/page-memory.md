@@ -47,6 +47,9 @@ written pages locally therefore takes 640 MiB on each server, before any change 
 | Admission on reuse | Nearly every page here is reused. |
 | Growth only after read misses | Four fifths of the reads miss, so the cache grows unless a threshold is fitted to this load. A follower has no misses until the failover. |
 
+Only a cache on a disk could meet both bounds. It would need a volume that a page server does not have, and was slower in
+[the comparison](page-cache.md). With `cache_size` set to 128 MiB, this load peaked at 668 MiB in one run.
+
 ## Which timelines pause
 
 None pauses until five sixths of the memory for changes is used. A timeline may then hold 1/64 of what is free, or an equal share

@@ -130,5 +130,18 @@ These changes make a scenario easier, so its figures are not comparable with ear
 | The ownership simulation | The old tests are as strict. The new one of overloaded servers requires only a loaded substitute, not one that has caught up. |
 | The others | Renamed, moved or adapted to a signature, with the same assertions. |
 
-Simulated logs change no page, so no seed pauses a timeline or discards its changes. Only unit tests and one end-to-end test do.
-None had a slow store, which hid [a fault](page-memory.md#which-timelines-pause).
+## Restored checks
+
+A fourth model, which wrote none of the changes above, reviewed `be77bcf` by reading. Its edit of `wrong_bytes_are_detected_on_every_path` is
+**stricter**. The unreadable segment is still checked, with its new kind. The added case is a wrong checksum for the same segment.
+
+That model also restored the three weaker checks. The system passes each, and no other model has reviewed them.
+
+| Check | Now |
+|---|---|
+| Unused tail objects | The extent must also end at or below the start of the disk's log, and lie within a range that the stored object holds. |
+| No takeover during an old backlog | `working_peers_leave_the_lease_…` checks it with peers that can write. |
+| Batches during a merge step | 60 further seeds write while the step holds the compactor's lock. |
+
+Seeds from 2^33 write page records, mostly give a page server 4 to 32 KiB for changes, and stall its checkpoints. Every 100 ms they compare its pages with a
+replay of the committed log. The first 1,500 pass, with 9,807 pauses and 89 discards. A discard that keeps its replay position fails 6 of the first 200.
