@@ -49,3 +49,33 @@ A writer's profile is flat, and dominated by cache and TLB misses: about 3 µs a
 In `triple-load-rack-loss`, the returning nodes' catch-up saturated the shared disk. Every node took the longer syncs for a slower disk, and enlarged
 its batches. The fleet went from 4,200 to 100 syncs a second, each of 1.5 s or more. That exceeds `disk_stall_timeout`, so nodes fell silent, page
 servers changed 324,000 sources, and delivery stalled for 36 s. A quarter of the fleet on eight cores, with the whole disk, had no violation.
+
+A batch may now grow only to a write of a third of that timeout. The longest delivery stall was then 334 ms.
+
+## The store service was starved
+
+The collapse returned on a slow host, with the store service 1 to 3 s late at p99, and uploads up to 110 s late. One run also exceeded the harness's
+limit of 20,000 descriptors. A wrong guess blamed the second verifier of each object. The service used only 0.22 cores meanwhile, so its threads were
+waiting, probably for locks whose holders had no processor.
+
+| Store service | Store lag p99 in `triple-load-rack-loss`, logs on tmpfs | Violations |
+|---|---|---|
+| 16 runtimes that share a listener (`7ceb59a`) | Not run. It was 222 ms without the fault. | |
+| 64 runtimes that get connections in turn | 2,900 ms | 55,562 rejected appends, 276 late uploads, 5 late commits |
+| **One runtime, with nodes and writers at niceness 10** | 4 ms | None |
+
+A real store has its own machines, so the priority is part of the model. Writers keep the nodes' priority.
+
+## The disk is the limit
+
+The 90 nodes write 1,250 MB/s for 440 MB/s of replicated records. Eight `dd` processes with `O_DIRECT` and `O_DSYNC` got 1,600 MB/s from this disk for
+15 GB, then 440 to 640 MB/s for 21 s, and then 1,100 to 1,400. A run shows the same drop at its 20th second.
+
+| Logs, at `d55b094` | Rejected | Commit p50 / p99 | Delivery p99 | Source changes | Late deliveries or uploads |
+|---|---|---|---|---|---|
+| On the disk | 10% | 219 / 12,452 ms | 705 ms | 279,118 | None |
+| On tmpfs | 0 | 15 / 35 ms | 11 ms | 0 | None |
+
+Three quarters of those source changes left a node that had fallen silent because one write exceeded `disk_stall_timeout`, although all disks were
+equally slow. Such a node now keeps answering its consumers, which already compare their two sources. With all 12 disks of a small fleet stalled
+for 4 s, source changes fell from 4,228 to 0. When only one rack's disks hang (`source-disk-hang`), its streams still move, and the stall is 15 / 36 ms.
