@@ -103,6 +103,45 @@ With 200 ms between the signals, neither timed out in one run each. The full-siz
 
 The two are not comparable, and neither meets the target. [Stalls at a return](rack-return.md) are processor time.
 
+## Commits starved, and a restart had no bound
+
+The cliff returned with a slower store. The full fleet reproduces it with a store of 120 / 900 ms, in 65 s of load with a SIGTERM every
+second from 12 s and four rack restarts. The logs of twelve adjacent servers and the store's requests showed this sequence:
+
+1. **Each plan conflicted with every other commit,** so the fleet applied at most one plan per batch, at 2.8 batches a second. A restart needs about
+   five commits: its exit, its registration and three partial returns. Exits waited behind returns that had no deadline.
+2. **A start took 8 s,** in about 15 rounds of store requests and the registration's commit. The division of timeouts allows 7 s for a whole restart.
+3. A server reached its timeout while its neighbour was away. The stall was then the rest of that neighbour's start and load.
+
+The runs with 12 s left no logs, so that they had the same cause is an inference. No timer of that length is involved in this one.
+
+- **A third server loads a shard** whose servers are all terminated or absent when 12 s remain. An exit then needs one commit and one load,
+  however long a restart takes. The server probes 16 neighbours on each side for that, because the nearest ones restart with it.
+- **Returns and balancing wait** while a probed server is terminated.
+- **A plan carries a digest of the roles that it rests on,** and conflicts only if that has changed. A committer that ignores the field applies the old rule.
+
+| One run each, on 32 vCPUs with 9 to 15% steal time | Exits by timeout | Commits that timed out | Stall p99 / maximum; read stall p99, ms |
+|---|---|---|---|
+| `d55b094` | 12 | 6 | 5,898 / 8,028; 6,259 |
+| Third servers and waiting returns | 13 | 189 | 1,483 / 4,014; 71 |
+| With the digest | 0 | 9 | 881 / 1,884; 958 |
+| With the second correction below | 3 | 34 | 717 / 2,327; 672 |
+
+Third servers alone failed because their own commits starved. The last two runs do not show the stall of this design: the machine's disk slowed
+for 15 to 20 s, commit p99 in faults was 2.2 and 7.7 s, and 1,035 and 12,895 appends overflowed. Their worst stalls lie in those periods. Outside them, the worst were 127 ms,
+and 1,098 ms where two servers timed out whose commits had been delayed. With the usual store, `rolling-restart` had 55 / 151; 130 and no
+restart longer than 10.7 s. These runs had a `disk_budget` of 1,536 MiB, and the last of 640 MiB, to fit on their disk.
+
+`every_server_gets_its_exit_permit_although_restarts_are_slow` simulates restarts of 10 to 30 s. It found three defects of the first version:
+
+| Defect | Correction |
+|---|---|
+| Distant servers took the third server's role for balance, once a second | Balancing takes shards only from an available owner. |
+| A third server that was terminated next was replaced, so the set was never complete | It stays, and lets the server that named it exit first. |
+| A server released and reloaded a shard between two probes, and its lag was tolerated as that of an old load | A new successor's load age restarts. No fleet run has this one. |
+
+A timeout can still leave a shard without a server, if the third server's commit and load take over 12 s, or if all 32 neighbours are terminated or absent. The start itself is unchanged.
+
 ## A starved follower
 
 With a database at 30 MiB/s, frozen owners and the whole fleet on one core, delivery stalled for seconds. There were three causes:

@@ -52,6 +52,7 @@ impl v1::ChangeCatalogRequest {
             request_id: format!("{:032x}", proposal.id),
             base_version: proposal.base_version.0,
             is_conditional: proposal.is_conditional,
+            roles_digest: proposal.roles_digest,
             changes: proposal.changes.iter().map(encode_change).collect(),
             creations: proposal.creations.iter().map(Into::into).collect(),
             cluster: cluster.to_string(),
@@ -70,6 +71,7 @@ impl TryFrom<v1::ChangeCatalogRequest> for Proposal {
             id: parse_id::<BatchId>("request_id", &request.request_id)?.into(),
             base_version: CatalogVersion(request.base_version),
             is_conditional: request.is_conditional,
+            roles_digest: request.roles_digest,
             changes: (request.changes.iter())
                 .map(|text| {
                     serde_json::from_str(text).map_err(|error| build_error("change", error))

@@ -5,17 +5,19 @@
 //! or less than necessary.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use super::follower_ranking::FollowerRanking;
-use super::{Catalog, CatalogError, NodeState, ShardSpec};
+use super::{Catalog, CatalogError, Change, NodeState, ShardSpec};
 use crate::progress::NodeRole;
 use crate::{Generation, NodeId, ShardId};
 
 /// The page servers that replay one shard. Readers may ask each of them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ShardServers {
     pub owner: NodeId,
     pub follower: Option<NodeId>,
@@ -140,6 +142,33 @@ impl Catalog {
     pub fn has_exit_permit(&self, node: NodeId) -> bool {
         self.get_node(node)
             .is_some_and(|spec| self.followers.exit_permits.get(&node) == Some(&spec.generation))
+    }
+
+    /// Hashes what a plan of role changes rests on: each shard of a server that it relieves, with the
+    /// state of that shard's servers. Returns `None` if `changes` holds any other kind of change.
+    pub fn compute_roles_digest(&self, changes: &[Change]) -> Option<u64> {
+        use FollowerChange::{Evict, PermitExit, SetFollower, SetSuccessor};
+        let find_server = |change: &Change| match *change {
+            Change::AssignShard { shard, .. }
+            | Change::ChangeFollowers(SetFollower { shard, .. } | SetSuccessor { shard, .. }) => {
+                Some(self.get_shard(shard)?.owner)
+            }
+            Change::ChangeFollowers(Evict(node) | PermitExit { node, .. }) => Some(node),
+            _ => None,
+        };
+        let nodes: BTreeSet<_> = changes.iter().map(find_server).collect::<Option<_>>()?;
+        let mut hasher = Xxh3Default::new();
+        for (shard, servers) in self.compute_shard_servers() {
+            if servers.iter_nodes().any(|node| nodes.contains(&node)) {
+                // Another build may hash differently, which only causes the conflicts of no digest.
+                (shard, servers).hash(&mut hasher);
+                for spec in servers.iter_nodes().filter_map(|node| self.get_node(node)) {
+                    let is_active = spec.state == NodeState::Active;
+                    (spec.generation, is_active, self.has_exit_permit(spec.id)).hash(&mut hasher);
+                }
+            }
+        }
+        Some(hasher.finish())
     }
 
     /// The previous owner becomes the follower, so it answers reads until the new one can.

@@ -22,6 +22,9 @@ pub struct Proposal {
     /// Whether it also conflicts with every other change after `base_version`, except those to
     /// other timelines, which are too frequent to wait for a pause in them.
     pub is_conditional: bool,
+    /// [`Catalog::compute_roles_digest`] at `base_version`. While it still matches, `is_conditional`
+    /// causes no conflict, so that the plans of unrelated page servers share a commit.
+    pub roles_digest: Option<u64>,
     /// Placed by the committer, and applied before `changes`.
     pub creations: Vec<TimelineRequest>,
     pub changes: Vec<Change>,
@@ -167,13 +170,18 @@ impl Group<'_> {
             .any(|&id| id == proposal.id);
         let mut earlier = Footprint::default();
         later_batches.for_each(|batch| earlier.add_batch(batch));
-        // Every later copy has the same conflict, so it needs no record.
-        if proposal.is_conditional && earlier.has_fleet_change {
+        // Every later copy has the same conflict, so it needs no record. A digest can match again.
+        if proposal.is_conditional && earlier.has_fleet_change && proposal.roles_digest.is_none() {
             return Decision::Conflict;
         }
+        let has_changed =
+            |digest| self.catalog.compute_roles_digest(&proposal.changes) != Some(digest);
+        let is_outdated = proposal.is_conditional
+            && (earlier.has_fleet_change || self.footprint.has_fleet_change)
+            && proposal.roles_digest.is_none_or(has_changed);
         let rejection = match self.apply_proposal(proposal, specs) {
             // The changes of this group may cancel each other, and then no later copy sees them.
-            _ if proposal.is_conditional && self.footprint.has_fleet_change => Decision::Conflict,
+            _ if is_outdated => Decision::Conflict,
             Err(error) => Decision::Refused(error),
             Ok(mut next) => {
                 let effect = next.compute_batch(&self.catalog);

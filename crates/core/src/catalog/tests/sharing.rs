@@ -184,6 +184,34 @@ fn conditional_proposal_conflicts_with_fleet_changes_but_not_with_other_timeline
 }
 
 #[test]
+fn exit_permits_conflict_only_between_servers_that_share_a_shard() {
+    let (mut catalog, mut history) = (build_catalog(3, 3, 6, 384), Vec::new());
+    let permits = [0, 1, 2, 3, 4].map(|index| {
+        let node = NodeId(PAGE_SERVER.0 + index);
+        let generation = catalog.get_node(node).unwrap().generation;
+        let changes = vec![Change::ChangeFollowers(FollowerChange::PermitExit {
+            node,
+            generation,
+        })];
+        Proposal {
+            is_conditional: true,
+            roles_digest: catalog.compute_roles_digest(&changes),
+            ..create_proposal(index.into(), &catalog, changes)
+        }
+    });
+    let applied = Decision::Applied(catalog.get_version().next());
+    assert_eq!(
+        commit_group(&mut catalog, &mut history, &permits.each_ref()[..3]),
+        [applied.clone(), Decision::Conflict, applied]
+    );
+    let applied = Decision::Applied(catalog.get_version().next());
+    assert_eq!(
+        commit_group(&mut catalog, &mut history, &permits.each_ref()[3..]),
+        [Decision::Conflict, applied]
+    );
+}
+
+#[test]
 fn relay_graph_of_420_nodes_is_sparse_and_shallow_with_any_rack_frozen() {
     let catalog = build_catalog(420, 6, 0, 0);
     let mut links: FxHashMap<NodeId, Vec<NodeId>> = FxHashMap::default();

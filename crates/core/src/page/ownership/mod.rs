@@ -16,7 +16,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use self::exit::LoadAges;
+use self::exit::{LoadAges, needs_third_servers};
 use self::neighbours::Neighbours;
 pub use self::store_probes::StoreProbe;
 use self::store_probes::StoreProbes;
@@ -153,8 +153,12 @@ impl PeerMonitor {
         // A server that is cut off would otherwise extend its probes to the whole fleet.
         let mut silent_peers = self.silent_peers.clone();
         silent_peers.retain(|&peer| self.is_silent_for(peer, 1));
-        self.neighbours
-            .update_from_catalog(catalog, self.node, silent_peers);
+        self.neighbours.update_from_catalog(
+            catalog,
+            self.node,
+            silent_peers,
+            needs_third_servers(self.round.own_reply.exit_timeout),
+        );
         self.neighbours.peers.clone()
     }
 
@@ -228,7 +232,7 @@ impl PeerMonitor {
         self.owned_shards.clone_from(&self.neighbours.owned_shards);
         round.own_reply.has_store_failure = self.has_store_failure();
         round.own_reply.accepts_shards &= !self.is_isolated() && !self.has_store_failure();
-        self.load_ages.handle_round(&round);
+        self.load_ages.handle_round(&round, &self.neighbours.shards);
         self.round = round;
     }
 

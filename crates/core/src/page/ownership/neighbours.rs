@@ -1,22 +1,27 @@
 //! Chooses the page servers that one server probes. Their number does not grow with the fleet.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::balance::Balance;
-use crate::catalog::{Catalog, NodeState};
+use crate::catalog::{Catalog, NodeState, ShardServers};
 use crate::progress::NodeRole;
 use crate::{CatalogVersion, NodeId, ShardId};
 
 /// The servers probed on each side in id order, so that several can vouch for each server.
 const RING_RADIUS: usize = 3;
 
+/// Replaces that for a server that needs third servers, because its nearest peers restart with it.
+const WIDE_RING_RADIUS: usize = 16;
+
 /// What one catalog version means for one server.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Neighbours {
     version: CatalogVersion,
     silent_peers: BTreeSet<NodeId>,
+    radius: usize,
     /// The ring neighbours, the servers that share a shard with this one, and the donors.
     pub(super) peers: BTreeSet<NodeId>,
+    pub(super) shards: BTreeMap<ShardId, ShardServers>,
     pub(super) owned_shards: BTreeSet<ShardId>,
 }
 
@@ -28,8 +33,15 @@ impl Neighbours {
         catalog: &Catalog,
         node: NodeId,
         silent_peers: BTreeSet<NodeId>,
+        needs_third_servers: bool,
     ) {
-        if self.version == catalog.get_version() && self.silent_peers == silent_peers {
+        let radius = match needs_third_servers {
+            true => WIDE_RING_RADIUS,
+            false => RING_RADIUS,
+        };
+        if (self.version, self.radius) == (catalog.get_version(), radius)
+            && self.silent_peers == silent_peers
+        {
             return;
         }
         let ring: Vec<_> = (catalog.iter_nodes())
@@ -44,8 +56,8 @@ impl Neighbours {
         let mut peers = BTreeSet::new();
         for centre in &centres {
             let start = ring.partition_point(|other| other < centre)
-                + RING_RADIUS * ring.len().saturating_sub(1);
-            peers.extend(ring.iter().cycle().skip(start).take(2 * RING_RADIUS + 1));
+                + radius * ring.len().saturating_sub(1);
+            peers.extend(ring.iter().cycle().skip(start).take(2 * radius + 1));
         }
         let shards = catalog.compute_shard_servers();
         for servers in shards.values() {
@@ -54,13 +66,16 @@ impl Neighbours {
             }
         }
         for shard in Balance::new(catalog, &shards, |_| true).take_fair_share(node) {
-            peers.insert(shards[&shard].successor.unwrap_or(shards[&shard].owner));
+            peers.insert(shards[&shard].owner);
+            peers.extend(shards[&shard].successor);
         }
         peers.remove(&node);
         *self = Self {
             version: catalog.get_version(),
             silent_peers,
+            radius,
             peers,
+            shards,
             owned_shards: catalog.iter_owned_shards(node).collect(),
         };
     }

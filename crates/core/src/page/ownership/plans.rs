@@ -1,12 +1,12 @@
 //! The catalog changes that follow from a server's probes.
 //!
 //! Each keeps a shard's most advanced live server among those that readers ask. The caller commits a plan
-//! only if no node, shard or follower has changed since its catalog, which orders the plans of all servers.
+//! only if [`Catalog::compute_roles_digest`] is unchanged, which orders the plans of servers that share a shard.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::balance::Balance;
-use super::exit::{compute_lag_tolerance, must_peer_exit_first};
+use super::exit::{compute_lag_tolerance, must_peer_exit_first, needs_third_servers};
 use super::{PeerMonitor, ProbeReply, STABLE_ROUND_COUNT, ServerState};
 use crate::catalog::{Catalog, Change, FollowerChange, NodeState, ShardServers};
 use crate::page::shards::PAUSED_LAG;
@@ -22,22 +22,24 @@ struct Planner<'a> {
 }
 
 impl PeerMonitor {
-    /// Replaces failed and draining servers. If there are none, completes the moves whose new server has
-    /// caught up. If there are none either, starts moves until this server has its share.
+    /// Returns the first of these plans that is not empty: replace failed and draining servers, add the
+    /// third servers that this server's exit needs, complete the moves whose new server has caught up, and
+    /// start moves until this server has its share.
     pub fn plan_moves(&self, catalog: &Catalog) -> Vec<Change> {
         if self.connected_round_count == 0 {
             return Vec::new();
         }
         let planner = Planner::new(self, catalog);
-        [
-            Planner::plan_failovers,
-            Planner::plan_completions,
-            Planner::plan_balance,
-        ]
-        .into_iter()
-        .map(|plan_changes| plan_changes(&planner))
-        .find(|changes| !changes.is_empty())
-        .unwrap_or_default()
+        // Plans without a deadline would conflict with those that an exit needs.
+        let mut replies = self.round.replies.values().chain([&self.round.own_reply]);
+        let has_pending_exit = replies.any(|reply| reply.exit_timeout.is_some());
+        let deferrable_plans = [Planner::plan_completions, Planner::plan_balance];
+        [Planner::plan_failovers, Planner::plan_third_servers]
+            .into_iter()
+            .chain(deferrable_plans.into_iter().filter(|_| !has_pending_exit))
+            .map(|plan_changes| plan_changes(&planner))
+            .find(|changes| !changes.is_empty())
+            .unwrap_or_default()
     }
 
     /// Swaps this server's owned shards with their followers, and permits it to exit. The plan is empty
@@ -131,6 +133,33 @@ impl<'a> Planner<'a> {
             .collect()
     }
 
+    /// Names an available successor for each shard that this server's timeout would leave without a server.
+    fn plan_third_servers(&self) -> Vec<Change> {
+        let node = self.monitor.node;
+        if !needs_third_servers(self.monitor.round.own_reply.exit_timeout) {
+            return Vec::new();
+        }
+        // One that is terminated after it was named waits for this server: see `must_peer_exit_first`.
+        let has_third_server = |servers: &ShardServers| {
+            let third = servers.successor.and(servers.joining);
+            third.is_some_and(|third| self.get_reply(third).is_some())
+        };
+        // The successor replaces the joining server, so this server must keep the shard loaded meanwhile.
+        let shards = self.shards.iter().filter(|&(&shard, servers)| {
+            (servers.owner == node || servers.follower == Some(node))
+                && self.get_lag(shard, node) != UNLOADED
+                && !has_third_server(servers)
+                && !servers.iter_nodes().any(|other| self.is_available(other))
+        });
+        let shards = shards.map(|(&shard, _)| shard).collect();
+        let moves = self.compute_balance().spread_shards(&shards).into_iter();
+        moves
+            .map(|(shard, node)| {
+                Change::ChangeFollowers(FollowerChange::SetSuccessor { shard, node })
+            })
+            .collect()
+    }
+
     fn plan_completions(&self) -> Vec<Change> {
         let node = self.monitor.node;
         let plan_completion = |(&shard, servers): (&ShardId, &ShardServers)| match servers.successor
@@ -162,7 +191,9 @@ impl<'a> Planner<'a> {
         }
         let node = self.monitor.node;
         let shards = self.compute_balance().take_fair_share(node).into_iter();
+        // The move replaces the shard's third server, on which an owner that is not available relies.
         shards
+            .filter(|shard| self.is_available(self.shards[shard].owner))
             .map(|shard| Change::ChangeFollowers(FollowerChange::SetSuccessor { shard, node }))
             .collect()
     }

@@ -34,6 +34,8 @@ struct Simulation {
     draw_count: u64,
     /// Whether new processes are overloaded.
     is_overloaded: bool,
+    /// The least time from an exit until the next process answers.
+    min_restart_steps: u64,
     step: u64,
     head: Rc<Version>,
     reader_version: Rc<Version>,
@@ -79,6 +81,7 @@ impl Simulation {
             seed,
             draw_count: 0,
             is_overloaded: false,
+            min_restart_steps: 1,
             step: 0,
             reader_version: head.clone(),
             head,
@@ -145,7 +148,7 @@ impl Simulation {
             self.probe_peers(&mut process);
             self.commit_plans(&process);
             if self.head.0.has_exit_permit(node) {
-                let delay = 1 + self.draw_number(2 * STEPS_PER_SECOND);
+                let delay = self.min_restart_steps + self.draw_number(2 * STEPS_PER_SECOND);
                 self.start_steps.insert(node, step + delay);
             } else {
                 self.processes.insert(node, process);
@@ -192,12 +195,37 @@ impl Simulation {
     }
 
     /// A conflict repeats a plan on the latest catalog, with the same probes.
+    fn commit_plan(
+        &mut self,
+        process: &Process,
+        plan_changes: fn(&PeerMonitor, &Catalog) -> Vec<Change>,
+    ) {
+        let (base, head) = (&process.version.0, &self.head.0);
+        let mut changes = plan_changes(&process.monitor, base);
+        if !changes.is_empty()
+            && (base.compute_roles_digest(&changes) != head.compute_roles_digest(&changes)
+                || head.plan_batch(changes.clone()).is_err())
+        {
+            changes = plan_changes(&process.monitor, head);
+        }
+        self.commit_changes(changes);
+    }
+
     fn commit_plans(&mut self, process: &Process) {
         if self.step == process.commit_step {
             if process.is_terminated(self.step) {
-                self.commit_changes(process.monitor.plan_exit(&self.head.0));
+                self.commit_plan(process, PeerMonitor::plan_exit);
             }
-            self.commit_changes(process.monitor.plan_moves(&self.head.0));
+            self.commit_plan(process, PeerMonitor::plan_moves);
+        }
+    }
+
+    fn run_until_restarted(&mut self) {
+        while !self.start_steps.is_empty()
+            || (self.processes.values()).any(|process| process.termination_step.is_some())
+        {
+            self.run_step();
+            self.check_invariants();
         }
     }
 
@@ -287,10 +315,25 @@ fn every_overloaded_server_of_a_rolling_restart_gets_its_exit_permit() {
             process.lag_seed = Some((seed << 40) + (index << 32));
             process.termination_step = Some(simulation.step + index * stagger_steps);
         }
-        while (simulation.processes.values()).any(|process| process.termination_step.is_some()) {
-            simulation.run_step();
-            simulation.check_invariants();
+        simulation.run_until_restarted();
+    }
+}
+
+/// Two restarts in turn, or even one, outlast the permit timeout, so only a third server can permit an exit.
+#[test]
+fn every_server_gets_its_exit_permit_although_restarts_are_slow() {
+    for seed in iter_seeds().step_by(5) {
+        let mut simulation = Simulation::new(seed, 30);
+        let expected_shards = simulation.head.1.clone();
+        let (restart_seconds, stagger_seconds) = [(10, 1), (20, 2), (30, 3)][seed as usize % 3];
+        simulation.min_restart_steps = restart_seconds * STEPS_PER_SECOND;
+        for (index, process) in (0..).zip(simulation.processes.values_mut()) {
+            let delay = index * stagger_seconds * STEPS_PER_SECOND;
+            process.termination_step = Some(simulation.step + delay);
         }
+        simulation.run_until_restarted();
+        simulation.run_until_quiescent();
+        assert_eq!(simulation.head.1, expected_shards);
     }
 }
 
