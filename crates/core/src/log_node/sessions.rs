@@ -225,7 +225,7 @@ mod tests {
                 let (timeline, body) = (TimelineId::default(), ReplyBody::State(Box::default()));
                 sessions.send_response(id, Response::Reply { timeline, body });
             }
-            sessions.send_heartbeats(now, |_, is_idle| Heartbeat {
+            sessions.send_heartbeats(now, false, |_, is_idle| Heartbeat {
                 load: Default::default(),
                 is_draining: false,
                 incarnation: None,
@@ -233,7 +233,8 @@ mod tests {
                 is_idle,
                 upload_limit: None,
             });
-            counts[tick as usize / 20] += usize::from(sessions.poll_responses(now).is_some());
+            counts[tick as usize / 20] +=
+                usize::from(sessions.poll_responses(now, false).is_some());
         }
         counts
     }
