@@ -127,3 +127,62 @@ checkpoint. The disk is then the limit, as the last row shows. Without admission
 
 On the disk, the kept change is within the noise. With 4 writers and 16,000 in flight, 762, 386 and 696 became 839, 702 and 611 thousand a second. With 8
 and 48,000, 990, 625 and 941 became 660, 917 and 997. The target stays missed.
+
+## The bound for several loops
+
+Two independent `bench log` clusters, each with half of the load, stand in for two loops. All processes shared 8 vCPUs, with `--record-size 200
+--timelines 6667 --in-flight 48000 --duration 3s` in total and peers on tmpfs. Cells are thousand appends a second, in two alternating rounds.
+
+| Measured nodes on | One process | Two, summed |
+|---|---|---|
+| tmpfs | 2,026, 1,817 | 2,049, 2,108 |
+| The disk, at 1,000 and then 2,400 MiB/s | 761, 1,249 | 1,142, 2,174 |
+
+One loop already carries about 2,000,000 appends a second, which writers merge, and a second adds 1% to 16% on these shared cores. Several loops were
+therefore not built. The gain on the disk is from more writes in flight. A trace showed checkpoints running back to back, each writing 27 MiB in
+about 50 ms, as writes of 256 KiB that took turns with frames of 1 MB.
+
+## Compaction's writes grow with the frames
+
+The same benchmark with one process, alternating, on a disk of 1,400 to 2,800 MiB/s, without link-time optimization:
+
+| Size of a run's writes | Thousand appends/s | Kept |
+|---|---|---|
+| 256 KiB (before) | 1,095, 1,005, 1,129, 978, 1,080 | |
+| 2 MiB, in the first run only when not paced | 1,944, 1,432, 1,215 | No: on a disk of 10 MiB/s, a commit would wait 200 ms behind one |
+| Twice the average frame, from 256 KiB to 4 MiB | 1,358, 1,768, 1,493, 1,048 | Yes |
+
+With 2 MiB, a checkpoint's run took about 33 ms instead of 50. **The rates overstate the gain in capacity.** The peers on tmpfs form a quorum, so a
+node that falls behind fetches the rest after the 3 s of load, which adds over a second. That happened in every run of the first row, and in the last
+run of the others. Runs of 3 s also contain few merges. The target of 2,000,000 on a disk stays missed.
+
+`overload.toml` on 8 vCPUs, once: goodput 363,000/s and the fair tenant's commit p99 35 ms, as before. It missed both bounds of 30 ms after the surge,
+with 44 and 75 ms. Other work starved the run without the change.
+
+## Filled files make large appends worth buffering
+
+At three times the reference load, large appends exceed a quarter of the log on many nodes. They stayed in place, so no log file was recycled, each new
+one was filled with zeros, and reclamation later copied the large appends anyway.
+
+| Option | Outcome |
+|---|---|
+| Buffer every append of a frame up to 64 KiB | Not kept. It also copies bytes that are trimmed before their file is needed, and enlarges a replay's buffer. Its one run was starved. |
+| Each filled byte allows one more byte to be buffered, up to one file | Kept. A store that recycles its files behaves as before, and so does a replay. |
+
+12 log nodes and 7 page servers ran at that load per node on 8 vCPUs for 40 s, in three alternating pairs. Rates are a node's mean in MB/s, from the
+`write_bytes` of its threads over 27 s. Frames are too small here for the previous change to apply.
+
+| | Before | After |
+|---|---|---|
+| Log | 6.3, 6.2, 6.3 | 6.3, 6.1, 6.2 |
+| Zeros | 2.0, 2.3, 2.3 | 0.6, 0.6, 0.6 |
+| Checkpoints | 4.0, 4.4, 4.1 | 5.0, 5.3, 4.9 |
+| Reclamation and merges | 1.6, 1.6, 1.3 | 0, 0, 0 |
+| **Write amplification of the run** | 2.91, 2.98, 2.94 | 2.59, 2.55, 2.57 |
+| Peak disk use, MiB | 398, 448, 466 | 298, 298, 298 |
+| Peak memory, MiB | 166, 161, 163 | 173, 170, 166 |
+| Commit p99, ms | 11.0, 11.1, 11.7 | 12.8, 30.3, 11.9 |
+
+The 30 ms is unexplained, and other work shared the disk. Merges begin at 16 runs, which is later than these runs end.
+
+Writing small appends only once was rejected on paper. An index into the log needs a new format, and the first merge would read single records at random.

@@ -112,6 +112,9 @@ impl DerefMut for BlockBuffer {
 
 /// Receives blocks whose checksums are not yet set.
 pub(crate) trait BlockSink {
+    /// Returns how many blocks the next write should have.
+    fn get_write_block_count(&self) -> usize;
+
     /// Writes a non-empty prefix of `blocks` and returns its size in bytes.
     fn write_blocks(&mut self, blocks: &mut [u8]) -> Result<usize, StoreError>;
 }
@@ -124,18 +127,19 @@ pub(crate) struct BlockWriter<Sink> {
 }
 
 impl<Sink: BlockSink> BlockWriter<Sink> {
-    pub(crate) fn new(sink: Sink, buffer_block_count: usize) -> Self {
-        let mut buffer = BlockBuffer::default();
-        buffer.set_block_count(buffer_block_count);
+    pub(crate) fn new(sink: Sink) -> Self {
         Self {
             sink,
-            buffer,
+            buffer: BlockBuffer::default(),
             length: 0,
         }
     }
 
     pub(crate) fn write_payload(&mut self, mut data: &[u8]) -> Result<(), StoreError> {
         while !data.is_empty() {
+            if self.length == 0 {
+                (self.buffer).set_block_count(self.sink.get_write_block_count());
+            }
             let free_length = PAYLOAD_SIZE - self.length % BLOCK_SIZE;
             let (part, remainder) = data.split_at(data.len().min(free_length));
             self.buffer[self.length..][..part.len()].copy_from_slice(part);

@@ -223,12 +223,19 @@ impl Index {
             self.apply_group(group, data_position..data_position + length as u64);
             data_position += length as u64;
         }
-        self.buffer_allowance =
-            (self.buffer_allowance + frame_allowance as i64).clamp(-max_allowance, max_allowance);
+        self.buffer_allowance = (self.buffer_allowance + frame_allowance as i64)
+            .clamp(-max_allowance, max_allowance.max(self.buffer_allowance));
         self.cursor.skip_frame(header);
         if self.timelines.capacity() > 4 * self.timelines.len() + 64 {
             self.timelines.shrink_to_fit();
         }
+    }
+
+    /// Allows as many more bytes to be buffered as were written to fill new log files. Buffering lets
+    /// files be recycled instead, and so never costs more than the filling that has prompted it.
+    pub(crate) fn add_buffer_allowance(&mut self, filled_bytes: usize) {
+        self.buffer_allowance =
+            (self.buffer_allowance + filled_bytes as i64).min(self.cursor.file_size as i64);
     }
 
     /// Applies one operation, or consecutive appends whose bytes are at `log_range`.

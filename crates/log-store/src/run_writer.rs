@@ -16,8 +16,9 @@ use crate::shared::Shared;
 use crate::timeline::{Copier, Extent, FileState, FileTable, Location};
 use crate::{DamagedRange, OpenMode, StoreError};
 
-/// The size of one write. A commit may wait behind it in the device's queue.
+/// The size of one write beside small frames. A commit may wait behind it in the device's queue.
 pub(crate) const WRITE_BLOCK_COUNT: usize = 64;
+const MAX_WRITE_BLOCK_COUNT: usize = 1024;
 const READAHEAD_BLOCK_COUNT: usize = 32;
 /// The input windows are dropped at this count, which bounds their memory to 8 MiB.
 const MAX_WINDOW_COUNT: usize = MAX_MERGE_RUN_COUNT + 16;
@@ -80,6 +81,14 @@ impl Drop for RunSink<'_> {
 }
 
 impl BlockSink for RunSink<'_> {
+    /// The log and a run each have one write in flight, so they share a busy disk in proportion to
+    /// their write sizes, and a checkpoint must outrun the log. See `journal/log-store-cost.md`.
+    fn get_write_block_count(&self) -> usize {
+        (2 * self.shared.log_files.get_average_frame_size() / BLOCK_SIZE)
+            .next_power_of_two()
+            .clamp(WRITE_BLOCK_COUNT, MAX_WRITE_BLOCK_COUNT)
+    }
+
     fn write_blocks(&mut self, blocks: &mut [u8]) -> Result<usize, StoreError> {
         let file = match &mut self.current_file {
             Some(file) => file,
@@ -126,7 +135,7 @@ impl<'a> Output<'a> {
             work_start,
         };
         Self {
-            writer: BlockWriter::new(sink, WRITE_BLOCK_COUNT),
+            writer: BlockWriter::new(sink),
             ranges: Vec::new(),
         }
     }

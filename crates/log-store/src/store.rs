@@ -314,6 +314,7 @@ impl LogStore {
         let (position, live_bytes) = (state.index.cursor.position, state.index.live_bytes);
         state.get_marker().set_sequence(sequence);
         confirm();
+        (state.index).add_buffer_allowance(self.shared.log_files.take_filled_bytes());
         state.index.apply_batch(header, &operations);
         self.shared
             .live_bytes

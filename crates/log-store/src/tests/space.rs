@@ -218,6 +218,59 @@ fn steady_small_batches_create_no_file_and_reuse_the_same_ones() {
 }
 
 #[test]
+fn large_appends_are_buffered_while_log_files_have_to_be_filled() {
+    for is_trimmed in [false, true] {
+        let mut fixture = create_fixture();
+        let reader = fixture.get_store().create_reader();
+        let get_written_bytes = || reader.get_usage().written_bytes;
+        let (mut log_bytes, mut filled_bytes) = (0, 0);
+        for _ in 0..400 {
+            // The large append is a third of the log.
+            let initial_bytes = get_written_bytes();
+            fixture.append_bytes(0..100, 150);
+            fixture.append_bytes([100], 11_000);
+            if is_trimmed {
+                let trims = fixture.model.timelines.iter().map(|(&timeline, state)| {
+                    let lsn = state.get_end_lsn();
+                    WriteOperation::Trim { timeline, lsn }
+                });
+                fixture.write_batch(trims.collect());
+            }
+            let unfilled_bytes = get_written_bytes();
+            log_bytes += unfilled_bytes - initial_bytes;
+            reader.shared.log_files.prepare_file().unwrap();
+            filled_bytes += get_written_bytes() - unfilled_bytes;
+            fixture.finish_compaction(Activity::Busy);
+        }
+        assert!(filled_bytes < log_bytes * 2 / 5, "{filled_bytes}");
+        let copied_bytes = get_written_bytes() - log_bytes - filled_bytes;
+        assert!(
+            !is_trimmed || copied_bytes < log_bytes / 100,
+            "{copied_bytes}"
+        );
+        fixture.assert_power_loss_recovery();
+    }
+}
+
+#[test]
+fn checkpoint_writes_grow_with_the_frames() {
+    for (frame_timeline_count, expected_call_range) in [(20, 32..50), (1000, 1..20)] {
+        let mut fixture = Fixture::new(0);
+        fixture.limits = Limits::new(2 << 30, NodeId(1));
+        fixture.restart_store().unwrap();
+        for _ in 0..9000 / frame_timeline_count {
+            fixture.append_bytes(0..frame_timeline_count, 1000);
+        }
+        let initial_count = fixture.file_system.lock_disk().call_count;
+        let compactor = fixture.get_store().compactor.clone();
+        compactor.lock().write_checkpoint().unwrap();
+        let call_count = fixture.file_system.lock_disk().call_count - initial_count;
+        assert!(expected_call_range.contains(&call_count), "{call_count}");
+        fixture.assert_power_loss_recovery();
+    }
+}
+
+#[test]
 fn store_starts_and_frees_space_on_a_full_file_system() {
     for has_rebooted in [false, true] {
         let mut fixture = create_fixture();
