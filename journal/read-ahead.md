@@ -50,3 +50,18 @@ shared four cores of a machine with a load average of 76 to 280. Runs beside a f
 With `--store`, the prefetching process received and wrote segments on one thread. With the requests on other threads, the same recovery reached
 358, 325, 344 and 395 MiB/s, in alternation with 299, 327, 292 and 262, at a load average of 61 to 73. `timeline read` was not changed, and three
 more runs gave 245 to 280 MiB/s. Its profile is flat, and the log node spends over 3 s of processor time on each GiB.
+
+## Hedged blocks
+
+A block that outlasts the 90th percentile of recent ones is requested again, with the `HedgePolicy` of other reads. At most two hedges run at once,
+which bounds their memory to 16 MiB outside the budget. Cancelling and repeating the request would need no memory, but on a store with uniform
+latency it would double the time of a tenth of the blocks.
+
+`timeline read` of 1 GiB through the nodes to `/dev/null`, with its start-up. All processes shared four cores, and the nodes restarted with each build in turn.
+
+| Build | MiB/s, first round | Second round | Node's peak, MiB |
+|---|---|---|---|
+| Before | 317, 325, 362 | 513, 416, 374 | 128, 122 |
+| **Hedged** | 448, 485, 484 | 416, 449, 501 | 127, 130 |
+
+The median rose from 368 to 467 MiB/s. This host was faster than the one above, and met the target of 300 without the change too.

@@ -14,7 +14,7 @@ use walbroker_client::progress::{Participant, ProgressClient, Reporter};
 use walbroker_core::admission::AdmissionError;
 use walbroker_core::catalog::Catalog;
 use walbroker_core::log_node::{
-    Action, Completion, Event, LogNode, NodeIdentity, ReadAhead, SessionId, TICK_INTERVAL,
+    Action, Completion, Event, LogNode, NodeIdentity, SessionId, TICK_INTERVAL,
 };
 use walbroker_core::progress::{NodeRole, Progress};
 use walbroker_core::protocol::{Request, SessionRole};
@@ -28,7 +28,7 @@ use crate::LogNodeSettings;
 use crate::disk::{Disk, InlineWrite};
 use crate::health::HealthHooks;
 use crate::metrics::Metrics;
-use crate::read_ahead::{BlockRequest, PrefetchedBlocks};
+use crate::read_ahead::Prefetcher;
 use crate::startup::RecoveredNode;
 use crate::tasks::{ReadBatch, Storage};
 
@@ -58,7 +58,7 @@ pub(crate) struct EventLoop {
     storage: Storage,
     tasks: JoinSet<Vec<Completion>>,
     read_batch: ReadBatch,
-    read_ahead: ReadAhead<BlockRequest>,
+    prefetcher: Prefetcher,
     publications: Vec<(TimelineId, Progress)>,
     publication_time: Instant,
     health: HealthHooks,
@@ -131,7 +131,7 @@ impl EventLoop {
             disk,
             tasks: JoinSet::new(),
             read_batch: ReadBatch::default(),
-            read_ahead: ReadAhead::new(context.transport.get_memory_budget().clone()),
+            prefetcher: Prefetcher::new(context.transport.get_memory_budget().clone()),
             publications: Vec::new(),
             publication_time: Instant::ZERO,
             tick_time: tokio::time::Instant::now(),
@@ -236,7 +236,7 @@ impl EventLoop {
         for session in self.sessions.close_stalled_sessions() {
             self.node.close_session(SessionId(session));
         }
-        self.read_ahead.handle_tick(self.clock.now());
+        self.prefetcher.handle_tick(self.clock.now());
         self.disk.publish_stall(self.node.is_writing());
         self.node
             .handle_tick(self.clock.now(), self.disk.get_usage());
@@ -321,7 +321,7 @@ impl EventLoop {
             Action::Read { task, plan } => {
                 if !self.read_batch.try_add_read(task, &plan) {
                     let (store, now) = (self.catalog.get_store(), self.clock.now());
-                    let blocks = PrefetchedBlocks::take(&mut self.read_ahead, store, now, &plan);
+                    let blocks = self.prefetcher.take_blocks(store, now, &plan);
                     self.start_task(|storage| storage.read_log(task, plan, blocks));
                 } else if self.read_batch.is_full() {
                     self.start_read_batch();

@@ -1,42 +1,110 @@
 //! Makes the store requests that [`ReadAhead`] decides on.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_core::Instant;
+use walbroker_core::flow::MemoryBudget;
+use walbroker_core::links::{HedgePolicy, HedgeSettings};
 use walbroker_core::log_node::{Block, ReadAhead, ReadPart, ReadPlan};
 use walbroker_remote_store::RemoteStore;
 
+const HEDGE_SETTINGS: HedgeSettings = HedgeSettings {
+    min_delay: Duration::from_millis(40),
+    max_delay: Duration::from_secs(5),
+    silence_duration: Duration::ZERO,
+};
+/// Each hedge may hold a second copy of its block, which the memory budget does not cover.
+const MAX_HEDGE_COUNT: usize = 2;
+
 /// Yields `None` after a failure. The read that needs the bytes then makes its own request.
-pub(crate) type BlockRequest = Shared<BoxFuture<'static, Option<Bytes>>>;
+type BlockRequest = Shared<BoxFuture<'static, Option<Bytes>>>;
+
+/// Repeats the slowest requests, because bytes leave in order and so wait for the slowest block.
+struct Hedger {
+    policy: Mutex<HedgePolicy<()>>,
+    permits: Semaphore,
+}
+
+impl Hedger {
+    fn new() -> Self {
+        Self {
+            policy: Mutex::new(HedgePolicy::new(HEDGE_SETTINGS)),
+            permits: Semaphore::new(MAX_HEDGE_COUNT),
+        }
+    }
+
+    /// Returns the result of the first request, unless a second one succeeds before it ends.
+    async fn run_request<T, F: Future<Output = Option<T>>>(
+        &self,
+        send_request: impl Fn() -> F,
+    ) -> Option<T> {
+        let start_time = tokio::time::Instant::now();
+        let delay = self.policy.lock().get_hedge_delay();
+        let hedge = async {
+            tokio::time::sleep(delay).await;
+            let _permit = self.permits.acquire().await;
+            send_request().await
+        };
+        let result = tokio::select! {
+            result = send_request() => result,
+            Some(value) = hedge => Some(value),
+        };
+        self.policy.lock().record_latency(start_time.elapsed());
+        result
+    }
+}
+
+pub(crate) struct Prefetcher {
+    read_ahead: ReadAhead<BlockRequest>,
+    hedger: Arc<Hedger>,
+}
+
+impl Prefetcher {
+    pub(crate) fn new(memory: MemoryBudget) -> Self {
+        Self {
+            read_ahead: ReadAhead::new(memory),
+            hedger: Arc::new(Hedger::new()),
+        }
+    }
+
+    pub(crate) fn handle_tick(&mut self, now: Instant) {
+        self.read_ahead.handle_tick(now);
+    }
+
+    /// Takes the blocks of `plan`, and requests those that follow it.
+    pub(crate) fn take_blocks(
+        &mut self,
+        store: &RemoteStore,
+        now: Instant,
+        plan: &ReadPlan,
+    ) -> PrefetchedBlocks {
+        PrefetchedBlocks(self.read_ahead.handle_read(now, plan, |range| {
+            let (store, timeline, segment_size) = (store.clone(), plan.timeline, plan.segment_size);
+            let hedger = self.hedger.clone();
+            let task = AbortOnDropHandle::new(tokio::spawn(async move {
+                let read_block = || {
+                    (store.read_segment_range(timeline, segment_size, range.clone()))
+                        .map(Result::ok)
+                };
+                hedger.run_request(read_block).await
+            }));
+            task.map(|result| result.ok()?).boxed().shared()
+        }))
+    }
+}
 
 /// The blocks that overlap one read.
 #[derive(Default)]
 pub(crate) struct PrefetchedBlocks(Vec<Arc<Block<BlockRequest>>>);
 
 impl PrefetchedBlocks {
-    /// Takes the blocks of `plan`, and requests those that follow it.
-    pub(crate) fn take(
-        read_ahead: &mut ReadAhead<BlockRequest>,
-        store: &RemoteStore,
-        now: Instant,
-        plan: &ReadPlan,
-    ) -> Self {
-        Self(read_ahead.handle_read(now, plan, |range| {
-            let (store, timeline, segment_size) = (store.clone(), plan.timeline, plan.segment_size);
-            let read = async move {
-                store
-                    .read_segment_range(timeline, segment_size, range)
-                    .await
-            };
-            let task = AbortOnDropHandle::new(tokio::spawn(read));
-            task.map(|result| result.ok()?.ok()).boxed().shared()
-        }))
-    }
-
     /// Returns the bytes of `part` if the blocks have them all.
     pub(crate) async fn read_part(&self, part: &ReadPart) -> Option<Bytes> {
         let ReadPart::Segment(range) = part else {
@@ -56,5 +124,38 @@ impl PrefetchedBlocks {
             }
         }
         Some(output.freeze())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_slow_request_is_repeated_and_a_failed_hedge_is_ignored() {
+        // The first request ends after the hedge with `Some(true)`, and never with `None`.
+        for (awaits_hedge, hedge_result, expected) in [
+            (Some(false), Some("hedge"), (Some("first"), 1)),
+            (None, Some("hedge"), (Some("hedge"), 2)),
+            (Some(true), None, (Some("first"), 2)),
+        ] {
+            let (request_count, hedge_end) = (Cell::new(0), tokio::sync::Notify::new());
+            let send_request = || async {
+                if request_count.replace(request_count.get() + 1) > 0 {
+                    hedge_end.notify_one();
+                    return hedge_result;
+                }
+                match awaits_hedge {
+                    Some(false) => {}
+                    Some(true) => hedge_end.notified().await,
+                    None => std::future::pending().await,
+                }
+                Some("first")
+            };
+            let result = Hedger::new().run_request(send_request).await;
+            assert_eq!((result, request_count.get()), expected);
+        }
     }
 }
