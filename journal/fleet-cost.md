@@ -70,3 +70,17 @@ delivery p99 of 57 and 12 ms.
 | Flushing the device through another file, to skip the inode's write | Rejected. No file system promises that this makes the data durable. |
 
 No part is large enough to yield the missing 15% to 25%. That needs fewer messages or reports, or a longer interval.
+
+## Scheduling policy and huge pages
+
+18 log nodes and 25 page servers ran at the reference load per node on 8 vCPUs, with a third of the nodes on each variant. Cells are thousandths of a
+core per process in one run, with the standard error. Neither variant was kept.
+
+| Variant | Log node | Page server |
+|---|---|---|
+| Default | 187 ± 2 | 93 ± 1 |
+| `SCHED_BATCH`, whose wake-ups preempt nobody | 187 ± 4 | 93 ± 1 |
+| glibc on huge pages, with one arena | 182 ± 7, with 23 MiB on huge pages | 88 ± 1 |
+
+In that fleet, `send` was 25% of a log node and the synced write 12%. Both are paid per iteration and not per append. The host matters more than any
+variant: on a faster one, the whole fleet's log nodes used 11.0 cores, without an optimization of this path.
