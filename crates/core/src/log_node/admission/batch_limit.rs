@@ -110,7 +110,8 @@ impl BatchLimit {
         let batch =
             (self.written_batch.take()).unwrap_or_else(|| std::mem::take(&mut self.open_batch));
         let is_small = batch.limit_bytes == MIN_BATCH_BYTES || byte_count <= MIN_BATCH_BYTES;
-        let is_full = batch.is_full || byte_count >= batch.limit_bytes;
+        // A batch that was sealed before any iteration, such as one of metadata, had no limit.
+        let is_full = batch.is_full || (1..=byte_count).contains(&batch.limit_bytes);
         self.full_batch_count = match is_small {
             true => 0,
             false => PROBE_PERIOD_COUNT.min(self.full_batch_count + u32::from(is_full)),
@@ -146,6 +147,19 @@ mod tests {
     use std::collections::VecDeque;
 
     use super::*;
+
+    #[test]
+    fn small_writes_without_an_iteration_between_them_do_not_raise_the_rate() {
+        let mut limit = BatchLimit {
+            bytes_per_second: 1e7,
+            ..BatchLimit::default()
+        };
+        limit.compute_free_bytes(Instant::ZERO, &DiskQueue::default());
+        for _ in 0..100 {
+            limit.record_write(100, Duration::from_millis(5));
+        }
+        assert_eq!(limit.bytes_per_second, 1e7);
+    }
 
     #[test]
     fn overloaded_nodes_that_share_a_disk_do_not_stall_it() {
