@@ -30,16 +30,38 @@ Single runs on a shared 32-vCPU machine. The figures for 0.3.0 are from earlier 
 
 ## Size
 
-The files are those of the node's admission, the writer's flow and buffer, and the consumer's signal, with the shared queue and
-bucket, and without tests. Read admission is new, and not counted.
+Lines are those of whole files after default `rustfmt`, without test modules. *Code* omits blank and comment lines, and constants are `const` items.
 
-| | 0.3.0 | Now |
+| Part | Files | 0.3.0: lines, code, constants | At `d55b094` |
+|---|---|---|---|
+| Admission and the writer's flow | `log_node/{ingress, admission, replica/limits}`, `congestion`, `flow` without `memory`, `protocol/credit`, `writer/{flow, capacity}`, `writer/timeline/{window, resend, merging, held, refusals, reservations}` | 1,373, 1,059, 44 | 1,742, 1,360, 34 |
+| Pacing | `pacer`, `cpu_usage`, `writer/batch_interval` | 245, 172, 12 | 216, 150, 10 |
+| Uploads | `upload_queue`, `uploader/limit` | 325, 247, 10 | 376, 287, 10 |
+| Memory and reads | `flow/memory`, `read_queue`, `session_memory` | None | 482, 367, 7 |
+| Failure detection | `peer_table`, `failure_detector`, `consumer/nodes`, `absence`, `ownership/{mod, damping}` | 816, 608, 16 | 909, 653, 20 |
+
+The first part had 11 mechanisms: link window, send window, trailing pause, writer's fair queue, backlog limit, delay window, ingress, fair share,
+delivery limit, load meter and tenant buckets. It has 8: controller, fair queue, batch limit, credit, wait cycle, reservations, consumer rate and tenant buckets.
+
+The goal of fewer lines was missed, and later fixes brought the first part to 1,789. Moving the consumer and shard ownership to `PeerTable` removed two
+detectors, but brought the last part to 941. Three deletions were rejected on paper:
+
+| Deletion | Estimated lines | Cost |
 |---|---|---|
-| Mechanisms | 11: link window, send window, trailing pause, writer's fair queue, backlog limit, delay window, ingress, fair share, delivery limit, load meter, tenant buckets | 8: controller, fair queue, batch limit, credit, wait cycle, reservations, consumer rate, tenant buckets |
-| Constants | 43 | 31 |
-| Lines | 1,264 | 1,555 |
+| Reservations | 280 | A limited writer sends bytes to be refused again. |
+| The consumers' credit, replaced by reservations | 135 | Each episode discards the bytes in flight, and ends with whole buffers sent past the credit. |
+| The consumers' scheduler, replaced by a grant per tick | 30 | Quiet timelines in a heavy session wait up to 50 ms. |
 
-The goal of fewer lines was missed. Reservations, which did not exist, take about 280. The changes for [slow disks](#slow-disks) added about 45.
+## Shares of a tenant's limit
+
+Each refusal used to raise a timeline's priority, so the shares depended on the timing of retries. Refused timelines now wait in a `FairQueue`, grouped by
+session. Cells are the first session's bytes over those of a second with one timeline of 4 KiB records, in a deterministic test of 30 s at 1 MiB/s.
+
+| First session | Priorities | `FairQueue` |
+|---|---|---|
+| Records of 1 MiB | 0.38 | 1.07 |
+| Records of 4 KiB | 2.65 | 1.01 |
+| Four timelines | 12.6 | 1.09 |
 
 ## Overload scenarios
 

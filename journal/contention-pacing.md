@@ -62,3 +62,16 @@ The proportional rule was the first guess. It settles while the path is still sa
 the latency that it measures. `BatchIntervalController` samples from the flush and subtracts a whole interval, so it returns to zero without a queue.
 A cap on packets per second was rejected on paper: it would cost 7 ms on a network that needs none. So was the kernel's round-trip estimate, which
 delayed acknowledgements inflate on quiet sessions.
+
+## The writer batches for a busy disk
+
+The commit latency does not tell a queue in the network from one at the disk. These are alternating runs of `bulk-neighbour` with a surge of only 3 s, on eight
+cores of a shared machine. Neither prototype is merged, because neither has run on the whole fleet.
+
+| Writer's interval | Quiet commit p50, ms | p99, ms | Bulk MiB/s |
+|---|---|---|---|
+| From the run queue and the latency | 10.4, 10.8, 9.3 | 22, 22, 20 | 316, 390, 351 |
+| From the latency alone | 7.4, 9.2, 8.8 | 62, 19, 17 | 443, 403, 468 |
+| Zero | 5.1, 6.1, 12.9 | 12, 14, 34 | 480, 380, 182 |
+
+The last run of the last row overlapped a whole fleet on the same machine. Both prototypes also keep a log node's interval when its loop changes threads.

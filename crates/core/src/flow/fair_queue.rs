@@ -11,25 +11,32 @@ use crate::TenantId;
 /// The virtual time at which a flow's next work starts, and the flow.
 pub type QueuePosition<Key> = (u64, Key);
 
-#[derive(Clone, Copy, Debug, Default)]
-struct Flow {
+#[derive(Clone, Copy, Debug)]
+struct Flow<Group> {
     tag: u64,
     /// Present while the flow waits.
-    tenant: Option<TenantId>,
+    group: Option<Group>,
 }
 
-/// Orders waiting flows so that their tenants get equal shares, which a tenant's flows divide
+impl<Group> Flow<Group> {
+    const NEW: Self = Self {
+        tag: 0,
+        group: None,
+    };
+}
+
+/// Orders waiting flows so that their groups get equal shares, which a group's flows divide
 /// equally. A flow that has used less than its share comes first.
 #[derive(Clone, Debug)]
-pub struct FairQueue<Key, Value = ()> {
+pub struct FairQueue<Key, Value = (), Group = TenantId> {
     /// The flows that wait, or were charged since the queue was last empty.
-    flows: FxHashMap<Key, Flow>,
+    flows: FxHashMap<Key, Flow<Group>>,
     waiting: BTreeMap<QueuePosition<Key>, Value>,
-    waiting_counts: FxHashMap<TenantId, u64>,
+    waiting_counts: FxHashMap<Group, u64>,
     virtual_time: u64,
 }
 
-impl<Key, Value> Default for FairQueue<Key, Value> {
+impl<Key, Value, Group> Default for FairQueue<Key, Value, Group> {
     fn default() -> Self {
         Self {
             flows: FxHashMap::default(),
@@ -40,25 +47,25 @@ impl<Key, Value> Default for FairQueue<Key, Value> {
     }
 }
 
-impl<Key: Copy + Ord + Hash, Value> FairQueue<Key, Value> {
+impl<Key: Copy + Ord + Hash, Value, Group: Copy + Eq + Hash> FairQueue<Key, Value, Group> {
     /// Returns whether no flow waits.
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
 
-    /// Returns the number of waiting tenants, and at least 1.
-    pub fn get_tenant_count(&self) -> u64 {
+    /// Returns the number of waiting groups, and at least 1.
+    pub fn get_group_count(&self) -> u64 {
         self.waiting_counts.len().max(1) as u64
     }
 
-    /// Returns the number of waiting flows of `tenant`, and at least 1.
-    pub fn get_flow_count(&self, tenant: TenantId) -> u64 {
-        self.waiting_counts.get(&tenant).copied().unwrap_or(1)
+    /// Returns the number of waiting flows of `group`, and at least 1.
+    pub fn get_flow_count(&self, group: Group) -> u64 {
+        self.waiting_counts.get(&group).copied().unwrap_or(1)
     }
 
-    /// Returns the part of `total` that one flow of `tenant` gets.
-    pub fn compute_share(&self, tenant: TenantId, total: u64) -> u64 {
-        total / (self.get_tenant_count() * self.get_flow_count(tenant))
+    /// Returns the part of `total` that one flow of `group` gets.
+    pub fn compute_share(&self, group: Group, total: u64) -> u64 {
+        total / (self.get_group_count() * self.get_flow_count(group))
     }
 
     /// Returns the virtual time by which `key` is ahead of its share.
@@ -87,24 +94,24 @@ impl<Key: Copy + Ord + Hash, Value> FairQueue<Key, Value> {
         self.waiting.get_mut(&(self.flows.get(&key)?.tag, key))
     }
 
-    /// Makes `key` wait, or replaces its tenant and value.
-    pub fn enqueue_flow(&mut self, key: Key, tenant: TenantId, value: Value) {
+    /// Makes `key` wait, or replaces its group and value.
+    pub fn enqueue_flow(&mut self, key: Key, group: Group, value: Value) {
         self.dequeue_flow(key);
-        let flow = self.flows.entry(key).or_default();
-        (flow.tag, flow.tenant) = (flow.tag.max(self.virtual_time), Some(tenant));
+        let flow = self.flows.entry(key).or_insert(Flow::NEW);
+        (flow.tag, flow.group) = (flow.tag.max(self.virtual_time), Some(group));
         // New flows are served in order of arrival, and their insertions share a cached node.
         self.virtual_time += u64::from(flow.tag == self.virtual_time);
         self.waiting.insert((flow.tag, key), value);
-        *self.waiting_counts.entry(tenant).or_default() += 1;
+        *self.waiting_counts.entry(group).or_default() += 1;
     }
 
     /// Ends the wait of `key`, which keeps its lead.
     pub fn dequeue_flow(&mut self, key: Key) -> Option<Value> {
         let flow = self.flows.get_mut(&key)?;
-        let tenant = flow.tenant.take()?;
-        match self.waiting_counts.get_mut(&tenant) {
+        let group = flow.group.take()?;
+        match self.waiting_counts.get_mut(&group) {
             Some(count @ 2..) => *count -= 1,
-            _ => _ = self.waiting_counts.remove(&tenant),
+            _ => _ = self.waiting_counts.remove(&group),
         }
         self.waiting.remove(&(flow.tag, key))
     }
@@ -116,11 +123,11 @@ impl<Key: Copy + Ord + Hash, Value> FairQueue<Key, Value> {
     }
 
     /// Records that `key` was served `cost`.
-    pub fn charge_flow(&mut self, key: Key, tenant: TenantId, cost: u64) {
-        let duration = cost.saturating_mul(self.get_flow_count(tenant));
-        let flow = self.flows.entry(key).or_default();
+    pub fn charge_flow(&mut self, key: Key, group: Group, cost: u64) {
+        let duration = cost.saturating_mul(self.get_flow_count(group));
+        let flow = self.flows.entry(key).or_insert(Flow::NEW);
         let value = flow
-            .tenant
+            .group
             .and_then(|_| self.waiting.remove(&(flow.tag, key)));
         flow.tag = flow.tag.max(self.virtual_time).saturating_add(duration);
         self.waiting

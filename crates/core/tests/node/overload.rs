@@ -298,6 +298,33 @@ fn tenant_limit_is_named_while_the_writer_waits_to_retry() {
 }
 
 #[test]
+fn sessions_share_a_tenant_limit_equally() {
+    // The first session has the larger records, or more timelines.
+    let ratios = [(1, 1 << 20), (1, 4096), (4, 4096)].map(|(count, record_bytes)| {
+        let mut fleet = start_fleet(std::iter::repeat_n((1, 0), count).chain([(1, 1)]));
+        for node in &mut fleet.nodes {
+            node.state.set_tenant_limits(TenantLimits {
+                default_rate: NonZeroU64::new(1 << 20),
+                ..TenantLimits::default()
+            });
+        }
+        fleet.record_bytes = record_bytes;
+        for _ in 0..30_000 {
+            fleet.append_record(count, 4096);
+            fleet.run_steps(1, 0..count);
+        }
+        let [first_bytes, second_bytes] =
+            [0..count, count..count + 1].map(|indexes| fleet.sum_committed_bytes(indexes));
+        assert!(first_bytes + second_bytes > 29 << 20);
+        first_bytes as f64 / second_bytes as f64
+    });
+    assert!(
+        ratios.iter().all(|ratio| (0.8..1.25).contains(ratio)),
+        "{ratios:?}"
+    );
+}
+
+#[test]
 fn tenant_limit_holds_within_one_percent_and_spares_other_tenants() {
     let mut fleet = start_fleet([(1, 0), (2, 0)]);
     for node in &mut fleet.nodes {

@@ -18,7 +18,6 @@ use self::batch_limit::{BatchLimit, MAX_BATCH_BYTES, MIN_BATCH_BYTES};
 use self::consumers::ConsumerRates;
 use self::credit::{Deferral, MAX_WINDOW_COST, SessionCredit, WAIT_DURATION};
 use self::scheduler::{BURST_COST, ReadScheduler};
-pub(super) use self::tenant_limits::QUIET_PRIORITY;
 use self::tenant_limits::TenantBuckets;
 pub use self::tenant_limits::TenantLimits;
 use super::disk_queue::DiskQueue;

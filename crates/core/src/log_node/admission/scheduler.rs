@@ -40,7 +40,7 @@ impl ReadScheduler {
         let lead = self.queue.get_lead(session);
         let may_read = lead < BURST_COST
             || (self.spent_cost < self.budget_cost
-                && lead < self.budget_cost / self.queue.get_tenant_count());
+                && lead < self.budget_cost / self.queue.get_group_count());
         if !may_read {
             self.deferred_sessions.insert(session, tenant);
         }

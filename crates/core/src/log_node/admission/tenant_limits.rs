@@ -5,17 +5,16 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::flow::TokenBucket;
+use crate::flow::{FairQueue, TokenBucket};
+use crate::log_node::SessionId;
 use crate::protocol::Refusal;
-use crate::{Instant, TenantId};
+use crate::{Instant, TenantId, TimelineId};
 
 /// A tenant that was idle may append this much of its rate at once. It exceeds the writer's longest
 /// retry delay, so waiting for a retry costs no throughput.
 const BURST_DURATION: Duration = Duration::from_secs(1);
-/// Each level of priority extends the burst by this much, so that lower levels are refused first.
-const PRIORITY_DURATION: Duration = Duration::from_millis(25);
-/// That of timelines with few uncommitted bytes. Others gain a level with each refusal, so none starves.
-pub(in crate::log_node) const QUIET_PRIORITY: u8 = 16;
+/// Timelines with few uncommitted bytes have a longer burst, so that the others are refused first.
+const QUIET_BURST_DURATION: Duration = Duration::from_millis(1400);
 /// A reservation is this fraction of the rate, or twice that for one append, so that timelines alternate.
 const RESERVATION_DIVISOR: u64 = 8;
 
@@ -68,30 +67,48 @@ impl TenantBuckets {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 pub(in crate::log_node) struct TenantBucket {
     tenant: TenantId,
     bytes_per_second: u64,
     tokens: TokenBucket,
-    /// The bucket refills while refused writers wait to retry, so it counts as used until this time.
-    refusal_expiry: Instant,
+    /// The timelines whose writers may be waiting to retry, by session, with their last refusals.
+    queue: FairQueue<TimelineId, Instant, SessionId>,
 }
 
 impl TenantBucket {
-    /// Takes `byte_count` if the balance covers `required_bytes` of it.
+    /// Takes `byte_count` if the balance covers `required_bytes` of it. A timeline that is ahead of
+    /// its share must leave that lead to the others, up to half of the bucket.
     pub(in crate::log_node) fn take_bytes(
         &mut self,
         now: Instant,
+        (session, timeline): (SessionId, TimelineId),
         byte_count: u64,
         required_bytes: u64,
-        priority: u8,
+        is_quiet: bool,
     ) -> Result<(), Refusal> {
-        let burst = BURST_DURATION + PRIORITY_DURATION * priority.into();
+        while let Some((_, first)) = self.queue.get_first()
+            && self
+                .queue
+                .get_value_mut(first)
+                .is_some_and(|time| now - *time >= BURST_DURATION)
+        {
+            self.queue.remove_flow(first);
+        }
+        self.queue.advance_time(self.queue.get_first());
+        let (burst, lead_bytes) = match is_quiet {
+            true => (QUIET_BURST_DURATION, 0),
+            false => (BURST_DURATION, self.queue.get_lead(timeline)),
+        };
+        let required_bytes = required_bytes + lead_bytes.min(self.bytes_per_second / 2);
         if self.refill_tokens(now, burst) < required_bytes as f64 {
-            self.refusal_expiry = now + BURST_DURATION;
+            self.queue.enqueue_flow(timeline, session, now);
             return Err(self.build_refusal());
         }
         self.tokens.take_tokens(byte_count as f64);
+        if self.queue.get_value_mut(timeline).is_some() {
+            self.queue.charge_flow(timeline, session, byte_count);
+        }
         Ok(())
     }
 
@@ -108,8 +125,13 @@ impl TenantBucket {
     }
 
     /// Returns whether half of the burst is used, or a refused writer may be waiting.
-    fn is_near_limit(mut self, now: Instant) -> bool {
-        now < self.refusal_expiry || self.refill_tokens(now, BURST_DURATION / 2) < 0.0
+    fn is_near_limit(&self, now: Instant) -> bool {
+        let mut tokens = self.tokens;
+        tokens.refill_tokens(now, self.bytes_per_second as f64, BURST_DURATION / 2) < 0.0
+            || self
+                .queue
+                .iter_after(None)
+                .any(|(_, &time)| now - time < BURST_DURATION)
     }
 
     fn refill_tokens(&mut self, now: Instant, burst: Duration) -> f64 {

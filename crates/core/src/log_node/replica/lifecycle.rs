@@ -89,7 +89,6 @@ impl Replica {
             acceptor,
             writer_session: None,
             reserved_bytes: 0,
-            reservation_attempt_count: 0,
             last_writer_time: context.now,
             election: None,
             early_answers: None,

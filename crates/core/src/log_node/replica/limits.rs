@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use super::Replica;
 use crate::log_node::SessionId;
-use crate::log_node::admission::{QUIET_PRIORITY, SMALL_APPEND_BYTES};
+use crate::log_node::admission::SMALL_APPEND_BYTES;
 use crate::log_node::context::Context;
 use crate::protocol::{MAX_CHUNK_BYTES, Refusal, ReplyBody, Reserve, Reserved};
 use crate::{Lsn, MAX_LSN};
@@ -41,7 +41,7 @@ impl Replica {
         // Bytes below the end of a gap passed the limits before, and only the writer may have them.
         let fills_gap = lsn.max(self.acceptor.end_lsn) < start_lsn;
         let reserved_lsn = match start_lsn < end_lsn && !fills_gap {
-            true => self.reserve_range(context, start_lsn..end_lsn, first_end_lsn)?,
+            true => self.reserve_range(context, session, start_lsn..end_lsn, first_end_lsn)?,
             false => start_lsn.min(end_lsn),
         };
         let reserved = Reserved {
@@ -93,8 +93,9 @@ impl Replica {
             };
             let bucket = admission.tenants.find_bucket(tenant).expect("it was found");
             if unreserved_bytes > 0 {
-                let priority = self.compute_priority(range.end - commit_lsn);
-                bucket.take_bytes(now, unreserved_bytes, required_bytes, priority)?;
+                let is_quiet = range.end - commit_lsn < SMALL_APPEND_BYTES;
+                let flow = (session, self.spec.id);
+                bucket.take_bytes(now, flow, unreserved_bytes, required_bytes, is_quiet)?;
             }
             bucket.charge_gap(now, range.start - received_lsn);
         }
@@ -109,10 +110,10 @@ impl Replica {
     fn reserve_range(
         &mut self,
         context: &mut Context,
+        session: SessionId,
         range: Range<Lsn>,
         first_end_lsn: Lsn,
     ) -> Result<Lsn, Refusal> {
-        self.reservation_attempt_count = self.reservation_attempt_count.saturating_add(1);
         let (lsn, commit_lsn) = (range.start, self.get_claimed_commit_lsn());
         let first_bytes = (first_end_lsn.min(range.end) - lsn).clamp(1, MAX_CHUNK_BYTES as u64);
         // An append behind a gap takes no disk space, and tells the replica what to fetch.
@@ -138,18 +139,12 @@ impl Replica {
         if let Some(bucket) = context.admission.tenants.find_bucket(self.spec.tenant) {
             byte_count = byte_count.min(bucket.get_max_reservation(first_bytes));
             let added_bytes = byte_count.saturating_sub(self.reserved_bytes);
-            let priority = self.compute_priority(range.end - commit_lsn);
-            bucket.take_bytes(context.now, added_bytes, added_bytes, priority)?;
+            let is_quiet = range.end - commit_lsn < SMALL_APPEND_BYTES;
+            let flow = (session, self.spec.id);
+            bucket.take_bytes(context.now, flow, added_bytes, added_bytes, is_quiet)?;
         }
-        (self.reserved_bytes, self.reservation_attempt_count) = (byte_count, 0);
+        self.reserved_bytes = byte_count;
         Ok(lsn + byte_count)
-    }
-
-    fn compute_priority(&self, uncommitted_bytes: u64) -> u8 {
-        match uncommitted_bytes < SMALL_APPEND_BYTES {
-            true => QUIET_PRIORITY,
-            false => self.reservation_attempt_count.min(QUIET_PRIORITY / 2),
-        }
     }
 
     fn admit_backlog(&mut self, context: &Context, range: Range<Lsn>) -> bool {
