@@ -159,17 +159,18 @@ impl LogNode {
 
     /// Returns the next responses to send.
     pub fn poll_responses(&mut self) -> Option<(SessionId, Vec<Response>)> {
-        let context = &mut self.context;
-        if context.is_disk_stalled() {
-            return context.sessions.poll_responses(context.now, true);
+        // Silence is what moves the streams and leases of a node whose disk has stalled.
+        if self.context.is_disk_stalled() {
+            return None;
         }
+        let context = &mut self.context;
         while let Some((session, credit)) = context.admission.poll_credit(context.now) {
             context
                 .sessions
                 .send_response(session, Response::Credit(credit));
         }
         context.reads.release_responses();
-        context.sessions.poll_responses(context.now, false)
+        context.sessions.poll_responses(context.now)
     }
 
     /// Returns the sessions to peers.

@@ -33,19 +33,9 @@ pub(super) struct Session {
     last_response_count: usize,
 }
 
-impl Session {
-    /// Silence moves the leases and writers of a node whose disk has stalled. Consumers compare their
-    /// sources instead, and would replace every one if all disks stalled together.
-    fn is_served(&self, is_disk_stalled: bool) -> bool {
-        !is_disk_stalled || matches!(self.role, SessionRole::Consumer { .. })
-    }
-}
-
 #[derive(Debug, Default)]
 struct Outbox {
     ready_sessions: VecDeque<SessionId>,
-    /// Sessions whose responses wait for the end of a disk stall.
-    withheld_sessions: VecDeque<SessionId>,
     /// Most batches have a few responses, and cost less to encode than to allocate.
     spare_vectors: Vec<Vec<Response>>,
 }
@@ -134,14 +124,13 @@ impl Sessions {
     pub(super) fn send_heartbeats(
         &mut self,
         now: Instant,
-        is_disk_stalled: bool,
         build_heartbeat: impl Fn(SessionRole, bool) -> Heartbeat,
     ) {
         for (&id, session) in &mut self.sessions {
             let is_due = !session.is_idle
                 && session.responses.is_empty()
                 && now - session.last_response_time >= session.heartbeat_interval;
-            if (is_due || now >= session.heartbeat_deadline) && session.is_served(is_disk_stalled) {
+            if is_due || now >= session.heartbeat_deadline {
                 session.heartbeat_deadline = now + MAX_HEARTBEAT_INTERVAL;
                 session.is_idle = session.permits_idling
                     && session.responses.is_empty()
@@ -152,21 +141,9 @@ impl Sessions {
         }
     }
 
-    pub(super) fn poll_responses(
-        &mut self,
-        now: Instant,
-        is_disk_stalled: bool,
-    ) -> Option<(SessionId, Vec<Response>)> {
-        let outbox = &mut self.outbox;
-        if !is_disk_stalled {
-            outbox.ready_sessions.append(&mut outbox.withheld_sessions);
-        }
-        while let Some(id) = outbox.ready_sessions.pop_front() {
+    pub(super) fn poll_responses(&mut self, now: Instant) -> Option<(SessionId, Vec<Response>)> {
+        while let Some(id) = self.outbox.ready_sessions.pop_front() {
             if let Some(session) = self.sessions.get_mut(&id) {
-                if !session.is_served(is_disk_stalled) {
-                    outbox.withheld_sessions.push_back(id);
-                    continue;
-                }
                 session.last_response_time = now;
                 if (session.responses.iter()).any(|response| response.get_timeline().is_some()) {
                     (session.last_reply_time, session.is_idle) = (now, false);
@@ -225,7 +202,7 @@ mod tests {
                 let (timeline, body) = (TimelineId::default(), ReplyBody::State(Box::default()));
                 sessions.send_response(id, Response::Reply { timeline, body });
             }
-            sessions.send_heartbeats(now, false, |_, is_idle| Heartbeat {
+            sessions.send_heartbeats(now, |_, is_idle| Heartbeat {
                 load: Default::default(),
                 is_draining: false,
                 incarnation: None,
@@ -233,8 +210,7 @@ mod tests {
                 is_idle,
                 upload_limit: None,
             });
-            counts[tick as usize / 20] +=
-                usize::from(sessions.poll_responses(now, false).is_some());
+            counts[tick as usize / 20] += usize::from(sessions.poll_responses(now).is_some());
         }
         counts
     }

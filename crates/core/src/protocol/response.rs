@@ -47,7 +47,7 @@ pub struct Heartbeat {
     pub is_draining: bool,
     /// The sender's process. Version 0.1.0 sends none.
     pub incarnation: Option<Incarnation>,
-    /// The node may lack recent appends, after a restart or during a disk stall, so other sources are preferable.
+    /// The node has restarted and may lack recent appends, so other sources are preferable.
     pub is_recovering: bool,
     /// Until the next reply, heartbeats come only every [`crate::timeouts::MAX_HEARTBEAT_INTERVAL`].
     pub is_idle: bool,

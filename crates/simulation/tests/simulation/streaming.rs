@@ -51,23 +51,6 @@ fn delayed_reports_change_no_source() {
 }
 
 #[test]
-fn stall_of_all_disks_changes_no_source() {
-    let mut simulation = start_scenario(0);
-    simulation.commit_bytes(100);
-    for member in MEMBERS {
-        simulation.add_fault(Fault::DiskStall(member));
-    }
-    simulation.append_bytes(WRITER, TIMELINE, 100);
-    simulation.run_seconds(3);
-    assert_eq!(simulation.get_count("consumer.SourceUnavailable"), 0);
-    for member in MEMBERS {
-        simulation.remove_fault(Fault::DiskStall(member));
-    }
-    simulation.check_convergence();
-    assert_eq!(count_source_changes(&simulation), 0);
-}
-
-#[test]
 fn any_source_serves_again_after_minutes_of_outage() {
     for restored in MEMBERS {
         let mut simulation = start_scenario(0);
@@ -105,6 +88,7 @@ fn failed_source_is_replaced_while_the_subscription_is_silent() {
         simulation.add_fault(build_fault(source));
         simulation.commit_bytes(100);
         simulation.wait_for_delivery();
+        // A replica with a stalled disk delivers from memory until it notices the stall.
         simulation.wait_until(10, |simulation| {
             simulation.get_source(TIMELINE) != Some(source)
         });
