@@ -44,3 +44,19 @@ What remains is spread evenly over the run and follows the median delay, so it i
 
 Balancing counted shards, and a new server gets 16 empty ones, so it received only timelines created later. Balancing
 now counts timelines.
+
+## With priority for the store service
+
+Single runs of the whole fleet on 32 vCPUs. Times are in ms.
+
+| Scenario | Build | Stall p99 / maximum | Read p99 | Remark |
+|---|---|---|---|---|
+| `rolling-restart` | `d120f36` | 18 / 65 | 26 | |
+| `rolling-restart` | `8c4c245` | 31 / 92 | 51 | Up to 15% steal time in its first 45 s |
+| `rack-loss` | Just before `11ea9fa` | 17 / 57 | 29 | Another fleet used the disk |
+| `rack-loss` | `8c4c245` | 9,044 / 17,039 | 8,585 | 24,195 rejected appends, 15,053 late deliveries |
+
+In the last run the kernel took 93% of all processors from the nodes' start, before any load, and at least 48% until its end. The calm stall was 12.5 s.
+No profile was taken, so the cause is unknown. The next four runs of that binary did not show it.
+
+In both rolling restarts `view_rebuild_ms` was about 10 s, against 0.9 s in `source-loss-broker-down`. That is undiagnosed.

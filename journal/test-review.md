@@ -145,3 +145,16 @@ That model also restored the three weaker checks. The system passes each, and no
 
 Seeds from 2^33 write page records, mostly give a page server 4 to 32 KiB for changes, and stall its checkpoints. Every 100 ms they compare its pages with a
 replay of the committed log. The first 1,500 pass, with 9,807 pauses and 89 discards. A discard that keeps its replay position fails 6 of the first 200.
+
+## From `d55b094` to `8c4c245`
+
+A fifth model read these changes. No test was deleted. The merge-step test, the tail-object and page checks, `overfill_follower_cache` and the test of
+overloaded servers are stricter, and the others are as strict. Scenarios keep their checks, but their store now has priority, so earlier figures are not comparable.
+
+Its findings in the product that remain:
+
+- `compute_roles_digest` omits the server that receives a shard, so a shard can go to one that has just got its exit permit.
+- Every catalog load from a bucket needs a successful listing, which grows with the history on a store that ignores `start-after`.
+- `Consumer::default()` has a `max_tick_gap` of zero, so its clock never advances.
+- Beside a committer of 0.3.0, a late copy of a refused role change can still apply.
+- Only the head of a tenant's queue expires, so a session can be overcharged for a while.

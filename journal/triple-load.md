@@ -77,5 +77,9 @@ The 90 nodes write 1,250 MB/s for 440 MB/s of replicated records. Eight `dd` pro
 | On tmpfs | 0 | 15 / 35 ms | 11 ms | 0 | None |
 
 Three quarters of those source changes left a node that had fallen silent because one write exceeded `disk_stall_timeout`, although all disks were
-equally slow. Such a node now keeps answering its consumers, which already compare their two sources. With all 12 disks of a small fleet stalled
+equally slow. An experiment let such a node keep answering its consumers, which already compare their two sources. With all 12 disks of a small fleet stalled
 for 4 s, source changes fell from 4,228 to 0. When only one rack's disks hang (`source-disk-hang`), its streams still move, and the stall is 15 / 36 ms.
+
+That change (`9ec7496`) was **reverted**. On the disk, source changes fell to 40,211, but delivery p99 rose to 3,916 ms and one upload was late, in one run
+whose build differs by other commits too. A review found a matching cause: a lagging stream waits `stall_timeout` for a primary that still sends
+heartbeats while its read hangs. The stalled node also never released the reservations of its consumers' reads. A second attempt must fix both.
