@@ -1,11 +1,11 @@
 # Independent checks on separate machines
 
-Five times, a model that wrote none of the system listed its promises, recorded client traffic during faults on virtual
+Six times, a model that wrote none of the system listed its promises, recorded client traffic during faults on virtual
 machines, and checked the records. No check found a lost or wrong byte, an early trim or a second lease holder.
 
 ## Promises
 
-This section describes the second and third checks. The [fourth](#fourth-check) and [fifth](#fifth-check) have their own probes and plans.
+This section describes the second and third checks. The [fourth](#fourth-check), [fifth](#fifth-check) and [sixth](#sixth-check) have their own probes and plans.
 
 `walbroker check` is one judge. The other is a *probe*: a Python script outside the repository that shares no code with
 it. The probe runs the command line with a writer's certificate on 16 timelines, four of them with three competing
@@ -118,6 +118,45 @@ other, which 0.2.0 could if their logs were equal.
 Three runs on one machine began with nodes and writers of 0.2.0 and upgraded each node that a fault stopped: `rolling-restart`,
 `mixed`, and one with TLS, rival writers, a power loss and a pause in a mixed fleet. They acknowledged 12,059, 28,437 and 23,956
 records without a violation, and the rolling restart failed no append.
+
+## Sixth check
+
+A model that wrote none of the system checked the changes since `667e86f` on 11 virtual machines, joined by user-space tunnels: four racks of
+two log nodes, three page servers, a broker, the store, the load generator and a new probe. Nodes had mutual TLS, rate limits on two tenants,
+`checkpoint_interval` 5s and `memory_limit` 32MiB. The store took 25 ms at the median and 200 ms at p99. `walbroker load` offered about 10,700
+appends/s of up to 1,100 KiB to 1,526 skewed timelines for 200 s, and six times that for 15 s. The probe wrote 24 timelines through the client
+library, in bursts of up to 60 appends, which the writer can merge. Four had three competing writers, and three had bulk appends. A Python
+script outside the repository judged its record.
+
+| Promise | Judge |
+|---|---|
+| P1; one writer per term | Both. The probe's final log consists of prefixes of the writers' inputs in term order, and has every acknowledged range |
+| Reads are exact; a commit LSN or an election includes every earlier commit | The probe, in real-time order. It also reads single replicas |
+| Pages are exact, at or above `min_lsn` | Both, each with its own replay |
+| P2, P3, P4, no early trim, one lease holder, commits within 10 s | `walbroker check` |
+| Power losses, an empty disk and moves lose nothing and need no operator | Convergence, `status` and `store verify` |
+
+The plan, in order: power loss of all log nodes and then of two racks, on disks capped at 300 (A) or 150 (B) operations/s. Power loss of all log
+nodes during replica moves. Crash loops of a rack, a page server and the broker, beside a one-way cut of another rack. A 16 s store outage, in
+which all page servers lose power. A power loss and wipe of a rack. A rolling restart that overlaps the surge. Power loss of all log nodes.
+
+| Run | Commit | Acknowledged records | Refused, failed | `walbroker check` | Probe: appends, log reads, pages | Probe's result | Worst commit | Worst upload lag |
+|---|---|---|---|---|---|---|---|---|
+| A | `9ec7496` | 2,942,299 | 409, 88 | No violation | 461,941, 47,088, 28,221 | No violation | 4.7 s | 18.9 s |
+| B | `8c4c245` | 2,941,943 | 0, 406 | No violation | 363,705, 31,830, 18,626 | No violation | 8.4 s | 18.6 s |
+
+The two busiest classes had `allow_overflow`, and the bulk class `allow_refusal`. No log node or page server logged an error or exited with one.
+The probe's reads failed only if they overlapped the store outage: 26 in A and 32 in B. In each run it detected all seven mutations of its
+record: a flipped bit in the log, a read and a page, a truncated log, a stale commit LSN, a stale page and a repeated term.
+
+**B did not follow the plan.** A mistake in the start command killed the nodes, so the load began 26 s late, after the first power loss, and had
+no page server for its first 31 s. That outage was declared, and explains a worst delivery delay of 34 s (16 s in A). The surge met no fault. The
+probe, still built at `9ec7496`, joined just before the crash loops. On capped disks, B thus had one power loss under load, of two racks, and only
+`walbroker check` judged it.
+
+Not checked: wrong store answers, copied or restored buckets, old or full disks, pauses, clock steps, deletion, access control, PostgreSQL, 0.3.0,
+fairness and fleet scale. Nothing confirmed that a frame spanned two files at a power loss, or that a timeline was paused. These machines' power
+loss keeps `O_DIRECT` writes, and no faulty binary was run.
 
 ## Fifth check
 
