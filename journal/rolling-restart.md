@@ -55,8 +55,9 @@ Single runs of the whole fleet on 32 vCPUs. Times are in ms.
 | `rolling-restart` | `8c4c245` | 31 / 92 | 51 | Up to 15% steal time in its first 45 s |
 | `rack-loss` | Just before `11ea9fa` | 17 / 57 | 29 | Another fleet used the disk |
 | `rack-loss` | `8c4c245` | 9,044 / 17,039 | 8,585 | 24,195 rejected appends, 15,053 late deliveries |
+| `rack-loss` | `d0ad6a8` | 3,441 / 3,981 | 3,523 | Calm stall 10. Undiagnosed: a regression after `d120f36` is not excluded. |
 
-In the last run the kernel took 93% of all processors from the nodes' start, before any load, and at least 48% until its end. The calm stall was 12.5 s.
+In the `rack-loss` run of `8c4c245` the kernel took 93% of all processors from the nodes' start, before any load, and at least 48% until its end. The calm stall was 12.5 s.
 No profile was taken, so the cause is unknown. The next four runs of that binary did not show it.
 
 In both rolling restarts `view_rebuild_ms` was about 10 s, against 0.9 s in `source-loss-broker-down`. That is undiagnosed.
