@@ -144,7 +144,7 @@ impl Catalog {
             .is_some_and(|spec| self.followers.exit_permits.get(&node) == Some(&spec.generation))
     }
 
-    /// Hashes what a plan of role changes rests on: each shard of a server that it relieves, with the
+    /// Hashes what a plan of role changes depends on: each shard of a server that it replaces, with the
     /// state of that shard's servers. Returns `None` if `changes` holds any other kind of change.
     pub fn compute_roles_digest(&self, changes: &[Change]) -> Option<u64> {
         use FollowerChange::{Evict, PermitExit, SetFollower, SetSuccessor};

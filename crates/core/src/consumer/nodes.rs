@@ -206,9 +206,8 @@ impl NodeTable {
     /// Applies the timeouts, and returns whether any node's state changed.
     pub(super) fn check_timeouts(&mut self, now: Instant, settings: &ConsumerSettings) -> bool {
         self.peers.handle_tick(self.clock_time);
-        let ids = Vec::from_iter(self.peers.iter_peers().map(|(id, _)| id));
         // The median ignores the delays of a failed rack.
-        let nodes = ids.iter().map(|&id| self.get_node(id));
+        let nodes = self.peers.iter_peers().map(|(_, node)| node);
         let used_nodes = nodes.filter(|node| node.timeline_count > 0);
         let mut delays: Vec<_> = used_nodes.map(|node| node.peak_delay).collect();
         delays.sort_unstable();
@@ -217,6 +216,7 @@ impl NodeTable {
             MAX_JITTER.min(delay * JITTER_FACTOR)
         });
         let (mut has_changed, mut reported_count, mut own_count) = (false, 0.0, 0.0);
+        let ids = Vec::from_iter(self.peers.iter_peers().map(|(id, _)| id));
         for id in ids {
             has_changed |= self.update_state(id, settings);
             let node = self.get_node_mut(id);

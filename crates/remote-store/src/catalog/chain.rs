@@ -271,7 +271,7 @@ impl RemoteStore {
         }
     }
 
-    /// Returns keys that overrule a 404. No batch is ever deleted, so the listing stays cheap on a
+    /// Returns keys that override a 404. No batch is ever deleted, so the listing stays cheap on a
     /// versioned bucket. A directory is not listed, because that would visit every batch.
     async fn list_batches_after(&self, version: CatalogVersion) -> Result<Vec<String>, StoreError> {
         let key = format_batch_key(version);

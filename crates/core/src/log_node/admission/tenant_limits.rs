@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::SMALL_APPEND_BYTES;
 use crate::flow::{FairQueue, TokenBucket};
 use crate::log_node::SessionId;
 use crate::protocol::Refusal;
@@ -85,7 +86,7 @@ impl TenantBucket {
         (session, timeline): (SessionId, TimelineId),
         byte_count: u64,
         required_bytes: u64,
-        is_quiet: bool,
+        uncommitted_bytes: u64,
     ) -> Result<(), Refusal> {
         while let Some((_, first)) = self.queue.get_first()
             && self
@@ -96,7 +97,7 @@ impl TenantBucket {
             self.queue.remove_flow(first);
         }
         self.queue.advance_time(self.queue.get_first());
-        let (burst, lead_bytes) = match is_quiet {
+        let (burst, lead_bytes) = match uncommitted_bytes < SMALL_APPEND_BYTES {
             true => (QUIET_BURST_DURATION, 0),
             false => (BURST_DURATION, self.queue.get_lead(timeline)),
         };

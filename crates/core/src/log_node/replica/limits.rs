@@ -7,7 +7,6 @@ use std::ops::Range;
 
 use super::Replica;
 use crate::log_node::SessionId;
-use crate::log_node::admission::SMALL_APPEND_BYTES;
 use crate::log_node::context::Context;
 use crate::protocol::{MAX_CHUNK_BYTES, Refusal, ReplyBody, Reserve, Reserved};
 use crate::{Lsn, MAX_LSN};
@@ -93,9 +92,14 @@ impl Replica {
             };
             let bucket = admission.tenants.find_bucket(tenant).expect("it was found");
             if unreserved_bytes > 0 {
-                let is_quiet = range.end - commit_lsn < SMALL_APPEND_BYTES;
                 let flow = (session, self.spec.id);
-                bucket.take_bytes(now, flow, unreserved_bytes, required_bytes, is_quiet)?;
+                bucket.take_bytes(
+                    now,
+                    flow,
+                    unreserved_bytes,
+                    required_bytes,
+                    range.end - commit_lsn,
+                )?;
             }
             bucket.charge_gap(now, range.start - received_lsn);
         }
@@ -139,9 +143,14 @@ impl Replica {
         if let Some(bucket) = context.admission.tenants.find_bucket(self.spec.tenant) {
             byte_count = byte_count.min(bucket.get_max_reservation(first_bytes));
             let added_bytes = byte_count.saturating_sub(self.reserved_bytes);
-            let is_quiet = range.end - commit_lsn < SMALL_APPEND_BYTES;
             let flow = (session, self.spec.id);
-            bucket.take_bytes(context.now, flow, added_bytes, added_bytes, is_quiet)?;
+            bucket.take_bytes(
+                context.now,
+                flow,
+                added_bytes,
+                added_bytes,
+                range.end - commit_lsn,
+            )?;
         }
         self.reserved_bytes = byte_count;
         Ok(lsn + byte_count)

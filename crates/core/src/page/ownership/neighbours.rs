@@ -10,7 +10,7 @@ use crate::{CatalogVersion, NodeId, ShardId};
 /// The servers probed on each side in id order, so that several can vouch for each server.
 const RING_RADIUS: usize = 3;
 
-/// Replaces that for a server that needs third servers, because its nearest peers restart with it.
+/// Replaces [`RING_RADIUS`] for a server that needs third servers, because its nearest peers restart with it.
 const WIDE_RING_RADIUS: usize = 16;
 
 /// What one catalog version means for one server.
