@@ -276,6 +276,9 @@ impl OutputFile {
 pub(crate) struct ReadWindow {
     buffer: BlockBuffer,
     content: Option<(FileId, Range<usize>)>,
+    /// The blocks of the last failed read-ahead. It is not repeated, because a disk can take
+    /// seconds to report an unreadable sector.
+    failed_readahead: Option<(FileId, Range<usize>)>,
 }
 
 impl ReadWindow {
@@ -288,21 +291,8 @@ impl ReadWindow {
         output: &mut Vec<u8>,
     ) -> Result<(), StoreError> {
         let ReadRequest { key, range, .. } = request;
-        let blocks = get_block_range(range);
-        let first_block_index = match &self.content {
-            Some((id, loaded))
-                if *id == key.id && loaded.start <= blocks.start && blocks.end <= loaded.end =>
-            {
-                loaded.start
-            }
-            _ => {
-                self.load_blocks(directory, request)?;
-                blocks.start
-            }
-        };
-        for block_index in blocks {
-            let block =
-                &self.buffer[(block_index - first_block_index) * BLOCK_SIZE..][..BLOCK_SIZE];
+        let blocks = self.read_blocks(directory, request)?.chunks(BLOCK_SIZE);
+        for (block_index, block) in get_block_range(range).zip(blocks) {
             if !key.is_block_valid(block_index, block) {
                 let cause = format!("checksum mismatch in block {block_index}");
                 return Err(StoreError::from_corruption(
@@ -317,18 +307,47 @@ impl ReadWindow {
         Ok(())
     }
 
+    /// Returns the blocks that contain `request.range`, unverified. An error concerns those blocks,
+    /// and never one that is only read ahead.
+    pub(crate) fn read_blocks(
+        &mut self,
+        directory: &Directory,
+        request: &ReadRequest,
+    ) -> Result<&[u8], StoreError> {
+        let (id, blocks) = (request.key.id, get_block_range(&request.range));
+        let find_offset = |window: &Option<(FileId, Range<usize>)>| {
+            let (file, range) = window.as_ref()?;
+            (*file == id && range.start <= blocks.start && blocks.end <= range.end)
+                .then(|| (blocks.start - range.start) * BLOCK_SIZE)
+        };
+        let offset = find_offset(&self.content);
+        if offset.is_none() {
+            let mut window = blocks.clone();
+            if request.readahead_block_count > blocks.len()
+                && find_offset(&self.failed_readahead).is_none()
+            {
+                let file_block_count = directory.get_file_size(id) as usize / BLOCK_SIZE;
+                let end = file_block_count.min(blocks.start + request.readahead_block_count);
+                window.end = window.end.max(end);
+            }
+            match self.load_blocks(directory, request, window.clone()) {
+                Err(StoreError::Corrupt(_)) if window != blocks => {
+                    self.failed_readahead = Some((id, window));
+                    self.load_blocks(directory, request, blocks.clone())?
+                }
+                result => result?,
+            }
+        }
+        Ok(&self.buffer[offset.unwrap_or(0)..][..blocks.len() * BLOCK_SIZE])
+    }
+
     fn load_blocks(
         &mut self,
         directory: &Directory,
         request: &ReadRequest,
+        blocks: Range<usize>,
     ) -> Result<(), StoreError> {
         let id = request.key.id;
-        let mut blocks = get_block_range(&request.range);
-        if request.readahead_block_count > blocks.len() {
-            let file_block_count = directory.get_file_size(id) as usize / BLOCK_SIZE;
-            let readahead_end = file_block_count.min(blocks.start + request.readahead_block_count);
-            blocks.end = blocks.end.max(readahead_end);
-        }
         self.content = None;
         self.buffer.set_block_count(blocks.len());
         directory

@@ -61,6 +61,11 @@ pub enum UnverifiedReason {
     SequenceMismatch { disk: u64, marker: u64 },
     #[error(transparent)]
     Corrupt(Corruption),
+    /// A torn write, or corruption of a confirmed batch. Without the marker they look the same.
+    #[error(
+        "the runtime directory has no valid marker, and the last frame {sequence} is torn or corrupt"
+    )]
+    IncompleteFrame { sequence: u64 },
     #[error("an interrupted start found the disk empty, damaged or old")]
     InterruptedRecovery,
 }
@@ -127,16 +132,17 @@ pub(crate) fn recover_index(
         Err(reason) => {
             scanner.replay_frames(&mut index, u64::MAX)?;
             match reason {
-                UnverifiedReason::MissingMarker => scanner
-                    .find_log_damage(index.cursor)?
-                    .map_or(reason, UnverifiedReason::Corrupt),
+                UnverifiedReason::MissingMarker => scanner.classify_log_end(index.cursor)?,
                 reason => reason,
             }
         }
     };
     // A power loss can tear only the frames that were just replayed. Every older block was synced
     // before a manifest referred to it, and is as trustworthy as on a node that keeps running.
-    if reason != UnverifiedReason::MissingMarker {
+    if !matches!(
+        reason,
+        UnverifiedReason::MissingMarker | UnverifiedReason::IncompleteFrame { .. }
+    ) {
         scanner.truncate_corrupt_timelines(&mut index)?;
     }
     Ok((boot, index, Verification::Unverified(reason)))
@@ -192,6 +198,15 @@ fn find_truncated_file(directory: &Directory, index: &Index) -> Option<Unverifie
     }))
 }
 
+fn build_request(key: FileKey, range: std::ops::Range<usize>) -> ReadRequest {
+    ReadRequest {
+        key,
+        range,
+        mode: OpenMode::ReadDirect,
+        readahead_block_count: READAHEAD_BLOCK_COUNT,
+    }
+}
+
 /// Reads files sequentially, and treats invalid blocks as absent.
 struct Scanner<'a> {
     directory: &'a Directory,
@@ -240,6 +255,42 @@ impl Scanner<'_> {
                 })?;
         }
         Ok(())
+    }
+
+    /// Returns [`UnverifiedReason::MissingMarker`] only if no frame was begun at `cursor`.
+    fn classify_log_end(&mut self, cursor: LogCursor) -> Result<UnverifiedReason, StoreError> {
+        if let Some(corruption) = self.find_log_damage(cursor)? {
+            return Ok(UnverifiedReason::Corrupt(corruption));
+        }
+        let sequence = cursor.sequence + 1;
+        match self.has_frame_fragment(cursor) {
+            Ok(false) => Ok(UnverifiedReason::MissingMarker),
+            Ok(true) => Ok(UnverifiedReason::IncompleteFrame { sequence }),
+            Err(StoreError::Corrupt(corruption)) => Ok(UnverifiedReason::Corrupt(corruption)),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns whether the block at `cursor` has the next sequence number, would be valid with that
+    /// number, or precedes a valid block. Fails with [`StoreError::Corrupt`] if it is unreadable.
+    fn has_frame_fragment(&mut self, cursor: LogCursor) -> Result<bool, StoreError> {
+        let (id, range) = (cursor.split_range(cursor.position..cursor.position + 1))
+            .next()
+            .expect("the range is not empty");
+        let (key, block_index) = (
+            FileKey {
+                id,
+                salt: cursor.salt,
+            },
+            range.start / PAYLOAD_SIZE,
+        );
+        let request = build_request(key, range);
+        let block = self.window.read_blocks(self.directory, &request)?;
+        let sequence = (cursor.sequence + 1).to_le_bytes();
+        let position = cursor.position + PAYLOAD_SIZE as u64;
+        Ok(block.starts_with(&sequence)
+            || key.is_block_valid(block_index, &[&sequence, &block[sequence.len()..]].concat())
+            || (self.read_log(LogCursor { position, ..cursor }, 1)?).is_some())
     }
 
     /// Returns the evidence that frames after `cursor`, where the valid ones end, were lost.
@@ -327,12 +378,7 @@ impl Scanner<'_> {
         range: std::ops::Range<usize>,
         output: &mut Vec<u8>,
     ) -> Result<bool, StoreError> {
-        let request = ReadRequest {
-            key,
-            range,
-            mode: OpenMode::ReadDirect,
-            readahead_block_count: READAHEAD_BLOCK_COUNT,
-        };
+        let request = build_request(key, range);
         match self.window.read_payload(self.directory, &request, output) {
             Err(StoreError::Corrupt(_)) => Ok(false),
             result => result.map(|()| true),

@@ -14,9 +14,9 @@ use crate::policy::Activity;
 use crate::scrubber::Scrubber;
 use crate::{ReadError, StoreError, UnverifiedReason, Verification};
 
-const REBOOTED: Verification = Verification::Unverified(UnverifiedReason::MissingMarker);
+pub(super) const REBOOTED: Verification = Verification::Unverified(UnverifiedReason::MissingMarker);
 
-fn edit_files(fixture: &Fixture, edit: impl FnOnce(&mut Snapshot)) {
+pub(super) fn edit_files(fixture: &Fixture, edit: impl FnOnce(&mut Snapshot)) {
     let mut disk = fixture.file_system.lock_disk();
     let mut snapshot = disk.take_snapshot();
     edit(&mut snapshot);

@@ -222,6 +222,7 @@ fn batch_that_several_threads_write_is_atomic() {
             fixture.model = fixture.attempted_model.clone();
             return fixture.assert_power_loss_recovery();
         }
+        fixture.has_failed_batch = true;
         if seed % 2 == 0 {
             fixture.assert_verified_restart();
         } else {

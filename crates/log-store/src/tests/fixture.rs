@@ -39,6 +39,7 @@ pub(super) struct Fixture {
     pub(super) model: Model,
     /// The state after the last batch, confirmed or not.
     pub(super) attempted_model: Model,
+    pub(super) has_failed_batch: bool,
     generation: Generation,
     _directory: TempDir,
 }
@@ -65,6 +66,7 @@ impl Fixture {
             random: StdRng::seed_from_u64(seed),
             model: Model::default(),
             attempted_model: Model::default(),
+            has_failed_batch: false,
             generation: Generation(0),
             _directory: directory,
         }
@@ -138,13 +140,19 @@ impl Fixture {
         }
     }
 
-    /// Asserts that a power loss loses no confirmed batch, and does not pass for damage.
+    /// Asserts that a power loss loses no confirmed batch, and does not pass for damage other than a
+    /// torn frame after the last confirmed one.
     pub(super) fn assert_power_loss_recovery(&mut self) {
         let expected = [self.model.clone(), self.attempted_model.clone()];
         self.lose_power();
         let verification = self.recover_store();
+        let is_torn = matches!(
+            verification,
+            Verification::Unverified(UnverifiedReason::IncompleteFrame { .. })
+        );
         assert!(
             verification == Verification::Unverified(UnverifiedReason::MissingMarker)
+                || (is_torn && self.has_failed_batch)
                 || expected[0] == Model::default(),
             "a power loss left the disk {verification:?}"
         );
@@ -189,7 +197,8 @@ impl Fixture {
     pub(super) fn write_random_batch(&mut self) -> Result<(), StoreError> {
         self.attempted_model = self.model.clone();
         let operations = self.attempted_model.generate_batch(&mut self.random);
-        self.get_store().write_batch(operations)?;
+        let result = self.get_store().write_batch(operations);
+        result.inspect_err(|_| self.has_failed_batch = true)?;
         self.model = self.attempted_model.clone();
         Ok(())
     }

@@ -48,6 +48,8 @@ pub(super) struct Disk {
     pub(super) sync_count: u64,
     pub(super) capacity: Option<u64>,
     pub(super) peak_used_bytes: u64,
+    /// A read of this byte offset of this file fails with EIO.
+    unreadable_sector: Option<(Inode, usize)>,
 }
 
 fn apply_change(entries: &mut BTreeMap<String, Inode>, change: DirectoryChange) {
@@ -69,6 +71,10 @@ impl Disk {
             .values()
             .map(|inode| inode.lock().current.len() as u64)
             .sum()
+    }
+
+    pub(super) fn set_unreadable_sector(&mut self, name: &str, offset: usize) {
+        self.unreadable_sector = Some((self.entries[name].clone(), offset));
     }
 
     pub(super) fn take_snapshot(&self) -> Snapshot {
@@ -289,11 +295,16 @@ impl File for MemoryFile {
         if self.mode == OpenMode::ReadDirect {
             self.file_system.run_hook();
         }
-        let _disk = self.file_system.begin_call()?;
+        let disk = self.file_system.begin_call()?;
+        let range = offset as usize..offset as usize + buffer.len();
+        if let Some((inode, offset)) = &disk.unreadable_sector
+            && Arc::ptr_eq(inode, &self.inode)
+            && range.contains(offset)
+        {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let content = self.inode.lock();
-        let data = content
-            .current
-            .get(offset as usize..offset as usize + buffer.len());
+        let data = content.current.get(range);
         buffer.copy_from_slice(data.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }

@@ -8,4 +8,5 @@ mod fixture;
 mod memory_file_system;
 mod model;
 mod space;
+mod unreadable_blocks;
 mod verification;
