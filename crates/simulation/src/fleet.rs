@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use walbroker_core::catalog::{Change, ConsumerSpec, NodeRegistration, TimelineSpec};
+use walbroker_core::log_node::list_stored_replicas;
 use walbroker_core::progress::{NodeRole, Progress};
 use walbroker_core::protocol::RequestBody;
 use walbroker_core::{
@@ -180,6 +181,14 @@ impl Simulation {
             .iter()
             .filter(|(key, _)| key.0 == node);
         tails.map(|(_, object)| object.data.len() as u64).sum()
+    }
+
+    /// Returns the number of offloaded extents on the disk of `node`.
+    pub fn get_extent_count(&self, node: NodeId, timeline: TimelineId) -> usize {
+        let replicas = list_stored_replicas(&self.world.disks[&node].to_stored_state());
+        (replicas.expect("stored metadata").iter())
+            .find(|replica| replica.spec.id == timeline)
+            .map_or(0, |replica| replica.extents.len())
     }
 
     /// Changes every node's disk budget, as another program on the file system does.

@@ -53,6 +53,7 @@ impl Log {
         for extent in &extents {
             context.tails.add_extent(extent);
         }
+        context.tails.record_extent_count(spec.id, extents.len());
         let is_stored = stored_range.is_some();
         let range = stored_range.unwrap_or(spec.start_lsn..spec.start_lsn);
         Self {
@@ -200,21 +201,26 @@ impl Log {
         let (timeline, lsn) = (self.timeline, extent.range.end);
         context.tails.add_extent(&extent);
         self.extents.push(extent);
+        (context.tails).record_extent_count(timeline, self.extents.len());
         self.discard_prefix(context, lsn);
         self.record_when_durable(context, Event::Offloaded { timeline, lsn });
     }
 
-    /// Replaces the extent that has the range of `copy`, unless it was released in the meantime.
+    /// Replaces the extents that make up the range of `copy`, unless they were released or merged
+    /// in the meantime.
     pub(super) fn relocate_extent(&mut self, context: &mut Context, copy: TailExtent) {
         let (timeline, lsn) = (self.timeline, copy.range.end);
-        let Some(extent) = (self.extents.iter_mut()).find(|extent| extent.range == copy.range)
-        else {
+        let (Ok(first_index), Ok(last_index)) = (
+            (self.extents).binary_search_by_key(&copy.range.start, |extent| extent.range.start),
+            (self.extents).binary_search_by_key(&lsn, |extent| extent.range.end),
+        ) else {
             return;
         };
         context.tails.add_extent(&copy);
-        let original = std::mem::replace(extent, copy);
         self.save_metadata(context);
-        context.release_extent(&original);
+        for original in self.extents.splice(first_index..=last_index, [copy]) {
+            context.release_extent(&original);
+        }
         self.record_when_durable(context, Event::ExtentRelocated { timeline, lsn });
     }
 

@@ -5,11 +5,13 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use super::metadata::TailExtent;
-use crate::Instant;
 use crate::storage::TailId;
+use crate::{Instant, TimelineId};
 
 /// After this long, a suspect object that could not be replaced counts as missing.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
+/// A replica with more extents merges them.
+pub(super) const MAX_SETTLED_EXTENT_COUNT: usize = 16;
 
 /// Whether the replicas can rely on an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +48,8 @@ pub(super) struct TailTable {
     objects: BTreeMap<TailId, TailUsage>,
     suspects: BTreeMap<TailId, Suspicion>,
     total: TailUsage,
+    /// Includes every timeline with more than [`MAX_SETTLED_EXTENT_COUNT`] extents.
+    pub(super) fragmented_timelines: BTreeSet<TimelineId>,
 }
 
 impl TailTable {
@@ -63,6 +67,12 @@ impl TailTable {
         });
         object.live_bytes += extent.get_byte_count();
         self.total.live_bytes += extent.get_byte_count();
+    }
+
+    pub(super) fn record_extent_count(&mut self, timeline: TimelineId, extent_count: usize) {
+        if extent_count > MAX_SETTLED_EXTENT_COUNT {
+            self.fragmented_timelines.insert(timeline);
+        }
     }
 
     pub(super) fn remove_extent(&mut self, extent: &TailExtent) {

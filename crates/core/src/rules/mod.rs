@@ -15,8 +15,8 @@ mod seal;
 pub use acceptor::{Acceptor, StaleTerm};
 pub use commit::{find_acknowledged_lsn, find_proven_commit};
 pub use disk_budget::{
-    compute_quiet_allowance, compute_reconciliation_allowance, compute_retention_allowance,
-    compute_uncommitted_allowance, is_within_fair_share,
+    compute_min_offload_bytes, compute_quiet_allowance, compute_reconciliation_allowance,
+    compute_retention_allowance, compute_uncommitted_allowance, is_within_fair_share,
 };
 pub use election::{confirm_election, find_followed_history, is_promised};
 pub use exclusion::{Exclusion, Takeover};

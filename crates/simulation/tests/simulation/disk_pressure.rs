@@ -5,7 +5,7 @@ use walbroker_simulation::*;
 
 use crate::scenario::*;
 
-fn start_small_disks(disk_budget_bytes: u64) -> Simulation {
+pub(crate) fn start_small_disks(disk_budget_bytes: u64) -> Simulation {
     start_scenario_with(SimulationSettings {
         disk_budget_bytes,
         ..SimulationSettings::default()
@@ -121,7 +121,7 @@ fn offload_that_lands_after_a_restart_is_deleted() {
     simulation.check_convergence();
 }
 
-fn open_timelines(simulation: &mut Simulation, count: usize) -> Vec<TimelineId> {
+pub(crate) fn open_timelines(simulation: &mut Simulation, count: usize) -> Vec<TimelineId> {
     let timelines: Vec<_> = (0..count)
         .map(|_| simulation.create_timeline(MEMBERS, Lsn(0)))
         .collect();
@@ -132,7 +132,11 @@ fn open_timelines(simulation: &mut Simulation, count: usize) -> Vec<TimelineId> 
     timelines
 }
 
-fn append_to_each(simulation: &mut Simulation, timelines: &[TimelineId], byte_count: u64) {
+pub(crate) fn append_to_each(
+    simulation: &mut Simulation,
+    timelines: &[TimelineId],
+    byte_count: u64,
+) {
     for &timeline in timelines {
         simulation.append_bytes(WRITER, timeline, byte_count);
         simulation.run_for(Duration::from_millis(10));
@@ -368,7 +372,7 @@ fn rewrite_survives_a_power_loss_after_its_put_or_its_delete() {
     }
 }
 
-fn start_with_offloaded_tails() -> Simulation {
+pub(crate) fn start_with_offloaded_tails() -> Simulation {
     let mut simulation = start_small_disks(1500);
     simulation.commit_bytes(900);
     simulation.wait_until(10, |simulation| {

@@ -12,6 +12,7 @@ mod seals;
 mod seeds;
 mod slow_store;
 mod streaming;
+mod tail_extents;
 mod trimming;
 mod uploads;
 mod verification;

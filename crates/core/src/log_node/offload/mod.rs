@@ -4,6 +4,7 @@
 //! An extent is dropped only once its segment or a copy of it is stored, so a wrong answer of the
 //! store costs at most a copy.
 
+mod merge;
 mod pending;
 
 use std::cmp::Reverse;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
+use self::merge::{ExtentMerger, MAX_EXTENT_COUNT};
 use self::pending::PendingExtents;
 use super::metadata::TailExtent;
 use super::tail_table::TailState;
@@ -50,6 +52,7 @@ struct TailWrite {
 enum TailSource {
     Disk,
     Objects,
+    AdjacentExtents,
 }
 
 #[derive(Debug, Default)]
@@ -73,6 +76,7 @@ pub(super) struct Offloader {
     /// The bytes that `writes` are moving off the disk.
     offloading_bytes: u64,
     rewriter: Rewriter,
+    merger: ExtentMerger,
     object_count: u64,
     next_offload_time: Instant,
     /// `None` while a listing is in flight, and while the node has never had a tail object.
@@ -90,6 +94,7 @@ impl Offloader {
             write_duration: Duration::ZERO,
             offloading_bytes: 0,
             rewriter: Rewriter::default(),
+            merger: ExtentMerger::default(),
             object_count: 0,
             next_offload_time: now,
             next_listing_time: Some(now),
@@ -113,6 +118,7 @@ impl LogNode {
         }
         self.apply_pending_extents();
         self.maintain_rewrite();
+        self.maintain_merge();
         while self.has_disk_pressure()
             && self.offloader.writes.has_capacity()
             && now >= self.offloader.next_offload_time
@@ -143,15 +149,13 @@ impl LogNode {
     fn start_offload(&mut self) {
         let is_early = self.offloader.write_duration >= EARLY_OFFLOAD_DURATION;
         let mut candidates: Vec<_> = (self.replicas.iter_replicas())
+            .filter(|replica| replica.get_extents().len() < MAX_EXTENT_COUNT)
             .filter_map(|replica| {
-                let (timeline, range) = (
-                    replica.spec.id,
-                    replica.get_offloadable_range(&self.context, is_early)?,
-                );
-                Some((
-                    timeline,
-                    self.offloader.pending.find_remainder(timeline, range)?,
-                ))
+                let timeline = replica.spec.id;
+                let range = replica.get_offloadable_range(&self.context, is_early)?;
+                let range = self.offloader.pending.find_remainder(timeline, range)?;
+                (replica.is_offload_worthwhile(&self.context, range.end - range.start))
+                    .then_some((timeline, range))
             })
             .collect();
         if candidates.is_empty() {
@@ -315,13 +319,13 @@ impl LogNode {
                     offloader.rewriter.due_time = Some(now + REWRITE_DELAY);
                 }
             }
+            TailSource::AdjacentExtents => offloader.merger.finish_merge(now, is_stored),
         }
         if is_stored {
-            offloader.write_duration = now - start_time;
-            for (timeline, extent) in extents
-                .into_iter()
-                .filter(|_| source == TailSource::Objects)
-            {
+            if source != TailSource::AdjacentExtents {
+                offloader.write_duration = now - start_time;
+            }
+            for (timeline, extent) in extents.into_iter().filter(|_| source != TailSource::Disk) {
                 self.update_replica(timeline, |replica, context| {
                     replica.relocate_extent(context, extent)
                 });

@@ -6,8 +6,8 @@ use crate::coverage::mark_branch;
 use crate::log_node::context::Context;
 use crate::protocol::{Refusal, TrimBlocker};
 use crate::rules::{
-    compute_quiet_allowance, compute_reconciliation_allowance, compute_retention_allowance,
-    compute_uncommitted_allowance, is_within_fair_share,
+    compute_min_offload_bytes, compute_quiet_allowance, compute_reconciliation_allowance,
+    compute_retention_allowance, compute_uncommitted_allowance, is_within_fair_share,
 };
 
 impl Replica {
@@ -21,6 +21,19 @@ impl Replica {
         self.get_retention_limit(context, 0)
             .saturating_sub(self.get_retained_bytes())
             / 8
+    }
+
+    /// Returns whether an extent of `byte_count` is the first of its segment, or frees a useful part
+    /// of the disk or of what this replica may retain.
+    pub(in crate::log_node) fn is_offload_worthwhile(
+        &self,
+        context: &Context,
+        byte_count: u64,
+    ) -> bool {
+        byte_count
+            >= compute_min_offload_bytes(context.disk_usage.budget_bytes, context.replica_count)
+            || self.get_extents().is_empty()
+            || self.get_retained_bytes() >= self.get_retention_limit(context, 0) / 2
     }
 
     pub(super) fn check_retention(

@@ -18,6 +18,7 @@ use crate::protocol::{
 const MAX_LIVE_BYTES: u64 = 16 << 10;
 /// Bounds the object store requests of one read on a timeline with small segments.
 const MAX_SEGMENTS_PER_READ: u64 = 16;
+const MAX_EXTENTS_PER_READ: usize = 16;
 
 impl Replica {
     pub(in crate::log_node) fn handle_read(
@@ -149,6 +150,11 @@ impl Replica {
             .min(MAX_CHUNK_BYTES as u64);
         if range.start < self.log.get_start_lsn() {
             byte_count = byte_count.min(MAX_SEGMENTS_PER_READ * self.spec.segment_size.to_bytes());
+            let extents = self.get_extents();
+            let first_index = extents.partition_point(|extent| extent.range.end <= range.start);
+            if let Some(excess) = extents.get(first_index + MAX_EXTENTS_PER_READ) {
+                byte_count = byte_count.min(excess.range.start - range.start);
+            }
         }
         range.start..range.start + byte_count
     }

@@ -13,7 +13,7 @@ use crate::{Generation, Lsn, MembershipVersion, Term, TermHistory, WriterId};
 
 pub(super) const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 pub(super) const TIMELINE: TimelineId = TimelineId { high: 0, low: 1 };
-const DISK_USAGE: DiskUsage = DiskUsage {
+pub(super) const DISK_USAGE: DiskUsage = DiskUsage {
     used_bytes: 0,
     live_bytes: 0,
     budget_bytes: 1 << 30,

@@ -5,3 +5,4 @@ mod elections;
 mod exclusion;
 mod fixture;
 mod silent_writer;
+mod tail_extents;

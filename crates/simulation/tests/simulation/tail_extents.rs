@@ -1,0 +1,35 @@
+use std::time::Duration;
+
+use walbroker_core::TimelineId;
+use walbroker_simulation::*;
+
+use crate::disk_pressure::*;
+use crate::scenario::*;
+
+/// Opens timelines whose page server cannot checkpoint, so that their bytes stay on the disks.
+fn open_retained_timelines(simulation: &mut Simulation, count: usize) -> Vec<TimelineId> {
+    let timelines = open_timelines(simulation, count);
+    for &timeline in &timelines {
+        simulation.assign_timeline(timeline, PAGE_SERVERS[1]);
+    }
+    simulation.run_seconds(5);
+    simulation.add_fault(Fault::Store(PAGE_SERVERS[1], StoreFault::Refusal));
+    timelines
+}
+
+#[test]
+fn lasting_disk_pressure_leaves_a_small_writer_few_extents_and_objects() {
+    let mut simulation = start_small_disks(4 * SEGMENT_BYTES);
+    let retained = open_retained_timelines(&mut simulation, 1);
+    (0..22).for_each(|_| append_to_each(&mut simulation, &retained, 100));
+    for _ in 0..1000 {
+        simulation.commit_bytes(1);
+        simulation.run_for(Duration::from_millis(500));
+        let extent_count = simulation.get_extent_count(MEMBERS[0], TIMELINE);
+        assert!(extent_count <= 17, "{extent_count}");
+    }
+    let put_count = simulation.get_count("store.tail_put");
+    assert!((3 * 17..3 * 80).contains(&put_count), "{put_count}");
+    simulation.commit_bytes(100);
+    simulation.check_recovery();
+}
