@@ -140,6 +140,7 @@ impl PageCache {
 mod tests {
     use std::ops::Range;
 
+    use futures::future::BoxFuture;
     use rand::rngs::SmallRng;
     use rand::{RngExt, SeedableRng};
     use walbroker_core::page::{TimelineCheckpoint, apply_delta};
@@ -147,7 +148,7 @@ mod tests {
     use walbroker_remote_store::checkpoints::{
         Claimant, ShardWriter, TransferBudget, WriteContext,
     };
-    use walbroker_remote_store::{RemoteStore, StoreSettings};
+    use walbroker_remote_store::{ObjectReference, RemoteStore, StoreSettings};
 
     use super::*;
 
@@ -158,6 +159,13 @@ mod tests {
     impl WriteContext for NoCache {
         fn report_retry(&self, error: &StoreError) {
             panic!("{error}")
+        }
+
+        fn verify_object<'a>(
+            &'a self,
+            _: &'a ObjectReference,
+        ) -> BoxFuture<'a, Result<(), StoreError>> {
+            Box::pin(async { Ok(()) })
         }
 
         fn find_cached_page(&self, _: PageKey) -> Option<PageContent> {

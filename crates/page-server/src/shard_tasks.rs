@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::select_all;
+use futures::future::{BoxFuture, select_all};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -16,14 +16,15 @@ use walbroker_core::{CatalogVersion, NodeId};
 use walbroker_proto::Identity;
 use walbroker_proto::v1::CheckpointShardRequest;
 use walbroker_proto::v1::pages_client::PagesClient;
-use walbroker_remote_store::StoreError;
 use walbroker_remote_store::checkpoints::{
     CheckpointError, Claimant, PageContent, PageKey, ShardView, ShardWriter, WriteContext,
 };
+use walbroker_remote_store::{ObjectReference, StoreError};
 
 use crate::server::Command;
 use crate::shared::Shared;
 
+const VERIFICATION_RETRY_DELAY: Duration = Duration::from_millis(500);
 const COMPACTION_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// How often a shard looks for objects that a predecessor wrote late.
@@ -96,7 +97,11 @@ impl Worker {
                 catalog_version,
             } => match self.hold_claim(view, catalog_version, jobs).await {
                 Err(CheckpointError::Store(error)) => Err(error),
-                Ok(()) | Err(CheckpointError::Fenced) => Ok(TaskEvent::Ended),
+                Err(CheckpointError::Fenced) => Ok(TaskEvent::Ended),
+                Err(error @ CheckpointError::Diverged { .. }) => {
+                    tracing::error!(shard = %self.id.shard, %error, "the shard is loaded again");
+                    Ok(TaskEvent::Diverged)
+                }
             },
         };
         let result = result.inspect_err(|error| self.report_retry(error));
@@ -140,8 +145,14 @@ impl Worker {
         let view = if is_served && owner != Some(self.shared.node) {
             store.poll_view(&known, manifest_hint).await?
         } else {
-            store.load_view(&known, manifest_hint).await?
+            store.load_usable_view(&known, manifest_hint).await?
         };
+        // A staging clone's checkpoints hold pages that this fleet's log lacks.
+        if view.get_manifest_number() > known.get_manifest_number()
+            && let Some(manifest) = view.get_manifest_reference()
+        {
+            self.shared.verifier.require_no_denial(&manifest).await?;
+        }
         // The event loop frees the changes that `view` covers, so they must be in the cache first.
         if is_served && !view.iter_positions().eq(known.iter_positions()) {
             let (reply, receiver) = oneshot::channel();
@@ -156,13 +167,12 @@ impl Worker {
         Ok(view)
     }
 
-    /// Returns when the shard is fenced.
     async fn hold_claim(
         &self,
         latest: ShardView,
         catalog_version: CatalogVersion,
         jobs: mpsc::Receiver<CheckpointJob>,
-    ) -> Result<(), CheckpointError> {
+    ) -> Result<Infallible, CheckpointError> {
         let claimant = Claimant {
             node: self.shared.node,
             generation: self.shared.generation,
@@ -184,12 +194,12 @@ impl Worker {
         tokio::select! {
             Err(error) = self.write_checkpoints(&writer, view, jobs, &run_added) => {
                 tracing::info!(shard = %self.id.shard, %error, "checkpoint abandoned");
+                Err(error)
             }
-            _ = select_all(merges) => {}
-            () = self.clean_shard(&writer, &merge_failed) => {}
-            () = self.verify_manifests(&writer) => {}
+            (error, ..) = select_all(merges) => Err(error),
+            error = self.clean_shard(&writer, &merge_failed) => Err(error),
+            error = self.verify_manifests(&writer) => Err(error),
         }
-        Ok(())
     }
 
     async fn write_checkpoints(
@@ -218,25 +228,30 @@ impl Worker {
         std::future::pending().await
     }
 
-    /// Returns when the shard is fenced.
-    async fn merge_runs(&self, writer: &ShardWriter, run_added: &Notify, merge_failed: &Notify) {
+    /// Returns the error that ends the claim.
+    async fn merge_runs(
+        &self,
+        writer: &ShardWriter,
+        run_added: &Notify,
+        merge_failed: &Notify,
+    ) -> CheckpointError {
         loop {
             run_added.notified().await;
             match self.compact_runs(writer, false).await {
                 Ok(()) => {}
-                Err(CheckpointError::Fenced) => return,
                 Err(CheckpointError::Store(error)) => {
                     self.report_retry(&error);
                     merge_failed.notify_one();
                     sleep(COMPACTION_RETRY_DELAY).await;
                 }
+                Err(error) => return error,
             }
         }
     }
 
-    /// Deletes what predecessors and failed merges have left, and repeats their merges. Returns when
-    /// the shard is fenced.
-    async fn clean_shard(&self, writer: &ShardWriter, merge_failed: &Notify) {
+    /// Deletes what predecessors and failed merges have left, and repeats their merges. Returns the
+    /// error that ends the claim.
+    async fn clean_shard(&self, writer: &ShardWriter, merge_failed: &Notify) -> CheckpointError {
         let mut purge_time = Instant::now() + PURGE_INTERVAL.mul_f64(rand::random());
         loop {
             // At first, the claims of other shards may be waiting for the store.
@@ -249,8 +264,8 @@ impl Worker {
             match cleanup.await {
                 Ok(()) if is_purge_due => purge_time = Instant::now() + PURGE_INTERVAL,
                 Ok(()) => _ = timeout(CLEANUP_INTERVAL, merge_failed.notified()).await,
-                Err(CheckpointError::Fenced) => return,
                 Err(CheckpointError::Store(error)) => self.report_retry(&error),
+                Err(error) => return error,
             }
         }
     }
@@ -281,16 +296,20 @@ impl Worker {
     }
 
     /// Only trimming waits for this, so a shard stays available while no log node reaches the store.
-    async fn verify_manifests(&self, writer: &ShardWriter) {
+    async fn verify_manifests(&self, writer: &ShardWriter) -> CheckpointError {
         let mut commits = writer.subscribe_to_commits();
         loop {
-            let (manifest, view) = commits.borrow_and_update().clone();
-            match self.shared.verifier.wait_for_verification(&manifest).await {
-                Ok(()) => {
+            commits.mark_unchanged();
+            match writer.verify_last_commit().await {
+                Ok(view) => {
                     self.send_event(TaskEvent::Verified(view)).await;
                     _ = commits.changed().await;
                 }
-                Err(error) => tracing::warn!(%error, "a checkpoint is not reported yet"),
+                Err(CheckpointError::Store(error)) => {
+                    tracing::warn!(%error, "a checkpoint is not reported yet");
+                    sleep(VERIFICATION_RETRY_DELAY).await;
+                }
+                Err(error) => return error,
             }
         }
     }
@@ -302,6 +321,13 @@ impl WriteContext for Worker {
         self.shared.metrics.store_errors.inc();
         self.shared.has_store_error.store(true, Ordering::Relaxed);
         tracing::warn!(%shard, %error, "a checkpoint request failed and will be retried");
+    }
+
+    fn verify_object<'a>(
+        &'a self,
+        object: &'a ObjectReference,
+    ) -> BoxFuture<'a, Result<(), StoreError>> {
+        Box::pin(self.shared.verifier.wait_for_verification(object))
     }
 
     fn find_cached_page(&self, page: PageKey) -> Option<PageContent> {

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::StoreError;
 
@@ -11,11 +12,16 @@ use crate::StoreError;
 pub struct Suspension {
     cause: Mutex<Option<String>>,
     is_check_requested: AtomicBool,
+    check_passed: Notify,
 }
 
 impl Suspension {
     /// While there is a `cause`, conditional creates, probes and deletions fail with it.
+    /// `None` states that a check has just passed.
     pub fn set_cause(&self, cause: Option<String>) {
+        if cause.is_none() {
+            self.check_passed.notify_waiters();
+        }
         *self.cause.lock() = cause;
     }
 
@@ -31,6 +37,13 @@ impl Suspension {
 
     pub(crate) fn request_check(&self) {
         self.is_check_requested.store(true, Relaxed);
+    }
+
+    /// Requests a check of the store, and waits until one passes.
+    pub(crate) async fn wait_for_passed_check(&self) {
+        let check_passed = self.check_passed.notified();
+        self.request_check();
+        check_passed.await;
     }
 
     pub(crate) fn require_inactive(&self) -> Result<(), StoreError> {

@@ -64,6 +64,7 @@ impl RemoteStore {
         run: RunId,
         blocks: &[BlockEntry],
     ) -> Result<Vec<Block>, StoreError> {
+        self.get_suspension().require_inactive()?;
         let key = run.format_part_key(shard, blocks[0].part);
         let range = blocks[0].range.start..blocks[blocks.len() - 1].range.end;
         let mut data = self.read_part(&key, Some(range)).await?.data;

@@ -3,12 +3,13 @@
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use walbroker_core::store_verification::ObjectDigest;
 use walbroker_core::{CatalogVersion, Generation, NodeId, ShardId};
 
 use super::run::RunReference;
 use crate::envelope::Envelope;
 use crate::keys::CHECKPOINTS_PREFIX;
-use crate::{RemoteStore, StoreError};
+use crate::{ObjectReference, RemoteStore, StoreError};
 
 pub(super) const MANIFEST_ENVELOPE: Envelope = Envelope {
     magic: *b"WBPM",
@@ -37,6 +38,25 @@ pub(super) struct Manifest {
     pub(super) runs: Vec<RunReference>,
 }
 
+/// A manifest as it was read from the store.
+#[derive(Clone, Debug)]
+pub(super) struct StoredManifest {
+    pub(super) number: u64,
+    pub(super) digest: ObjectDigest,
+    pub(super) manifest: Manifest,
+}
+
+impl StoredManifest {
+    pub(super) fn decode(shard: ShardId, number: u64, content: &[u8]) -> Result<Self, StoreError> {
+        let object = ObjectReference::from_trailer(format_manifest_key(shard, number), content);
+        Ok(Self {
+            number,
+            digest: object.digest,
+            manifest: MANIFEST_ENVELOPE.decode_value(&object.key, content)?,
+        })
+    }
+}
+
 pub(super) fn format_manifest_key(shard: ShardId, number: u64) -> String {
     format!("{}{number:020}", format_manifest_prefix(shard))
 }
@@ -53,10 +73,10 @@ impl RemoteStore {
         shard: ShardId,
         known: u64,
         hint: u64,
-    ) -> Result<Option<(u64, Manifest)>, StoreError> {
+    ) -> Result<Option<StoredManifest>, StoreError> {
         let mut latest = self.find_latest_manifest(shard, known, hint).await?;
         loop {
-            let number = latest.as_ref().map_or(known, |(number, _)| *number);
+            let number = latest.as_ref().map_or(known, |stored| stored.number);
             let Some(listed) = self.find_listed_manifest(shard, number).await? else {
                 return Ok(latest);
             };
@@ -90,7 +110,8 @@ impl RemoteStore {
         shard: ShardId,
         known: u64,
         hint: u64,
-    ) -> Result<Option<(u64, Manifest)>, StoreError> {
+    ) -> Result<Option<StoredManifest>, StoreError> {
+        self.get_suspension().require_inactive()?;
         let (mut present, mut content, mut absent) = (known, None, None);
         let mut numbers = match hint > known {
             true => vec![hint, hint.saturating_add(1)],
@@ -115,9 +136,7 @@ impl RemoteStore {
         let Some(content) = content else {
             return Ok(None);
         };
-        let manifest =
-            MANIFEST_ENVELOPE.decode_value(&format_manifest_key(shard, present), &content)?;
-        Ok(Some((present, manifest)))
+        StoredManifest::decode(shard, present, &content).map(Some)
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod batch;
 mod block;
+mod completeness;
 mod manifest;
 mod merge;
 mod part;

@@ -17,6 +17,7 @@ pub(super) const INDEX_ENVELOPE: Envelope = Envelope {
 };
 
 /// Unique in a shard, because only one process wins each claim. Later runs have higher ids.
+/// A claim starts at a random sequence number, so a copy of the store has no other run with this id.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]

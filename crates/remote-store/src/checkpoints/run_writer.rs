@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use backon::{ExponentialBuilder, Retryable};
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::coop::consume_budget;
 use tokio::task::{JoinError, JoinSet};
@@ -16,7 +17,7 @@ use super::block::PageKey;
 use super::part::{PART_BYTES, PartBuilder, PartIndex};
 use super::run::{INDEX_ENVELOPE, PageLists, Run, RunId, RunIndex, RunReference, TimelineEntry};
 use super::writer::CheckpointError;
-use crate::{RemoteStore, StoreError};
+use crate::{ObjectReference, RemoteStore, StoreError};
 
 /// The jitter adds up to the delay itself, so a retry waits at most a second.
 pub(super) const BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
@@ -32,6 +33,12 @@ pub trait WriteContext: Send + Sync {
 
     /// Returns `page` at any LSN, so that a compaction need not read the changes below it.
     fn find_cached_page(&self, page: PageKey) -> Option<PageContent>;
+
+    /// Succeeds once log nodes have found `object` in their stores.
+    fn verify_object<'a>(
+        &'a self,
+        object: &'a ObjectReference,
+    ) -> BoxFuture<'a, Result<(), StoreError>>;
 }
 
 /// Limits the memory of the parts and blocks in transfer. Clones share the limit.

@@ -1,8 +1,11 @@
+mod lost_objects;
+
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -20,7 +23,7 @@ use super::part::PartBuilder;
 use super::run::{INDEX_ENVELOPE, PageLists, RunId, RunIndex, RunReference};
 use super::run_writer::build_index;
 use super::*;
-use crate::{RemoteStore, StoreError, StoreSettings};
+use crate::{ObjectReference, RemoteStore, StoreError, StoreSettings};
 
 const SHARD: ShardId = ShardId(3);
 const VERSION: CatalogVersion = CatalogVersion(1);
@@ -36,6 +39,13 @@ struct CachedPages(Arc<Mutex<HashMap<PageKey, PageContent>>>);
 impl WriteContext for CachedPages {
     fn report_retry(&self, error: &StoreError) {
         panic!("{error}")
+    }
+
+    fn verify_object<'a>(
+        &'a self,
+        _: &'a ObjectReference,
+    ) -> BoxFuture<'a, Result<(), StoreError>> {
+        Box::pin(async { Ok(()) })
     }
 
     fn find_cached_page(&self, page: PageKey) -> Option<PageContent> {

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use walbroker_core::page::{CheckpointView, ReplayPosition, RunSize};
+use walbroker_core::store_verification::ObjectDigest;
 use walbroker_core::{CatalogVersion, Lsn, ShardId, TimelineId};
 
 use super::block::PageKey;
-use super::manifest::Manifest;
+use super::manifest::{StoredManifest, format_manifest_key};
 use super::run::{Run, RunId};
-use crate::{RemoteStore, StoreError};
+use crate::{ObjectReference, RemoteStore, StoreError};
 
 /// An iterator that a task can hold across an `await`.
 pub type PageIterator<'a> = Box<dyn Iterator<Item = PageKey> + Send + 'a>;
@@ -20,6 +21,7 @@ pub type PageIterator<'a> = Box<dyn Iterator<Item = PageKey> + Send + 'a>;
 pub struct ShardView {
     pub(super) shard: ShardId,
     pub(super) manifest_number: u64,
+    pub(super) manifest_digest: ObjectDigest,
     pub(super) catalog_version: CatalogVersion,
     /// Oldest first. The newest holds the shard's timelines and their positions.
     pub(super) runs: Vec<Arc<Run>>,
@@ -72,27 +74,28 @@ impl RemoteStore {
         self.load_indexes(known, latest.await?).await
     }
 
-    async fn load_indexes(
+    pub(super) async fn load_indexes(
         &self,
         known: &ShardView,
-        latest: Option<(u64, Manifest)>,
+        latest: Option<StoredManifest>,
     ) -> Result<ShardView, StoreError> {
         let shard = known.shard;
-        let Some((manifest_number, manifest)) = latest else {
+        let Some(latest) = latest else {
             return Ok(known.clone());
         };
-        let runs = manifest.runs.into_iter().map(async |reference| {
-            match known.runs.iter().find(|run| run.reference == reference) {
-                Some(run) => Ok(run.clone()),
-                None => self.load_run(shard, reference).await.map(Arc::new),
-            }
-        });
-        Ok(ShardView {
-            shard,
-            manifest_number,
-            catalog_version: manifest.claimant.catalog_version,
-            runs: try_join_all(runs).await?,
-        })
+        let runs = latest
+            .manifest
+            .runs
+            .clone()
+            .into_iter()
+            .map(async |reference| {
+                match known.runs.iter().find(|run| run.reference == reference) {
+                    Some(run) => Ok(run.clone()),
+                    None => self.load_run(shard, reference).await.map(Arc::new),
+                }
+            });
+        let runs = try_join_all(runs).await?;
+        Ok(ShardView::from_manifest(shard, &latest, runs))
     }
 
     /// Reads and verifies the last block of each object of `view`.
@@ -118,9 +121,47 @@ impl ShardView {
         Self {
             shard,
             manifest_number: 0,
+            manifest_digest: ObjectDigest::default(),
             catalog_version: CatalogVersion::default(),
             runs: Vec::new(),
         }
+    }
+
+    pub(super) fn from_manifest(
+        shard: ShardId,
+        stored: &StoredManifest,
+        runs: Vec<Arc<Run>>,
+    ) -> Self {
+        Self {
+            shard,
+            manifest_number: stored.number,
+            manifest_digest: stored.digest,
+            catalog_version: stored.manifest.claimant.catalog_version,
+            runs,
+        }
+    }
+
+    /// Returns the view's manifest, or `None` for a shard without one.
+    pub fn get_manifest_reference(&self) -> Option<ObjectReference> {
+        (self.manifest_number > 0).then(|| ObjectReference {
+            key: format_manifest_key(self.shard, self.manifest_number),
+            digest: self.manifest_digest,
+        })
+    }
+
+    /// Returns the key and the size of each object of the selected runs.
+    pub(super) fn list_parts(&self, is_selected: impl Fn(RunId) -> bool) -> Vec<(String, u64)> {
+        let mut parts = Vec::new();
+        for run in self.runs.iter().filter(|run| is_selected(run.reference.id)) {
+            let (blocks, reference) = (run.index.blocks.iter(), &run.reference);
+            let ends = blocks.map(|block| (block.part, block.range.end));
+            let ends = ends.chain([(reference.last_part, reference.index_range.end)]);
+            let sizes = ends.rev().dedup_by(|left, right| left.0 == right.0);
+            parts.extend(
+                sizes.map(|(part, size)| (reference.id.format_part_key(self.shard, part), size)),
+            );
+        }
+        parts
     }
 
     /// Returns the shard.

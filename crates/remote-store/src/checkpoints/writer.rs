@@ -1,16 +1,18 @@
 //! The owner's side of a shard: claim, checkpoints, compaction and deletion of unused objects.
 
+mod verification;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use backon::Retryable;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, MutexGuard, watch};
 use walbroker_core::CatalogVersion;
 use walbroker_core::page::{Checkpoint, plan_compaction};
 
+use self::verification::VerifiedManifest;
 use super::manifest::{Claimant, MANIFEST_ENVELOPE, Manifest, format_manifest_key};
 use super::run::{Run, RunId, RunReference};
-use super::run_writer::{BACKOFF, RunWriter, ShardStore, TransferBudget, WriteContext};
+use super::run_writer::{RunWriter, ShardStore, TransferBudget, WriteContext};
 use super::view::ShardView;
 use crate::{ObjectReference, RemoteStore, StoreError};
 
@@ -19,6 +21,9 @@ use crate::{ObjectReference, RemoteStore, StoreError};
 pub enum CheckpointError {
     #[error("another process has created the shard's next manifest")]
     Fenced,
+    /// The manifest was written to, or read from, another copy of the store. Its view is invalid.
+    #[error("the object store lacks manifest {key}, on which this process has built")]
+    Diverged { key: String },
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -67,7 +72,9 @@ pub struct ShardWriter {
     /// Held for a commit, and to add to `active_runs`.
     chain_end: Mutex<ChainEnd>,
     active_runs: parking_lot::Mutex<BTreeSet<RunId>>,
-    last_commit: watch::Sender<(ObjectReference, ShardView)>,
+    last_commit: watch::Sender<ShardView>,
+    /// Held for a cross-check. It is locked before `chain_end`.
+    verified_manifest: Mutex<VerifiedManifest>,
 }
 
 impl ShardWriter {
@@ -82,14 +89,20 @@ impl ShardWriter {
         context: Box<dyn WriteContext>,
     ) -> Result<(Self, ShardView), CheckpointError> {
         let (shard, claim) = (latest.shard, latest.manifest_number + 1);
+        let budget = budget.create_share();
+        let objects = Arc::new(ShardStore {
+            store,
+            shard,
+            budget,
+            context,
+        });
+        let store = &objects.store;
         // A claim in a gap of the chain would succeed, and then delete the runs of later manifests.
-        if store
-            .find_listed_manifest(shard, latest.manifest_number)
-            .await?
-            .is_some()
-        {
-            return Err(CheckpointError::Fenced);
-        }
+        let require_last = async {
+            let successor = store.find_listed_manifest(shard, latest.manifest_number);
+            (successor.await?).map_or(Ok(()), |_| Err(CheckpointError::Fenced))
+        };
+        tokio::try_join!(require_last, objects.wait_for_manifest(&latest))?;
         let manifest = Manifest {
             nonce: rand::random(),
             claimant,
@@ -107,32 +120,31 @@ impl ShardWriter {
         };
         let view = ShardView {
             manifest_number: claim,
+            manifest_digest: object.digest,
             catalog_version: claimant.catalog_version,
             ..latest
         };
         let chain_end = ChainEnd {
             view: view.clone(),
             claimant,
-            next_run: RunId { claim, sequence: 0 },
+            next_run: RunId {
+                claim,
+                sequence: rand::random::<u32>().into(),
+            },
             is_current: true,
         };
-        let budget = budget.create_share();
         let writer = Self {
-            objects: Arc::new(ShardStore {
-                store,
-                shard,
-                budget,
-                context,
-            }),
+            objects,
             chain_end: Mutex::new(chain_end),
             active_runs: parking_lot::Mutex::default(),
-            last_commit: watch::Sender::new((object, view.clone())),
+            last_commit: watch::Sender::new(view.clone()),
+            verified_manifest: Mutex::default(),
         };
         Ok((writer, view))
     }
 
-    /// Follows the last manifest that this writer has created, and its view.
-    pub fn subscribe_to_commits(&self) -> watch::Receiver<(ObjectReference, ShardView)> {
+    /// Follows the view of the last manifest that this writer has created.
+    pub fn subscribe_to_commits(&self) -> watch::Receiver<ShardView> {
         self.last_commit.subscribe()
     }
 
@@ -160,7 +172,7 @@ impl ShardWriter {
         is_purge_due: bool,
     ) -> Result<Option<Compaction>, CheckpointError> {
         let (inputs, is_base, guard) = {
-            let mut chain_end = self.chain_end.lock().await;
+            let mut chain_end = self.lock_chain_end().await?;
             let latest = chain_end.view.clone();
             let active_runs = self.active_runs.lock().clone();
             let sizes = latest.compute_run_sizes(|id| active_runs.contains(&id));
@@ -174,11 +186,16 @@ impl ShardWriter {
             let guard = self.allocate_run(&mut chain_end, &inputs.runs);
             (inputs, range.start == 0, guard)
         };
-        let get_latest = || self.last_commit.borrow().1.clone();
+        let get_latest = || self.last_commit.borrow().clone();
         let writer = RunWriter::new(self.objects.clone(), guard.output, is_base);
-        let merged = writer.merge_runs(&inputs, get_latest).await?;
+        let merged = writer.merge_runs(&inputs, get_latest).await;
+        if let Err(CheckpointError::Store(StoreError::NotFound { .. })) = merged {
+            *self.verified_manifest.lock().await = VerifiedManifest::default();
+            self.verify_last_commit().await?;
+        }
+        let merged = merged?;
 
-        let mut chain_end = self.chain_end.lock().await;
+        let mut chain_end = self.lock_chain_end().await?;
         let (mut runs, inputs) = (chain_end.view.runs.clone(), guard.inputs.clone());
         let start = runs.iter().position(|run| run.reference == inputs[0]);
         let start = start.expect("no other merge takes an active run");
@@ -189,15 +206,14 @@ impl ShardWriter {
 
     /// Deletes the runs that `compaction` has replaced, which no later manifest names. It needs no
     /// listing, which on a versioned bucket slows down with each deletion.
-    pub async fn delete_inputs(&self, compaction: Compaction) -> Result<(), StoreError> {
+    pub async fn delete_inputs(&self, compaction: Compaction) -> Result<(), CheckpointError> {
         let ShardStore { store, shard, .. } = &*self.objects;
         let mut keys = Vec::new();
         for input in compaction.inputs {
             keys.extend((0..=input.last_part).map(|part| input.id.format_part_key(*shard, part)));
         }
-        self.wait_for_manifest(compaction.view.manifest_number)
-            .await;
-        store.delete_objects(keys).await
+        self.wait_for_deletion(&compaction.view).await?;
+        Ok(store.delete_objects(keys).await?)
     }
 
     /// Deletes superseded runs, and the abandoned runs of this and earlier claims.
@@ -206,10 +222,7 @@ impl ShardWriter {
     /// holds only runs of this writer's last one, active runs and runs with ids from `next_run` on.
     pub async fn delete_unused_objects(&self) -> Result<(), CheckpointError> {
         let (view, next_run, mut used_runs) = {
-            let chain_end = self.chain_end.lock().await;
-            if !chain_end.is_current {
-                return Err(CheckpointError::Fenced);
-            }
+            let chain_end = self.lock_chain_end().await?;
             (
                 chain_end.view.clone(),
                 chain_end.next_run,
@@ -223,9 +236,14 @@ impl ShardWriter {
         let mut keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
         keys.retain(|key| RunId::parse_part_key(key).is_some_and(is_unused));
         if !keys.is_empty() {
-            self.wait_for_manifest(view.manifest_number).await;
+            self.wait_for_deletion(&view).await?;
         }
         Ok(store.delete_objects(keys).await?)
+    }
+
+    async fn lock_chain_end(&self) -> Result<MutexGuard<'_, ChainEnd>, CheckpointError> {
+        let chain_end = self.chain_end.lock().await;
+        (chain_end.is_current.then_some(chain_end)).ok_or(CheckpointError::Fenced)
     }
 
     fn allocate_run(&self, chain_end: &mut ChainEnd, inputs: &[Arc<Run>]) -> RunGuard<'_> {
@@ -244,6 +262,18 @@ impl ShardWriter {
         chain_end: &mut ChainEnd,
         runs: Vec<Arc<Run>>,
     ) -> Result<ShardView, CheckpointError> {
+        self.create_manifest(chain_end, runs).await?;
+        chain_end.is_current = true;
+        self.last_commit.send_replace(chain_end.view.clone());
+        Ok(chain_end.view.clone())
+    }
+
+    /// Clears [`ChainEnd::is_current`].
+    async fn create_manifest(
+        &self,
+        chain_end: &mut ChainEnd,
+        runs: Vec<Arc<Run>>,
+    ) -> Result<(), CheckpointError> {
         if !std::mem::take(&mut chain_end.is_current) {
             return Err(CheckpointError::Fenced);
         }
@@ -258,34 +288,15 @@ impl ShardWriter {
             MANIFEST_ENVELOPE.encode_value(&manifest),
         );
         let object = ObjectReference::from_trailer(key, &data);
-        self.wait_for_manifest(chain_end.view.manifest_number).await;
+        self.objects.wait_for_manifest(&chain_end.view).await?;
         self.objects.create_with_retries(&object.key, data).await?;
         chain_end.view = ShardView {
             shard: self.objects.shard,
             manifest_number,
+            manifest_digest: object.digest,
             catalog_version: chain_end.claimant.catalog_version,
             runs,
         };
-        chain_end.is_current = true;
-        self.last_commit
-            .send_replace((object, chain_end.view.clone()));
-        Ok(chain_end.view.clone())
-    }
-
-    /// Waits while the store lacks a manifest of this writer. In a restored store, the next one would
-    /// leave a gap, and a deletion would remove runs that the restored chain needs.
-    async fn wait_for_manifest(&self, number: u64) {
-        let key = format_manifest_key(self.objects.shard, number);
-        let find_manifest = || async {
-            if self.objects.store.has_object(&key).await? {
-                return Ok(());
-            }
-            self.objects.store.get_suspension().request_check();
-            Err(StoreError::NotFound { key: key.clone() })
-        };
-        let retries = find_manifest.retry(BACKOFF);
-        _ = retries
-            .notify(|error, _| self.objects.context.report_retry(error))
-            .await;
+        Ok(())
     }
 }

@@ -36,6 +36,8 @@ pub struct ObjectVerifier {
     pub(super) transport: Transport,
     pub(super) catalog: CatalogClient,
     is_trusted: AtomicBool,
+    /// Whether a round was denied since the last verified one.
+    is_denied: AtomicBool,
     /// Orders the verifiers, so that processes spread over them.
     seed: u128,
     /// By node and address.
@@ -60,6 +62,7 @@ impl ObjectVerifier {
             transport,
             catalog,
             is_trusted: is_trusted.into(),
+            is_denied: AtomicBool::default(),
             seed: rand::random(),
             clients: Mutex::default(),
             preferred_nodes: Mutex::default(),
@@ -86,6 +89,23 @@ impl ObjectVerifier {
             .map_err(|_| StoreError::Unverified {
                 key: object.key.clone(),
             })
+    }
+
+    /// Fails if log nodes deny `object`, which this process has read, or have denied an earlier one and
+    /// confirmed none since. It does not wait for log nodes that give no answer.
+    pub async fn require_no_denial(&self, object: &ObjectReference) -> Result<(), StoreError> {
+        let is_failing = self.failure_time.borrow().is_some();
+        let result = match is_failing {
+            true => VerificationResult::Unanswered,
+            false => self.run_round(object, ROUND_TIMEOUT).await,
+        };
+        match result {
+            VerificationResult::Verified => Ok(()),
+            VerificationResult::Unanswered if !self.is_denied.load(Relaxed) => Ok(()),
+            _ => Err(StoreError::Unverified {
+                key: object.key.clone(),
+            }),
+        }
     }
 
     pub(super) fn is_trusted(&self) -> bool {
@@ -191,9 +211,11 @@ impl ObjectVerifier {
         *self.preferred_nodes.lock() = matching_nodes;
         if result == VerificationResult::Verified {
             self.is_trusted.store(true, Relaxed);
+            self.is_denied.store(false, Relaxed);
             self.failure_time
                 .send_if_modified(|time| time.take().is_some());
         } else {
+            (self.is_denied).fetch_or(result == VerificationResult::Denied, Relaxed);
             self.failure_time
                 .send_modify(|time| *time = time.or(Some(Instant::now())));
         }

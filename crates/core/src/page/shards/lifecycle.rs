@@ -108,6 +108,8 @@ impl<V: CheckpointView> ShardTable<V> {
                 slot.verified_view = Some(view);
                 self.report_durable(shard);
             }
+            // The changes that the view covers are freed, so the shard is loaded and replayed again.
+            (Phase::Claiming | Phase::Claimed(_), TaskEvent::Diverged) => self.release_shard(shard),
             (Phase::Claimed(_), TaskEvent::Ended) => self.lose_claim(shard),
             (Phase::RequestingCheckpoint, TaskEvent::Ended) => slot.phase = Phase::Idle,
             (Phase::Loading | Phase::Claiming, TaskEvent::Ended) => slot.schedule_retry(now),

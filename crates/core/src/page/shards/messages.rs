@@ -56,8 +56,10 @@ pub enum TaskEvent<V> {
     Claimed(V),
     Checkpointed(V),
     Compacted(V),
-    /// A log node has found a manifest that the task has created, so its positions are durable.
+    /// Log nodes have found a manifest that the task has created, and its runs, so its positions are durable.
     Verified(V),
+    /// The last event of a claim whose view is not in the store's chain.
+    Diverged,
     /// The last event in every other case: the task is done, has failed or is fenced.
     Ended,
 }

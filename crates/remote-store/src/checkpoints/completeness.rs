@@ -1,0 +1,110 @@
+//! Finds the manifests whose runs are all in the store.
+//!
+//! A manifest can name a missing run after a PUT to a copy of the store, or in a backup of a running
+//! cluster. Any older complete manifest is a valid base instead, and so is none, because the store
+//! keeps the whole log. A prefix of a manifest's runs is not: a merge relies on the runs after it.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::manifest::{StoredManifest, format_manifest_key};
+use super::run::RunId;
+use super::view::ShardView;
+use crate::{ObjectReference, RemoteStore, StoreError};
+
+/// Further back, a shard replays its whole log. Compaction has usually deleted those runs.
+const MAX_FALLBACK_DISTANCE: usize = 256;
+
+pub(super) const MAX_CONCURRENT_CHECKS: usize = 16;
+
+impl RemoteStore {
+    /// Like [`Self::load_view`], but if the last manifest names a missing run, the view has that
+    /// manifest's number and the runs of [`Self::find_complete_view`].
+    pub async fn load_usable_view(
+        &self,
+        known: &ShardView,
+        manifest_hint: u64,
+    ) -> Result<ShardView, StoreError> {
+        let shard = known.shard;
+        let latest = self.find_confirmed_manifest(shard, known.manifest_number, manifest_hint);
+        let Some(latest) = latest.await? else {
+            return Ok(known.clone());
+        };
+        let key = match self.load_indexes(known, Some(latest.clone())).await {
+            Err(StoreError::NotFound { key }) => key,
+            result => return result,
+        };
+        // A compaction deletes its inputs only after it has created the next manifest.
+        let successor = self.find_confirmed_manifest(shard, latest.number, 0);
+        if successor.await?.is_some() || !self.confirm_absence(&key).await? {
+            return Err(StoreError::NotFound { key });
+        }
+        let complete = self.find_complete_view(known, latest.number, &key).await?;
+        Ok(ShardView::from_manifest(shard, &latest, complete.runs))
+    }
+
+    /// Returns the newest complete view below manifest `number`, which names `missing_key`, or the
+    /// empty view. It reads only the indexes that `known` lacks.
+    pub(super) async fn find_complete_view(
+        &self,
+        known: &ShardView,
+        number: u64,
+        missing_key: &str,
+    ) -> Result<ShardView, StoreError> {
+        let (shard, mut complete) = (known.shard, ShardView::new(known.shard));
+        let mut missing_runs = BTreeSet::from_iter(RunId::parse_part_key(missing_key));
+        for number in (1..number).rev().take(MAX_FALLBACK_DISTANCE) {
+            let key = format_manifest_key(shard, number);
+            let Some(content) = self.read_object(&key).await? else {
+                continue;
+            };
+            let stored = StoredManifest::decode(shard, number, &content)?;
+            if (stored.manifest.runs.iter()).any(|run| missing_runs.contains(&run.id)) {
+                continue;
+            }
+            match self.load_complete_view(known, stored).await {
+                Err(StoreError::NotFound { key }) if self.confirm_absence(&key).await? => {
+                    missing_runs.extend(RunId::parse_part_key(&key));
+                }
+                result => {
+                    complete = result?;
+                    break;
+                }
+            }
+        }
+        tracing::error!(
+            %shard,
+            manifest = number,
+            missing_key,
+            fallback_manifest = complete.manifest_number,
+            "a checkpoint is incomplete, so the shard replays its log from fallback_manifest, or from the start if that is 0"
+        );
+        Ok(complete)
+    }
+
+    async fn load_complete_view(
+        &self,
+        known: &ShardView,
+        manifest: StoredManifest,
+    ) -> Result<ShardView, StoreError> {
+        let view = self.load_indexes(known, Some(manifest)).await?;
+        let parts = stream::iter(view.list_parts(|_| true)).map(Ok);
+        let find_part = |part| async { self.read_part_reference(part).await.map(drop) };
+        (parts.try_for_each_concurrent(MAX_CONCURRENT_CHECKS, find_part)).await?;
+        Ok(view)
+    }
+
+    /// Reads the digest of an entry of [`ShardView::list_parts`].
+    pub(super) async fn read_part_reference(
+        &self,
+        (key, expected_bytes): (String, u64),
+    ) -> Result<ObjectReference, StoreError> {
+        let digest = self.read_digest(&key, expected_bytes).await?;
+        if digest.byte_count != expected_bytes {
+            let reason = format!("it has {} of {expected_bytes} bytes", digest.byte_count);
+            return Err(StoreError::from_corruption(&key, reason));
+        }
+        Ok(ObjectReference { key, digest })
+    }
+}

@@ -1,0 +1,222 @@
+//! Objects that went to a copy of the store, or that a restored backup lacks.
+
+use std::time::Duration;
+
+use walbroker_core::page::CheckpointView;
+
+use super::*;
+use crate::initialize_cluster;
+
+/// Cross-checks objects in its store, and denies the keys that contain its text.
+struct Verifier(RemoteStore, &'static str);
+
+impl WriteContext for Verifier {
+    fn report_retry(&self, _: &StoreError) {}
+
+    fn verify_object<'a>(
+        &'a self,
+        object: &'a ObjectReference,
+    ) -> BoxFuture<'a, Result<(), StoreError>> {
+        Box::pin(async {
+            let key = object.key.clone();
+            match !key.contains(self.1) && self.0.has_matching_object(object).await? {
+                true => Ok(()),
+                false => Err(StoreError::Unverified { key }),
+            }
+        })
+    }
+
+    fn find_cached_page(&self, _: PageKey) -> Option<PageContent> {
+        None
+    }
+}
+
+impl Fixture {
+    async fn with_cluster() -> Self {
+        let fixture = Self::new();
+        initialize_cluster(&fixture.store).await.unwrap();
+        fixture
+    }
+
+    async fn claim_with_verifier(
+        &self,
+        latest: ShardView,
+        denied_text: &'static str,
+    ) -> Result<ShardWriter, CheckpointError> {
+        let (store, budget) = (self.store.clone(), TransferBudget::new(32 << 20));
+        let context = Box::new(Verifier(store.clone(), denied_text));
+        let claim = ShardWriter::claim_shard(store, latest, CLAIMANT, &budget, context);
+        Ok(claim.await?.0)
+    }
+
+    async fn load_usable_view(&self) -> ShardView {
+        (self.store.load_usable_view(&ShardView::new(SHARD), 0).await).unwrap()
+    }
+
+    async fn claim_usable_view(&self) -> ShardWriter {
+        let view = self.load_usable_view().await;
+        self.claim_with_verifier(view, "nothing").await.unwrap()
+    }
+
+    fn remove_object(&self, key: &str) {
+        std::fs::remove_file(self.directory.path().join(key)).unwrap();
+    }
+
+    fn remove_first_part_of_last_run(&self, view: &ShardView) {
+        self.remove_object(
+            &view
+                .runs
+                .last()
+                .unwrap()
+                .reference
+                .id
+                .format_part_key(SHARD, 0),
+        );
+    }
+
+    /// Lets every requested check of the store pass.
+    fn pass_store_checks(&self) {
+        let store = self.store.clone();
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                if store.get_suspension().take_check_request() {
+                    store.get_suspension().set_cause(None);
+                }
+            }
+        });
+    }
+}
+
+async fn write_pages(writer: &ShardWriter, page_count: u32, value: u8) -> ShardView {
+    let checkpoint = create_checkpoint(0..1, 0..page_count, value);
+    writer.write_checkpoint(&checkpoint, VERSION).await.unwrap()
+}
+
+#[tokio::test]
+async fn checkpoint_with_a_lost_part_does_not_count_and_the_previous_one_is_committed_again() {
+    for (page_count, has_successor) in [(1, false), (1100, false), (1100, true)] {
+        let fixture = Fixture::with_cluster().await;
+        let mut writer = fixture.claim_usable_view().await;
+        write_pages(&writer, 1, 1).await;
+        writer.verify_last_commit().await.unwrap();
+        fixture.remove_first_part_of_last_run(&write_pages(&writer, page_count, 2).await);
+        write_pages(&writer, 1, 3).await;
+        if has_successor {
+            writer = fixture.claim_usable_view().await;
+        }
+        let result = writer.verify_last_commit().await;
+        assert!(matches!(result, Err(CheckpointError::Fenced)));
+        let checkpoint = create_checkpoint(0..1, 0..1, 4);
+        let result = writer.write_checkpoint(&checkpoint, VERSION).await;
+        assert!(matches!(result, Err(CheckpointError::Fenced)));
+        let view = fixture.find_latest().await;
+        assert_eq!(view.find_position(0.into()).unwrap().lsn, Lsn(1));
+        assert!(fixture.read_page(&view, 0, 0).await.unwrap() == [1; PAGE_SIZE]);
+    }
+}
+
+#[tokio::test]
+async fn run_that_only_its_writer_finds_does_not_count() {
+    let fixture = Fixture::with_cluster().await;
+    let claim = fixture.claim_with_verifier(ShardView::new(SHARD), "/runs/");
+    let writer = claim.await.unwrap();
+    writer.verify_last_commit().await.unwrap();
+    write_pages(&writer, 1, 1).await;
+    assert!(matches!(
+        writer.verify_last_commit().await,
+        Err(CheckpointError::Store(StoreError::Unverified { .. }))
+    ));
+}
+
+#[tokio::test]
+async fn inputs_of_a_lost_merge_are_not_deleted() {
+    for is_cleanup in [false, true] {
+        let fixture = Fixture::with_cluster().await;
+        let writer = fixture.claim_usable_view().await;
+        for value in 1..=3 {
+            write_pages(&writer, 2, value).await;
+        }
+        let compaction = writer.compact_runs(false).await.unwrap().unwrap();
+        fixture.remove_first_part_of_last_run(&compaction.view);
+        let result = match is_cleanup {
+            true => writer.delete_unused_objects().await,
+            false => writer.delete_inputs(compaction).await,
+        };
+        assert!(matches!(result, Err(CheckpointError::Fenced)));
+        let view = fixture.find_latest().await;
+        assert!(fixture.read_page(&view, 0, 1).await.unwrap() == [3; PAGE_SIZE]);
+    }
+}
+
+#[tokio::test]
+async fn shard_with_an_incomplete_manifest_loads_an_older_one_or_none() {
+    for (removed_index, expected_lsn) in [(2, Some(Lsn(2))), (1, Some(Lsn(1))), (0, None)] {
+        let fixture = Fixture::with_cluster().await;
+        let (writer, mut views) = (fixture.claim_usable_view().await, Vec::new());
+        for value in 1..=3 {
+            views.push(write_pages(&writer, 1, value).await);
+        }
+        fixture.remove_first_part_of_last_run(&views[removed_index]);
+        let result = fixture.store.load_view(&ShardView::new(SHARD), 0).await;
+        assert!(matches!(result, Err(StoreError::NotFound { .. })));
+        let successor = fixture.claim_usable_view().await;
+        let view = successor.verify_last_commit().await.unwrap();
+        let lsn = view.find_position(0.into()).map(|position| position.lsn);
+        assert_eq!((view.manifest_number, lsn), (5, expected_lsn));
+    }
+}
+
+#[tokio::test]
+async fn claim_waits_for_its_predecessor_and_fails_once_the_store_has_passed_a_check() {
+    let fixture = Fixture::with_cluster().await;
+    let writer = fixture.claim_usable_view().await;
+    write_pages(&writer, 1, 1).await;
+    let view = write_pages(&writer, 1, 2).await;
+    fixture.remove_object(&format_manifest_key(SHARD, view.manifest_number));
+    let mut claim = std::pin::pin!(fixture.claim_with_verifier(view, "nothing"));
+    let wait = tokio::time::timeout(Duration::from_secs(2), &mut claim);
+    assert!(wait.await.is_err());
+    fixture.pass_store_checks();
+    assert!(matches!(claim.await, Err(CheckpointError::Diverged { .. })));
+    assert_eq!(fixture.find_latest().await.manifest_number, 2);
+}
+
+#[tokio::test]
+async fn writer_ends_its_claim_if_its_manifest_is_lost_or_differs() {
+    for is_replaced in [false, true] {
+        let fixture = Fixture::with_cluster().await;
+        fixture.pass_store_checks();
+        let writer = fixture.claim_usable_view().await;
+        let view = write_pages(&writer, 1, 1).await;
+        fixture.remove_object(&format_manifest_key(SHARD, view.manifest_number));
+        if is_replaced {
+            fixture.claim_usable_view().await;
+        }
+        let checkpoint = create_checkpoint(0..1, 0..1, 2);
+        let results = futures::future::join(
+            writer.verify_last_commit(),
+            writer.write_checkpoint(&checkpoint, VERSION),
+        );
+        assert!(matches!(
+            tokio::time::timeout(Duration::from_secs(60), results).await,
+            Ok((
+                Err(CheckpointError::Diverged { .. }),
+                Err(CheckpointError::Diverged { .. })
+            ))
+        ));
+    }
+}
+
+#[tokio::test]
+async fn view_reads_no_page_from_a_clone_or_while_suspended() {
+    let (fixture, clone) = (Fixture::with_cluster().await, Fixture::with_cluster().await);
+    let view = write_pages(&fixture.claim_usable_view().await, 1, 1).await;
+    write_pages(&clone.claim_usable_view().await, 1, 2).await;
+    assert!(clone.read_page(&view, 0, 0).await.is_err());
+    assert!(fixture.read_page(&view, 0, 0).await.is_ok());
+    let suspension = fixture.store.get_suspension();
+    suspension.set_cause(Some("wrong store".to_owned()));
+    assert!(fixture.read_page(&view, 0, 0).await.is_err());
+    assert!(fixture.store.poll_view(&view, 0).await.is_err());
+}

@@ -1,0 +1,123 @@
+//! A manifest counts only once it and every object that it names are cross-checked. Until then it
+//! releases no log, and no run of an earlier manifest is deleted.
+
+use std::collections::BTreeSet;
+
+use backon::Retryable;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{CheckpointError, ShardWriter};
+use crate::checkpoints::completeness::MAX_CONCURRENT_CHECKS;
+use crate::checkpoints::run::RunId;
+use crate::checkpoints::run_writer::{BACKOFF, ShardStore};
+use crate::checkpoints::view::ShardView;
+use crate::{ObjectReference, StoreError};
+
+/// The last manifest of a writer that counts.
+#[derive(Default)]
+pub(super) struct VerifiedManifest {
+    number: u64,
+    runs: BTreeSet<RunId>,
+}
+
+impl ShardWriter {
+    /// Has the last manifest cross-checked with its runs, and returns its view. That includes the runs
+    /// of predecessors, which may have stopped before their own check.
+    ///
+    /// If a run is missing, it commits the runs of the newest complete manifest again, and ends the
+    /// claim with [`CheckpointError::Fenced`].
+    pub async fn verify_last_commit(&self) -> Result<ShardView, CheckpointError> {
+        let mut verified = self.verified_manifest.lock().await;
+        let view = self.last_commit.borrow().clone();
+        let manifest = view.get_manifest_reference();
+        let Some(manifest) = manifest.filter(|_| view.manifest_number > verified.number) else {
+            return Ok(view);
+        };
+        let ShardStore { store, context, .. } = &*self.objects;
+        if let Err(error) = context.verify_object(&manifest).await {
+            self.objects.wait_for_manifest(&view).await?;
+            return Err(error.into());
+        }
+        let parts = stream::iter(view.list_parts(|id| !verified.runs.contains(&id))).map(Ok);
+        let verify_part = |part| async {
+            let object = store.read_part_reference(part).await?;
+            context.verify_object(&object).await
+        };
+        match (parts.try_for_each_concurrent(MAX_CONCURRENT_CHECKS, verify_part)).await {
+            Err(StoreError::NotFound { key }) if store.confirm_absence(&key).await? => {
+                self.commit_complete_runs(&key).await?;
+                return Err(CheckpointError::Fenced);
+            }
+            result => result?,
+        }
+        *verified = VerifiedManifest {
+            number: view.manifest_number,
+            runs: view.runs.iter().map(|run| run.reference.id).collect(),
+        };
+        Ok(view)
+    }
+
+    /// Waits until the runs that `view` has replaced may be deleted. In a restored store, the deletion
+    /// would remove runs that the restored chain needs.
+    pub(super) async fn wait_for_deletion(&self, view: &ShardView) -> Result<(), CheckpointError> {
+        if self.verified_manifest.lock().await.number < view.manifest_number {
+            self.verify_last_commit().await?;
+        }
+        self.objects.wait_for_manifest(view).await
+    }
+
+    async fn commit_complete_runs(&self, missing_key: &str) -> Result<(), CheckpointError> {
+        let (mut chain_end, store) = (self.chain_end.lock().await, &self.objects.store);
+        let (view, number) = (&chain_end.view, chain_end.view.manifest_number);
+        // A successor's compaction may have deleted the run.
+        if (store.find_confirmed_manifest(view.shard, number, 0).await?).is_none() {
+            let complete = store.find_complete_view(view, number, missing_key).await?;
+            self.create_manifest(&mut chain_end, complete.runs).await?;
+        }
+        // Pending checkpoints and merges build on the abandoned runs.
+        chain_end.is_current = false;
+        Ok(())
+    }
+}
+
+impl ShardStore {
+    /// Waits while the store lacks the manifest of `view`, because the next one would leave a gap. A
+    /// wrong store may be corrected, but one that passes its check will never have the manifest.
+    pub(super) async fn wait_for_manifest(&self, view: &ShardView) -> Result<(), CheckpointError> {
+        let Some(expected) = view.get_manifest_reference() else {
+            return Ok(());
+        };
+        let key = &expected.key;
+        let read_manifest = || {
+            let read = || async {
+                let content = self.store.read_object(key).await?;
+                Ok(content.map(|content| ObjectReference::from_trailer(key.clone(), &content)))
+            };
+            read.retry(BACKOFF)
+                .notify(|error, _| self.context.report_retry(error))
+        };
+        let find_manifest = || async {
+            match read_manifest().await? {
+                Some(stored) if stored == expected => Ok(()),
+                Some(_) => Err(StoreError::Mismatch { key: key.clone() }),
+                None => Err(StoreError::NotFound { key: key.clone() }),
+            }
+        };
+        while find_manifest().await.is_err() {
+            let retries = find_manifest.retry(BACKOFF);
+            tokio::select! {
+                _ = retries.notify(|error, _| self.context.report_retry(error)) => break,
+                () = self.store.get_suspension().wait_for_passed_check() => {}
+            }
+            let is_lost = match find_manifest().await {
+                Ok(()) => break,
+                Err(StoreError::Mismatch { .. }) => true,
+                Err(_) => matches!(self.store.confirm_absence(key).await, Ok(true)),
+            };
+            if is_lost {
+                return Err(CheckpointError::Diverged { key: key.clone() });
+            }
+        }
+        Ok(())
+    }
+}
