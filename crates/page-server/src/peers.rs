@@ -161,6 +161,7 @@ impl Prober {
             },
             lacks_sources: shared.lacks_sources.load(Ordering::Relaxed),
             has_store_error: shared.has_store_error.swap(false, Ordering::Relaxed),
+            is_checkpoint_failing: shared.is_checkpoint_failing.load(Ordering::Relaxed),
             store_probe,
         };
         self.monitor.handle_round(&catalog, round);

@@ -150,7 +150,8 @@ async fn fetch_batch(
     let byte_count = batch.get_request_bytes();
     let _permit = shared.prefetch_permits.acquire().await;
     let _reservation = shared.transfer_budget.reserve_bytes(byte_count).await;
-    batch.fetch_blocks(shared.catalog.get_store()).await?;
+    let store = shared.catalog.get_store();
+    (shared.transfer_budget.fetch_blocks(store, &mut batch)).await?;
     let mut builder = ContentBuilder::default();
     for (page, lsn, deltas) in batch.iter_pages() {
         shared

@@ -323,6 +323,10 @@ impl WriteContext for Worker {
         tracing::warn!(%shard, %error, "a checkpoint request failed and will be retried");
     }
 
+    fn report_write(&self, is_success: bool) {
+        (self.shared.has_last_write_failed).store(!is_success, Ordering::Relaxed);
+    }
+
     fn verify_object<'a>(
         &'a self,
         object: &'a ObjectReference,

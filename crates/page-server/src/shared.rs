@@ -43,6 +43,10 @@ pub(crate) struct Shared {
     pub(crate) has_store_error: AtomicBool,
     /// See [`walbroker_core::page::PeerMonitor::has_store_failure`].
     pub(crate) has_store_failure: AtomicBool,
+    /// Whether the last write of a checkpoint or a merge has failed.
+    pub(crate) has_last_write_failed: AtomicBool,
+    /// See [`walbroker_core::page::ProbeRound::is_checkpoint_failing`].
+    pub(crate) is_checkpoint_failing: AtomicBool,
     /// The peers that answered the last probes.
     pub(crate) reachable_peers: watch::Sender<BTreeSet<NodeId>>,
     pub(crate) prefetch_permits: Semaphore,
@@ -75,6 +79,8 @@ impl Shared {
             is_isolated: AtomicBool::new(false),
             has_store_error: AtomicBool::new(false),
             has_store_failure: AtomicBool::new(false),
+            has_last_write_failed: AtomicBool::new(false),
+            is_checkpoint_failing: AtomicBool::new(false),
             reachable_peers: watch::Sender::default(),
             prefetch_permits: Semaphore::new(MAX_CONCURRENT_PREFETCHES),
             transfer_budget: TransferBudget::new(memory.transfer_bytes),

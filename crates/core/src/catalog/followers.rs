@@ -145,7 +145,8 @@ impl Catalog {
     }
 
     /// Hashes what a plan of role changes depends on: each shard of a server that it replaces, with the
-    /// state of that shard's servers. Returns `None` if `changes` holds any other kind of change.
+    /// state of that shard's servers, and the exit permits of the receiving servers. Returns `None` if
+    /// `changes` holds any other kind of change.
     pub fn compute_roles_digest(&self, changes: &[Change]) -> Option<u64> {
         use FollowerChange::{Evict, PermitExit, SetFollower, SetSuccessor};
         let find_server = |change: &Change| match *change {
@@ -166,6 +167,15 @@ impl Catalog {
                     let is_active = spec.state == NodeState::Active;
                     (spec.generation, is_active, self.has_exit_permit(spec.id)).hash(&mut hasher);
                 }
+            }
+        }
+        for change in changes {
+            if let Change::AssignShard { owner: node, .. }
+            | Change::ChangeFollowers(SetFollower { node, .. } | SetSuccessor { node, .. }) =
+                *change
+                && self.has_exit_permit(node)
+            {
+                node.hash(&mut hasher);
             }
         }
         Some(hasher.finish())

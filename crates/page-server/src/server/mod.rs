@@ -42,6 +42,9 @@ const MAX_LAG_AGE: Duration = Duration::from_millis(400);
 /// A command that visits a shard's timelines takes longer. Records are applied between any two of those.
 const SLOW_COMMAND_DURATION: Duration = Duration::from_micros(500);
 
+/// A checkpoint whose retry succeeds sooner says nothing about this server's access to the store.
+const MIN_CHECKPOINT_FAILURE_DURATION: Duration = Duration::from_secs(2);
+
 pub(crate) type Reply<T> = oneshot::Sender<Result<T, Status>>;
 
 /// An input from the gRPC service or a background task. Its sender waits while the queue is full.
@@ -311,6 +314,10 @@ impl Server {
         self.shared
             .lacks_sources
             .store(self.consumer.is_isolated(), Ordering::Relaxed);
+        let is_checkpoint_failing = replay.get_pending_duration(now)
+            >= MIN_CHECKPOINT_FAILURE_DURATION
+            && self.shared.has_last_write_failed.load(Ordering::Relaxed);
+        (self.shared.is_checkpoint_failing).store(is_checkpoint_failing, Ordering::Relaxed);
         // Later moves do not make a running server unready.
         let has_started = context.readiness.is_ready()
             || (unclaimed_count == 0 && self.shards.has_loaded_all_shards());

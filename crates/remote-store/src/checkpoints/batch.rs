@@ -99,11 +99,18 @@ impl PageBatch {
         self.base_bytes + self.request_bytes
     }
 
-    /// [`StoreError::NotFound`] means that a compaction has replaced a run of the view.
+    /// [`StoreError::NotFound`] means that a compaction has replaced a run of the view. After an error,
+    /// another call reads only the remaining blocks.
     pub async fn fetch_blocks(&mut self, store: &RemoteStore) -> Result<(), StoreError> {
         let mut reads = Vec::new();
         for (run_index, run) in self.view.runs.iter().enumerate() {
             for range in &self.requests[run_index] {
+                if range
+                    .clone()
+                    .all(|index| self.blocks.contains_key(&(run_index, index)))
+                {
+                    continue;
+                }
                 let read = store.read_blocks(
                     self.view.shard,
                     run.reference.id,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use backon::Retryable;
 use itertools::Itertools;
 use tokio::task::coop::consume_budget;
 use walbroker_core::page::{CheckpointView, PAGE_SIZE, ReplayPosition, has_page_image};
@@ -9,7 +10,7 @@ use walbroker_core::page::{CheckpointView, PAGE_SIZE, ReplayPosition, has_page_i
 use super::batch::PageBatch;
 use super::block::PageKey;
 use super::run::{PageLists, Run};
-use super::run_writer::RunWriter;
+use super::run_writer::{BACKOFF, RunWriter};
 use super::view::{PageIterator, ShardView};
 use super::writer::CheckpointError;
 use crate::StoreError;
@@ -76,9 +77,9 @@ impl RunWriter {
                     batch.get_request_bytes(),
                 )
                 .await?;
-            let store = self.objects.store.clone();
+            let objects = self.objects.clone();
             let part = async move {
-                batch.fetch_blocks(&store).await?;
+                let batch = objects.fetch_with_retries(batch).await?;
                 for (page, lsn, deltas) in batch.iter_pages() {
                     part.builder.add_page(page, lsn, &deltas);
                     consume_budget().await;
@@ -104,7 +105,11 @@ impl RunWriter {
         {
             let part_bytes = entries[entries.len() - 1].range.end as usize;
             let _reservation = self.objects.budget.reserve_bytes(part_bytes).await;
-            for block in store.read_blocks(shard, run.reference.id, entries).await? {
+            let read = (|| store.read_blocks(shard, run.reference.id, entries))
+                .retry(BACKOFF)
+                .when(StoreError::is_transient)
+                .notify(|error, _| self.objects.context.report_retry(error));
+            for block in read.await? {
                 pages.extend(block.entries.iter().map(|(page, _)| *page));
             }
         }

@@ -14,6 +14,7 @@ mod run;
 mod run_writer;
 #[cfg(test)]
 mod tests;
+mod transfer_window;
 mod view;
 mod writer;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use backon::{ExponentialBuilder, Retryable};
+use backon::{ExponentialBuilder, Retryable, RetryableWithContext};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -12,10 +12,11 @@ use tokio::task::{JoinError, JoinSet};
 use walbroker_core::ShardId;
 use walbroker_core::page::{Checkpoint, ReplayPosition};
 
-use super::batch::PageContent;
+use super::batch::{PageBatch, PageContent};
 use super::block::PageKey;
 use super::part::{PART_BYTES, PartBuilder, PartIndex};
 use super::run::{INDEX_ENVELOPE, PageLists, Run, RunId, RunIndex, RunReference, TimelineEntry};
+use super::transfer_window::TransferWindow;
 use super::writer::CheckpointError;
 use crate::{ObjectReference, RemoteStore, StoreError};
 
@@ -30,6 +31,9 @@ pub(super) const BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
 pub trait WriteContext: Send + Sync {
     /// Receives the error of each failed write, which is retried.
     fn report_retry(&self, error: &StoreError);
+
+    /// Receives the outcome of each attempt to write a part or a commit's manifest.
+    fn report_write(&self, _is_success: bool) {}
 
     /// Returns `page` at any LSN, so that a compaction need not read the changes below it.
     fn find_cached_page(&self, page: PageKey) -> Option<PageContent>;
@@ -47,6 +51,7 @@ pub struct TransferBudget {
     /// The narrowest first.
     semaphores: Vec<Arc<Semaphore>>,
     capacity: usize,
+    window: Arc<TransferWindow>,
 }
 
 impl TransferBudget {
@@ -56,6 +61,7 @@ impl TransferBudget {
         Self {
             semaphores: vec![Arc::new(Semaphore::new(capacity))],
             capacity,
+            window: Arc::new(TransferWindow::new(capacity)),
         }
     }
 
@@ -63,7 +69,19 @@ impl TransferBudget {
     pub(super) fn create_share(&self) -> Self {
         let mut share = Self::new(self.capacity - self.capacity / 4);
         share.semaphores.extend_from_slice(&self.semaphores);
+        share.window = self.window.clone();
         share
+    }
+
+    /// Does [`PageBatch::fetch_blocks`] when the link to `store` has capacity for it.
+    pub async fn fetch_blocks(
+        &self,
+        store: &RemoteStore,
+        batch: &mut PageBatch,
+    ) -> Result<(), StoreError> {
+        let byte_count = batch.get_request_bytes();
+        let transfer = Box::pin(batch.fetch_blocks(store));
+        self.window.run_transfer(store, byte_count, transfer).await
     }
 
     /// Waits in arrival order for `byte_count`, or for the whole budget if that is less. A task must
@@ -95,13 +113,37 @@ impl ShardStore {
         key: &str,
         data: Bytes,
     ) -> Result<(), CheckpointError> {
-        (|| Box::pin(self.store.create_object(key, data.clone())))
+        let create_object = || async {
+            let create = Box::pin(self.store.create_object(key, data.clone()));
+            let window = &self.budget.window;
+            let result = window.run_transfer(&self.store, data.len(), create).await;
+            self.context.report_write(result.is_ok());
+            result
+        };
+        create_object
             .retry(BACKOFF)
             .when(|error| !matches!(error, StoreError::Mismatch { .. }))
             .notify(|error, _| self.context.report_retry(error))
             .await
             .map(drop)
             .map_err(|_| CheckpointError::Fenced)
+    }
+
+    /// A large merge makes too many requests to succeed without a failed one.
+    pub(super) async fn fetch_with_retries(
+        &self,
+        batch: PageBatch,
+    ) -> Result<PageBatch, StoreError> {
+        let fetch_blocks = |mut batch| async move {
+            let result = self.budget.fetch_blocks(&self.store, &mut batch).await;
+            (batch, result)
+        };
+        let (batch, result) = RetryableWithContext::retry(fetch_blocks, BACKOFF)
+            .context(batch)
+            .when(StoreError::is_transient)
+            .notify(|error, _| self.context.report_retry(error))
+            .await;
+        result.map(|()| batch)
     }
 }
 

@@ -6,3 +6,4 @@ mod followers;
 mod reads;
 mod restarts;
 mod shard_moves;
+mod store_faults;

@@ -30,7 +30,7 @@ pub(super) async fn wait_for_shard_counts(fixture: &Fixture, expected: &[usize])
 }
 
 /// Returns the first server's timelines. Its store requests have the caller name `owner_name`.
-async fn start_owner_and_successor(owner_name: &str) -> Fixture {
+pub(super) async fn start_owner_and_successor(owner_name: &str) -> Fixture {
     let (mut cluster, store) = create_cluster(|settings| settings.page_server_count = 2).await;
     cluster.get_node_mut(FIRST_SERVER).store = store.get_store_settings(owner_name);
     let mut fixture = Fixture::start_cluster(cluster, store).await;

@@ -212,6 +212,26 @@ fn exit_permits_conflict_only_between_servers_that_share_a_shard() {
 }
 
 #[test]
+fn shard_move_conflicts_with_the_exit_permit_of_its_receiver() {
+    let (mut catalog, mut history) = (build_catalog(3, 3, 6, 384), Vec::new());
+    let shard = catalog.iter_owned_shards(PAGE_SERVER).next().unwrap();
+    let node = NodeId(PAGE_SERVER.0 + 2);
+    let generation = catalog.get_node(node).unwrap().generation;
+    let permit = Change::ChangeFollowers(FollowerChange::PermitExit { node, generation });
+    let assignment = Change::AssignShard { shard, owner: node };
+    let proposals = [(0, vec![permit]), (1, vec![assignment])].map(|(id, changes)| Proposal {
+        is_conditional: true,
+        roles_digest: catalog.compute_roles_digest(&changes),
+        ..create_proposal(id, &catalog, changes)
+    });
+    let applied = Decision::Applied(catalog.get_version().next());
+    assert_eq!(
+        commit_group(&mut catalog, &mut history, &proposals.each_ref()),
+        [applied, Decision::Conflict]
+    );
+}
+
+#[test]
 fn relay_graph_of_420_nodes_is_sparse_and_shallow_with_any_rack_frozen() {
     let catalog = build_catalog(420, 6, 0, 0);
     let mut links: FxHashMap<NodeId, Vec<NodeId>> = FxHashMap::default();

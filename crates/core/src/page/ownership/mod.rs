@@ -21,6 +21,7 @@ use self::neighbours::Neighbours;
 pub use self::store_probes::StoreProbe;
 use self::store_probes::StoreProbes;
 use super::ShardLags;
+use super::shards::{MAX_TIMELINE_LAG, PAUSED_LAG};
 use crate::catalog::{Catalog, NodeSpec};
 use crate::peer_table::{PeerState, PeerTable, PeerTimeouts};
 use crate::progress::NodeRole;
@@ -72,6 +73,9 @@ const STORE_PROBE_ROUND_COUNT: u32 = 10;
 /// Servers notice the start or end of an outage of all log nodes within two rounds of each other.
 const ISOLATION_ROUND_COUNT: u32 = 4;
 
+/// The rounds after which a server takes a shard that it can stream from an owner that cannot.
+const UNSOURCED_ROUND_COUNT: u32 = 10;
+
 /// A server takes shards from live peers only after this many connected rounds in a row.
 const STABLE_ROUND_COUNT: u32 = 2;
 
@@ -114,6 +118,9 @@ pub struct ProbeRound {
     pub lacks_sources: bool,
     /// Whether a claim, checkpoint or compaction has had a store error since the previous round.
     pub has_store_error: bool,
+    /// Whether a checkpoint is overdue, and the last write for any shard has failed. A probe can succeed
+    /// meanwhile, because it has another key and size.
+    pub is_checkpoint_failing: bool,
     /// The store probe that has ended since the previous round.
     pub store_probe: Option<StoreProbe>,
 }
@@ -135,6 +142,8 @@ pub struct PeerMonitor {
     store_probes: StoreProbes,
     load_ages: LoadAges,
     owned_shards: BTreeSet<ShardId>,
+    /// For each shard that this server streams, the rounds in a row in which its owner has lacked a source.
+    unsourced_round_counts: BTreeMap<ShardId, u32>,
     neighbours: Neighbours,
 }
 
@@ -181,7 +190,7 @@ impl PeerMonitor {
         self.isolated_round_count.is_some()
     }
 
-    /// Returns whether this server's store probes keep failing, so that it accepts no shards.
+    /// Returns whether this server's store probes or checkpoints keep failing, so that it accepts no shards.
     pub fn has_store_failure(&self) -> bool {
         self.store_probes.has_own_failure()
     }
@@ -213,11 +222,19 @@ impl PeerMonitor {
         for peer in self.store_probes.handle_round(&round) {
             self.peers.record_response(self.round_time, peer);
         }
+        // A peer that answered until it got a shard has failed since, and did not take it for lack of replies.
+        let has_taken_silently = |owner| {
+            let was_probed =
+                self.round.replies.contains_key(&owner) || self.silent_peers.contains(&owner);
+            !was_probed
+                || self.contested_peers.contains(&owner)
+                || self.is_silent_for(owner, URGENT_ROUND_COUNT + 1)
+        };
         let is_contested = self
             .owned_shards
             .iter()
             .filter_map(|&shard| catalog.get_shard(shard))
-            .any(|shard| silent_peers.contains(&shard.owner));
+            .any(|shard| silent_peers.contains(&shard.owner) && has_taken_silently(shard.owner));
         if is_contested || !is_connected {
             // The silence so far may be a fault of this server's own links.
             for &peer in &silent_peers {
@@ -233,6 +250,7 @@ impl PeerMonitor {
         round.own_reply.has_store_failure = self.has_store_failure();
         round.own_reply.accepts_shards &= !self.is_isolated() && !self.has_store_failure();
         self.load_ages.handle_round(&round, &self.neighbours.shards);
+        self.update_unsourced_shards(catalog, &round);
         self.round = round;
     }
 
@@ -281,6 +299,20 @@ impl PeerMonitor {
         });
     }
 
+    fn update_unsourced_shards(&mut self, catalog: &Catalog, round: &ProbeRound) {
+        let count_round = |(&shard, &own_lag): (&ShardId, &u32)| {
+            let owner_reply = round.replies.get(&catalog.get_shard(shard)?.owner)?;
+            let lacks_source =
+                (MAX_TIMELINE_LAG..PAUSED_LAG).contains(owner_reply.lags.get(&shard)?);
+            let count = self.unsourced_round_counts.get(&shard).unwrap_or(&0);
+            (lacks_source && own_lag < MAX_TIMELINE_LAG / 2)
+                .then(|| (shard, count.saturating_add(1)))
+        };
+        self.unsourced_round_counts = (round.own_reply.lags.iter())
+            .filter_map(count_round)
+            .collect();
+    }
+
     fn is_probed(&self, node: NodeId) -> bool {
         node == self.node || self.neighbours.peers.contains(&node)
     }
@@ -291,6 +323,8 @@ impl PeerMonitor {
             false => PeerState::Dead,
         };
         self.judge_server(owner, down_state) != ServerState::Up
+            || self.unsourced_round_counts.get(&shard) >= Some(&UNSOURCED_ROUND_COUNT)
+                && owner != self.node
     }
 
     fn get_state(&self, node: NodeId) -> ServerState {

@@ -26,6 +26,7 @@ pub struct StoreProbe {
 #[derive(Clone, Debug, Default)]
 pub(super) struct StoreProbes {
     failure_count: u32,
+    is_checkpoint_failing: bool,
     /// For each peer that cannot write, the consecutive writes that have succeeded here meanwhile.
     write_counts: BTreeMap<NodeId, u32>,
     peer_nonces: BTreeMap<NodeId, u64>,
@@ -34,6 +35,7 @@ pub(super) struct StoreProbes {
 impl StoreProbes {
     /// Returns the peers whose probe object has changed since the previous read.
     pub(super) fn handle_round(&mut self, round: &ProbeRound) -> Vec<NodeId> {
+        self.is_checkpoint_failing = round.is_checkpoint_failing;
         self.write_counts = (round.replies.iter())
             .filter(|(_, reply)| reply.has_store_failure)
             .map(|(&peer, _)| (peer, self.write_counts.get(&peer).copied().unwrap_or(0)))
@@ -61,7 +63,7 @@ impl StoreProbes {
     }
 
     pub(super) fn has_own_failure(&self) -> bool {
-        self.failure_count >= FAILURE_COUNT
+        self.failure_count >= FAILURE_COUNT || self.is_checkpoint_failing
     }
 
     /// Returns whether `peer` cannot write although this server can.

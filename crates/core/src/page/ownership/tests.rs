@@ -1,7 +1,6 @@
 use super::*;
 use crate::catalog::{Change, FollowerChange, NodeRegistration, NodeState, TimelineRequest};
 use crate::page::handover::may_claim_shard;
-use crate::page::shards::PAUSED_LAG;
 
 const LOG_NODES: [u32; 3] = [1001, 1002, 1003];
 
@@ -14,6 +13,8 @@ struct Fleet {
     unwritable_servers: Vec<usize>,
     probe_nonces: BTreeMap<NodeId, u64>,
     urgent_shards: BTreeSet<ShardId>,
+    /// The servers that have no source for a timeline of shard 0.
+    unsourced_servers: Vec<NodeId>,
 }
 
 impl Fleet {
@@ -31,6 +32,7 @@ impl Fleet {
             unwritable_servers: Vec::new(),
             probe_nonces: BTreeMap::new(),
             urgent_shards: BTreeSet::new(),
+            unsourced_servers: Vec::new(),
         };
         for id in (0..count).chain(LOG_NODES) {
             fleet.add_node(id);
@@ -85,7 +87,11 @@ impl Fleet {
                 lags: shards
                     .iter()
                     .filter(|(_, servers)| servers.contains(node))
-                    .map(|(&shard, _)| (shard, 0))
+                    .map(|(&shard, _)| {
+                        let lacks_source =
+                            shard == ShardId(0) && self.unsourced_servers.contains(&node);
+                        (shard, MAX_TIMELINE_LAG * u32::from(lacks_source))
+                    })
                     .collect(),
                 accepts_shards: true,
                 ..ProbeReply::default()
@@ -117,6 +123,7 @@ impl Fleet {
                 lacks_sources: !LOG_NODES.into_iter().any(is_reachable)
                     && self.get_shard_counts()[index] > 0,
                 has_store_error: !is_writable && self.get_shard_counts()[index] > 0,
+                is_checkpoint_failing: false,
                 store_probe,
                 urgent_shards: self.urgent_shards.clone(),
             };
@@ -440,4 +447,28 @@ fn new_server_takes_its_share_of_existing_timelines_and_the_moves_end() {
         fleet.run_rounds(10, |_, _| true);
         assert_eq!(fleet.move_count, move_count);
     }
+}
+
+#[test]
+fn server_that_crashes_right_after_taking_its_shards_back_loses_them_in_the_usual_time() {
+    let mut fleet = Fleet::new(3);
+    fleet.run_rounds(FAILURE_ROUND_COUNT + 1, |node, _| node != 2);
+    assert_eq!(fleet.get_shard_counts()[2], 0);
+    // It acts last in a round, so no peer probes it after the move.
+    while fleet.get_shard_counts()[2] == 0 {
+        fleet.run_rounds(1, |_, _| true);
+    }
+    fleet.run_rounds(FAILURE_ROUND_COUNT + 1, |node, _| node != 2);
+    assert_eq!(fleet.get_shard_counts()[2], 0);
+}
+
+#[test]
+fn owner_without_a_source_loses_only_that_shard_and_only_to_a_server_with_one() {
+    let mut fleet = Fleet::new(3);
+    for (unsourced_servers, expected_move_count) in [(&[0, 1, 2][..], 0), (&[0], 1), (&[], 2)] {
+        fleet.unsourced_servers = unsourced_servers.iter().copied().map(NodeId).collect();
+        fleet.run_rounds(5 * UNSOURCED_ROUND_COUNT, |_, _| true);
+        assert_eq!(fleet.move_count, expected_move_count);
+    }
+    assert_eq!(fleet.get_shard_counts(), [16; 3]);
 }

@@ -16,7 +16,7 @@ const LAG_TIMEOUT: Duration = Duration::from_millis(500);
 const PREFETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The most MiB that one timeline adds to a lag, and what one without a source adds.
-pub(super) const MAX_TIMELINE_LAG: u32 = 4096;
+pub(in crate::page) const MAX_TIMELINE_LAG: u32 = 4096;
 
 /// The lag of a shard with a timeline that waits for memory. Its backlog is unknown, and the wait ends
 /// with a checkpoint, which a move would abandon.

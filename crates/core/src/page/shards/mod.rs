@@ -23,8 +23,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use self::checkpoints::{CheckpointRequest, CheckpointStatus};
-pub(super) use self::lag::PAUSED_LAG;
 pub use self::lag::ShardLags;
+pub(super) use self::lag::{MAX_TIMELINE_LAG, PAUSED_LAG};
 use self::lifecycle::{Phase, Slot};
 pub use self::messages::{CheckpointView, PageLookup, ShardCommand, StoreTask, TaskEvent, TaskId};
 use self::pacing::ChangeBudgets;
