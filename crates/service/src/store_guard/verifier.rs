@@ -337,6 +337,23 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn read_object_is_refused_only_after_a_denial() {
+        for (delay_ms, has_object, is_accepted) in
+            [(0, true, true), (1_000_000, false, true), (0, false, false)]
+        {
+            let mocks = (0..3).map(|_| build_mock(delay_ms, has_object, true));
+            let (verifier, object, _directory) = start_fleet(true, mocks).await;
+            // After a failure, the second call starts no round.
+            for _ in 0..2 {
+                assert_eq!(
+                    verifier.require_no_denial(&object).await.is_ok(),
+                    is_accepted
+                );
+            }
+        }
+    }
+
+    #[tokio::test]
     async fn only_live_verifier_suffices_and_the_others_are_awaited_once() {
         let mocks = [0, 1_000_000, 1_000_000].map(|delay_ms| build_mock(delay_ms, true, true));
         let (verifier, object, _directory) = start_fleet(true, mocks).await;
