@@ -12,6 +12,7 @@ use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, Scr
 use postgres_protocol::message::backend::{ERROR_RESPONSE_TAG, ErrorResponseBody, Header, Message};
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use walbroker_core::Lsn;
 
 use crate::socket::Socket;
 use crate::{PostgresError, PrimarySettings};
@@ -34,6 +35,8 @@ enum Frame {
 pub(crate) struct MessageReader {
     socket: ReadHalf<Box<dyn Socket>>,
     buffer: BytesMut,
+    /// The LSN from which the current stream of an ancestor timeline is not the server's WAL.
+    pub(crate) stream_end_lsn: Option<Lsn>,
 }
 
 impl MessageReader {
@@ -138,6 +141,7 @@ impl Connection {
             reader: MessageReader {
                 socket: read_half,
                 buffer: BytesMut::new(),
+                stream_end_lsn: None,
             },
             writer: MessageWriter {
                 socket: write_half,
@@ -177,7 +181,10 @@ impl Connection {
             .await?;
         let mut columns = Vec::new();
         loop {
-            match self.reader.read_message().await? {
+            let Frame::Message(message) = self.read_response().await? else {
+                return Err(build_protocol_error("a query result"));
+            };
+            match message {
                 Message::DataRow(row) => {
                     let get_text =
                         |range| String::from_utf8_lossy(&row.buffer()[range]).into_owned();
@@ -198,10 +205,21 @@ impl Connection {
         self.writer
             .send_message(|buffer| frontend::query(command, buffer))
             .await?;
-        match self.reader.read_frame().await? {
+        match self.read_response().await? {
             Frame::CopyBothResponse => Ok(()),
             Frame::Message(_) => Err(build_protocol_error("CopyBothResponse")),
         }
+    }
+
+    /// Reads a frame of a command's response. After an error that does not end the connection, it is
+    /// ready for another command.
+    async fn read_response(&mut self) -> Result<Frame, PostgresError> {
+        let result = self.reader.read_frame().await;
+        if let Err(PostgresError::Server { .. }) = result {
+            // ReadyForQuery follows, or the end of the connection.
+            _ = self.reader.read_frame().await;
+        }
+        result
     }
 
     /// Leaves copy-both mode, also after the server has ended it or reported an error.
@@ -212,8 +230,14 @@ impl Connection {
                 Ok(())
             })
             .await?;
-        while !matches!(self.reader.read_message().await?, Message::ReadyForQuery(_)) {}
-        Ok(())
+        loop {
+            match self.reader.read_message().await {
+                Ok(Message::ReadyForQuery(_)) => return Ok(()),
+                // A file that the server lacks beyond what the caller has read is irrelevant.
+                Err(error) if !error.is_missing_file() => return Err(error),
+                _ => {}
+            }
+        }
     }
 
     async fn exchange_scram(&mut self, password: &str) -> Result<(), PostgresError> {

@@ -8,6 +8,7 @@ use walbroker_client::ClientError;
 use walbroker_core::catalog::MAX_POSTGRES_TIMELINE;
 use walbroker_core::{Lsn, SegmentSizeError, TenantId, TimelineId};
 
+use crate::names::SlotName;
 use crate::{WalSource, format_lsn};
 
 /// Why an exchange with PostgreSQL or with the cluster failed.
@@ -102,8 +103,36 @@ pub enum PostgresError {
     )]
     LinkPending {
         timeline: TimelineId,
-        cause: ClientError,
+        cause: Box<PostgresError>,
     },
+    #[error(
+        "{cause}; timeline {timeline} may be sealed, and the server's slot {} retains its WAL until you repeat the command: drop that slot if another server takes over", SlotName::Failover(*timeline)
+    )]
+    FailoverPending {
+        timeline: TimelineId,
+        cause: Box<PostgresError>,
+    },
+    #[error(
+        "timeline {timeline} may exist without its slot: run `walbroker timeline delete {timeline}`, and repeat the command: {cause}"
+    )]
+    CreationPending {
+        timeline: TimelineId,
+        cause: Box<PostgresError>,
+    },
+    #[error(
+        "the server is still in recovery: repeat the command once pg_is_in_recovery() is false, or promote a standby with `walbroker postgres failover`"
+    )]
+    InRecovery,
+    #[error(
+        "the server was the primary of timeline {0}, which is sealed, so another server may have replaced it: rebuild it as a standby, or set --independent to start a separate database"
+    )]
+    FencedPrimary(TimelineId),
+    #[error(
+        "the server already has timeline {0}, with another --tenant or --consumer: repeat its settings, or set --independent for a second timeline"
+    )]
+    DifferentSettings(TimelineId),
+    #[error("the standby's replay stands at LSN {}, before the confirmed LSN {}, so this command has sealed nothing: check its log and restore_command, and repeat the failover", format_lsn(*replay_lsn), format_lsn(*end_lsn))]
+    StandbyBehind { replay_lsn: Lsn, end_lsn: Lsn },
     #[error("invalid WAL file name {0:?}")]
     InvalidFileName(String),
     #[error("WAL file {name} precedes the timeline's start at LSN {}: take the base backup after `walbroker postgres init`", format_lsn(*start_lsn))]
@@ -122,6 +151,16 @@ impl PostgresError {
         matches!(self, Self::Server { code, .. } if code == "58P01")
     }
 
+    /// Returns whether a slot is invalidated, or the WAL sender is stopping.
+    pub(crate) fn is_invalid_state(&self) -> bool {
+        matches!(self, Self::Server { code, .. } if code == "55000")
+    }
+
+    /// Returns whether another command has created, dropped or acquired a slot meanwhile.
+    pub(crate) fn is_slot_conflict(&self) -> bool {
+        matches!(self, Self::Server { code, .. } if ["42710", "42704", "55006"].contains(&&**code))
+    }
+
     /// Returns whether the server's WAL can never continue the timeline through this process.
     pub(crate) fn is_final(&self) -> bool {
         match self {
@@ -129,8 +168,7 @@ impl PostgresError {
             | Self::Diverged(_)
             | Self::WalRemoved(_)
             | Self::MissingSlot(_) => true,
-            // A removed segment, or an invalidated slot.
-            Self::Server { code, .. } => self.is_missing_file() || code == "55000",
+            Self::Server { .. } => self.is_missing_file(),
             Self::Client(ClientError::Store(_)) => false,
             // A writer never recovers from such an error.
             Self::Client(error) => !error.is_transient(),
@@ -142,9 +180,9 @@ impl PostgresError {
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Connection(_) | Self::StreamEnded | Self::Stalled(_) => true,
-            // Connection exception, insufficient resources, operator intervention, slot in use,
-            // I/O error, internal error.
-            Self::Server { code, .. } => ["08", "53", "57", "55006", "58030", "XX000"]
+            // Connection exception, insufficient resources, operator intervention, stopping WAL
+            // sender, slot in use, I/O error, internal error.
+            Self::Server { code, .. } => ["08", "53", "57", "55000", "55006", "58030", "XX000"]
                 .iter()
                 .any(|prefix| code.starts_with(prefix)),
             Self::Client(error) => error.is_transient(),

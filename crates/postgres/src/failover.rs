@@ -7,13 +7,15 @@ use walbroker_core::catalog::{Catalog, Change, ConsumerSpec, TimelineRequest, Ti
 use walbroker_core::{Lsn, TimelineId};
 use walbroker_proto::Identity;
 
+use crate::ancestry::Ancestry;
 use crate::connection::Connection;
 use crate::lineage::Lineage;
-use crate::names::parse_lsn;
+use crate::names::{SlotName, parse_lsn};
 use crate::promotion::Successor;
-use crate::records::has_complete_record;
+use crate::replication::SlotState;
 use crate::server::Server;
 use crate::setup::require_administrator;
+use crate::slots::SlotManager;
 use crate::{PostgresError, PrimarySettings};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -46,23 +48,16 @@ pub async fn fail_over(
         .concat();
     let was_consumer =
         spec.consumer != ConsumerSpec::NONE && cleanup_command.contains("report-durable");
-    // The promotion's checkpoint would remove WAL that the new timeline needs.
-    let mut wal_reservation = Connection::open_replication(standby).await?;
-    if is_in_recovery(&mut session).await? {
-        wal_reservation.create_temporary_slot().await?;
-        check_standby(client, standby, &mut session, &spec, timeout).await?;
-        check_catalog_writes(client, &spec).await?;
-        let end_lsn = client.seal_timeline(timeline).await?;
-        wait_for_replay(client, &mut session, &spec, end_lsn, timeout).await?;
-        // A standby can replay a clone's WAL as far, which only its content shows.
-        check_standby(client, standby, &mut session, &spec, timeout).await?;
-        promote_standby(&mut session).await?;
-    }
     // A primary reports no restart point. With TLS, the id is also what lets other servers read.
     let keeps_consumer =
         !was_consumer || client.get_transport().get_own_identity() != Identity::Unrestricted;
+    let slots = SlotManager {
+        settings: standby,
+        database,
+    };
     let successor = Successor {
         client,
+        slots,
         predecessor: spec,
         tenant: spec.tenant,
         consumer: if keeps_consumer {
@@ -73,8 +68,82 @@ pub async fn fail_over(
         may_branch: false,
         may_seal: true,
     };
-    let server = Server::connect(standby).await?;
-    Ok((successor.link_server(standby, server).await?, was_consumer))
+    let failover = async {
+        if is_in_recovery(&mut session).await?
+            && let Err(error) = seal_and_promote(client, slots, &mut session, &spec, timeout).await
+            // An overlapping command may have promoted the server. The link verifies it again.
+            && is_in_recovery(&mut session).await.unwrap_or(true)
+        {
+            return Err(error);
+        }
+        successor.link_server(Server::connect(standby).await?).await
+    };
+    match failover.await {
+        Ok(spec) => Ok((spec, was_consumer)),
+        Err(error) => Err(handle_failure(slots, timeline, error).await),
+    }
+}
+
+/// Drops the slot of this failover if `error` proves it unused, and otherwise names it in the result.
+async fn handle_failure(
+    slots: SlotManager<'_>,
+    timeline: TimelineId,
+    error: PostgresError,
+) -> PostgresError {
+    let slot = SlotName::Failover(timeline);
+    let read_slot = async {
+        // Both errors show that another server has taken over.
+        if let PostgresError::Superseded { .. } | PostgresError::NumberInUse(_) = error {
+            slots.drop_slots(&[slot]).await?;
+        }
+        let mut connection = Connection::open_replication(slots.settings).await?;
+        connection.read_slot(slot).await
+    };
+    match read_slot.await {
+        Ok(SlotState::Missing) => error,
+        _ => PostgresError::FailoverPending {
+            timeline,
+            cause: Box::new(error),
+        },
+    }
+}
+
+async fn seal_and_promote(
+    client: &Client,
+    slots: SlotManager<'_>,
+    session: &mut Connection,
+    spec: &TimelineSpec,
+    timeout: Duration,
+) -> Result<(), PostgresError> {
+    let standby = slots.settings;
+    check_standby(client, standby, session, spec, timeout).await?;
+    // Only replay shows that restore_command works.
+    match wait_for_replay(client, session, spec, timeout).await {
+        Err(PostgresError::ReplayStalled {
+            replay_lsn,
+            end_lsn,
+        }) => Err(PostgresError::StandbyBehind {
+            replay_lsn,
+            end_lsn,
+        }),
+        result => result,
+    }?;
+    wait_for_target_timeline(standby, spec, timeout).await?;
+    check_catalog_writes(client, spec).await?;
+    // A restart point, or the promotion's checkpoint, would remove WAL that the successor needs.
+    let retained_lsn = compare_standby_wal(client, standby, session, spec, timeout).await?;
+    match slots
+        .retain_wal(SlotName::Failover(spec.id), retained_lsn)
+        .await
+    {
+        Err(PostgresError::WalRemoved(lsn)) => Err(PostgresError::StandbyLacksWal(lsn)),
+        result => result,
+    }?;
+    client.seal_timeline(spec.id).await?;
+    wait_for_replay(client, session, spec, timeout).await?;
+    // A standby can replay a clone's WAL as far, which only its content shows.
+    check_standby(client, standby, session, spec, timeout).await?;
+    promote_standby(session).await
 }
 
 /// Finds what would stop the promotion, so that a mistake seals nothing.
@@ -93,7 +162,13 @@ async fn check_standby(
             newest: newest.id,
         });
     }
-    compare_standby_wal(client, standby, spec, timeout).await?;
+    compare_standby_wal(client, standby, session, spec, timeout).await?;
+    // The slots of an earlier or overlapping attempt are among the two.
+    let slot_condition = format!(
+        "count(*) + 2 <= current_setting('max_replication_slots')::int FROM pg_replication_slots \
+         WHERE slot_name <> '{}' AND NOT (temporary AND slot_name LIKE 'walbroker%')",
+        SlotName::Failover(spec.id)
+    );
     let delay_condition = format!(
         "extract(epoch FROM current_setting('recovery_min_apply_delay')::interval) <= {}",
         timeout.as_secs()
@@ -113,8 +188,12 @@ async fn check_standby(
             "recovery_min_apply_delay must not exceed --timeout",
         ),
         (
-            "count(*) < current_setting('max_replication_slots')::int FROM pg_replication_slots",
+            &slot_condition,
             "max_replication_slots must leave two slots free",
+        ),
+        (
+            "current_setting('synchronous_standby_names') <> ''",
+            "synchronous_standby_names must name walbroker, or the promoted server confirms commits that no log node has",
         ),
     ] {
         if session.query_row(&format!("SELECT {condition}")).await? != ["t"] {
@@ -124,24 +203,40 @@ async fn check_standby(
     Ok(())
 }
 
-/// Verifies the last segment that the standby shares with the timeline. A standby unlinks that file
-/// each time it restores a newer copy, so only an absence that lasts for `timeout` is an error.
+/// Verifies the last segment that the standby shares with the timeline, and returns the LSN from
+/// which it must retain WAL. A standby unlinks that file each time it restores a newer copy, so only
+/// an absence that lasts for `timeout` is an error.
 async fn compare_standby_wal(
     client: &Client,
     standby: &PrimarySettings,
+    session: &mut Connection,
     spec: &TimelineSpec,
     timeout: Duration,
-) -> Result<(), PostgresError> {
+) -> Result<Lsn, PostgresError> {
+    let mut lineage = Lineage::default();
+    lineage.load_ancestors(client, spec.id).await?;
     let start_time = Instant::now();
     loop {
+        // Read first, so that it belongs to the server's timeline or to an earlier one.
+        let replay_lsn = get_replay_lsn(session).await?;
         let mut server = Server::connect(standby).await?;
-        server.source.check_timeline(spec.id)?;
-        let commit_lsn = client.get_reader().get_commit_lsn(spec.id).await?;
-        let shared_lsn = commit_lsn.min(server.flush_lsn).max(spec.start_lsn);
-        match server
-            .verify_last_segment(client, spec.id, shared_lsn)
-            .await
-        {
+        let current = spec
+            .id
+            .with_postgres_timeline(server.source.postgres_timeline);
+        let fork_lsn = lineage.find_shared_lsn(spec.id, current);
+        let expected = fork_lsn.map_or(spec.id, |_| current);
+        server.source.check_timeline(expected)?;
+        let fork_lsn = fork_lsn.unwrap_or_default();
+        if replay_lsn > fork_lsn {
+            return Err(PostgresError::UnfitStandby(
+                "it has replayed an earlier timeline beyond the promotion, so it cannot follow this one",
+            ));
+        }
+        // A standby on an ancestor restores the segment of the promotion from the later timeline,
+        // but can send only the ancestor's file, which may be outdated.
+        let lsn = server.flush_lsn.min(spec.segment_size.round_down(fork_lsn));
+        let ancestry = Ancestry::load_from(client, spec.id, lsn).await?;
+        match ancestry.verify_server(&mut server, lsn).await {
             Err(PostgresError::WalRemoved(lsn)) if start_time.elapsed() >= timeout => {
                 return Err(PostgresError::StandbyLacksWal(lsn));
             }
@@ -154,7 +249,10 @@ async fn compare_standby_wal(
 
 /// A seal needs no object store, but the successor of `spec` does. One commit that creates and
 /// deletes a similar timeline tests the same permissions, placement and store.
-async fn check_catalog_writes(client: &Client, spec: &TimelineSpec) -> Result<(), PostgresError> {
+pub(crate) async fn check_catalog_writes(
+    client: &Client,
+    spec: &TimelineSpec,
+) -> Result<(), PostgresError> {
     let timeline = rand::random::<u128>().into();
     let requests = [TimelineRequest {
         tenant: spec.tenant,
@@ -181,34 +279,60 @@ async fn check_catalog_writes(client: &Client, spec: &TimelineSpec) -> Result<()
     }
 }
 
+async fn get_replay_lsn(session: &mut Connection) -> Result<Lsn, PostgresError> {
+    let text = session
+        .query_row("SELECT pg_last_wal_replay_lsn()")
+        .await?
+        .concat();
+    parse_lsn(&text).ok_or_else(|| PostgresError::Protocol(format!("a replay LSN of {text:?}")))
+}
+
+/// Waits until the standby has replayed every record that is committed at the time of the call.
 async fn wait_for_replay(
     client: &Client,
     session: &mut Connection,
     spec: &TimelineSpec,
-    end_lsn: Lsn,
     timeout: Duration,
 ) -> Result<(), PostgresError> {
+    let ancestry = Ancestry::load_from(client, spec.id, get_replay_lsn(session).await?).await?;
     let (mut replay_lsn, mut progress_time) = (Lsn(0), Instant::now());
     loop {
-        let text = session
-            .query_row("SELECT pg_last_wal_replay_lsn()")
-            .await?
-            .concat();
-        let lsn = parse_lsn(&text)
-            .ok_or_else(|| PostgresError::Protocol(format!("a replay LSN of {text:?}")))?;
+        let lsn = get_replay_lsn(session).await?;
         if lsn > replay_lsn {
             (replay_lsn, progress_time) = (lsn, Instant::now());
-            if !has_complete_record(client, spec, lsn, end_lsn).await? {
+            if !ancestry.has_record_after(lsn).await? {
                 return Ok(());
             }
         } else if progress_time.elapsed() > timeout.saturating_add(REPLAY_SLACK) {
             return Err(PostgresError::ReplayStalled {
                 replay_lsn,
-                end_lsn,
+                end_lsn: ancestry.get_end_lsn(),
             });
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Waits until a promotion would make `spec` the standby's parent. If that timeline has no record,
+/// the only evidence is its history file, which the standby restores when it changes its target.
+async fn wait_for_target_timeline(
+    standby: &PrimarySettings,
+    spec: &TimelineSpec,
+    timeout: Duration,
+) -> Result<(), PostgresError> {
+    let (number, start_time) = (spec.id.get_postgres_timeline(), Instant::now());
+    let mut server = Server::connect(standby).await?;
+    while server.source.postgres_timeline != number
+        && server.connection.read_history(number).await?.0.is_empty()
+    {
+        if start_time.elapsed() > timeout.saturating_add(REPLAY_SLACK) {
+            return Err(PostgresError::UnfitStandby(
+                "it has not restored this timeline's history file: check recovery_target_timeline and restore_command",
+            ));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 async fn promote_standby(session: &mut Connection) -> Result<(), PostgresError> {

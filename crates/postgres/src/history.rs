@@ -29,6 +29,13 @@ impl History {
         entry.map(|entry| entry.1)
     }
 
+    /// Returns the LSN below which the WAL is that of `ancestor`. A promotion names the target
+    /// timeline as its parent even if replay has not reached it, so a later entry can be lower.
+    pub(crate) fn find_fork_lsn(&self, ancestor: u32) -> Option<Lsn> {
+        let entries = self.0.iter().skip_while(|entry| entry.0 != ancestor);
+        entries.map(|entry| entry.1).min()
+    }
+
     /// Returns the ancestor whose file holds `lsn`, or `None` for the timeline itself. A promotion
     /// copies the segment of its switch LSN, so that segment belongs to the later timeline.
     pub(crate) fn find_segment_owner(&self, lsn: Lsn, segment_size: SegmentSize) -> Option<u32> {
@@ -73,5 +80,12 @@ mod tests {
             );
         }
         assert_eq!(History::parse("1\n"), None);
+    }
+
+    #[test]
+    fn fork_lsn_is_the_lowest_of_the_later_entries() {
+        let history = History(vec![(1, Lsn(90)), (2, Lsn(50)), (4, Lsn(70))]);
+        let actual = [1, 2, 3, 4].map(|ancestor| history.find_fork_lsn(ancestor));
+        assert_eq!(actual, [Some(Lsn(50)), Some(Lsn(50)), None, Some(Lsn(70))]);
     }
 }

@@ -8,8 +8,11 @@ use walbroker_client::{Client, TimelineWriter};
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::connection::{Connection, MessageReader, MessageWriter};
+use crate::digests::WalDigests;
+use crate::names::SlotName;
 use crate::replication::{SlotState, SlotUse};
 use crate::server::Server;
+use crate::slots::SlotManager;
 use crate::{PostgresError, PrimarySettings, format_lsn};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -36,6 +39,7 @@ pub async fn ingest_wal(
         primary,
         timeline,
         writer: None,
+        digests: WalDigests::default(),
     };
     loop {
         let Err(error) = ingester.run_connection().await;
@@ -54,6 +58,7 @@ struct Ingester {
     timeline: TimelineId,
     /// Opened once: opening it again would fence the process that has replaced this one.
     writer: Option<TimelineWriter>,
+    digests: WalDigests,
 }
 
 impl Ingester {
@@ -69,13 +74,14 @@ impl Ingester {
         // An empty append finds the end, whatever became of the previous connection's last append.
         let end_lsn = writer.append(Bytes::new()).await?;
         let (mut connection, first_data) = self
-            .start_stream(end_lsn, SlotUse::Acquire(timeline))
+            .start_stream(end_lsn, SlotUse::Acquire(SlotName::Ingest(timeline)))
             .await?;
+        let writer = self.writer.as_ref().expect("the writer stays open");
         tracing::info!(%timeline, lsn = format_lsn(end_lsn), "streaming WAL");
         tokio::select! {
             biased;
             result = confirm_commits(&mut connection.writer, writer) => result,
-            result = append_wal(&mut connection.reader, writer, first_data) => result,
+            result = append_wal(&mut connection.reader, writer, &mut self.digests, first_data) => result,
             result = detect_stall(writer) => result,
         }
     }
@@ -83,41 +89,78 @@ impl Ingester {
     /// Verifies that the primary's WAL continues the timeline at `end_lsn`, and returns the stream
     /// with the bytes already received from that LSN on.
     async fn start_stream(
-        &self,
+        &mut self,
         end_lsn: Lsn,
         slot_use: SlotUse,
     ) -> Result<(Connection, Bytes), PostgresError> {
         let timeline = self.timeline;
         let mut server = Server::connect(&self.primary).await?;
         server.source.check_timeline(timeline)?;
+        if let SlotUse::Acquire(slot) = slot_use {
+            if server.can_acquire_slot(slot).await? {
+                let replacement = SlotName::Replacement(timeline);
+                server.connection.drop_slot(replacement).await?;
+            } else {
+                // The old slot says where the comparison must start, so it goes only afterwards.
+                self.verify_wal(&mut server, end_lsn, SlotUse::Skip).await?;
+                server.connection.end_copy().await?;
+                tracing::warn!(%slot, "replacing the invalidated replication slot");
+                let lsn = server.segment_size.round_down(end_lsn);
+                SlotManager::new(&self.primary)
+                    .replace_slot(&mut server, timeline, lsn)
+                    .await?;
+            }
+        }
+        let first_data = self.verify_wal(&mut server, end_lsn, slot_use).await?;
+        Ok((server.connection, first_data))
+    }
+
+    async fn verify_wal(
+        &mut self,
+        server: &mut Server,
+        end_lsn: Lsn,
+        slot_use: SlotUse,
+    ) -> Result<Bytes, PostgresError> {
+        let (timeline, connection) = (self.timeline, &mut server.connection);
+        let state = match connection.read_slot(SlotName::Ingest(timeline)).await? {
+            SlotState::Missing => {
+                connection
+                    .read_slot(SlotName::Replacement(timeline))
+                    .await?
+            }
+            state => state,
+        };
         // A primary that was restored from a disk snapshot keeps its identity. Its slot is from that
         // snapshot too, and only confirmations move it, so any divergence lies above `restart_lsn`.
-        let (start_lsn, removable_lsn) = match server.connection.read_slot(timeline).await? {
+        let (start_lsn, removable_lsn) = match state {
             SlotState::Missing => return Err(PostgresError::MissingSlot(timeline)),
             SlotState::Reserved(restart_lsn) if restart_lsn <= end_lsn => (restart_lsn, end_lsn),
             // No confirmation from this timeline has moved the slot, so only the WAL is evidence.
             _ => (Lsn(end_lsn.0.saturating_sub(1)), Lsn(0)),
         };
-        let first_data = server
+        server
             .verify_wal(
                 &self.client,
                 timeline,
+                &mut self.digests,
                 start_lsn..end_lsn,
                 removable_lsn,
                 slot_use,
             )
-            .await?;
-        Ok((server.connection, first_data))
+            .await
     }
 }
 
 async fn append_wal(
     reader: &mut MessageReader,
     writer: &TimelineWriter,
+    digests: &mut WalDigests,
     mut data: Bytes,
 ) -> Result<Infallible, PostgresError> {
     loop {
-        data = reader.read_wal(writer.submit_data(data).await?).await?;
+        let end_lsn = writer.submit_data(data.clone()).await?;
+        digests.record_data(Lsn(end_lsn.0 - data.len() as u64), &data);
+        data = reader.read_wal(end_lsn).await?;
     }
 }
 

@@ -4,8 +4,10 @@
 //! [`read_wal_file`] serves its `restore_command`, [`fail_over`] promotes a real standby, and
 //! [`report_restart_point`] publishes what that standby has checkpointed.
 
+mod ancestry;
 mod certificates;
 mod connection;
+mod digests;
 mod error;
 mod failover;
 mod history;
@@ -19,6 +21,7 @@ mod replication;
 mod restore;
 mod server;
 mod setup;
+mod slots;
 mod socket;
 mod standby;
 
@@ -27,6 +30,7 @@ pub use failover::fail_over;
 pub use ingest::ingest_wal;
 pub use names::{WalFileName, WalSource, format_lsn};
 pub use prefetch::PrefetchDirectory;
+pub use records::{ends_in_switch_padding, has_complete_record};
 pub use restore::{WalFile, read_wal_file};
 pub use setup::{TimelineSettings, create_timeline};
 pub use socket::PrimarySettings;

@@ -64,6 +64,17 @@ impl Lineage {
         Ok(())
     }
 
+    /// Adds the ancestors of `timeline`, and every live timeline after the oldest of them.
+    pub(crate) async fn load_relatives(
+        &mut self,
+        client: &Client,
+        timeline: TimelineId,
+    ) -> Result<(), ClientError> {
+        self.load_ancestors(client, timeline).await?;
+        let oldest = self.0.keys().next().copied();
+        self.load_later(client, oldest.unwrap_or(timeline)).await
+    }
+
     fn add_member(&mut self, client: &Client, spec: TimelineSpec) -> Option<TimelineLink> {
         let link = client.get_catalog_client().get_catalog().get_link(spec.id);
         self.0.insert(spec.id, (spec, link));
@@ -89,12 +100,23 @@ impl Lineage {
         History(entries)
     }
 
-    /// Returns the LSN below which two timelines have the same WAL, if one descends from the other.
-    pub(crate) fn find_shared_lsn(&self, first: TimelineId, second: TimelineId) -> Option<Lsn> {
+    /// Returns the LSN at which the link of `timeline` leaves its predecessor.
+    pub(crate) fn find_switch_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
+        Some(self.iter_links(timeline).next()?.switch_lsn)
+    }
+
+    /// Returns the LSN below which two timelines have the same WAL, if links connect them.
+    pub(crate) fn find_shared_lsn(
+        &self,
+        mut first: TimelineId,
+        mut second: TimelineId,
+    ) -> Option<Lsn> {
         let mut shared_lsn = Lsn(u64::MAX);
-        self.iter_links(first.max(second)).find_map(|link| {
+        while first != second {
+            let link = self.iter_links(first.max(second)).next()?;
             shared_lsn = shared_lsn.min(link.switch_lsn);
-            (link.predecessor == first.min(second)).then_some(shared_lsn)
-        })
+            (first, second) = (first.min(second), link.predecessor);
+        }
+        Some(shared_lsn)
     }
 }

@@ -119,9 +119,28 @@ pub(crate) fn parse_lsn(text: &str) -> Option<Lsn> {
     Some(Lsn(parse_half(high)? << 32 | parse_half(low)?))
 }
 
-/// Each timeline has its own slot, because a shared one would release WAL that one of them lacks.
-pub(crate) fn format_slot_name(timeline: TimelineId) -> String {
-    format!("walbroker_{timeline}")
+/// A replication slot that these commands create.
+#[derive(Clone, Copy)]
+pub(crate) enum SlotName {
+    /// Each timeline has its own slot, because a shared one would release WAL that one of them lacks.
+    Ingest(TimelineId),
+    /// Retains a standby's WAL from before the seal of this timeline until its successor has a slot.
+    Failover(TimelineId),
+    /// Retains the WAL while an invalidated [`Self::Ingest`] is created again.
+    Replacement(TimelineId),
+    /// Ends with its connection, or at that connection's first error.
+    Temporary(u32),
+}
+
+impl fmt::Display for SlotName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Ingest(timeline) => write!(formatter, "walbroker_{timeline}"),
+            Self::Failover(timeline) => write!(formatter, "walbroker_failover_{timeline}"),
+            Self::Replacement(timeline) => write!(formatter, "walbroker_replacement_{timeline}"),
+            Self::Temporary(suffix) => write!(formatter, "walbroker_{suffix:08x}"),
+        }
+    }
 }
 
 #[cfg(test)]

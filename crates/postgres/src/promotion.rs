@@ -3,6 +3,8 @@
 //! Recovery follows the highest linked number by default. So a link requires that the lineage's
 //! newest timeline is sealed, and that the server has every record of it.
 
+use std::iter::successors;
+
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use walbroker_client::{Client, ClientError};
@@ -10,14 +12,15 @@ use walbroker_core::catalog::{
     Catalog, CatalogError, Change, ConsumerSpec, TimelineLink, TimelineRequest, TimelineSpec,
 };
 use walbroker_core::{Lsn, TenantId, TimelineId};
-use walbroker_remote_store::StoreError;
 
+use crate::PostgresError;
+use crate::ancestry::Ancestry;
+use crate::failover::check_catalog_writes;
 use crate::lineage::{Entry, Lineage, look_up_timeline};
-use crate::records::has_complete_record;
+use crate::names::SlotName;
 use crate::replication::SlotState;
 use crate::server::Server;
-use crate::setup::drop_unused_slot;
-use crate::{PostgresError, PrimarySettings};
+use crate::slots::SlotManager;
 
 /// Returns the timeline of the server's latest ancestor that has one. Clones of a database share
 /// its system identifier, so it fails rather than guess among several.
@@ -37,11 +40,26 @@ pub(crate) async fn find_predecessor(
     let mut candidates = Vec::from_iter(
         catalog
             .iter_timelines()
-            .filter(|spec| find_switch_lsn(server, spec).is_some()),
+            .filter(|spec| find_switch_lsn(server, &catalog, spec).is_some()),
     );
     let get_rank = |spec: &TimelineSpec| (spec.tenant == tenant, spec.id.get_postgres_timeline());
     let best_rank = candidates.iter().map(|spec| get_rank(spec)).max();
     candidates.retain(|spec| Some(get_rank(spec)) == best_rank);
+    if candidates.len() > 1 && candidates[0].tenant == tenant {
+        // An interrupted `init` can leave an empty, unlinked timeline, which no server continues.
+        let mut used = Vec::new();
+        for &spec in &candidates {
+            if used.len() < 2
+                && (catalog.get_link(spec.id).is_some()
+                    || client.get_reader().get_commit_lsn(spec.id).await? > spec.start_lsn)
+            {
+                used.push(spec);
+            }
+        }
+        if used.len() == 1 {
+            candidates = used;
+        }
+    }
     match candidates[..] {
         [] => Ok(None),
         [spec] if spec.tenant == tenant => Ok(Some(spec.id)),
@@ -53,17 +71,24 @@ pub(crate) async fn find_predecessor(
     }
 }
 
-/// Returns the LSN at which the server left `spec`, if its history passes through that timeline.
-fn find_switch_lsn(server: &Server, spec: &TimelineSpec) -> Option<Lsn> {
-    let is_same_system = spec.is_postgres() && spec.id.high == server.source.system_id;
-    let switch_lsn = server
+/// Returns the LSN at which the server left the lineage, if its history passes through `spec`. That
+/// LSN can precede a linked timeline, which was then only the target of the server's recovery.
+fn find_switch_lsn(server: &Server, catalog: &Catalog, spec: &TimelineSpec) -> Option<Lsn> {
+    if !spec.is_postgres() || spec.id.high != server.source.system_id {
+        return None;
+    }
+    let has_link = catalog.get_link(spec.id).is_some_and(|link| {
+        let entry = (link.predecessor.get_postgres_timeline(), link.switch_lsn);
+        server.history.0.contains(&entry)
+    });
+    let fork_lsn = server
         .history
-        .find_switch_lsn(spec.id.get_postgres_timeline());
-    switch_lsn.filter(|&lsn| is_same_system && lsn >= spec.start_lsn)
+        .find_fork_lsn(spec.id.get_postgres_timeline());
+    fork_lsn.filter(|&lsn| has_link || lsn >= spec.start_lsn)
 }
 
 /// Returns whether any replica has promised a sealed term. The seal may be incomplete.
-async fn has_seal_promise(client: &Client, spec: &TimelineSpec) -> bool {
+pub(crate) async fn has_seal_promise(client: &Client, spec: &TimelineSpec) -> bool {
     let get_state = |node| client.get_reader().get_replica_state(node, spec.id);
     let answers: FuturesUnordered<_> = spec.membership.iter_nodes().map(get_state).collect();
     answers
@@ -71,15 +96,10 @@ async fn has_seal_promise(client: &Client, spec: &TimelineSpec) -> bool {
         .await
 }
 
-/// Returns whether the catalog could not be read or written, as opposed to refusing a change.
-fn is_store_failure(error: &ClientError) -> bool {
-    matches!(error, ClientError::Store(cause)
-        if !matches!(**cause, StoreError::Catalog(_) | StoreError::CatalogRefusal(_)))
-}
-
 /// The timeline that a promoted server is to receive.
 pub(crate) struct Successor<'a> {
     pub(crate) client: &'a Client,
+    pub(crate) slots: SlotManager<'a>,
     pub(crate) predecessor: TimelineSpec,
     pub(crate) tenant: TenantId,
     pub(crate) consumer: ConsumerSpec,
@@ -91,18 +111,44 @@ pub(crate) struct Successor<'a> {
 
 impl Successor<'_> {
     /// Creates the server's slot, timeline and link. Repeating it returns the same timeline.
+    ///
+    /// No error drops that slot: a repetition needs its WAL, and an overlapping command may succeed.
     pub(crate) async fn link_server(
         &self,
-        primary: &PrimarySettings,
         mut server: Server,
     ) -> Result<TimelineSpec, PostgresError> {
+        let timeline =
+            (self.predecessor.id).with_postgres_timeline(server.source.postgres_timeline);
+        let entry = look_up_timeline(self.client, timeline).await?;
+        let was_unknown = matches!(entry, Entry::Unknown);
+        let result = self.try_link_server(&mut server, timeline, entry).await;
+        // An overlapping command, or a commit whose answer was lost, may have created the timeline.
+        if result.is_err()
+            && was_unknown
+            && let Ok(entry @ Entry::Live(_)) = look_up_timeline(self.client, timeline).await
+        {
+            server = Server::connect(self.slots.settings).await?;
+            return self.try_link_server(&mut server, timeline, entry).await;
+        }
+        result
+    }
+
+    /// `entry` is that of the server's `timeline`. It must not be newer than the lineage that this
+    /// function loads.
+    async fn try_link_server(
+        &self,
+        server: &mut Server,
+        timeline: TimelineId,
+        entry: Entry,
+    ) -> Result<TimelineSpec, PostgresError> {
         let (client, predecessor) = (self.client, self.predecessor.id);
-        let timeline = predecessor.with_postgres_timeline(server.source.postgres_timeline);
-        let switch_lsn = find_switch_lsn(&server, &self.predecessor)
+        let catalog = client.get_catalog_client().get_catalog();
+        let switch_lsn = find_switch_lsn(server, &catalog, &self.predecessor)
             .ok_or(PostgresError::NotDescendant(predecessor))?;
         let mut lineage = Lineage::default();
-        lineage.load_ancestors(client, predecessor).await?;
-        lineage.load_later(client, predecessor).await?;
+        lineage.load_relatives(client, predecessor).await?;
+        let failover_slots =
+            Vec::from_iter(lineage.iter_specs().map(|spec| SlotName::Failover(spec.id)));
         let is_known = |timeline| {
             let history = lineage.build_history(timeline);
             history
@@ -117,10 +163,12 @@ impl Successor<'_> {
             .iter_specs()
             .next_back()
             .unwrap_or(&self.predecessor);
-        match look_up_timeline(client, timeline).await? {
+        match entry {
             Entry::Unknown => {}
             Entry::Live(spec) if spec.id == newest.id && is_known(timeline) => {
-                return self.adopt_timeline(server, spec).await;
+                self.adopt_timeline(server, &spec).await?;
+                self.slots.drop_slots(&failover_slots).await?;
+                return Ok(spec);
             }
             _ => return Err(PostgresError::NumberInUse(timeline)),
         }
@@ -130,25 +178,24 @@ impl Successor<'_> {
                 newest: newest.id,
             });
         }
-        // The first verification keeps a wrong server from sealing a healthy timeline.
-        let commit_lsn = client.get_reader().get_commit_lsn(predecessor).await?;
-        if !self.may_seal && !has_seal_promise(client, &newest).await {
+        // This read also shows that a quorum answers, without which no seal would be visible.
+        let ancestry = Ancestry::load_from(client, predecessor, switch_lsn).await?;
+        let is_sealed = has_seal_promise(client, &newest).await;
+        if !self.may_seal && !is_sealed {
             return Err(PostgresError::NotSealed(newest.id));
         }
-        self.verify_switch(&mut server, switch_lsn, commit_lsn)
-            .await?;
-        client.seal_timeline(newest.id).await?;
-        let end_lsn = client.get_reader().get_commit_lsn(predecessor).await?;
-        self.verify_switch(&mut server, switch_lsn, end_lsn).await?;
-
-        // A server that was ahead of the quorum also supplies the WAL up to its switch LSN.
-        let start_lsn = server.segment_size.round_down(end_lsn.min(switch_lsn));
+        // The first verification keeps a wrong server from sealing a healthy timeline.
+        let retained_lsn = self.verify_switch(server, &ancestry, switch_lsn).await?;
+        if !is_sealed {
+            check_catalog_writes(client, &self.predecessor).await?;
+        }
+        self.create_slot(server, timeline, retained_lsn).await?;
         let creation = async {
-            if server.connection.read_slot(timeline).await? == SlotState::Missing {
-                server.connection.create_slot(timeline).await?;
-            }
-            server.rewind_slot(timeline, start_lsn).await?;
-            let plan_changes = |catalog: &Catalog| self.plan_changes(catalog, &server, start_lsn);
+            self.slots.drop_slots(&failover_slots).await?;
+            client.seal_timeline(newest.id).await?;
+            let ancestry = Ancestry::load_from(client, predecessor, switch_lsn).await?;
+            let start_lsn = self.verify_switch(server, &ancestry, switch_lsn).await?;
+            let plan_changes = |catalog: &Catalog| self.plan_changes(catalog, server, start_lsn);
             client
                 .get_catalog_client()
                 .commit_changes(plan_changes)
@@ -156,48 +203,54 @@ impl Successor<'_> {
                 .map_err(ClientError::from)?;
             Ok(client.find_timeline(timeline).await?)
         };
-        match creation.await {
-            Ok(spec) => Ok(spec),
-            // Without the slot, a checkpoint would remove the WAL that a repetition needs.
-            Err(PostgresError::Client(cause)) if is_store_failure(&cause) => {
-                Err(PostgresError::LinkPending { timeline, cause })
-            }
-            Err(error) => {
-                drop(server);
-                drop_unused_slot(primary, timeline).await;
-                Err(error)
-            }
-        }
+        creation.await.map_err(|cause| PostgresError::LinkPending {
+            timeline,
+            cause: Box::new(cause),
+        })
     }
 
+    /// Returns the start of the new timeline. A server that was ahead of the quorum also supplies
+    /// the WAL up to its switch LSN.
     async fn verify_switch(
         &self,
         server: &mut Server,
+        ancestry: &Ancestry<'_>,
         switch_lsn: Lsn,
-        end_lsn: Lsn,
-    ) -> Result<(), PostgresError> {
-        let timeline = self.predecessor.id;
-        server
-            .verify_last_segment(self.client, timeline, end_lsn.min(switch_lsn))
-            .await?;
-        if !self.may_branch
-            && has_complete_record(self.client, &self.predecessor, switch_lsn, end_lsn).await?
-        {
+    ) -> Result<Lsn, PostgresError> {
+        let start_lsn = ancestry.verify_server(server, switch_lsn).await?;
+        if !self.may_branch && ancestry.has_record_after(switch_lsn).await? {
             return Err(PostgresError::EarlyPromotion {
-                timeline,
+                timeline: self.predecessor.id,
                 switch_lsn,
-                end_lsn,
+                end_lsn: ancestry.get_end_lsn(),
             });
         }
-        Ok(())
+        Ok(start_lsn)
+    }
+
+    async fn create_slot(
+        &self,
+        server: &mut Server,
+        timeline: TimelineId,
+        lsn: Lsn,
+    ) -> Result<(), PostgresError> {
+        let source = SlotName::Failover(self.predecessor.id);
+        self.slots
+            .inherit_wal(server, source, SlotName::Ingest(timeline), lsn)
+            .await
     }
 
     /// Accepts the timeline of an earlier attempt, unless another server with this number wrote it.
     async fn adopt_timeline(
         &self,
-        mut server: Server,
-        spec: TimelineSpec,
-    ) -> Result<TimelineSpec, PostgresError> {
+        server: &mut Server,
+        spec: &TimelineSpec,
+    ) -> Result<(), PostgresError> {
+        // In this order, a slot that `ingest` advances cannot be beyond `end_lsn`.
+        let state = server
+            .connection
+            .read_slot(SlotName::Ingest(spec.id))
+            .await?;
         let end_lsn = self.client.get_reader().get_commit_lsn(spec.id).await?;
         (_, server.flush_lsn) = server.connection.identify_system().await?;
         match server
@@ -207,13 +260,11 @@ impl Successor<'_> {
             Err(PostgresError::Diverged(_)) => return Err(PostgresError::NumberInUse(spec.id)),
             result => result?,
         }
-        if server.connection.read_slot(spec.id).await? == SlotState::Missing {
-            server.connection.create_slot(spec.id).await?;
-            server
-                .rewind_slot(spec.id, spec.segment_size.round_down(end_lsn))
+        if !matches!(state, SlotState::Reserved(restart_lsn) if restart_lsn <= end_lsn) {
+            self.create_slot(server, spec.id, spec.segment_size.round_down(end_lsn))
                 .await?;
         }
-        Ok(spec)
+        Ok(())
     }
 
     /// Gives an entry to every number up to the server's, because PostgreSQL's search for the latest
@@ -226,6 +277,19 @@ impl Successor<'_> {
         start_lsn: Lsn,
     ) -> Result<Vec<Change>, CatalogError> {
         let (mut changes, mut predecessor) = (Vec::new(), self.predecessor.id);
+        // The promoted server was the consumer, so nothing would release the earlier timelines.
+        if self.may_seal && self.consumer != self.predecessor.consumer {
+            let find_parent = |&timeline: &_| Some(catalog.get_link(timeline)?.predecessor);
+            let has_consumer = |&timeline: &_| {
+                let spec = catalog.require_timeline(timeline);
+                spec.is_ok_and(|spec| spec.consumer == self.predecessor.consumer)
+            };
+            let timelines = successors(Some(predecessor), find_parent).filter(has_consumer);
+            changes.extend(timelines.map(|timeline| Change::SetConsumer {
+                timeline,
+                node: None,
+            }));
+        }
         let own_number = server.source.postgres_timeline;
         for number in predecessor.get_postgres_timeline() + 1..=own_number {
             let timeline = predecessor.with_postgres_timeline(number);

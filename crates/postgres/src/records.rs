@@ -1,5 +1,6 @@
 //! Finds where a WAL record ends, from its length and the page headers that interrupt it.
 
+use bytes::Bytes;
 use walbroker_client::Client;
 use walbroker_core::catalog::TimelineSpec;
 use walbroker_core::{Lsn, SegmentSize};
@@ -12,6 +13,25 @@ const PAGE_HEADER_BYTES: u64 = 24;
 
 /// The size of `xl_tot_len`, a record's first field, and of the page size.
 const FIELD_BYTES: u64 = 4;
+
+/// The offsets of `xlp_info`, `xlp_pageaddr` and `xlp_rem_len` in a page header.
+const PAGE_FLAGS_OFFSET: u64 = 2;
+const PAGE_ADDRESS_OFFSET: u64 = 8;
+const PAGE_REMAINDER_OFFSET: u64 = 16;
+
+/// `XLP_FIRST_IS_CONTRECORD` and `XLP_LONG_HEADER`.
+const CONTINUATION_FLAG: u16 = 1;
+const SEGMENT_HEADER_FLAG: u16 = 2;
+
+const RECORD_ALIGNMENT: u64 = 8;
+
+/// The offset of `xl_info` in a record. `xl_rmid` follows it.
+const RECORD_KIND_OFFSET: u64 = 16;
+
+/// `XLOG_SWITCH` and `RM_XLOG_ID`.
+const SWITCH_KIND: [u8; 2] = [0x40, 0];
+
+const READ_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy)]
 struct PageLayout {
@@ -40,41 +60,183 @@ impl PageLayout {
     }
 }
 
+/// Reads the fields of a timeline's WAL below `end_lsn`.
+struct RecordReader<'a> {
+    client: &'a Client,
+    spec: &'a TimelineSpec,
+    end_lsn: Lsn,
+    buffer_lsn: Lsn,
+    buffer: Bytes,
+}
+
+/// What follows the end of a record.
+enum NextRecord {
+    Complete {
+        start_lsn: Lsn,
+        end_lsn: Lsn,
+    },
+    /// The zeros with which a WAL switch fills its segment.
+    Padding,
+    Incomplete,
+}
+
+impl<'a> RecordReader<'a> {
+    fn new(client: &'a Client, spec: &'a TimelineSpec, end_lsn: Lsn) -> Self {
+        Self {
+            client,
+            spec,
+            end_lsn,
+            buffer_lsn: Lsn(0),
+            buffer: Bytes::new(),
+        }
+    }
+
+    /// Returns `None` if the field ends beyond `end_lsn`.
+    async fn read_field<const N: usize>(
+        &mut self,
+        lsn: Lsn,
+    ) -> Result<Option<[u8; N]>, PostgresError> {
+        let field_end_lsn = lsn + N as u64;
+        if field_end_lsn > self.end_lsn {
+            return Ok(None);
+        }
+        if lsn < self.buffer_lsn || field_end_lsn > self.buffer_lsn + self.buffer.len() as u64 {
+            let range = lsn..self.end_lsn.min(lsn + READ_BYTES);
+            let reader = self.client.get_reader();
+            (self.buffer, self.buffer_lsn) = (reader.read_range(self.spec.id, range).await?, lsn);
+        }
+        let offset = (lsn - self.buffer_lsn) as usize;
+        Ok(self.buffer[offset..].first_chunk().copied())
+    }
+
+    async fn read_length(&mut self, lsn: Lsn) -> Result<Option<u64>, PostgresError> {
+        let field = self.read_field(lsn).await?;
+        Ok(field.map(|field| u32::from_ne_bytes(field).into()))
+    }
+
+    /// Returns `None` if the log ends before the header of the segment at `lsn` does.
+    async fn read_layout(&mut self, lsn: Lsn) -> Result<Option<PageLayout>, PostgresError> {
+        let segment_size = self.spec.segment_size;
+        let field_lsn = segment_size.round_down(lsn) + (SEGMENT_HEADER_BYTES - FIELD_BYTES);
+        let Some(page_bytes) = self.read_length(field_lsn).await? else {
+            return Ok(None);
+        };
+        if !page_bytes.is_power_of_two() || page_bytes < 1024 {
+            return Err(PostgresError::Protocol(format!(
+                "a WAL page size of {page_bytes}"
+            )));
+        }
+        Ok(Some(PageLayout {
+            page_bytes,
+            segment_size,
+        }))
+    }
+
+    /// Finds the first record that a server replays after `lsn`, where another record ends.
+    ///
+    /// A primary that crashes inside a record aborts it, and writes new records from the first
+    /// missing page on. Only that page's header shows this: `xl_tot_len` still covers them.
+    async fn find_next_record(
+        &mut self,
+        layout: PageLayout,
+        mut lsn: Lsn,
+    ) -> Result<NextRecord, PostgresError> {
+        'record: loop {
+            let start_lsn = layout.skip_header(lsn);
+            let end_lsn = match self.read_length(start_lsn).await? {
+                None => return Ok(NextRecord::Incomplete),
+                Some(0) => return Ok(NextRecord::Padding),
+                Some(byte_count) => layout.find_record_end(start_lsn, byte_count),
+            };
+            lsn = Lsn(start_lsn.0.next_multiple_of(layout.page_bytes));
+            while lsn < end_lsn
+                && let Some(flags) = self.read_field(lsn + PAGE_FLAGS_OFFSET).await?
+            {
+                if u16::from_ne_bytes(flags) & CONTINUATION_FLAG == 0 {
+                    continue 'record;
+                }
+                lsn = lsn + layout.page_bytes;
+            }
+            return Ok(if end_lsn <= self.end_lsn {
+                NextRecord::Complete { start_lsn, end_lsn }
+            } else {
+                NextRecord::Incomplete
+            });
+        }
+    }
+}
+
 /// Returns whether the timeline has a whole record from `lsn`, where another ends, to `end_lsn`.
 /// A log usually ends inside a record, which no server replays and which confirmed no commit.
-pub(crate) async fn has_complete_record(
+pub async fn has_complete_record(
     client: &Client,
     spec: &TimelineSpec,
     lsn: Lsn,
     end_lsn: Lsn,
 ) -> Result<bool, PostgresError> {
-    let read_field = async |lsn: Lsn| {
-        let data = client
-            .get_reader()
-            .read_range(spec.id, lsn..lsn + FIELD_BYTES)
-            .await?;
-        let field = data
-            .first_chunk()
-            .expect("read_range returns the whole range");
-        Ok::<_, PostgresError>(u64::from(u32::from_ne_bytes(*field)))
-    };
-    let header_lsn = spec.segment_size.round_down(lsn);
-    if lsn.max(header_lsn + SEGMENT_HEADER_BYTES) >= end_lsn {
+    let mut reader = RecordReader::new(client, spec, end_lsn);
+    if lsn < end_lsn
+        && let Some(layout) = reader.read_layout(lsn).await?
+    {
+        // Replay never ends in padding, so zeros are WAL that the server has not replayed.
+        let record = reader.find_next_record(layout, lsn).await?;
+        return Ok(!matches!(record, NextRecord::Incomplete));
+    }
+    Ok(false)
+}
+
+/// Returns whether the timeline shows that a WAL switch fills the segment of `end_lsn` with zeros
+/// from that LSN on.
+pub async fn ends_in_switch_padding(
+    client: &Client,
+    spec: &TimelineSpec,
+    end_lsn: Lsn,
+) -> Result<bool, PostgresError> {
+    let mut reader = RecordReader::new(client, spec, end_lsn);
+    let header_lsn = spec.segment_size.round_down(end_lsn);
+    let (Some(continued_bytes), Some(layout)) = (
+        reader
+            .read_length(header_lsn + PAGE_REMAINDER_OFFSET)
+            .await?,
+        reader.read_layout(header_lsn).await?,
+    ) else {
         return Ok(false);
-    }
-    let page_bytes = read_field(header_lsn + (SEGMENT_HEADER_BYTES - FIELD_BYTES)).await?;
-    if !page_bytes.is_power_of_two() || page_bytes < 1024 {
-        return Err(PostgresError::Protocol(format!(
-            "a WAL page size of {page_bytes}"
-        )));
-    }
-    let layout = PageLayout {
-        page_bytes,
-        segment_size: spec.segment_size,
     };
-    let lsn = layout.skip_header(lsn);
-    Ok(lsn + FIELD_BYTES <= end_lsn
-        && layout.find_record_end(lsn, read_field(lsn).await?) <= end_lsn)
+    let mut lsn = layout.find_record_end(header_lsn, continued_bytes);
+    loop {
+        let aligned_lsn = Lsn(lsn.0.next_multiple_of(RECORD_ALIGNMENT));
+        match reader.find_next_record(layout, aligned_lsn).await? {
+            NextRecord::Padding => return Ok(true),
+            NextRecord::Incomplete => return Ok(false),
+            NextRecord::Complete { start_lsn, end_lsn } => {
+                let kind_lsn = layout.find_record_end(start_lsn, RECORD_KIND_OFFSET);
+                if reader.read_field(layout.skip_header(kind_lsn)).await? == Some(SWITCH_KIND) {
+                    return Ok(true);
+                }
+                lsn = end_lsn;
+            }
+        }
+    }
+}
+
+/// Returns whether `file` starts with the page at `lsn`, unlike a recycled or zero-filled file.
+pub(crate) fn has_page_address(file: &[u8], lsn: Lsn) -> bool {
+    file.len() >= SEGMENT_HEADER_BYTES as usize
+        && file[PAGE_ADDRESS_OFFSET as usize..].starts_with(&lsn.0.to_ne_bytes())
+}
+
+/// Returns the header of a segment at `lsn` that continues no record. `template` is another segment
+/// of the same server, for which [`has_page_address`] holds.
+pub(crate) fn build_segment_header(template: &[u8], lsn: Lsn) -> Vec<u8> {
+    let mut header = template[..SEGMENT_HEADER_BYTES as usize].to_vec();
+    for (offset, value) in [
+        (PAGE_FLAGS_OFFSET, &SEGMENT_HEADER_FLAG.to_ne_bytes()[..]),
+        (PAGE_ADDRESS_OFFSET, &lsn.0.to_ne_bytes()),
+        (PAGE_REMAINDER_OFFSET, &0u32.to_ne_bytes()),
+    ] {
+        header[offset as usize..][..value.len()].copy_from_slice(value);
+    }
+    header
 }
 
 #[cfg(test)]

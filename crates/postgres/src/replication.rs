@@ -6,11 +6,11 @@ use std::time::{Duration, UNIX_EPOCH};
 use bytes::{Buf, BufMut, Bytes};
 use postgres_protocol::message::backend::Message;
 use postgres_protocol::message::frontend::CopyData;
-use walbroker_core::{Lsn, SegmentSize, TimelineId};
+use walbroker_core::{Lsn, SegmentSize};
 
 use crate::connection::{Connection, MessageReader, MessageWriter, build_protocol_error};
 use crate::history::History;
-use crate::names::{format_slot_name, parse_lsn};
+use crate::names::{SlotName, parse_lsn};
 use crate::{PostgresError, WalSource, format_lsn};
 
 /// PostgreSQL's timestamps count from 2000-01-01.
@@ -22,7 +22,7 @@ const WAL_HEADER_BYTES: usize = 24;
 /// Whether a stream uses a timeline's slot, which admits one stream at a time.
 #[derive(Clone, Copy)]
 pub(crate) enum SlotUse {
-    Acquire(TimelineId),
+    Acquire(SlotName),
     Skip,
 }
 
@@ -69,22 +69,20 @@ impl Connection {
             return Ok(History::default());
         }
         let row = match self.query_row(&format!("TIMELINE_HISTORY {number}")).await {
-            Err(error) if error.is_missing_file() => {
-                // A base backup without WAL omits the file. ReadyForQuery follows the error.
-                self.reader.read_message().await?;
-                return Ok(History::default());
-            }
+            // A base backup without WAL omits the file.
+            Err(error) if error.is_missing_file() => return Ok(History::default()),
             result => result?,
         };
         let history = row.get(1).and_then(|content| History::parse(content));
         history.ok_or_else(|| PostgresError::Protocol(format!("TIMELINE_HISTORY returned {row:?}")))
     }
 
-    pub(crate) async fn read_slot(
-        &mut self,
-        timeline: TimelineId,
-    ) -> Result<SlotState, PostgresError> {
-        let command = format!("READ_REPLICATION_SLOT {}", format_slot_name(timeline));
+    pub(crate) async fn is_in_recovery(&mut self) -> Result<bool, PostgresError> {
+        Ok(self.query_row("SHOW in_hot_standby").await? == ["on"])
+    }
+
+    pub(crate) async fn read_slot(&mut self, slot: SlotName) -> Result<SlotState, PostgresError> {
+        let command = format!("READ_REPLICATION_SLOT {slot}");
         match &self.query_row(&command).await?[..] {
             [slot_type, restart_lsn, ..] if !slot_type.is_empty() => {
                 Ok(parse_lsn(restart_lsn).map_or(SlotState::Unreserved, SlotState::Reserved))
@@ -94,25 +92,25 @@ impl Connection {
     }
 
     /// Makes the server keep its WAL from its last checkpoint on, while this connection lasts.
-    pub(crate) async fn create_temporary_slot(&mut self) -> Result<(), PostgresError> {
-        let suffix: u32 = rand::random();
-        let command = format!(
-            "CREATE_REPLICATION_SLOT walbroker_{suffix:08x} TEMPORARY PHYSICAL RESERVE_WAL"
-        );
+    pub(crate) async fn create_temporary_slot(&mut self) -> Result<SlotName, PostgresError> {
+        let slot = SlotName::Temporary(rand::random());
+        let command = format!("CREATE_REPLICATION_SLOT {slot} TEMPORARY PHYSICAL RESERVE_WAL");
+        self.query_row(&command).await.map(|_| slot)
+    }
+
+    /// Makes the server keep its WAL from its last checkpoint on, until `slot` advances.
+    pub(crate) async fn create_slot(&mut self, slot: SlotName) -> Result<(), PostgresError> {
+        let command = format!("CREATE_REPLICATION_SLOT {slot} PHYSICAL RESERVE_WAL");
         self.query_row(&command).await.map(drop)
     }
 
-    /// Makes the primary keep its WAL from now on, until the timeline has committed it.
-    pub(crate) async fn create_slot(&mut self, timeline: TimelineId) -> Result<(), PostgresError> {
-        let command = format!(
-            "CREATE_REPLICATION_SLOT {} PHYSICAL RESERVE_WAL",
-            format_slot_name(timeline)
-        );
-        self.query_row(&command).await.map(drop)
-    }
-
-    pub(crate) async fn drop_slot(&mut self, timeline: TimelineId) -> Result<(), PostgresError> {
-        let command = format!("DROP_REPLICATION_SLOT {} WAIT", format_slot_name(timeline));
+    /// Drops `slot` if it exists, and fails if a stream uses it.
+    pub(crate) async fn drop_slot(&mut self, slot: SlotName) -> Result<(), PostgresError> {
+        // The server would log an error for a missing slot.
+        if self.read_slot(slot).await? == SlotState::Missing {
+            return Ok(());
+        }
+        let command = format!("DROP_REPLICATION_SLOT {slot}");
         self.query_row(&command).await.map(drop)
     }
 
@@ -123,7 +121,7 @@ impl Connection {
         slot_use: SlotUse,
     ) -> Result<(), PostgresError> {
         let slot_clause = match slot_use {
-            SlotUse::Acquire(timeline) => format!("SLOT {}", format_slot_name(timeline)),
+            SlotUse::Acquire(slot) => format!("SLOT {slot}"),
             SlotUse::Skip => String::new(),
         };
         let lsn = format_lsn(lsn);
@@ -137,11 +135,16 @@ impl Connection {
 impl MessageReader {
     /// Returns the next WAL bytes, which must start at `expected_lsn`.
     pub(crate) async fn read_wal(&mut self, expected_lsn: Lsn) -> Result<Bytes, PostgresError> {
+        let end_lsn = self.stream_end_lsn.unwrap_or(Lsn(u64::MAX));
+        if expected_lsn >= end_lsn {
+            return Err(PostgresError::StreamEnded);
+        }
         loop {
             let Message::CopyData(body) = self.read_message().await? else {
                 return Err(PostgresError::StreamEnded);
             };
-            if let Some(data) = parse_wal_message(body.into_bytes(), expected_lsn)? {
+            if let Some(mut data) = parse_wal_message(body.into_bytes(), expected_lsn)? {
+                data.truncate((end_lsn - expected_lsn) as usize);
                 return Ok(data);
             }
         }
@@ -170,8 +173,8 @@ fn parse_wal_message(
 }
 
 impl MessageWriter {
-    /// Reports `commit_lsn` as both written and flushed, so that `remote_write` waits for a quorum
-    /// too. Nothing is reported as applied.
+    /// Reports `commit_lsn` as written, flushed and applied, so that every level of
+    /// `synchronous_commit` waits for a quorum. Each later read of the timeline returns that WAL.
     pub(crate) async fn send_status(
         &mut self,
         commit_lsn: Lsn,
@@ -179,7 +182,12 @@ impl MessageWriter {
     ) -> io::Result<()> {
         let time = (UNIX_EPOCH + POSTGRES_EPOCH).elapsed().unwrap_or_default();
         let mut body = vec![b'r'];
-        for value in [commit_lsn.0, commit_lsn.0, 0, time.as_micros() as u64] {
+        for value in [
+            commit_lsn.0,
+            commit_lsn.0,
+            commit_lsn.0,
+            time.as_micros() as u64,
+        ] {
             body.put_u64(value);
         }
         body.put_u8(needs_reply.into());

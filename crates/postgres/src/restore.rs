@@ -13,6 +13,7 @@ use walbroker_remote_store::StoreError;
 
 use crate::lineage::{Entry, Lineage, look_up_timeline};
 use crate::names::{parse_history_name, parse_timeline_number};
+use crate::records::{build_segment_header, has_page_address};
 use crate::{PostgresError, PrefetchDirectory, WalFileName, WalSource};
 
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -77,7 +78,7 @@ pub async fn read_wal_file(
                 tokio::time::sleep(LINK_POLL_INTERVAL).await
             }
             _ => {
-                return check_superseded(client, timeline, owner, name)
+                return check_superseded(client, timeline, owner, name, data_directory)
                     .await
                     .map(|()| None);
             }
@@ -117,21 +118,32 @@ async fn read_segment(
         prefix = [known, &prefix].concat().into();
     }
     if prefix.len() == segment_bytes {
-        let next = WalFileName {
-            postgres_timeline: spec.id.get_postgres_timeline(),
-            segment: spec.segment_size.get_index(range.end),
-        };
         return Ok(Some(WalFile::Complete(
             prefix,
-            next.format_name(spec.segment_size),
+            format_segment_name(spec, range.end),
         )));
     }
     if let Some(directory) = directory.filter(|_| prefix.len() > known.len()) {
         directory.record_committed_prefix(spec.id, range.start, &prefix);
     }
-    let prefix = extend_from_relatives(client, spec, range, prefix).await?;
-    if prefix.is_empty() {
-        return Ok(None);
+    let mut lineage = Lineage::default();
+    lineage.load_relatives(client, spec.id).await?;
+    let mut prefix = extend_from_relatives(client, &lineage, spec, range.clone(), prefix).await?;
+    let switch_lsn = lineage.find_switch_lsn(spec.id);
+    match switch_lsn.filter(|lsn| range.contains(lsn)) {
+        // PostgreSQL assumes that this file reaches the switch LSN. After a miss it restores the
+        // predecessor's, which then has the same bytes.
+        Some(lsn) if range.start + (prefix.len() as u64) < lsn => return Ok(None),
+        // Even an empty prefix is a file, because the predecessor's could have abandoned WAL.
+        Some(_) => {}
+        None if prefix.is_empty() => {
+            let header = build_abandoned_header(&lineage, spec, range.start, &local_path)?;
+            match header.filter(|_| !has_page_address(&local, range.start)) {
+                Some(header) => prefix = header.into(),
+                None => return Ok(None),
+            }
+        }
+        None => {}
     }
     let mut segment = match local.starts_with(&prefix) {
         true if local.len() == segment_bytes => return Ok(Some(WalFile::Unchanged(local_path))),
@@ -140,6 +152,37 @@ async fn read_segment(
     };
     segment.resize(segment_bytes, 0);
     Ok(Some(WalFile::Content(segment.into())))
+}
+
+fn format_segment_name(spec: &TimelineSpec, lsn: Lsn) -> String {
+    let file = WalFileName {
+        postgres_timeline: spec.id.get_postgres_timeline(),
+        segment: spec.segment_size.get_index(lsn),
+    };
+    file.format_name(spec.segment_size)
+}
+
+/// Returns a header for the empty segment at `lsn`, if a successor has left `spec` before it and the
+/// server has the preceding segment beside `local_path`.
+///
+/// A standby that waits here for the rest of a record ignores the successor's earlier WAL. Only a
+/// valid page that does not continue the record makes it read that record's position again.
+fn build_abandoned_header(
+    lineage: &Lineage,
+    spec: &TimelineSpec,
+    lsn: Lsn,
+    local_path: &Path,
+) -> Result<Option<Vec<u8>>, PostgresError> {
+    let is_abandoned = (lineage.iter_specs().filter(|later| later.id > spec.id))
+        .filter_map(|later| lineage.find_shared_lsn(spec.id, later.id))
+        .any(|shared_lsn| shared_lsn < lsn);
+    if !is_abandoned {
+        return Ok(None);
+    }
+    let previous_lsn = spec.segment_size.round_down(Lsn(lsn.0 - 1));
+    let path = local_path.with_file_name(format_segment_name(spec, previous_lsn));
+    let previous = read_optional_file(&path)?.unwrap_or_default();
+    Ok(has_page_address(&previous, previous_lsn).then(|| build_segment_header(&previous, lsn)))
 }
 
 async fn read_history_file(
@@ -157,25 +200,32 @@ async fn read_history_file(
     Ok((!content.is_empty()).then(|| content.into()))
 }
 
-/// Checks that a later timeline holds the segment `name` of `owner`, which is not live. After a
-/// miss, PostgreSQL asks for the same segment on each ancestor timeline.
+/// Checks that the server recovers into a later timeline that holds the segment `name` of `owner`,
+/// which is not live. After a miss, PostgreSQL asks for the same segment on each ancestor timeline.
 async fn check_superseded(
     client: &Client,
     timeline: TimelineId,
     owner: TimelineId,
     name: &str,
+    data_directory: &Path,
 ) -> Result<(), PostgresError> {
     let mut lineage = Lineage::default();
-    lineage.load_ancestors(client, timeline).await?;
-    lineage.load_later(client, timeline).await?;
+    lineage.load_relatives(client, timeline).await?;
     for spec in lineage.iter_specs().filter(|spec| spec.id > owner) {
         let file = WalFileName::parse(name, spec.segment_size)?;
-        // The oldest entry of a history is where its live part begins.
-        let (oldest_number, first_lsn) = (lineage.build_history(spec.id).0.first().copied())
-            .unwrap_or((spec.id.get_postgres_timeline(), spec.start_lsn));
-        if file.postgres_timeline <= oldest_number
-            && spec.segment_size.get_index(first_lsn) <= file.segment
-        {
+        let (number, lsn) = (
+            spec.id.get_postgres_timeline(),
+            spec.segment_size.get_range(file.segment).start,
+        );
+        // The oldest entry of a history is where its live part begins. The segment of that switch
+        // is missed only if it needs bytes of the deleted predecessor.
+        let is_superseded = match lineage.build_history(spec.id).0.first() {
+            Some(&(oldest, switch_lsn)) => file.postgres_timeline <= oldest && switch_lsn < lsn,
+            None => spec.start_lsn <= lsn,
+        };
+        // A server has the history file of its target timeline.
+        let history_path = data_directory.join(format!("pg_wal/{number:08X}.history"));
+        if is_superseded && read_optional_file(&history_path)?.is_some() {
             return Ok(());
         }
     }
@@ -191,13 +241,11 @@ async fn check_superseded(
 /// what a standby received beyond the quorum before its promotion. Their relatives supply both.
 async fn extend_from_relatives(
     client: &Client,
+    lineage: &Lineage,
     spec: &TimelineSpec,
     range: Range<Lsn>,
     mut prefix: Bytes,
 ) -> Result<Bytes, PostgresError> {
-    let mut lineage = Lineage::default();
-    lineage.load_ancestors(client, spec.id).await?;
-    lineage.load_later(client, spec.id).await?;
     for relative in lineage
         .iter_specs()
         .filter(|relative| relative.start_lsn <= range.start)

@@ -2,17 +2,17 @@
 
 use std::ops::Range;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use walbroker_client::Client;
 use walbroker_core::{Lsn, SegmentSize, TimelineId};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::connection::Connection;
+use crate::digests::{CHUNK_BYTES, WalDigests};
 use crate::history::History;
-use crate::replication::SlotUse;
+use crate::names::SlotName;
+use crate::replication::{SlotState, SlotUse};
 use crate::{PostgresError, PrimarySettings, WalSource};
-
-/// How much WAL is compared between two status updates.
-const COMPARISON_CHUNK_BYTES: u64 = 1 << 20;
 
 /// A replication connection, and the state of its server when it opened.
 pub(crate) struct Server {
@@ -25,7 +25,10 @@ pub(crate) struct Server {
 
 impl Server {
     pub(crate) async fn connect(settings: &PrimarySettings) -> Result<Self, PostgresError> {
-        let mut connection = Connection::open_replication(settings).await?;
+        Self::from_connection(Connection::open_replication(settings).await?).await
+    }
+
+    pub(crate) async fn from_connection(mut connection: Connection) -> Result<Self, PostgresError> {
         let (source, flush_lsn) = connection.identify_system().await?;
         Ok(Self {
             history: connection.read_history(source.postgres_timeline).await?,
@@ -36,38 +39,73 @@ impl Server {
         })
     }
 
-    /// Starts a stream at `lsn`. One that starts on an ancestor timeline ends at its switch LSN.
+    /// Starts a stream at `lsn`. One that starts on an ancestor timeline ends with that ancestor's
+    /// last own segment. The server would continue up to its history entry, which can be abandoned WAL.
     async fn start_stream(&mut self, lsn: Lsn, slot_use: SlotUse) -> Result<(), PostgresError> {
         let owner = self.history.find_segment_owner(lsn, self.segment_size);
+        let fork_lsn = owner.and_then(|owner| self.history.find_fork_lsn(owner));
+        self.connection.reader.stream_end_lsn =
+            fork_lsn.map(|lsn| self.segment_size.round_down(lsn));
         let number = owner.unwrap_or(self.source.postgres_timeline);
         self.connection
             .start_replication(number, lsn, slot_use)
             .await
     }
 
-    /// Moves the slot of `timeline` back to `lsn`, and fails if the WAL there is already removed.
-    pub(crate) async fn rewind_slot(
+    /// Returns whether `slot` retains the segment that starts at `lsn`.
+    pub(crate) async fn is_wal_retained(
         &mut self,
-        timeline: TimelineId,
+        slot: SlotName,
+        lsn: Lsn,
+    ) -> Result<bool, PostgresError> {
+        Ok(match self.connection.read_slot(slot).await? {
+            SlotState::Reserved(restart_lsn) => self.segment_size.round_down(restart_lsn) <= lsn,
+            SlotState::Missing | SlotState::Unreserved => false,
+        })
+    }
+
+    /// Returns false if `slot` is missing, or is invalidated on PostgreSQL 18 or later.
+    pub(crate) async fn can_acquire_slot(&mut self, slot: SlotName) -> Result<bool, PostgresError> {
+        if self.connection.read_slot(slot).await? == SlotState::Missing {
+            return Ok(false);
+        }
+        match self
+            .start_stream(self.flush_lsn, SlotUse::Acquire(slot))
+            .await
+        {
+            Ok(()) => self.connection.end_copy().await.map(|()| true),
+            // A WAL sender that is stopping has the same SQLSTATE, but refuses every command.
+            Err(error) if error.is_invalid_state() => {
+                self.connection.read_slot(slot).await.map(|_| false)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Sets the `restart_lsn` of `slot` to `lsn`, whether or not the server has the WAL there.
+    pub(crate) async fn move_slot(
+        &mut self,
+        slot: SlotName,
         lsn: Lsn,
     ) -> Result<(), PostgresError> {
-        self.start_stream(lsn, SlotUse::Acquire(timeline)).await?;
+        self.start_stream(self.flush_lsn, SlotUse::Acquire(slot))
+            .await?;
         // A physical slot follows the reported flush position in both directions.
         self.connection.writer.send_status(lsn, false).await?;
-        if lsn < self.flush_lsn {
-            self.connection
-                .reader
-                .read_wal(lsn)
-                .await
-                .map_err(|error| {
-                    if error.is_missing_file() {
-                        PostgresError::WalRemoved(lsn)
-                    } else {
-                        error
-                    }
-                })?;
-        }
         self.connection.end_copy().await
+    }
+
+    /// Fails if the server has removed its WAL at `lsn`.
+    pub(crate) async fn require_wal(&mut self, lsn: Lsn) -> Result<(), PostgresError> {
+        if lsn >= self.flush_lsn {
+            return Ok(());
+        }
+        self.start_stream(lsn, SlotUse::Skip).await?;
+        match self.connection.reader.read_wal(lsn).await {
+            Ok(_) => self.connection.end_copy().await,
+            Err(error) if error.is_missing_file() => Err(PostgresError::WalRemoved(lsn)),
+            Err(error) => Err(error),
+        }
     }
 
     /// Verifies that the server's WAL equals `timeline` in the segment that holds the byte before
@@ -78,8 +116,9 @@ impl Server {
         timeline: TimelineId,
         end_lsn: Lsn,
     ) -> Result<(), PostgresError> {
-        let last_lsn = Lsn(end_lsn.0.saturating_sub(1));
-        self.verify_wal(client, timeline, last_lsn..end_lsn, end_lsn, SlotUse::Skip)
+        let range = Lsn(end_lsn.0.saturating_sub(1))..end_lsn;
+        let digests = &mut WalDigests::default();
+        self.verify_wal(client, timeline, digests, range, end_lsn, SlotUse::Skip)
             .await?;
         self.connection.end_copy().await
     }
@@ -92,6 +131,7 @@ impl Server {
         &mut self,
         client: &Client,
         timeline: TimelineId,
+        digests: &mut WalDigests,
         range: Range<Lsn>,
         removable_lsn: Lsn,
         slot_use: SlotUse,
@@ -105,13 +145,15 @@ impl Server {
             let stream_lsn = lsn;
             self.start_stream(lsn, slot_use).await?;
             let result = self
-                .compare_stream(client, timeline, &mut lsn, range.end)
+                .compare_stream(client, timeline, digests, &mut lsn, range.end)
                 .await;
             let next_segment_lsn = self.segment_size.round_down(lsn) + self.segment_size.to_bytes();
             match result {
+                Ok(_) if self.connection.reader.stream_end_lsn == Some(lsn) => {}
                 Err(PostgresError::StreamEnded) if lsn > stream_lsn => {}
                 Err(error) if error.is_missing_file() => {
                     if next_segment_lsn > removable_lsn {
+                        self.connection.end_copy().await?;
                         return Err(PostgresError::WalRemoved(lsn));
                     }
                     lsn = next_segment_lsn;
@@ -127,32 +169,36 @@ impl Server {
         &mut self,
         client: &Client,
         timeline: TimelineId,
+        digests: &mut WalDigests,
         lsn: &mut Lsn,
         end_lsn: Lsn,
     ) -> Result<Bytes, PostgresError> {
-        let (mut actual, mut expected) = (Bytes::new(), Bytes::new());
+        let (mut received, mut actual) = (Bytes::new(), Vec::new());
         while *lsn < end_lsn {
-            if actual.is_empty() {
-                actual = self.connection.reader.read_wal(*lsn).await?;
+            // LSN 0 confirms nothing, and only postpones `wal_sender_timeout`.
+            self.connection.writer.send_status(Lsn(0), false).await?;
+            let range = *lsn..end_lsn.min(*lsn + CHUNK_BYTES);
+            let byte_count = (range.end - range.start) as usize;
+            actual.clear();
+            while actual.len() < byte_count {
+                if received.is_empty() {
+                    let next_lsn = range.start + actual.len() as u64;
+                    received = self.connection.reader.read_wal(next_lsn).await?;
+                }
+                let part = received.split_to(received.len().min(byte_count - actual.len()));
+                actual.extend_from_slice(&part);
             }
-            if expected.is_empty() {
-                // LSN 0 confirms nothing, and only postpones `wal_sender_timeout`.
-                self.connection.writer.send_status(Lsn(0), false).await?;
-                let range = *lsn..end_lsn.min(*lsn + COMPARISON_CHUNK_BYTES);
-                expected = client.get_reader().read_range(timeline, range).await?;
+            if digests.find_digest(range.clone()) != Some(xxh3_128(&actual)) {
+                let reader = client.get_reader();
+                let expected = reader.read_range(timeline, range.clone()).await?;
+                let mut pairs = actual.iter().zip(&expected);
+                if let Some(offset) = pairs.position(|(left, right)| left != right) {
+                    return Err(PostgresError::Diverged(range.start + offset as u64));
+                }
+                digests.record_data(range.start, &actual);
             }
-            let byte_count = actual.len().min(expected.len());
-            if let Some(offset) = actual
-                .iter()
-                .zip(&expected)
-                .position(|(left, right)| left != right)
-            {
-                return Err(PostgresError::Diverged(*lsn + offset as u64));
-            }
-            *lsn = *lsn + byte_count as u64;
-            actual.advance(byte_count);
-            expected.advance(byte_count);
+            *lsn = range.end;
         }
-        Ok(actual)
+        Ok(received)
     }
 }

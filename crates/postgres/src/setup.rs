@@ -1,11 +1,18 @@
 //! Prepares a primary and a timeline for each other.
 
+use std::collections::BTreeMap;
+
 use walbroker_client::{Client, ClientError};
 use walbroker_core::catalog::{ConsumerSpec, MAX_POSTGRES_TIMELINE, TimelineRequest, TimelineSpec};
 use walbroker_core::{NodeId, TenantId, TimelineId};
+use walbroker_remote_store::StoreError;
 
-use crate::promotion::{Successor, find_predecessor};
+use crate::connection::Connection;
+use crate::names::SlotName;
+use crate::promotion::{Successor, find_predecessor, has_seal_promise};
+use crate::replication::SlotState;
 use crate::server::Server;
+use crate::slots::SlotManager;
 use crate::{PostgresError, PrimarySettings};
 
 /// How to create a primary's timeline.
@@ -31,14 +38,20 @@ pub struct TimelineSettings {
 }
 
 /// Creates a replication slot on the primary, and its timeline. That of a promoted server continues
-/// its sealed predecessor. Any other starts at the server's current segment.
+/// its sealed predecessor. Any other starts at the server's current segment. Unless
+/// `settings.independent` is set, a repetition returns the same timeline.
 pub async fn create_timeline(
     client: &Client,
     primary: &PrimarySettings,
     settings: &TimelineSettings,
 ) -> Result<TimelineSpec, PostgresError> {
     require_administrator(client)?;
-    let mut server = Server::connect(primary).await?;
+    // The end of recovery changes the server's timeline, so it must precede the identification.
+    let mut connection = Connection::open_replication(primary).await?;
+    if connection.is_in_recovery().await? {
+        return Err(PostgresError::InRecovery);
+    }
+    let mut server = Server::from_connection(connection).await?;
     if server.source.postgres_timeline > MAX_POSTGRES_TIMELINE {
         return Err(PostgresError::TimelineNumber(
             server.source.postgres_timeline,
@@ -55,16 +68,27 @@ pub async fn create_timeline(
     if let Some(predecessor) = predecessor {
         let successor = Successor {
             client,
+            slots: SlotManager::new(primary),
             predecessor: client.find_timeline(predecessor).await?,
             tenant: settings.tenant,
             consumer,
             may_branch: settings.branch,
             may_seal: false,
         };
-        return successor.link_server(primary, server).await;
+        return successor.link_server(server).await;
+    }
+    if !settings.independent
+        && let Some(spec) = find_own_timeline(client, &mut server, settings.tenant).await?
+    {
+        let has_other_consumer = settings.consumer.is_some() && spec.consumer != consumer;
+        if spec.tenant != settings.tenant || has_other_consumer {
+            return Err(PostgresError::DifferentSettings(spec.id));
+        }
+        return Ok(spec);
     }
     let timeline = server.source.generate_timeline_id();
-    server.connection.create_slot(timeline).await?;
+    // A permanent slot without a timeline would fill the primary's disk after an interruption.
+    let temporary_slot = server.connection.create_temporary_slot().await?;
     // Only a position that is read after the slot exists is certain to be retained.
     let (_, flush_lsn) = server.connection.identify_system().await?;
     let request = TimelineRequest {
@@ -74,33 +98,75 @@ pub async fn create_timeline(
         consumer: Some(consumer),
         ..TimelineRequest::new(timeline)
     };
-    match client
+    let build_pending_error = |cause| PostgresError::CreationPending {
+        timeline,
+        cause: Box::new(cause),
+    };
+    let spec = match client
         .get_catalog_client()
         .create_timelines(&[request])
         .await
     {
-        Ok(specs) => Ok(specs[0]),
-        Err(error) => {
-            drop_unused_slot(primary, timeline).await;
-            Err(ClientError::from(error).into())
+        Ok(specs) => specs[0],
+        Err(error @ (StoreError::Catalog(_) | StoreError::CatalogRefusal(_))) => {
+            return Err(ClientError::from(error).into());
+        }
+        Err(error) => return Err(build_pending_error(ClientError::from(error).into())),
+    };
+    let create_slot = async {
+        server.connection.drop_slot(temporary_slot).await?;
+        drop(server);
+        SlotManager::new(primary)
+            .retain_wal(SlotName::Ingest(timeline), spec.start_lsn)
+            .await
+    };
+    create_slot.await.map_err(build_pending_error)?;
+    Ok(spec)
+}
+
+/// Returns the unsealed timeline whose slot the server has. Without one, it fails if the server is
+/// a fenced primary, which a new timeline would let confirm commits beside its replacement.
+async fn find_own_timeline(
+    client: &Client,
+    server: &mut Server,
+    tenant: TenantId,
+) -> Result<Option<TimelineSpec>, PostgresError> {
+    let catalog = client
+        .get_catalog_client()
+        .look_up_all_timelines()
+        .await
+        .map_err(ClientError::from)?;
+    // The newest timeline of each lineage, by the id that the server's own has in that lineage.
+    let mut lineages = BTreeMap::<_, &TimelineSpec>::new();
+    for spec in catalog.iter_timelines() {
+        let timeline = spec
+            .id
+            .with_postgres_timeline(server.source.postgres_timeline);
+        if spec.is_postgres() && spec.id.high == server.source.system_id && spec.id >= timeline {
+            let newest = lineages.entry(timeline).or_insert(spec);
+            *newest = std::cmp::max_by_key(*newest, spec, |spec| spec.id);
         }
     }
+    let mut fenced_timeline = None;
+    for (timeline, newest) in lineages {
+        let state = server
+            .connection
+            .read_slot(SlotName::Ingest(timeline))
+            .await?;
+        let (has_slot, has_successor) = (state != SlotState::Missing, newest.id != timeline);
+        if has_slot && !has_successor && !has_seal_promise(client, newest).await {
+            return Ok(Some(*newest));
+        }
+        // The operator may have dropped the slot of a replaced primary.
+        if has_slot || (has_successor && newest.tenant == tenant) {
+            fenced_timeline = Some(timeline);
+        }
+    }
+    fenced_timeline.map_or(Ok(None), |timeline| {
+        Err(PostgresError::FencedPrimary(timeline))
+    })
 }
 
 pub(crate) fn require_administrator(client: &Client) -> Result<(), ClientError> {
     Ok(client.get_transport().require_administrator()?)
-}
-
-/// A slot that nothing advances would fill the primary's disk.
-pub(crate) async fn drop_unused_slot(primary: &PrimarySettings, timeline: TimelineId) {
-    let drop_slot = async {
-        Server::connect(primary)
-            .await?
-            .connection
-            .drop_slot(timeline)
-            .await
-    };
-    if let Err(error) = drop_slot.await {
-        tracing::error!(%timeline, %error, "cannot drop the timeline's replication slot");
-    }
 }

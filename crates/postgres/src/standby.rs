@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use walbroker_client::progress::{BrokerStatus, Participant, ProgressClient, Reporter};
 use walbroker_client::{Client, ClientError};
-use walbroker_core::catalog::ConsumerSpec;
+use walbroker_core::catalog::{ConsumerSpec, TimelineSpec};
 use walbroker_core::progress::{Incarnation, NodeRole, Progress};
 use walbroker_core::{Lsn, TimelineId};
 
+use crate::lineage::Lineage;
 use crate::names::parse_timeline_number;
 use crate::{PostgresError, WalFileName};
 
@@ -16,7 +17,7 @@ use crate::{PostgresError, WalFileName};
 /// `timeline`, and returns it once a quorum of replicas has received it.
 ///
 /// `restart_file` is the `%r` of `archive_cleanup_command`: the first WAL file that the standby
-/// needs after a crash.
+/// needs after a crash. It needs no earlier timeline, so each of those is released up to its end.
 pub async fn report_restart_point(
     client: &Client,
     brokers: &[String],
@@ -24,17 +25,43 @@ pub async fn report_restart_point(
     restart_file: &str,
     timeout: Duration,
 ) -> Result<Lsn, PostgresError> {
-    let timeline = timeline.with_postgres_timeline(parse_timeline_number(restart_file)?);
-    let spec = client.find_timeline(timeline).await?;
+    let current = timeline.with_postgres_timeline(parse_timeline_number(restart_file)?);
+    let spec = client.find_timeline(current).await?;
+    let file = WalFileName::parse(restart_file, spec.segment_size)?;
+    let lsn = spec.segment_size.get_range(file.segment).start;
+    let result = report_durable_lsn(client, brokers, &spec, lsn, timeout).await;
+
+    let mut lineage = Lineage::default();
+    lineage.load_relatives(client, current).await?;
+    let configured = lineage.iter_specs().find(|spec| spec.id == timeline);
+    // Any other id may belong to a consumer that still needs the WAL.
+    let own_consumers = [spec.consumer, configured.unwrap_or(&spec).consumer];
+    for earlier in lineage.iter_specs().rev() {
+        if earlier.id < current
+            && earlier.consumer != ConsumerSpec::NONE
+            && own_consumers.contains(&earlier.consumer)
+        {
+            let end_lsn = client.get_reader().get_commit_lsn(earlier.id).await?;
+            report_durable_lsn(client, brokers, earlier, end_lsn, timeout).await?;
+        }
+    }
+    result.map(|()| lsn)
+}
+
+async fn report_durable_lsn(
+    client: &Client,
+    brokers: &[String],
+    spec: &TimelineSpec,
+    lsn: Lsn,
+    timeout: Duration,
+) -> Result<(), PostgresError> {
+    let timeline = spec.id;
     let node = match spec.consumer {
         ConsumerSpec::NONE | ConsumerSpec::Shard(_) => {
             return Err(PostgresError::NotExternal(timeline));
         }
         ConsumerSpec::External(node) => node,
     };
-    let file = WalFileName::parse(restart_file, spec.segment_size)?;
-    let lsn = spec.segment_size.get_range(file.segment).start;
-
     let participant = Participant {
         cluster: client.get_catalog_client().get_catalog().get_cluster_id(),
         reporter: Some(Reporter {
@@ -73,7 +100,7 @@ pub async fn report_restart_point(
         }
     };
     match tokio::time::timeout(timeout, wait_for_quorum).await {
-        Ok(()) => Ok(lsn),
+        Ok(()) => Ok(()),
         Err(_) => {
             let statuses: Vec<_> = progress
                 .get_broker_statuses()

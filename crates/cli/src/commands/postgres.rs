@@ -197,7 +197,7 @@ async fn fail_over(arguments: FailoverArguments) -> anyhow::Result<()> {
         }
         _ => eprintln!(
             "warning: the promoted server was the consumer. The log nodes retain all WAL until another standby runs \
-             `postgres report-durable`, or you run `walbroker timeline set-consumer {} --no-consumer`",
+             `postgres report-durable`, or you run `walbroker timeline set-consumer {timeline} {} --no-consumer`",
             spec.id
         ),
     }

@@ -195,7 +195,7 @@ impl Fixture {
         let mut standby = self.create_named_backup(name, "standby.signal").await;
         standby
             .append_settings(&format!(
-                "wal_retrieve_retry_interval = '200ms'\n{settings}"
+                "wal_retrieve_retry_interval = '200ms'\nsynchronous_standby_names = 'walbroker'\n{settings}"
             ))
             .unwrap();
         standby.start_server().await.unwrap();

@@ -1,11 +1,19 @@
 //! `walbroker postgres` with a real server. These tests need `pg_config` on `PATH`:
 //! `cargo test --test end_to_end postgres:: -- --ignored`.
 
+mod branches;
 mod certificates;
 mod fixture;
+mod ingestion;
+mod initialization;
 mod interruptions;
+mod known_issues;
+mod operations;
 mod prefetch;
 mod promotions;
+mod records;
+mod slots;
+mod standbys;
 
 use std::fs;
 

@@ -7,7 +7,7 @@ use walbroker_harness::postgres::{LocalPostgres, read_output};
 use super::fixture::*;
 use crate::support::expect_failure;
 
-async fn count_rows(server: &LocalPostgres) -> String {
+pub(super) async fn count_rows(server: &LocalPostgres) -> String {
     server
         .run_query("SELECT count(*) FROM transfers")
         .await
@@ -15,7 +15,7 @@ async fn count_rows(server: &LocalPostgres) -> String {
 }
 
 /// Recovers `backup` with `settings`, and returns its row count.
-async fn recover_rows(mut backup: LocalPostgres, settings: &str) -> String {
+pub(super) async fn recover_rows(mut backup: LocalPostgres, settings: &str) -> String {
     backup.append_settings(settings).unwrap();
     complete_recovery(&mut backup).await;
     count_rows(&backup).await

@@ -1,0 +1,85 @@
+//! Commits that must return although the primary's slot or settings are unusual.
+
+use std::fs;
+
+use walbroker_remote_store::keys::format_segment_key;
+
+use super::fixture::*;
+use super::operations::*;
+use crate::support::wait_until;
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn commit_with_remote_apply_returns() {
+    let fixture = Fixture::start().await;
+    let sql = "SET synchronous_commit = remote_apply; INSERT INTO transfers VALUES (0, 0, 0)";
+    fixture.primary.run_query(sql).await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn commits_resume_after_a_crash_without_the_stored_segments() {
+    let mut fixture = Fixture::start_with(&["init"], &[]).await;
+    hide_trimmed_segment(&mut fixture).await;
+    crash_and_restart(&mut fixture.primary).await;
+    fixture.insert_rows(1).await;
+}
+
+/// Writes a segment after the primary's last checkpoint, and makes it unreadable once the log nodes
+/// have trimmed it.
+pub(super) async fn hide_trimmed_segment(fixture: &mut Fixture) {
+    fixture.insert_rows(60_000).await;
+    let lsn = fixture.spec.start_lsn + 2 * SEGMENT_BYTES;
+    for node in fixture.spec.membership.members {
+        wait_until("the segment is trimmed", async || {
+            fixture.get_progress(node).await.start_lsn > lsn
+        })
+        .await;
+    }
+    let key = format_segment_key(fixture.spec.id, fixture.spec.segment_size.get_index(lsn));
+    let store_directory = fixture.cluster.get_settings().directory.join("store");
+    fs::remove_file(store_directory.join(key)).unwrap();
+    // A log node also serves trimmed bytes from its memory.
+    fixture.kill_nodes(&[1, 2, 3].map(get_log_node));
+    fixture.cluster.start_nodes().await.unwrap();
+    fixture.insert_rows(1).await;
+}
+
+/// PostgreSQL 18 can invalidate an idle slot. On every version, `ingest` completes a replacement
+/// that was interrupted while the slot was missing.
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn ingest_replaces_an_invalidated_slot() {
+    let mut fixture = Fixture::start().await;
+    let (timeline, slot) = (fixture.spec.id, list_slots(&fixture.primary).await);
+    fixture.ingest.kill_process().unwrap();
+    crash_and_restart(&mut fixture.primary).await;
+    let sql = format!(
+        "SELECT pg_copy_physical_replication_slot('{slot}', 'walbroker_replacement_{timeline}'), pg_drop_replication_slot('{slot}')"
+    );
+    fixture.primary.run_query(&sql).await.unwrap();
+    fixture.restart_ingest();
+    fixture.insert_rows(1).await;
+    assert_eq!(list_slots(&fixture.primary).await, slot);
+
+    let sql = "SELECT current_setting('server_version_num')::int >= 180000";
+    if fixture.primary.run_query(sql).await.unwrap() == "t" {
+        fixture.ingest.kill_process().unwrap();
+        let primary = &mut fixture.primary;
+        let settings = "wal_keep_size = '64MB'\nidle_replication_slot_timeout = '1s'";
+        primary.append_settings(settings).unwrap();
+        crash_and_restart(primary).await;
+        wait_until("the slot is invalidated", async || {
+            let sql = "CHECKPOINT; SELECT invalidation_reason FROM pg_replication_slots";
+            primary
+                .run_query(sql)
+                .await
+                .unwrap()
+                .contains("idle_timeout")
+        })
+        .await;
+        fixture.restart_ingest();
+        fixture.insert_rows(1).await;
+        assert_eq!(list_slots(&fixture.primary).await, slot);
+    }
+}

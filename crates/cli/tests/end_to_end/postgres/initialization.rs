@@ -1,0 +1,103 @@
+//! `postgres init` when it is repeated, premature or interrupted.
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use walbroker_harness::postgres::PASSWORD;
+
+use super::fixture::*;
+use super::operations::*;
+use crate::support::expect_failure;
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn repeated_init_gives_a_fenced_primary_no_timeline() {
+    let mut fixture = Fixture::start().await;
+    let standby = fixture.start_standby("standby", "").await;
+    let timeline = fixture.spec.id.to_string();
+    assert_eq!(fixture.run_init(&fixture.primary, &[]).await, timeline);
+    let command = fixture.build_init_command(&fixture.primary, &["--consumer=5001"]);
+    expect_failure(command, "already has timeline").await;
+
+    let expect_refusal = async |fixture: &Fixture| {
+        let command = fixture.build_init_command(&fixture.primary, &[]);
+        expect_failure(command, "which is sealed").await;
+    };
+    fixture.fence_timeline().await;
+    expect_refusal(&fixture).await;
+    fixture.run_failover(&standby).await;
+    expect_refusal(&fixture).await;
+    fixture.ingest.kill_process().unwrap();
+    crash_and_restart(&mut fixture.primary).await;
+    let sql = format!("SELECT pg_drop_replication_slot('walbroker_{timeline}')");
+    fixture.primary.run_query(&sql).await.unwrap();
+    let deletion = ["timeline", "delete", &timeline, "--discard-predecessor"];
+    fixture.cluster.run_command(&deletion).await;
+    expect_refusal(&fixture).await;
+    fixture.run_init(&fixture.primary, &["--independent"]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn init_refuses_a_server_in_recovery() {
+    let mut fixture = Fixture::start().await;
+    let standby = fixture.start_standby("standby", "").await;
+    for flags in [&[][..], &["--independent"]] {
+        let command = fixture.build_init_command(&standby, flags);
+        expect_failure(command, "still in recovery").await;
+    }
+    assert_eq!(list_slots(&standby).await, "");
+}
+
+/// Forwards one connection to `port`, and closes it at the first request after `last_command`.
+async fn forward_until(listener: TcpListener, port: u16, last_command: &str) {
+    let (mut client, _) = listener.accept().await.unwrap();
+    drop(listener);
+    let mut server = TcpStream::connect(("127.0.0.1", port)).await.unwrap();
+    let ((mut requests, mut to_client), (mut responses, mut to_server)) =
+        (client.split(), server.split());
+    let forward_requests = async {
+        let (mut buffer, mut forwarded) = ([0; 4096], String::new());
+        while let Ok(byte_count @ 1..) = requests.read(&mut buffer).await
+            && !forwarded.contains(last_command)
+        {
+            to_server.write_all(&buffer[..byte_count]).await.unwrap();
+            forwarded += &String::from_utf8_lossy(&buffer[..byte_count]);
+        }
+    };
+    tokio::select! {
+        () = forward_requests => {}
+        _ = tokio::io::copy(&mut responses, &mut to_client) => {}
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn interrupted_init_leaves_no_slot_and_names_its_timeline() {
+    let mut fixture = Fixture::start().await;
+    let mut backup = fixture.create_backup("recovery.signal").await;
+    let expected_slots = list_slots(&fixture.primary).await;
+    for (last_command, expected_message) in [
+        ("CREATE_REPLICATION_SLOT", "connection to PostgreSQL failed"),
+        ("DROP_REPLICATION_SLOT", "walbroker timeline delete"),
+    ] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let arguments = ["postgres", "init", "--independent", "--timeout=90s"];
+        let mut command = fixture.cluster.build_command(&arguments);
+        let port = listener.local_addr().unwrap().port();
+        command
+            .args([fixture.format_nodes_flag(), format!("--pg-port={port}")])
+            .env("PGPASSWORD", PASSWORD);
+        tokio::join!(
+            expect_failure(command, expected_message),
+            forward_until(listener, fixture.primary.port, last_command)
+        );
+        assert_eq!(list_slots(&fixture.primary).await, expected_slots);
+    }
+
+    // The empty timeline is no candidate for a later link.
+    fixture.insert_rows(1).await;
+    fixture.fence_timeline().await;
+    complete_recovery(&mut backup).await;
+    let expected = fixture.spec.id.with_postgres_timeline(2).to_string();
+    assert_eq!(fixture.run_init(&backup, &[]).await, expected);
+}

@@ -1,0 +1,117 @@
+//! The standbys of a primary that is replaced.
+
+use walbroker_core::TimelineId;
+use walbroker_harness::cluster::Signal;
+
+use super::fixture::*;
+use super::operations::*;
+use crate::support::{expect_failure, wait_until};
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn streaming_standby_follows_a_promotion_beyond_the_sealed_end() {
+    let mut fixture = Fixture::start().await;
+    let mut first = fixture.start_streaming_standby("first").await;
+    let mut second = fixture.start_streaming_standby("second").await;
+    fixture.insert_rows(100).await;
+    second.stop_server(Signal::INT).await.unwrap();
+    fixture.ingest.kill_process().unwrap();
+    insert_local_rows(&fixture.primary, 1).await;
+    wait_for_rows(&mut first, 101).await;
+    fixture.primary.stop_server(Signal::QUIT).await.unwrap();
+    second.start_server().await.unwrap();
+
+    let timeline = fixture.run_failover(&first).await;
+    wait_until("the standby has polled the empty timeline", async || {
+        let log = read_server_log(&second);
+        let (_, tail) = log
+            .split_once("new target timeline is 2")
+            .unwrap_or_default();
+        tail.contains("waiting for WAL") || tail.contains("shut down")
+    })
+    .await;
+    fixture.attach_primary(first, &timeline).await;
+    fixture.insert_rows(1).await;
+    wait_for_rows(&mut second, 102).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_to_a_standby_whose_restore_command_fails_seals_nothing() {
+    let mut fixture = Fixture::start().await;
+    let mut standby = fixture.start_standby("standby", "").await;
+    standby.stop_server(Signal::INT).await.unwrap();
+    standby
+        .append_settings("restore_command = 'false'")
+        .unwrap();
+    standby.start_server().await.unwrap();
+    fixture.insert_rows(1).await;
+    let arguments = ["failover", &fixture.spec.id.to_string()];
+    let command = build_primary_command(&fixture.cluster, &standby, &arguments);
+    expect_failure(command, "has sealed nothing").await;
+    assert_eq!(list_slots(&standby).await, "");
+    fixture.insert_rows(1).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_refuses_a_standby_that_would_commit_asynchronously() {
+    let mut fixture = Fixture::start().await;
+    let settings = "synchronous_standby_names = ''";
+    let standby = fixture.start_standby("standby", settings).await;
+    let command = fixture.build_failover_command(&standby);
+    expect_failure(command, "synchronous_standby_names").await;
+    fixture.insert_rows(1).await;
+}
+
+async fn wait_for_trimming(fixture: &Fixture, timeline: TimelineId) {
+    let spec = fixture.client.find_timeline(timeline).await.unwrap();
+    let reader = fixture.client.get_reader();
+    let end_lsn = reader.get_commit_lsn(timeline).await.unwrap();
+    let expected_lsn = spec.segment_size.round_down(end_lsn);
+    assert!(expected_lsn > spec.start_lsn);
+    for node in spec.membership.members {
+        wait_until("the predecessor is trimmed", async || {
+            let state = reader.get_replica_state(node, timeline).await;
+            state.is_ok_and(|state| state.progress.start_lsn >= expected_lsn)
+        })
+        .await;
+    }
+}
+
+fn format_consumer_settings(fixture: &Fixture) -> String {
+    let command = fixture.format_shell_command("report-durable", "%r --timeout 90s");
+    format!("archive_cleanup_command = {command}")
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn restart_point_on_a_successor_releases_its_predecessor() {
+    let mut fixture = Fixture::start().await;
+    let (predecessor, settings) = (fixture.spec.id, format_consumer_settings(&fixture));
+    let standby = fixture.start_standby("standby", "").await;
+    let mut consumer = fixture.start_standby("consumer", &settings).await;
+    let timeline = fixture.run_failover(&standby).await;
+    fixture.attach_primary(standby, &timeline).await;
+    // The second restart point reports an LSN that the predecessor's replicas already have.
+    for row_count in [1, 2] {
+        fixture.primary.run_query("CHECKPOINT").await.unwrap();
+        fixture.insert_rows(1).await;
+        wait_for_rows(&mut consumer, row_count).await;
+        consumer.run_query("CHECKPOINT").await.unwrap();
+        wait_for_trimming(&fixture, predecessor).await;
+    }
+    let log = read_server_log(&consumer);
+    assert!(!log.contains("no quorum of replicas confirmed"), "{log}");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn promotion_of_the_consumer_releases_the_predecessor() {
+    let mut fixture = Fixture::start().await;
+    let (predecessor, settings) = (fixture.spec.id, format_consumer_settings(&fixture));
+    let consumer = fixture.start_standby("consumer", &settings).await;
+    fixture.insert_rows(50_000).await;
+    fixture.run_failover(&consumer).await;
+    wait_for_trimming(&fixture, predecessor).await;
+}

@@ -1,0 +1,112 @@
+//! Compares a server with all the WAL that a recovery into a timeline replays.
+//!
+//! A new timeline is empty until it is ingested, and a server can leave the lineage before the
+//! timeline that its history names last. Either way, the relevant WAL is in an ancestor.
+
+use walbroker_client::Client;
+use walbroker_core::catalog::TimelineSpec;
+use walbroker_core::{Lsn, TimelineId};
+
+use crate::PostgresError;
+use crate::lineage::Lineage;
+use crate::records::{ends_in_switch_padding, has_complete_record};
+use crate::server::Server;
+
+/// The part of one timeline that a recovery can replay.
+struct Member {
+    spec: TimelineSpec,
+    /// Where its own records begin. `None` if it has no live predecessor.
+    switch_lsn: Option<Lsn>,
+    end_lsn: Lsn,
+}
+
+/// The committed WAL of a timeline and of its live ancestors, newest first.
+pub(crate) struct Ancestry<'a> {
+    client: &'a Client,
+    timeline: TimelineId,
+    members: Vec<Member>,
+}
+
+impl<'a> Ancestry<'a> {
+    /// Reads the commit LSNs. The result answers only for LSNs from `min_lsn` on, so that older
+    /// ancestors need no quorum.
+    pub(crate) async fn load_from(
+        client: &'a Client,
+        timeline: TimelineId,
+        min_lsn: Lsn,
+    ) -> Result<Self, PostgresError> {
+        let mut lineage = Lineage::default();
+        lineage.load_ancestors(client, timeline).await?;
+        let mut specs = lineage.iter_specs().rev().peekable();
+        let mut members = Vec::new();
+        while let Some(&spec) = specs.next() {
+            let commit_lsn = client.get_reader().get_commit_lsn(spec.id).await?;
+            let shared_lsn = lineage.find_shared_lsn(timeline, spec.id);
+            let end_lsn = commit_lsn.min(shared_lsn.unwrap_or_default());
+            let switch_lsn = specs.peek().and(lineage.find_switch_lsn(spec.id));
+            members.push(Member {
+                spec,
+                switch_lsn,
+                end_lsn,
+            });
+            // This timeline has a copy of all that its ancestors have from its start on.
+            if spec.start_lsn < min_lsn.min(end_lsn) && switch_lsn <= Some(end_lsn) {
+                break;
+            }
+        }
+        Ok(Self {
+            client,
+            timeline,
+            members,
+        })
+    }
+
+    pub(crate) fn get_end_lsn(&self) -> Lsn {
+        let ends = self.members.iter().map(|member| member.end_lsn);
+        ends.max().unwrap_or_default()
+    }
+
+    /// Returns whether a server that has replayed up to `lsn` lacks a complete record.
+    pub(crate) async fn has_record_after(&self, lsn: Lsn) -> Result<bool, PostgresError> {
+        for member in &self.members {
+            let own_lsn = (lsn >= member.spec.start_lsn).then_some(lsn);
+            let Some(record_lsn) = own_lsn.or(member.switch_lsn) else {
+                return Ok(true);
+            };
+            if has_complete_record(self.client, &member.spec, record_lsn, member.end_lsn).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Compares the last segment that `server` shares below `lsn`, and returns the segment boundary
+    /// from which it must supply the WAL of a successor.
+    pub(crate) async fn verify_server(
+        &self,
+        server: &mut Server,
+        lsn: Lsn,
+    ) -> Result<Lsn, PostgresError> {
+        let (spec, end_lsn) = (self.members.iter())
+            .map(|member| (&member.spec, member.end_lsn.min(lsn)))
+            .filter(|&(spec, end_lsn)| end_lsn >= spec.start_lsn)
+            .max_by_key(|&(spec, end_lsn)| (end_lsn > spec.start_lsn, end_lsn))
+            .ok_or(PostgresError::NotDescendant(self.timeline))?;
+        let start_lsn = spec.segment_size.round_down(end_lsn);
+        let next_segment_lsn = start_lsn + spec.segment_size.to_bytes();
+        match server
+            .verify_last_segment(self.client, spec.id, end_lsn)
+            .await
+        {
+            // Replay of a WAL switch ends in the next segment, and the checkpoint at the end of
+            // recovery removes this one. The timeline lacks only zeros, which a restore adds.
+            Err(PostgresError::WalRemoved(_))
+                if lsn >= next_segment_lsn
+                    && ends_in_switch_padding(self.client, spec, end_lsn).await? =>
+            {
+                Ok(next_segment_lsn)
+            }
+            result => result.map(|()| start_lsn),
+        }
+    }
+}
