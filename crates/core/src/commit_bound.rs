@@ -4,6 +4,7 @@
 //! true end of the log first takes a [`CommitBound`] from a quorum, and then waits for a replica
 //! whose commit LSN covers it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -45,23 +46,27 @@ impl CommitBound {
     /// admitted gives no sample: it may not know that a peer's disk was replaced in its absence.
     ///
     /// Such a quorum intersects every commit's quorum, so its best log contains every commit, by
-    /// the same argument as in an election.
+    /// the same argument as in an election. That holds for each quorum, so the lowest one counts:
+    /// a tail that only one member has accepted may never commit.
     pub fn from_samples(membership: &Membership, samples: &[StateSample]) -> Option<Self> {
         let counted = samples.iter().filter(|sample| {
             sample.state.progress.is_verified
                 && sample.state.alarm != Some(Alarm::LogLost)
                 && sample.is_current(membership, samples)
         });
-        if !membership.has_quorum(|node| counted.clone().any(|sample| sample.node == node)) {
-            return None;
-        }
+        let Reverse(best_position) = membership.get_quorum_value(|node| {
+            let sample = counted.clone().find(|sample| sample.node == node)?;
+            Some(Reverse(sample.state.get_position()))
+        })?;
         Some(Self {
-            best_position: counted
-                .clone()
-                .map(|sample| sample.state.get_position())
-                .max()?,
+            best_position,
             witnessed_lsn: counted.map(|sample| sample.state.witnessed_lsn).max()?,
         })
+    }
+
+    /// Returns whether a state may cover this bound without covering `other`.
+    pub fn is_below(&self, other: &Self) -> bool {
+        self.best_position < other.best_position || self.witnessed_lsn < other.witnessed_lsn
     }
 
     /// Returns whether the commit LSN of `state` is at or above every commit under this bound.

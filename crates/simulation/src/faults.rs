@@ -27,6 +27,8 @@ pub enum Fault {
     /// The node's packets arrive this much later. On a broker, this makes every view stale.
     Delay(NodeId, Duration),
     DiskStall(NodeId),
+    /// Every sync of every log node takes this much longer.
+    SlowSyncs(Duration),
     Store(NodeId, StoreFault),
     WrongAnswer(WrongAnswer),
     /// Every request of a log node takes `latency`, after its body has crossed that node's link.

@@ -100,6 +100,14 @@ impl World {
         })
     }
 
+    pub(crate) fn draw_sync_latency(&mut self) -> Duration {
+        let delay = self.faults.iter().find_map(|fault| match *fault {
+            Fault::SlowSyncs(delay) => Some(delay),
+            _ => None,
+        });
+        self.draw_latency() + delay.unwrap_or_default()
+    }
+
     pub(crate) fn has_fault(&self, fault: Fault) -> bool {
         self.faults.contains(&fault)
     }

@@ -242,11 +242,12 @@ impl CatchUp {
         Some(now) < self.recovery_deadline
     }
 
-    /// Returns whether the caller must stand for election, because neither peer has helped.
-    pub(super) fn start_tail_recovery(&mut self, now: Instant) -> bool {
+    /// Returns whether the caller must stand for election, because neither peer has helped. The
+    /// election's timeout counts from `start_time`.
+    pub(super) fn start_tail_recovery(&mut self, start_time: Instant) -> bool {
         let is_due = self.miss_count >= 2 && self.recovery_deadline.is_none();
         if is_due {
-            self.recovery_deadline = Some(now + RECOVERY_ELECTION_TIMEOUT);
+            self.recovery_deadline = Some(start_time + RECOVERY_ELECTION_TIMEOUT);
         }
         is_due
     }

@@ -1,5 +1,7 @@
 //! Group commit: one batch is written while the next accumulates.
 
+use std::time::Duration;
+
 use super::replica_table::ReplicaIndex;
 use super::{Action, SessionId};
 use crate::protocol::{ReplyBody, RequestBody};
@@ -33,6 +35,7 @@ pub(super) struct DiskQueue {
     pub(super) open_batch: Batch,
     writing_batch: Option<(Instant, Batch)>,
     sealed_count: u64,
+    pub(super) last_write_duration: Duration,
 }
 
 impl DiskQueue {

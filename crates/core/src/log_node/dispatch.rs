@@ -182,7 +182,12 @@ impl LogNode {
                         replica.record_refused_writer(session, term)
                     });
                 }
-                refuse_request(context, session, timeline, Refused { tag, refusal });
+                // Clients match these by their order, so a refusal must not overtake a state.
+                let replica = self.replicas.get_replica(timeline);
+                let batch = (replica
+                    .filter(|it| tag == RequestTag::GetState && is_visible(it, role)))
+                .map_or_else(BatchNumber::default, Replica::get_last_batch);
+                refuse_request(context, batch, session, timeline, Refused { tag, refusal });
             }
         }
         if let Some(counts) = counts {
@@ -237,6 +242,7 @@ impl LogNode {
                 let (tag, refusal) = (request.body.get_tag(), Refusal::UnknownTimeline);
                 refuse_request(
                     &mut self.context,
+                    BatchNumber::default(),
                     session,
                     request.timeline,
                     Refused { tag, refusal },
@@ -382,8 +388,10 @@ impl LogNode {
     }
 }
 
+/// Sends the refusal once `batch` is durable.
 fn refuse_request(
     context: &mut Context,
+    batch: BatchNumber,
     session: SessionId,
     timeline: TimelineId,
     refused: Refused,
@@ -391,10 +399,7 @@ fn refuse_request(
     context.refusal_counts.add_refusal(&refused.refusal);
     // Waiting for the node's metadata orders this after a deleted replica's last replies.
     let reply = ReplyBody::Refused(Box::new(refused));
-    context.emit_after(
-        BatchNumber::default(),
-        Output::Reply(session, timeline, reply),
-    );
+    context.emit_after(batch, Output::Reply(session, timeline, reply));
 }
 
 /// A tenant's session cannot distinguish another tenant's timeline from an unknown one.

@@ -81,6 +81,10 @@ impl Log {
         self.flush_lsn
     }
 
+    pub(super) fn get_last_batch(&self) -> BatchNumber {
+        self.batch
+    }
+
     pub(super) fn get_version(&self) -> u64 {
         self.version
     }

@@ -144,6 +144,7 @@ impl LogNode {
         self.context.now = now;
         self.context.disk_usage = usage;
         let (start_time, batch) = self.context.disk.finish_batch();
+        self.context.disk.last_write_duration = now - start_time;
         self.context.admission.record_write(
             batch.byte_count,
             now - start_time,

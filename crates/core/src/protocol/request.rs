@@ -89,7 +89,7 @@ pub const BACKLOG_SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 pub enum Candidacy {
     /// A new writer, which fences every earlier one.
     Open,
-    /// A writer that opened at this term, and continues unless another writer has stood since.
+    /// A writer that opened or last won at this term, and continues unless another has stood since.
     Reopen(Term),
     /// A replica that commits the tail of a silent writer and appends nothing.
     TailRecovery,

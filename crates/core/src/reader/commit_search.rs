@@ -15,8 +15,10 @@ pub(super) struct CommitSearch {
     poll_times: BTreeMap<NodeId, Option<Instant>>,
     /// The last answer of each replica.
     samples: Vec<StateSample>,
-    /// The first bound is kept, or a busy writer would always stay ahead of it.
-    bound: Option<CommitBound>,
+    /// Covering any one suffices. The first is kept, or a busy writer would always stay ahead of it.
+    bounds: Vec<CommitBound>,
+    /// The highest commit LSN among the samples since the first bound.
+    commit_lsn: Option<Lsn>,
 }
 
 impl CommitSearch {
@@ -42,6 +44,7 @@ impl CommitSearch {
         if let Some(commit_lsn) = self.find_commit_lsn(membership) {
             return Ok(Some(commit_lsn));
         }
+        self.record_progress(context);
         for node in membership.iter_nodes() {
             let poll_time = self.poll_times.entry(node).or_insert(Some(context.now));
             if poll_time.take_if(|time| *time <= context.now).is_some() {
@@ -54,15 +57,26 @@ impl CommitSearch {
     }
 
     fn find_commit_lsn(&mut self, membership: &Membership) -> Option<Lsn> {
-        if self.bound.is_none() {
-            self.bound = CommitBound::from_samples(membership, &self.samples);
-        }
-        let bound = self.bound?;
-        self.samples
-            .iter()
-            .filter(|sample| bound.is_covered_by(&sample.state))
-            .map(|sample| sample.state.progress.commit_lsn)
+        let bound = CommitBound::from_samples(membership, &self.samples)
+            .filter(|bound| self.bounds.iter().all(|known| bound.is_below(known)));
+        self.bounds.extend(bound);
+        (self.samples.iter().map(|sample| &sample.state))
+            .filter(|state| self.bounds.iter().any(|bound| bound.is_covered_by(state)))
+            .map(|state| state.progress.commit_lsn)
             .max()
+    }
+
+    /// Restarts the timeout while commits approach a bound, which at a rate limit can take longer.
+    fn record_progress(&mut self, context: &mut Context<'_>) {
+        let commit_lsn = (self.samples.iter())
+            .map(|sample| sample.state.progress.commit_lsn)
+            .max();
+        if !self.bounds.is_empty() && commit_lsn > self.commit_lsn {
+            if self.commit_lsn.is_some() {
+                context.state.progress_time = context.now;
+            }
+            self.commit_lsn = commit_lsn;
+        }
     }
 }
 

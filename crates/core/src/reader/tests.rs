@@ -71,12 +71,16 @@ impl Fixture {
     }
 
     fn send_state(&mut self, node: NodeId, lsn: u64) {
+        self.send_positions(node, lsn, lsn);
+    }
+
+    fn send_positions(&mut self, node: NodeId, flush_lsn: u64, commit_lsn: u64) {
         let mut state = ReplicaState {
             membership_version: crate::MembershipVersion(1),
             ..ReplicaState::default()
         };
         state.progress.is_verified = true;
-        (state.progress.flush_lsn, state.progress.commit_lsn) = (Lsn(lsn), Lsn(lsn));
+        (state.progress.flush_lsn, state.progress.commit_lsn) = (Lsn(flush_lsn), Lsn(commit_lsn));
         self.send_reply(node, ReplyBody::State(Box::new(state)));
     }
 
@@ -158,6 +162,39 @@ fn search_uses_no_state_that_was_requested_before_it() {
         fixture.take_result(),
         Some(Ok(Outcome::CommitLsn(Lsn(20))))
     ));
+}
+
+#[test]
+fn search_waits_for_a_tail_only_until_a_quorum_lacks_it() {
+    for (third_flush_lsn, is_complete) in [(10, true), (50, false)] {
+        let mut fixture = Fixture::new(Operation::FindCommit);
+        let [(first, _), (second, _), (third, _)] = fixture.expect_requests(1);
+        fixture.send_positions(first, 90, 10);
+        fixture.send_state(second, 10);
+        assert!(fixture.take_result().is_none());
+        fixture.send_positions(third, third_flush_lsn, 10);
+        match fixture.take_result() {
+            Some(Ok(Outcome::CommitLsn(Lsn(10)))) if is_complete => {}
+            None if !is_complete => {}
+            result => panic!("unexpected {result:?} with flush_lsn {third_flush_lsn}"),
+        }
+    }
+}
+
+#[test]
+fn search_outlasts_its_timeout_only_while_commits_approach_a_bound() {
+    for answering_count in [1, 2] {
+        let mut fixture = Fixture::new(Operation::FindCommit);
+        let requests = fixture.expect_requests::<3>(1);
+        for commit_lsn in 1..=20 {
+            for (node, _) in &requests[..answering_count] {
+                fixture.send_positions(*node, commit_lsn + 19, commit_lsn);
+            }
+            fixture.run_millis(1000);
+        }
+        let result = fixture.take_result().unwrap();
+        assert_eq!(result.is_ok(), answering_count == 2, "{result:?}");
+    }
 }
 
 #[test]

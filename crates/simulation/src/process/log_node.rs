@@ -225,7 +225,8 @@ impl LogNodeProcess {
                 .world
                 .get_disk_mut(environment.id.node)
                 .unsynced_batch = operations;
-            environment.defer_input(Input::Synced);
+            let latency = environment.world.draw_sync_latency();
+            (environment.world).schedule_input(latency, environment.id, Input::Synced);
         }
         let batches: Vec<_> = std::iter::from_fn(|| self.node.poll_responses()).collect();
         let (id, responses) = (

@@ -2,6 +2,7 @@
 
 mod deletion;
 mod disk_pressure;
+mod elections;
 mod exclusion;
 mod faulty_clients;
 mod reads;

@@ -15,6 +15,8 @@ use crate::{Term, WriterId};
 const BUSY_WRITER_TIMEOUT_FACTOR: u32 = 7;
 /// Makes an overloaded node, whose elections are slow, start few of them.
 const MAX_ELECTION_COUNT: usize = 256;
+/// The vote, the announcement and the copy of the tail each wait for the write in flight and their own.
+const WRITES_PER_ELECTION: u32 = 6;
 
 impl Replica {
     pub(in crate::log_node) fn handle_recover(&mut self, context: &mut Context, term: Term) {
@@ -62,13 +64,22 @@ impl Replica {
             .unwrap_or_default() as u32;
         let stagger = context.settings.tail_recovery_timeout * rank / 3;
         let absence = self.get_writer_absence(context);
-        let is_abandoned = !peer.is_writer_active && absence >= Some(stagger);
+        // A longer write was a stall, which has ended.
+        let disk_delay = Some(context.disk.last_write_duration)
+            .filter(|&duration| duration <= context.settings.disk_stall_timeout)
+            .map_or(Duration::ZERO, |duration| duration * WRITES_PER_ELECTION);
+        // On slow disks, a peer's recovery outlasts the writer's timeout, and must not be outbid.
+        let rival_delay = match self.acceptor.promise.term > self.acceptor.writer_promise.term {
+            true => disk_delay.saturating_sub(context.settings.tail_recovery_timeout),
+            false => Duration::ZERO,
+        };
+        let is_abandoned = !peer.is_writer_active && absence >= Some(stagger + rival_delay);
         if is_abandoned
             && self.is_verified()
             && peer.progress.is_verified
             && context.writer.get_timeline_count() < MAX_ELECTION_COUNT
             && let Some(catch_up) = &mut self.catch_up
-            && catch_up.start_tail_recovery(context.now)
+            && catch_up.start_tail_recovery(context.now + disk_delay)
         {
             let known_term = self
                 .acceptor

@@ -5,4 +5,5 @@ mod elections;
 mod exclusion;
 mod fixture;
 mod silent_writer;
+mod states;
 mod tail_extents;

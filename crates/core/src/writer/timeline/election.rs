@@ -1,7 +1,7 @@
 //! Winning a term, and choosing the log that it adopts.
 
 use super::{Phase, TimelineWriter, Unanimity};
-use crate::protocol::{Candidacy, ReplicaState, TermPromise};
+use crate::protocol::{Candidacy, ReplicaState};
 use crate::writer::{Context, WriterError};
 use crate::{Lsn, Term};
 
@@ -13,6 +13,7 @@ impl TimelineWriter {
     pub(in crate::writer) fn start_election(&mut self, context: &mut Context, known_term: Term) {
         self.term = self.term.max(known_term).next();
         self.phase = Phase::Electing {
+            start_time: context.now,
             best_vote: None,
             witnessed_lsn: self.commit_lsn,
         };
@@ -38,6 +39,7 @@ impl TimelineWriter {
         self.replicas[index].has_voted = true;
         let has_quorum = self.get_quorum_value(|replica| replica.has_voted);
         let Phase::Electing {
+            start_time,
             best_vote,
             witnessed_lsn,
         } = &mut self.phase
@@ -53,6 +55,7 @@ impl TimelineWriter {
         if !has_quorum {
             return Ok(());
         }
+        self.contention.record_votes(context.now - *start_time);
         let (end_lsn, witnessed_lsn) = (best.progress.flush_lsn, *witnessed_lsn);
         if end_lsn < witnessed_lsn {
             // The voters may have witnessed the log of the slowest member.
@@ -83,8 +86,16 @@ impl TimelineWriter {
                 return Err(WriterError::Fenced { term });
             }
         }
+        // No opening can win a lower term any more, so the promises to such openings are void.
+        if let Candidacy::Reopen(open_term) = &mut self.candidacy {
+            *open_term = self.term;
+        }
         self.led_terms.push(self.term);
-        let timeout = context.settings.adoption_timeout;
+        let mut timeout = context.settings.adoption_timeout;
+        if self.candidacy == Candidacy::TailRecovery {
+            // The announcement and the copy of the tail each take as long as the votes.
+            timeout += self.contention.get_vote_duration() * 2;
+        }
         let history = best.history.start_term(self.term, end_lsn);
         self.phase = Phase::Leading {
             history,
@@ -93,35 +104,5 @@ impl TimelineWriter {
         self.set_timer(context, timeout);
         self.reset_replicas(context);
         Ok(())
-    }
-
-    pub(super) fn handle_stale_term(
-        &mut self,
-        context: &mut Context,
-        promised_term: Term,
-        writer_promise: TermPromise,
-    ) -> Result<(), WriterError> {
-        // The replica voted for the loser of this term, and accepts the winner's announcement.
-        if promised_term == self.term && matches!(self.phase, Phase::Leading { .. }) {
-            return Ok(());
-        }
-        match self.candidacy {
-            Candidacy::TailRecovery if !self.is_sealer => Err(WriterError::Fenced {
-                term: promised_term,
-            }),
-            Candidacy::Open | Candidacy::Reopen(_) if promised_term.is_sealed() => {
-                Err(WriterError::Sealed)
-            }
-            Candidacy::Reopen(open_term) if writer_promise.term > open_term => {
-                Err(WriterError::Fenced {
-                    term: writer_promise.term,
-                })
-            }
-            _ => {
-                self.short_election_count = 0;
-                self.start_election(context, promised_term);
-                Ok(())
-            }
-        }
     }
 }

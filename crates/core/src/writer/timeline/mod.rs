@@ -5,6 +5,7 @@ mod held;
 mod merging;
 mod refusals;
 mod reservations;
+mod rivals;
 mod unanimity;
 
 use std::cmp::Reverse;
@@ -16,6 +17,7 @@ use smallvec::SmallVec;
 use self::held::HeldChunks;
 use self::merging::merge_chunks;
 use self::reservations::{LimitedReplica, count_chunks_below};
+use self::rivals::Contention;
 use self::unanimity::Unanimity;
 use super::table::TimelineIndex;
 use super::{ANNOUNCEMENT_DELAY, Context, WriterError, WriterEvent};
@@ -32,10 +34,12 @@ use crate::{
 #[derive(Clone, Debug)]
 enum Phase {
     Electing {
+        start_time: Instant,
         best_vote: Option<Box<ReplicaState>>,
         witnessed_lsn: Lsn,
     },
-    /// The best log ended below a witnessed LSN. The timer starts another election.
+    /// The best log ended below a witnessed LSN, or a rival has a higher term. The timer starts
+    /// another election.
     Abandoned,
     /// The term is won. `adoption_deadline` is cleared once a quorum has flushed the adopted log.
     Leading {
@@ -92,6 +96,7 @@ pub(super) struct TimelineWriter {
     timer_deadline: Option<Instant>,
     retry_count: u8,
     short_election_count: u8,
+    contention: Contention,
     throttle: Throttle,
 }
 
@@ -124,6 +129,7 @@ impl TimelineWriter {
             timer_deadline: None,
             retry_count: 0,
             short_election_count: 0,
+            contention: Contention::default(),
             throttle: Throttle::Inactive,
         }
     }
@@ -278,6 +284,7 @@ impl TimelineWriter {
             .timer_deadline
             .take_if(|current| *current == deadline)
             .is_none()
+            || self.resolve_fence(context)
         {
             return;
         }
@@ -421,6 +428,9 @@ impl TimelineWriter {
             return;
         };
         let (term, was_adopting) = (self.term, adoption_deadline.take().is_some());
+        if was_adopting {
+            self.contention = Contention::default();
+        }
         if was_adopting && !matches!(self.candidacy, Candidacy::Reopen(_)) {
             self.finish_opening(context, commit_lsn);
             context.due_announcements.push(self.index);

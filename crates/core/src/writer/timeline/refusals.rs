@@ -16,7 +16,7 @@ impl TimelineWriter {
             Refusal::StaleTerm {
                 promised_term,
                 writer_promise,
-            } => return self.handle_stale_term(context, promised_term, writer_promise),
+            } => return self.handle_stale_term(context, index, promised_term, writer_promise),
             Refusal::StaleMembership(membership) => self.update_membership(context, membership),
             Refusal::PermissionDenied | Refusal::TooLarge { .. } | Refusal::Malformed(_) => {
                 return Err(WriterError::Refused(refusal));

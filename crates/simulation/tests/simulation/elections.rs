@@ -1,0 +1,118 @@
+//! Rival candidates, and the promises that failed ones leave behind.
+
+use std::time::Duration;
+
+use walbroker_core::Lsn;
+use walbroker_simulation::*;
+
+use crate::scenario::*;
+
+const SYNC_MILLIS: [u64; 3] = [5, 50, 400];
+
+/// Starts a timeline that needs both remaining members, so no opening is unanimous.
+fn start_with_slow_quorum(seed: u64, sync_millis: u64) -> Simulation {
+    println!("seed {seed}, syncs of {sync_millis} ms");
+    let mut simulation = start_scenario(seed);
+    simulation.commit_bytes(100);
+    simulation.stop_node(MEMBERS[2], Shutdown::Crash);
+    simulation.run_seconds(10);
+    simulation.add_fault(Fault::SlowSyncs(Duration::from_millis(sync_millis)));
+    simulation
+}
+
+#[test]
+fn one_of_two_concurrent_openings_wins() {
+    for (seed, sync_millis) in (0..30).zip(SYNC_MILLIS.into_iter().cycle()) {
+        let mut simulation = start_with_slow_quorum(seed, sync_millis);
+        for writer in [WRITER, RIVAL_WRITER] {
+            simulation.open_timeline(writer, TIMELINE);
+        }
+        simulation.wait_until(10, |simulation| simulation.get_count("writer.Opened") > 1);
+        simulation.wait_until(10, |simulation| simulation.get_count("writer.Opened") == 3);
+    }
+}
+
+#[test]
+fn concurrent_seals_complete() {
+    for (seed, sync_millis) in (0..30).zip(SYNC_MILLIS.into_iter().cycle()) {
+        let mut simulation = start_with_slow_quorum(seed, sync_millis);
+        for writer in [WRITER, RIVAL_WRITER] {
+            simulation.seal_timeline(writer, TIMELINE);
+        }
+        simulation.wait_until(10, |simulation| simulation.get_count("writer.Sealed") > 0);
+        simulation.wait_until(10, |simulation| simulation.get_count("writer.Sealed") == 2);
+    }
+}
+
+#[test]
+fn tail_is_recovered_although_an_election_outlasts_the_writer_timeout() {
+    for seed in 0..30 {
+        let sync_millis = 400 + seed * 20 % 560;
+        println!("seed {seed}, syncs of {sync_millis} ms");
+        let mut simulation = start_scenario(seed);
+        let end_lsn = simulation.commit_bytes(100) + 100;
+        let busy_timeline = simulation.create_timeline(MEMBERS, Lsn(0));
+        simulation.open_timeline(RIVAL_WRITER, busy_timeline);
+        if seed % 2 == 0 {
+            simulation.stop_node(MEMBERS[seed as usize % 3], Shutdown::Crash);
+        }
+        simulation.run_seconds(10);
+        if seed % 2 == 0 {
+            let (from, to) = (WRITER, MEMBERS[(seed as usize + 1) % 3]);
+            simulation.add_fault(Fault::Cut { from, to });
+        }
+        simulation.add_fault(Fault::SlowSyncs(Duration::from_millis(sync_millis)));
+        simulation.append_bytes(WRITER, TIMELINE, 100);
+        simulation.run_for(Duration::from_millis(20));
+        // After this candidate's votes, only an election can commit the tail.
+        simulation.open_timeline(WRITER, TIMELINE);
+        simulation.run_for(Duration::from_millis(20));
+        simulation.stop_node(WRITER, Shutdown::Crash);
+        // Each write also waits for the sync of the other timeline's appends.
+        let step_count = (0..600).position(|_| {
+            simulation.append_bytes(RIVAL_WRITER, busy_timeline, 1);
+            simulation.run_for(Duration::from_millis(100));
+            simulation.get_applied_lsn(TIMELINE) == Some(end_lsn)
+        });
+        // On the slowest of these disks, the append and a single election take 10 s.
+        assert!(
+            step_count.is_some_and(|count| count < 120),
+            "the tail was delivered after {step_count:?} steps of 100 ms"
+        );
+    }
+}
+
+#[test]
+fn promises_to_earlier_failed_openings_fence_no_writer() {
+    let [survivor, second, third] = MEMBERS;
+    for seed in 0..10 {
+        let mut simulation = start_scenario(seed);
+        simulation.commit_bytes(100);
+        for node in [second, third] {
+            simulation.stop_node(node, Shutdown::Crash);
+        }
+        for _ in 0..2 + seed {
+            simulation.open_timeline(WRITER, TIMELINE);
+            simulation.run_seconds(1);
+        }
+        simulation.stop_node(survivor, Shutdown::Crash);
+        simulation.open_timeline(WRITER, TIMELINE);
+        for node in [second, third] {
+            simulation.start_node(node);
+        }
+        simulation.wait_until(10, |simulation| simulation.get_count("writer.Opened") == 2);
+        simulation.commit_bytes(100);
+        simulation.start_node(survivor);
+        simulation.run_seconds(10);
+        assert_eq!(simulation.get_count("writer.Fenced"), 0);
+        // The replica that made the promises counts again.
+        simulation.stop_node(second, Shutdown::Crash);
+        assert_eq!(simulation.commit_bytes(100), Lsn(300));
+
+        simulation.open_timeline(RIVAL_WRITER, TIMELINE);
+        simulation.wait_until(10, |simulation| simulation.get_count("writer.Opened") == 3);
+        simulation.append_bytes(WRITER, TIMELINE, 100);
+        simulation.wait_until(1, |simulation| simulation.get_count("writer.Fenced") == 1);
+        simulation.check_recovery();
+    }
+}

@@ -1,0 +1,17 @@
+# A failed opening fenced a later writer
+
+**Found by** a model tester (known bugs), and by seed 23314 of the simulation's faulty writer.
+
+**Symptom.** Two openings timed out on the only live replica. A later writer opened on the other two, and got `Fenced` when the first returned.
+
+**Cause.** The writer took one replica's higher `writer_promise` for proof of a successor.
+
+**Fix.** It is fenced only once the replicas without such a promise form no quorum. Otherwise it stands again, which a real successor's quorum refuses.
+A writer that wins again announces that term as its opening, which voids the stale promise and lets that replica count again.
+
+**Cost.** A replaced writer that reaches only one of its successor's replicas gets a retryable timeout instead of `Fenced`.
+
+**Remainder.** A reconciliation or takeover copies the stale promise to a second replica. If that happens before the writer has reached the first, a
+quorum has promised a later opening, and the writer is fenced. No acknowledged byte is lost.
+
+**Test.** `promises_to_earlier_failed_openings_fence_no_writer`.
