@@ -113,7 +113,9 @@ impl Drop for Session {
 pub(crate) fn convert_error(error: SessionError) -> Status {
     let code = match error {
         SessionError::Closed => Code::Aborted,
-        SessionError::StaleIncarnation { .. } => Code::FailedPrecondition,
+        SessionError::StaleIncarnation { .. } | SessionError::IdInUse(_) => {
+            Code::FailedPrecondition
+        }
         SessionError::RackTooLong(_) | SessionError::Protocol(_) => Code::InvalidArgument,
         SessionError::QuotaExceeded { .. }
         | SessionError::TenantQuotaExceeded { .. }

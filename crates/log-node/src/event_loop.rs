@@ -117,7 +117,8 @@ impl EventLoop {
                 &context.transport,
                 &settings.fleet.brokers,
                 Participant { cluster, reporter },
-            )?,
+            )?
+            .with_any_consumer_incarnation(),
             storage: Storage::new(
                 identity,
                 disk.reader.clone(),

@@ -149,6 +149,13 @@ impl ProgressClient {
         Ok(Self { shared, _tasks })
     }
 
+    /// For log nodes: see [`ClientState::accept_any_consumer_incarnation`].
+    #[doc(hidden)]
+    pub fn with_any_consumer_incarnation(self) -> Self {
+        (self.shared.state.lock().client).accept_any_consumer_incarnation();
+        self
+    }
+
     /// Subscribes to `timeline` and allows publishing on it. Writers of `tenant` may read the
     /// published reports. The client must have a [`Reporter`].
     pub fn register_timeline(&self, timeline: TimelineId, tenant: Option<TenantId>) {

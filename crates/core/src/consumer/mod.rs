@@ -252,7 +252,7 @@ impl Consumer {
         std::mem::take(&mut self.publishable_timelines)
             .into_iter()
             .filter_map(|timeline| self.streams.get_stream(timeline))
-            .filter(|stream| !stream.is_follower())
+            .filter(|stream| !stream.is_follower() && stream.state != StreamState::Fenced)
             .map(|stream| (stream.timeline, stream.get_progress()))
     }
 

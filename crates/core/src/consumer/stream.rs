@@ -227,9 +227,12 @@ impl Stream {
         refusal: Refusal,
     ) {
         let is_refused = |lease: &Lease| lease.node == node && lease.epoch == epoch;
+        let mut is_replaced = false;
         if (self.find_request(node)).is_some_and(|request| is_refused(&request.lease)) {
             self.cancel_request(context, node);
         } else if self.iter_leases().any(is_refused) {
+            // Only a later subscription, and so another process, ends a lease with `StaleEpoch`.
+            is_replaced = !self.is_shard;
             self.end_lease(context, node, ChangeReason::Refused);
         } else {
             return;
@@ -237,7 +240,7 @@ impl Stream {
         self.record_failure(context, node);
         match refusal {
             Refusal::StaleEpoch(_) if self.is_follower() => {}
-            Refusal::StaleEpoch(epoch) if epoch.claim > self.claim => {
+            Refusal::StaleEpoch(epoch) if epoch.claim > self.claim || is_replaced => {
                 self.set_state(context, StreamState::Fenced);
                 let timeline = self.timeline;
                 return (context.events).push(ConsumerEvent::Fenced { timeline, epoch });

@@ -423,10 +423,8 @@ fn authorize_request(
         return Err(Refusal::UnknownTimeline);
     }
     let unassigned_node = match (role, body) {
-        // A seal is permanent. Only PostgreSQL's failover needs it without an administrator.
-        (SessionRole::Client { tenant: Some(_) }, _)
-            if is_seal_request(body) && !replica.spec.is_postgres() =>
-        {
+        // A seal is permanent, so it needs an administrator.
+        (SessionRole::Client { tenant: Some(_) }, _) if is_seal_request(body) => {
             return Err(Refusal::PermissionDenied);
         }
         // Any log node may coordinate the replacement of a dead one.

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::broker::rows::{Source, Version};
 use crate::prefetch::prefetch_object;
-use crate::progress::{Incarnation, NodeLoad, Report};
+use crate::progress::{Incarnation, NodeLoad, NodeRole, Report};
 use crate::{NodeId, TimelineId};
 
 /// What a client has received. It holds at most one report per timeline and node, and one load per
@@ -26,6 +26,8 @@ pub struct Updates {
 #[derive(Clone, Debug)]
 struct Watermark {
     node: NodeId,
+    /// A tenant's consumer may claim the id of a log node.
+    role: NodeRole,
     order: (Incarnation, u64),
     /// Whether a report at exactly `order` is accepted.
     is_repeatable: bool,
@@ -47,6 +49,7 @@ pub(super) struct Inbox {
     /// The handle of each element of `reports`.
     report_handles: Vec<u32>,
     loads: BTreeMap<NodeId, NodeLoad>,
+    pub(super) accepts_any_consumer_incarnation: bool,
 }
 
 impl Inbox {
@@ -117,6 +120,7 @@ impl Inbox {
         let index = (watermarks.iter().position(|known| known.node == node)).unwrap_or_else(|| {
             watermarks.push(Watermark {
                 node,
+                role: source.role,
                 order,
                 is_repeatable: true,
                 report_index: u32::MAX,
@@ -124,10 +128,18 @@ impl Inbox {
             watermarks.len() - 1
         });
         let watermark = &mut watermarks[index];
-        if order < watermark.order || (order == watermark.order && !watermark.is_repeatable) {
+        let is_newer = watermark.role != source.role
+            || order > watermark.order
+            || (order == watermark.order && watermark.is_repeatable);
+        if is_newer {
+            (watermark.role, watermark.order, watermark.is_repeatable) =
+                (source.role, order, false);
+        } else if !self.accepts_any_consumer_incarnation
+            || source.role != NodeRole::PageServer
+            || source.incarnation == watermark.order.0
+        {
             return;
         }
-        (watermark.order, watermark.is_repeatable) = (order, false);
         let report = Report {
             timeline,
             node,
@@ -135,7 +147,11 @@ impl Inbox {
             progress: version.progress,
         };
         match self.reports.get_mut(watermark.report_index as usize) {
-            Some(older) if older.timeline == timeline && older.node == node => *older = report,
+            Some(older) if older.timeline == timeline && older.node == node => {
+                if is_newer || older.progress.page_durable_lsn <= report.progress.page_durable_lsn {
+                    *older = report;
+                }
+            }
             _ => {
                 watermark.report_index = self.reports.len() as u32;
                 self.reports.push(report);

@@ -65,6 +65,12 @@ impl ClientState {
         }
     }
 
+    /// Also yields the reports of a consumer whose incarnation is lower than an earlier one. A replica
+    /// merges them by maximum, and after a change of the consumer an id may return with any claim.
+    pub fn accept_any_consumer_incarnation(&mut self) {
+        self.inbox.accepts_any_consumer_incarnation = true;
+    }
+
     /// Subscribes to `timeline` and allows publishing on it. Writers of `tenant` may read the
     /// published reports. The client must have a [`Reporter`](super::Reporter).
     pub fn register_timeline(&mut self, timeline: TimelineId, tenant: Option<TenantId>) {

@@ -109,6 +109,7 @@ impl Router {
     }
 
     /// Opens a session, which replaces any session of the same node with at most its incarnation.
+    /// A tenant replaces only its own sessions, and a session without a tenant replaces any tenant's.
     /// With `tenant`, it receives only the reports that were registered for that tenant, and its
     /// own reports are registered for that tenant.
     pub fn open_session(
@@ -117,7 +118,7 @@ impl Router {
         participant: Participant,
         tenant: Option<TenantId>,
     ) -> Result<SessionId, SessionError> {
-        self.close_predecessor(&participant)?;
+        self.close_predecessor(&participant, tenant)?;
         (self.session_quota)
             .acquire_units(SessionClass::new(&participant, tenant), 1)
             .inspect_err(|_| self.counters.refusal_count += 1)?;
@@ -231,7 +232,11 @@ impl Router {
             .ok_or(SessionError::Closed)
     }
 
-    fn close_predecessor(&mut self, participant: &Participant) -> Result<(), SessionError> {
+    fn close_predecessor(
+        &mut self,
+        participant: &Participant,
+        tenant: Option<TenantId>,
+    ) -> Result<(), SessionError> {
         let Some(reporter) = &participant.reporter else {
             return Ok(());
         };
@@ -240,7 +245,13 @@ impl Router {
         }
         let cluster = self.clusters.get(&participant.cluster);
         if let Some(predecessor) = cluster.and_then(|cluster| cluster.nodes.get(&reporter.node)) {
-            if reporter.incarnation < predecessor.reporter.incarnation {
+            let predecessor_tenant = self.get_session(predecessor.session)?.tenant;
+            if tenant.is_some() && tenant != predecessor_tenant {
+                return Err(SessionError::IdInUse(reporter.node));
+            }
+            if tenant == predecessor_tenant
+                && reporter.incarnation < predecessor.reporter.incarnation
+            {
                 return Err(SessionError::StaleIncarnation {
                     node: reporter.node,
                     current: predecessor.reporter.incarnation,

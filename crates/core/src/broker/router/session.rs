@@ -36,6 +36,8 @@ pub enum SessionError {
         current.boot_count
     )]
     StaleIncarnation { node: NodeId, current: Incarnation },
+    #[error("id {0} has a session of a node or of another tenant")]
+    IdInUse(NodeId),
     #[error("rack has {0} bytes: the limit is {MAX_RACK_BYTES}")]
     RackTooLong(usize),
     #[error("the broker's quota {quota} = {limit} is exhausted")]

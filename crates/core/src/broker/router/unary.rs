@@ -63,10 +63,11 @@ impl Router {
     fn find_unary_session(&self, publication: &Publication) -> Option<SessionId> {
         let cluster = self.clusters.get(&publication.cluster)?;
         let node = cluster.nodes.get(&publication.reporter.node)?;
-        let is_unary = self.sessions[node.session.index.into()]
-            .free_handles
-            .is_some();
-        (is_unary && node.reporter == publication.reporter).then_some(node.session)
+        let session = &self.sessions[node.session.index.into()];
+        (session.free_handles.is_some()
+            && session.tenant == publication.tenant
+            && node.reporter == publication.reporter)
+            .then_some(node.session)
     }
 
     fn open_unary_session(

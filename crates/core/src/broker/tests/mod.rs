@@ -1,5 +1,6 @@
 //! Real routers and clients, joined by in-memory queues.
 
+mod consumers;
 mod fixture;
 mod properties;
 mod quotas;

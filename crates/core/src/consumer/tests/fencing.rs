@@ -145,3 +145,34 @@ fn discarded_bytes_are_returned_as_credit() {
             .contains(&RequestBody::Credit(100 + CREDIT_UNIT_BYTES))
     );
 }
+
+#[test]
+fn external_consumer_is_fenced_by_a_successor_with_its_claim_and_then_releases_nothing() {
+    let mut fixture = Fixture::new(ConsumerSettings::default(), 1);
+    let mut spec = fixture.add_timeline(TIMELINE, [0, 1, 2]);
+    spec.consumer = crate::catalog::ConsumerSpec::External(NodeId(5000));
+    fixture.consumers[0].add_timeline(&spec, CLAIM, Lsn(0), Term(0));
+    fixture.run_millis(1200);
+    let source = list_sources(&fixture)[0];
+    let own_epoch = fixture.nodes[&source].streams[&(0, TIMELINE)].epoch;
+    let epoch = StreamEpoch {
+        claim: CLAIM,
+        counter: 1000,
+    };
+    let refused = crate::protocol::Refused {
+        tag: RequestTag::Stream(own_epoch),
+        refusal: Refusal::StaleEpoch(epoch),
+    };
+    let (timeline, body) = (TIMELINE, ReplyBody::Refused(Box::new(refused)));
+    let consumer = &mut fixture.consumers[0];
+    consumer.handle_link_event(
+        source,
+        LinkEvent::Responses(vec![Response::Reply { timeline, body }]),
+    );
+    assert_eq!(
+        consumer.take_events(),
+        [ConsumerEvent::Fenced { timeline, epoch }]
+    );
+    consumer.report_durable(timeline, Lsn(0));
+    assert_eq!(consumer.take_progress().count(), 0);
+}

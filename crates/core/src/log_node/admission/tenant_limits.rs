@@ -114,10 +114,13 @@ impl TenantBucket {
     }
 
     /// Charges the bytes that peers have committed without this node. Otherwise three limits would
-    /// admit 1.5 times the rate. The gap of a restarted replica must not exclude it for long.
-    pub(in crate::log_node) fn charge_gap(&mut self, now: Instant, byte_count: u64) {
+    /// admit 1.5 times the rate. The gap of a restarted replica must not exclude it for long. Returns
+    /// the charged bytes.
+    pub(in crate::log_node) fn charge_gap(&mut self, now: Instant, byte_count: u64) -> u64 {
         let max_bytes = self.refill_tokens(now, 2 * BURST_DURATION).max(0.0);
-        self.tokens.take_tokens(max_bytes.min(byte_count as f64));
+        let charged_bytes = byte_count.min(max_bytes as u64);
+        self.tokens.take_tokens(charged_bytes as f64);
+        charged_bytes
     }
 
     pub(in crate::log_node) fn get_max_reservation(&self, first_bytes: u64) -> u64 {

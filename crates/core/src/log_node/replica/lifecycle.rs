@@ -89,6 +89,7 @@ impl Replica {
             acceptor,
             writer_session: None,
             reserved_bytes: 0,
+            charged_gap_bytes: 0,
             last_writer_time: context.now,
             election: None,
             early_answers: None,

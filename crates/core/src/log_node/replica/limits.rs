@@ -83,29 +83,37 @@ impl Replica {
         if !is_admitted {
             return Err(Refusal::Backpressure);
         }
+        // A writer can claim a gap of any size, so filling it is free only as far as it was charged.
+        let filled_bytes = range.end.min(received_lsn) - range.start.max(self.acceptor.end_lsn);
         let admission = &mut context.admission;
         if admission.tenants.find_bucket(tenant).is_some() {
             // A writer that cannot reserve may overdraw the bucket, so that any size passes.
             let required_bytes = match admission.is_credit_enabled(session) {
-                true => unreserved_bytes,
+                true => unreserved_bytes.max(1),
                 false => 1,
             };
             let bucket = admission.tenants.find_bucket(tenant).expect("it was found");
-            if unreserved_bytes > 0 {
+            if self.gap.is_none() {
+                self.charged_gap_bytes = 0;
+            }
+            let uncharged_bytes =
+                unreserved_bytes + filled_bytes.saturating_sub(self.charged_gap_bytes);
+            if uncharged_bytes > 0 {
                 let flow = (session, self.spec.id);
                 bucket.take_bytes(
                     now,
                     flow,
-                    unreserved_bytes,
+                    uncharged_bytes,
                     required_bytes,
                     range.end - commit_lsn,
                 )?;
             }
-            bucket.charge_gap(now, range.start - received_lsn);
+            self.charged_gap_bytes = self.charged_gap_bytes.saturating_sub(filled_bytes)
+                + bucket.charge_gap(now, range.start - received_lsn);
         }
         self.reserved_bytes -= byte_count - unreserved_bytes;
-        if byte_count > 0 {
-            admission.record_append(now, tenant, self.consumer_node, byte_count);
+        if byte_count + filled_bytes > 0 {
+            admission.record_append(now, tenant, self.consumer_node, byte_count + filled_bytes);
         }
         Ok(())
     }

@@ -24,7 +24,7 @@ pub(super) struct Cluster {
     now: Instant,
     /// Nodes read it only in [`Self::deliver_catalog`], and their own commits never complete.
     pub(super) catalog: Catalog,
-    nodes: [LogNode; 3],
+    pub(super) nodes: [LogNode; 3],
     /// The nodes whose writes do not complete.
     pub(super) held_syncs: BTreeSet<NodeId>,
     pub(super) events: Vec<(NodeId, Event)>,

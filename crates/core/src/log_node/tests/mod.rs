@@ -7,3 +7,4 @@ mod fixture;
 mod silent_writer;
 mod states;
 mod tail_extents;
+mod tenants;

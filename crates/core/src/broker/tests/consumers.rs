@@ -1,0 +1,54 @@
+//! External consumers, which choose their own ids and incarnations.
+
+use super::fixture::*;
+use crate::TenantId;
+use crate::broker::{Participant, Reporter};
+use crate::progress::NodeRole;
+
+#[test]
+fn only_a_replica_receives_a_consumer_that_returns_with_a_lower_incarnation() {
+    let mut network = Network::with_nodes(1, &[1, 2]);
+    network.clients[0].state.accept_any_consumer_incarnation();
+    network.publish_lsn(0, TIMELINE, 0);
+    network.publish_lsn(1, TIMELINE, 0);
+    for (boot_count, lsn) in [(10, 100), (1, 200)] {
+        let consumer = network.add_client(create_participant(5000, boot_count), None);
+        network.publish_lsn(consumer, TIMELINE, lsn);
+        network.run_millis(200);
+        let session = network.get_stream(consumer, 0).session;
+        network.routers[0].close_session(session);
+        network.clients.pop();
+    }
+    let lsns = [0, 1].map(|client| network.get_lsn(client, TIMELINE, 5000));
+    assert_eq!(lsns, [Some(200), Some(100)]);
+}
+
+#[test]
+fn tenant_with_the_id_of_a_node_neither_replaces_nor_hides_it() {
+    let mut network = Network::with_nodes(1, &[2]);
+    network.publish_lsn(0, TIMELINE, 0);
+    let tenant = Some(TenantId(7));
+    network.clients[0].state.register_timeline(TIMELINE, tenant);
+    let participant = Participant {
+        cluster: CLUSTER,
+        reporter: Some(Reporter {
+            role: NodeRole::PageServer,
+            ..create_reporter(1, u64::MAX)
+        }),
+    };
+    let consumer = network.add_client(participant.clone(), tenant);
+    network.publish_lsn(consumer, TIMELINE, 100);
+    network.run_millis(200);
+    assert_eq!(network.get_lsn(0, TIMELINE, 1), Some(100));
+    network.clients.pop();
+
+    let node = network.add_client(create_participant(1, 1), None);
+    assert!(
+        network.routers[0]
+            .open_session(network.now, participant, tenant)
+            .is_err()
+    );
+    network.publish_lsn(node, TIMELINE, 200);
+    network.run_millis(200);
+    assert_eq!(network.get_lsn(0, TIMELINE, 1), Some(200));
+}
