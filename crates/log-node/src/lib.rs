@@ -155,6 +155,12 @@ async fn run_incarnation(
     }));
     let garbage_collector = recovered.catalog.run_garbage_collector();
     let _garbage_task = AbortOnDropHandle::new(tokio::spawn(garbage_collector));
+    let cache_directory = startup::get_cache_directory(settings);
+    let archive_copy = recovered
+        .catalog
+        .clone()
+        .maintain_archive_copy(cache_directory);
+    let _archive_task = AbortOnDropHandle::new(tokio::spawn(archive_copy));
     let _repair_tasks = start_repair_tasks(settings, context, metrics, &recovered);
     let (health_service, inspections, _monitor_tasks) =
         HealthMonitor::start(context, &settings.fleet, recovered.catalog.clone());

@@ -1,28 +1,32 @@
 //! Gives a store that was restored from a backup everything that one stopped node's disk holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::Context;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
+use walbroker_core::catalog::Catalog;
 use walbroker_core::log_node::{StoredReplica, list_stored_replicas, read_catalog_position};
-use walbroker_core::storage::TailId;
+use walbroker_core::storage::{StoredState, TailId};
 use walbroker_core::{CatalogVersion, Lsn, NodeId, SegmentIndex, TimelineId};
 use walbroker_log_store::LogReader;
-use walbroker_remote_store::keys::{
-    format_segment_prefix, format_tail_prefix, parse_segment_key, parse_tail_key,
-};
+use walbroker_remote_store::keys::{format_segment_prefix, format_tail_prefix};
 use walbroker_remote_store::{
-    HistoryFile, RemoteStore, read_cached_catalog, retry_transient, write_cached_catalog,
+    HistoryFile, RemoteStore, StoreError, StoredObject, read_cached_catalog, retry_transient,
+    write_cached_catalog,
 };
 
 use crate::LogNodeSettings;
 use crate::startup::{get_cache_directory, get_catalog_scope, open_existing_disk};
 
-/// Each holds at most one segment in memory.
 const MAX_PARALLEL_TIMELINES: usize = 16;
+/// For one timeline's segments, the node's tail objects, or the peers' summaries.
+const MAX_PARALLEL_REQUESTS: usize = 8;
+/// Each holds one segment in memory.
+const MAX_PARALLEL_UPLOADS: usize = 16;
 
 /// The result of [`recover_store`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -49,28 +53,21 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
         ))?;
     let store = RemoteStore::open_existing(&settings.store)?;
     let catalog = retry_transient(|| store.recover_catalog(&known)).await?;
-    let prefix = format_tail_prefix(node);
-    let objects = retry_transient(|| store.list_objects(&prefix)).await?;
-    let tails = (objects.iter())
-        .filter(|object| object.byte_count > 0)
-        .filter_map(|object| Some(parse_tail_key(&object.key)?.1));
+    // A disk that the restored chain accepts may have registered on it, with a generation that the
+    // lost history has given to another disk.
+    if let Some(position) = position.filter(|it| it.version < catalog.get_recovery_version())
+        && retry_transient(|| store.find_catalog_position(position)).await? != Some(false)
+    {
+        disk.store.clear_marker();
+    }
+    let replicas = exchange_summaries(&store, node, &catalog, &disk.recovery.state).await?;
     let uploader = Uploader {
         node,
+        tails: find_stored_tails(&store, node, &replicas).await?,
         store,
         reader: disk.store.create_reader(),
-        tails: tails.collect(),
+        upload_permits: Semaphore::new(MAX_PARALLEL_UPLOADS),
     };
-    let mut replicas = list_stored_replicas(&disk.recovery.state)?;
-    replicas.retain(|replica| catalog.get_timeline(replica.spec.id).is_some());
-    // After a reboot, a replica that misses a tail object discards its log and relies on its peers,
-    // which may miss theirs too. An empty object prevents that, and still fails every read.
-    let lost_tails: BTreeSet<_> = (replicas.iter().flat_map(|replica| &replica.extents))
-        .map(|&(_, tail, _)| tail)
-        .filter(|tail| !uploader.tails.contains(tail))
-        .collect();
-    for tail in lost_tails {
-        retry_transient(|| uploader.store.put_tail(node, tail, Bytes::new())).await?;
-    }
     let results: Vec<_> = stream::iter(&replicas)
         .map(|replica| uploader.recover_replica(replica))
         .buffered(MAX_PARALLEL_TIMELINES)
@@ -93,12 +90,103 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
     Ok(recovery)
 }
 
+/// Publishes the summaries of the `stored` replicas, and returns all replicas of `node` with those
+/// that its peers have published so far.
+async fn exchange_summaries(
+    store: &RemoteStore,
+    node: NodeId,
+    catalog: &Catalog,
+    stored: &StoredState,
+) -> anyhow::Result<Vec<StoredReplica>> {
+    let mut stored_replicas = list_stored_replicas(stored)?;
+    stored_replicas.retain(|replica| catalog.get_timeline(replica.spec.id).is_some());
+    let summaries = Vec::from_iter(stored_replicas.iter().map(StoredReplica::to_summary));
+    retry_transient(|| store.write_replica_summaries(node, &summaries)).await?;
+    let specs = catalog
+        .iter_timelines()
+        .filter(|spec| spec.membership.contains(node));
+    let (mut replicas, mut peers) = (BTreeMap::new(), BTreeSet::new());
+    for replica in specs
+        .copied()
+        .map(StoredReplica::new)
+        .chain(stored_replicas)
+    {
+        peers.extend(replica.spec.membership.iter_peers(node));
+        replicas.insert(replica.spec.id, replica);
+    }
+    let mut results = stream::iter(peers)
+        .map(|peer| retry_transient(move || store.read_replica_summaries(peer)))
+        .buffered(MAX_PARALLEL_REQUESTS);
+    while let Some(summaries) = results.try_next().await? {
+        for summary in summaries {
+            if let Some(replica) = replicas.get_mut(&summary.timeline) {
+                replica.merge_summary(&summary);
+            }
+        }
+    }
+    Ok(replicas.into_values().collect())
+}
+
+/// Returns the tail objects of `replicas` that the store has. The running node repairs the others.
+async fn find_stored_tails(
+    store: &RemoteStore,
+    node: NodeId,
+    replicas: &[StoredReplica],
+) -> Result<BTreeSet<TailId>, StoreError> {
+    let mut end_offsets = BTreeMap::<_, u64>::new();
+    for (range, tail, offset) in replicas.iter().flat_map(|replica| &replica.extents) {
+        let end_offset = end_offsets.entry(*tail).or_default();
+        *end_offset = (offset + (range.end - range.start)).max(*end_offset);
+    }
+    let prefix = format_tail_prefix(node);
+    let listing = retry_transient(|| store.list_objects(&prefix)).await?;
+    stream::iter(end_offsets)
+        .map(async |(tail, end_offset)| {
+            let check = async || store.check_tail(node, tail, end_offset).await;
+            let is_stored = has_intact_object(store, &listing, check).await?;
+            Ok(BTreeSet::from_iter(is_stored.then_some(tail)))
+        })
+        .buffered(MAX_PARALLEL_REQUESTS)
+        .try_concat()
+        .await
+}
+
+/// Returns whether an object passes `check`. `false` rests on at least two answers of the store, of
+/// which `listing` can be one.
+async fn has_intact_object(
+    store: &RemoteStore,
+    listing: &[StoredObject],
+    check: impl AsyncFn() -> Result<(), StoreError>,
+) -> Result<bool, StoreError> {
+    retry_transient(|| async {
+        let result = match check().await {
+            Err(StoreError::Corrupt { .. }) => check().await,
+            result => result,
+        };
+        match result {
+            // `store verify --add-checksums` makes the segment readable.
+            Ok(()) | Err(StoreError::MissingChecksums { .. }) => Ok(true),
+            Err(StoreError::Corrupt { .. }) => Ok(false),
+            Err(StoreError::NotFound { key }) => {
+                let is_listed = listing.binary_search_by_key(&&key, |it| &it.key).is_ok();
+                match is_listed && !store.confirm_absence(&key).await? {
+                    true => Err(StoreError::UnconfirmedAbsence { key }),
+                    false => Ok(false),
+                }
+            }
+            Err(error) => Err(error),
+        }
+    })
+    .await
+}
+
 struct Uploader {
     node: NodeId,
     store: RemoteStore,
     reader: LogReader,
     /// The node's tail objects that the store still has.
     tails: BTreeSet<TailId>,
+    upload_permits: Semaphore,
 }
 
 impl Uploader {
@@ -109,25 +197,15 @@ impl Uploader {
     ) -> anyhow::Result<(usize, Vec<Range<Lsn>>)> {
         let (timeline, segment_size) = (replica.spec.id, replica.spec.segment_size);
         let prefix = format_segment_prefix(timeline);
-        let objects = retry_transient(|| self.store.list_objects(&prefix)).await?;
-        let stored: BTreeSet<_> = (objects.iter())
-            .filter_map(|object| Some(parse_segment_key(&object.key)?.1))
-            .collect();
+        let listing = retry_transient(|| self.store.list_objects(&prefix)).await?;
         let (mut segment_count, mut missing_ranges) = (0, Vec::<Range<Lsn>>::new());
         let indexes = segment_size.get_index(replica.spec.start_lsn).0
-            ..=segment_size.get_index(replica.committed_range.end).0;
-        for index in indexes
-            .map(SegmentIndex)
-            .filter(|index| !stored.contains(index))
-        {
-            let range = segment_size.get_range(index);
-            let gaps = replica.find_gaps(range.clone(), &self.tails);
-            if gaps.is_empty() && range.end <= replica.committed_range.end {
-                let data = self.read_segment(replica, range).await?;
-                retry_transient(|| self.store.upload_segment(timeline, index, data.clone()))
-                    .await?;
-                segment_count += 1;
-            }
+            ..=segment_size.get_index(replica.get_recovery_end_lsn()).0;
+        let mut results = stream::iter(indexes)
+            .map(|index| self.recover_segment(replica, SegmentIndex(index), &listing))
+            .buffered(MAX_PARALLEL_REQUESTS);
+        while let Some((is_uploaded, gaps)) = results.try_next().await? {
+            segment_count += usize::from(is_uploaded);
             for gap in gaps {
                 match missing_ranges.last_mut() {
                     Some(last) if last.end == gap.start => last.end = gap.end,
@@ -136,6 +214,40 @@ impl Uploader {
             }
         }
         Ok((segment_count, missing_ranges))
+    }
+
+    /// Returns whether it has uploaded the segment, and the missing ranges.
+    async fn recover_segment(
+        &self,
+        replica: &StoredReplica,
+        index: SegmentIndex,
+        listing: &[StoredObject],
+    ) -> anyhow::Result<(bool, Vec<Range<Lsn>>)> {
+        let (timeline, segment_size) = (replica.spec.id, replica.spec.segment_size);
+        let range = segment_size.get_range(index);
+        let mut gaps = replica.find_gaps(range.clone(), &self.tails);
+        let can_upload = gaps.is_empty() && range.end <= replica.committed_range.end;
+        let check = async || {
+            self.store
+                .check_segment(timeline, segment_size, index)
+                .await
+        };
+        if can_upload && check().await.is_err() {
+            let _permit = self.upload_permits.acquire().await?;
+            let data = self.read_segment(replica, range).await?;
+            let upload =
+                retry_transient(|| self.store.upload_segment(timeline, index, data.clone()));
+            return match upload.await {
+                Err(error @ StoreError::Mismatch { .. }) => anyhow::bail!(
+                    "{error}. This disk has the committed bytes: delete that object, and repeat the recovery"
+                ),
+                result => Ok(result.map(|_| (true, gaps))?),
+            };
+        }
+        if !gaps.is_empty() && has_intact_object(&self.store, listing, check).await? {
+            gaps.clear();
+        }
+        Ok((false, gaps))
     }
 
     async fn read_segment(

@@ -58,12 +58,7 @@ impl RemoteStore {
 
     /// Sends a GET for `key`. `false` is one answer of the store, and may be wrong.
     pub async fn has_object(&self, key: &str) -> Result<bool, StoreError> {
-        let result = match self.read_part(key, Some(0..1)).await {
-            // An empty object has no valid range.
-            Err(StoreError::Request { .. }) => self.read_part(key, None).await,
-            result => result,
-        };
-        match result {
+        match self.read_object_size(key).await {
             Err(StoreError::NotFound { .. }) => Ok(false),
             result => result.map(|_| true),
         }

@@ -33,9 +33,11 @@ mod history_file;
 pub mod keys;
 #[cfg(test)]
 mod mock_store;
+mod object_checks;
 mod pending_uploads;
 mod permissions;
 mod probes;
+mod replica_summaries;
 mod retry;
 mod segments;
 mod settings;

@@ -32,6 +32,12 @@ fn encode_blocks(key: &str, data: &[u8]) -> Bytes {
     encoded.into()
 }
 
+/// Returns the size of an object with `payload_bytes`.
+pub(crate) fn compute_encoded_bytes(payload_bytes: u64) -> u64 {
+    let checksum_bytes = payload_bytes.div_ceil(PAYLOAD_BYTES) * (BLOCK_BYTES - PAYLOAD_BYTES);
+    payload_bytes.saturating_add(checksum_bytes)
+}
+
 /// Returns the byte range of the blocks that hold the payload `range`.
 fn get_encoded_range(range: &Range<u64>) -> Range<u64> {
     (range.start / PAYLOAD_BYTES).saturating_mul(BLOCK_BYTES)

@@ -31,6 +31,9 @@ pub struct Batch {
     pub extension: BatchExtension,
     #[serde(skip)]
     pub trailer: BatchTrailer,
+    /// [`Catalog::get_recovery_version`], if it has changed. Version 0.4.0 ignores it.
+    #[serde(skip)]
+    pub recovery_version: Option<CatalogVersion>,
 }
 
 /// What is stored after the body of a [`Batch`], where version 0.2.0 ignores it. A batch of that
@@ -123,6 +126,8 @@ impl Catalog {
                 archival: self.compute_archival(previous),
                 changes: self.extension.compute_changes(&previous.extension),
             },
+            recovery_version: Some(self.recovery_version)
+                .filter(|&version| version != previous.recovery_version),
             ..Batch::default()
         };
         if self.followers != previous.followers {
@@ -158,6 +163,7 @@ impl Catalog {
             let is_complete = next.batch_id.is_some() || next.version == CatalogVersion(0);
             next.batch_id = batch.id.filter(|_| is_complete);
             next.version = batch.version;
+            next.recovery_version = batch.recovery_version.unwrap_or(next.recovery_version);
             next.last_recovery =
                 (batch.extension.content_version).map(|content| (batch.version, content));
             next.nodes

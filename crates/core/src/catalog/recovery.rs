@@ -9,6 +9,12 @@ impl Catalog {
         self.find_recovered_version().unwrap_or(self.version)
     }
 
+    /// Returns the last version at which a recovery has added a lost history, or 0. A timeline that
+    /// appears between a lower version and this one may already have commits.
+    pub fn get_recovery_version(&self) -> CatalogVersion {
+        self.recovery_version
+    }
+
     pub(super) fn find_recovered_version(&self) -> Option<CatalogVersion> {
         let (version, content_version) = self.last_recovery?;
         (version == self.version).then_some(content_version)
@@ -23,6 +29,7 @@ impl Catalog {
         next.version = self.version.next();
         let content_version = self.get_content_version().max(known.get_content_version());
         next.last_recovery = Some((next.version, content_version));
+        next.recovery_version = next.version;
         for node in known.iter_nodes() {
             let restored = self.get_node(node.id).unwrap_or(node);
             let is_newer = is_later
@@ -54,18 +61,38 @@ impl Catalog {
         next.extension.admissions = (self.extension.admissions.clone())
             .union_with(known.extension.admissions.clone(), Ord::max);
         for spec in known.iter_timelines() {
-            let restored = self.get_timeline(spec.id);
-            if !self.is_deleted(spec.id)
-                && restored
-                    .is_none_or(|restored| restored.membership.version < spec.membership.version)
-            {
+            // A change of the consumer keeps the membership version.
+            let is_newer = self.get_timeline(spec.id).is_none_or(|restored| {
+                (restored.membership.version, false) < (spec.membership.version, is_later)
+            });
+            if is_newer && !self.is_deleted(spec.id) {
                 next.put_timeline(*spec);
             }
         }
         for &timeline in &known.tombstones {
             next.put_tombstone(timeline);
         }
+        // After a commit on the restored chain, each history has timelines that the other lacks.
+        let links = (self.extension.links.iter()).chain(&known.extension.links);
+        for (&timeline, &link) in links {
+            if next.get_timeline(timeline).is_some() {
+                next.extension.links.entry(timeline).or_insert(link);
+            }
+        }
+        next.resume_incomplete_removals();
         next.compute_batch(self)
+    }
+
+    /// One history can give a replica or a shard to a node that the other has removed. Only a
+    /// draining node is excluded, replaced and reported.
+    fn resume_incomplete_removals(&mut self) {
+        for (id, node) in self.nodes.clone() {
+            if node.state == NodeState::Removed
+                && self.get_replica_count(id) + self.iter_owned_shards(id).count() > 0
+            {
+                self.nodes[&id].state = NodeState::Draining;
+            }
+        }
     }
 }
 

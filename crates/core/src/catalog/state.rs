@@ -67,6 +67,7 @@ pub struct Catalog {
     pub(super) tombstones: OrdSet<TimelineId>,
     /// A version, and its [`super::BatchExtension::content_version`].
     pub(super) last_recovery: Option<(CatalogVersion, CatalogVersion)>,
+    pub(super) recovery_version: CatalogVersion,
     pub(super) archive: Option<Arc<TombstoneArchive>>,
     pub(super) timelines: OrdMap<TimelineId, TimelineSpec>,
     counts: TimelineCounts,

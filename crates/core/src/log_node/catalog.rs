@@ -23,6 +23,8 @@ pub(super) struct OutdatedTimelines {
     timelines: Vec<TimelineId>,
     /// The write that holds the last applied part.
     batch: BatchNumber,
+    /// Whether the change includes the recovery of a restored store.
+    has_recovery: bool,
 }
 
 impl LogNode {
@@ -37,16 +39,18 @@ impl LogNode {
         let previous = self.applied_catalog.take();
         // A cached catalog can be older than the disk.
         if catalog.get_version() >= self.catalog_version {
+            self.outdated.has_recovery = catalog.get_recovery_version() > self.catalog_version;
             self.catalog_version = catalog.get_version();
             self.catalog_batch_id = catalog.get_batch_id();
             self.applied_catalog = Some(catalog.clone());
             self.mark_outdated_timelines(catalog, previous.as_ref());
-            // A starting node must have every replica before it marks them unverified.
-            self.apply_outdated_timelines(
-                previous
-                    .as_ref()
-                    .map_or(usize::MAX, |_| MAX_CHANGES_PER_TICK),
-            );
+            // A starting node must have every replica before it marks them unverified. After a
+            // recovery, the write that stores `catalog_version` must mark those that it adds.
+            let is_atomic = previous.is_none() || self.outdated.has_recovery;
+            self.apply_outdated_timelines(match is_atomic {
+                true => usize::MAX,
+                false => MAX_CHANGES_PER_TICK,
+            });
         }
         self.former_owners
             .retain(|_, move_time| now - *move_time < HANDOVER_TIMEOUT);
@@ -173,7 +177,8 @@ impl LogNode {
                 });
             }
             (Some(spec), None) => self.replicas.insert_replica(|index| {
-                let mut replica = Replica::create(context, index, spec);
+                let mut replica =
+                    Replica::create(context, index, spec, !self.outdated.has_recovery);
                 replica.consumer_node = catalog.get_consumer_node(spec.consumer);
                 replica
             }),

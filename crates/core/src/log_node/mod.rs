@@ -53,7 +53,9 @@ pub use self::recovery::{DiskVerification, NodeIdentity, Startup};
 use self::replica::Replica;
 use self::replica_table::ReplicaTable;
 pub use self::settings::{LogNodeSettings, SettingsError};
-pub use self::stored_history::{StoredReplica, list_stored_replicas, read_catalog_position};
+pub use self::stored_history::{
+    ReplicaSummary, StoredReplica, list_stored_replicas, read_catalog_position,
+};
 use self::sweep::Sweep;
 use crate::catalog::{Catalog, ConsumerSpec};
 use crate::flow::MemoryBudget;

@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use super::metadata::{NodeMetadata, ReplicaMetadata, decode_metadata, encode_metadata};
 use super::replica::Replica;
 use super::{LogNode, LogNodeSettings, MetadataError, Startup};
-use crate::catalog::{Catalog, CatalogPosition, TimelineSpec};
+use crate::catalog::{Catalog, CatalogPosition, ConsumerSpec, TimelineSpec};
 use crate::storage::{StoredState, TailId};
-use crate::{CatalogVersion, ClusterId, Instant, Lsn};
+use crate::{CatalogVersion, ClusterId, Instant, Lsn, TermHistory, TimelineId};
 
 /// Returns the catalog version that the replicas on a disk reflect, or `None` for an empty disk.
 pub fn read_catalog_position(
@@ -33,20 +35,94 @@ pub struct StoredReplica {
     /// The LSNs of each offloaded extent, its object, and its offset there. The extents are
     /// contiguous and end at the start of `committed_range`.
     pub extents: Vec<(Range<Lsn>, TailId, u64)>,
+    history: TermHistory,
+    end_lsn: Lsn,
+    /// The highest values in the summaries of this replica and its peers.
+    discarded_lsn: Lsn,
+    trimmed_lsn: Lsn,
+}
+
+/// What a stopped replica tells its peers. A crash loses `commit_lsn`, and a replica that was down
+/// knows nothing of later bytes, so no disk can tell by itself what the store must hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaSummary {
+    pub timeline: TimelineId,
+    history: TermHistory,
+    commit_lsn: Lsn,
+    /// The first byte on the disk.
+    discarded_lsn: Lsn,
+    /// The end of the segments of which the replica has discarded a part.
+    trimmed_lsn: Lsn,
 }
 
 impl StoredReplica {
-    /// Returns the parts of `range` that the replica has discarded, other than its extents in `tails`.
+    /// Describes a replica that the disk does not hold.
+    pub fn new(spec: TimelineSpec) -> Self {
+        Self {
+            spec,
+            committed_range: spec.start_lsn..spec.start_lsn,
+            extents: Vec::new(),
+            history: TermHistory::default(),
+            end_lsn: spec.start_lsn,
+            discarded_lsn: spec.start_lsn,
+            trimmed_lsn: spec.start_lsn,
+        }
+    }
+
+    /// Returns what the peers pass to [`Self::merge_summary`].
+    pub fn to_summary(&self) -> ReplicaSummary {
+        ReplicaSummary {
+            timeline: self.spec.id,
+            history: self.history.clone(),
+            commit_lsn: self.committed_range.end,
+            discarded_lsn: self.discarded_lsn,
+            trimmed_lsn: self.trimmed_lsn,
+        }
+    }
+
+    /// Extends `committed_range` over the bytes that `peer` shares and knows to be committed.
+    pub fn merge_summary(&mut self, peer: &ReplicaSummary) {
+        let commit_lsn = self.committed_range.end;
+        let match_lsn = (self.history).find_match_lsn(commit_lsn, self.end_lsn, &peer.history);
+        self.committed_range.end = commit_lsn.max(match_lsn.min(peer.commit_lsn));
+        self.discarded_lsn = self.discarded_lsn.max(peer.discarded_lsn);
+        self.trimmed_lsn = self.trimmed_lsn.max(peer.trimmed_lsn);
+    }
+
+    /// Returns the end of the bytes that this replica can upload, or that any has discarded.
+    pub fn get_recovery_end_lsn(&self) -> Lsn {
+        self.committed_range.end.max(self.discarded_lsn)
+    }
+
+    /// Returns the parts of the segment `range` that this replica cannot serve if the store lacks
+    /// that segment, and has only `tails`. It omits bytes that no replica has discarded.
     pub fn find_gaps(&self, range: Range<Lsn>, tails: &BTreeSet<TailId>) -> Vec<Range<Lsn>> {
         let first_lsn =
             (self.extents.first()).map_or(self.committed_range.start, |(extent, ..)| extent.start);
         let lost_extents = (self.extents.iter()).filter(|(_, tail, _)| !tails.contains(tail));
-        std::iter::once(self.spec.start_lsn..first_lsn)
+        let gaps: Vec<_> = std::iter::once(self.spec.start_lsn..first_lsn)
             .chain(lost_extents.map(|(extent, ..)| extent.clone()))
+            .chain(std::iter::once(
+                self.committed_range.end..self.discarded_lsn.max(self.trimmed_lsn),
+            ))
             .map(|gap| gap.start.max(range.start)..gap.end.min(range.end))
             .filter(|gap| !gap.is_empty())
-            .collect()
+            .collect();
+        // The replicas regard this segment as uploaded, so they discard the remainder of it too.
+        match !gaps.is_empty() && range.end <= self.trimmed_lsn {
+            true => vec![range],
+            false => gaps,
+        }
     }
+}
+
+/// Returns the start of the first segment that a replica needs from no uploaded object. Its disk
+/// begins at `start_lsn`.
+fn find_trimmed_lsn(metadata: &ReplicaMetadata, start_lsn: Lsn) -> Lsn {
+    let first_lsn = (metadata.extents.first()).map_or(start_lsn, |extent| extent.range.start);
+    Lsn(first_lsn
+        .0
+        .next_multiple_of(metadata.spec.segment_size.to_bytes()))
 }
 
 /// Describes the replicas on a disk.
@@ -60,6 +136,10 @@ pub fn list_stored_replicas(stored: &StoredState) -> Result<Vec<StoredReplica>, 
         Ok(StoredReplica {
             spec: metadata.spec,
             committed_range: timeline.start_lsn..commit_lsn,
+            end_lsn: timeline.end_lsn,
+            discarded_lsn: timeline.start_lsn,
+            trimmed_lsn: find_trimmed_lsn(&metadata, timeline.start_lsn),
+            history: metadata.acceptor.history,
             extents: (metadata.extents.into_iter())
                 .map(|extent| (extent.range, extent.tail, extent.offset))
                 .collect(),
@@ -70,7 +150,8 @@ pub fn list_stored_replicas(stored: &StoredState) -> Result<Vec<StoredReplica>, 
 
 impl LogNode {
     /// Like [`Self::recover`], for the first start since the store was recovered from a backup. It
-    /// forgets the claims of page servers, whose manifest chains are now shorter.
+    /// forgets what describes the lost store: the uploads of the segments that the disk still holds,
+    /// and the checkpoints and claims of page servers, whose manifest chains are now shorter.
     pub fn recover_after_restore(
         now: Instant,
         settings: LogNodeSettings,
@@ -78,11 +159,13 @@ impl LogNode {
         catalog: &Catalog,
     ) -> Result<Self, MetadataError> {
         for timeline in &mut startup.stored.timelines {
-            let metadata = decode_metadata(&timeline.metadata)?;
-            timeline.metadata = encode_metadata(&ReplicaMetadata {
-                stream_claim: 0,
-                ..metadata
-            });
+            let mut metadata: ReplicaMetadata = decode_metadata(&timeline.metadata)?;
+            let trimmed_lsn = find_trimmed_lsn(&metadata, timeline.start_lsn);
+            metadata.uploaded_lsn = metadata.uploaded_lsn.min(trimmed_lsn);
+            if let ConsumerSpec::Shard(_) = metadata.spec.consumer {
+                (metadata.page_durable_lsn, metadata.stream_claim) = (metadata.spec.start_lsn, 0);
+            }
+            timeline.metadata = encode_metadata(&metadata);
         }
         let mut node = Self::recover(now, settings, startup, catalog)?;
         node.context.save_metadata();

@@ -15,7 +15,7 @@ const BLOCK_BYTES: usize = ARCHIVE_BLOCK_ID_COUNT * size_of::<u128>() + size_of:
 const MAX_PARALLEL_READS: usize = 64;
 
 /// The key ends in the format version, because a ranged read would not see a header.
-fn format_key(archive: &TombstoneArchive) -> String {
+pub(super) fn format_key(archive: &TombstoneArchive) -> String {
     format!(
         "{ARCHIVES_PREFIX}{:020}-{:016x}.v1",
         archive.sequence, archive.nonce
@@ -42,6 +42,22 @@ fn decode_block(
     Ok((payload.as_chunks().0.iter())
         .map(|bytes| u128::from_be_bytes(*bytes).into())
         .collect())
+}
+
+/// Returns the ids in `content`, which is the whole object of `archive`.
+pub(super) fn decode_archive(
+    archive: &TombstoneArchive,
+    content: &[u8],
+) -> Result<Vec<TimelineId>, StoreError> {
+    let (mut blocks, mut ids) = (content.chunks(BLOCK_BYTES), Vec::new());
+    for index in 0..archive.first_ids.len() {
+        ids.extend(decode_block(
+            archive,
+            index,
+            blocks.next().unwrap_or_default(),
+        )?);
+    }
+    Ok(ids)
 }
 
 impl RemoteStore {
@@ -111,14 +127,7 @@ impl RemoteStore {
             let timelines = Vec::from_iter(catalog.iter_tombstones());
             let mut ids = timelines.clone();
             if let Some((archive, content)) = previous {
-                let mut blocks = content.chunks(BLOCK_BYTES);
-                for index in 0..archive.first_ids.len() {
-                    ids.extend(decode_block(
-                        &archive,
-                        index,
-                        blocks.next().unwrap_or_default(),
-                    )?);
-                }
+                ids.extend(decode_archive(&archive, &content)?);
             }
             ids.sort();
             ids.dedup();

@@ -26,7 +26,10 @@ pub fn encode_batch(batch: &Batch) -> Bytes {
         (SECTION_VERSION, &batch.extension),
         (SECTION_VERSION, &batch.trailer),
     );
-    BATCH_ENVELOPE.encode_value(&(id, batch, sections))
+    match batch.recovery_version {
+        None => BATCH_ENVELOPE.encode_value(&(id, batch, sections)),
+        version => BATCH_ENVELOPE.encode_value(&(id, batch, sections, (SECTION_VERSION, version))),
+    }
 }
 
 /// Inverts [`encode_batch`]. Errors name `key`.
@@ -36,6 +39,7 @@ pub fn decode_batch(key: &str, encoded: &[u8]) -> Result<Batch, StoreError> {
     batch.id = decode_id(id);
     batch.extension = take_section(key, &mut rest)?;
     batch.trailer = take_section(key, &mut rest)?;
+    batch.recovery_version = take_section(key, &mut rest)?;
     Ok(batch)
 }
 

@@ -1,6 +1,7 @@
 //! The catalog as a chain of immutable batches in the object store.
 
 mod archive;
+mod archive_copy;
 mod archiver;
 mod cache;
 mod chain;

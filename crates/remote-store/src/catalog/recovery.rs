@@ -5,23 +5,29 @@ use std::path::PathBuf;
 use walbroker_core::CatalogVersion;
 use walbroker_core::catalog::{Catalog, CatalogPosition, CatalogScope};
 
+use super::archive_copy::read_archived_timelines;
 use super::cache::CatalogCache;
 use super::chain::apply_batches;
 use super::deletion_log::read_deletions;
 use super::format::encode_batch;
 use crate::blocking::run_blocking;
-use crate::keys::format_batch_key;
+use crate::keys::{CATALOG_PREFIX, format_batch_key};
 use crate::{RemoteStore, StoreError};
 
-/// Reads a node's catalog cache without a store, with a tombstone for each of its deleted
-/// timelines. Returns `None` if it is absent or damaged. A log node of version 0.2.0 caches only
+/// Reads a node's catalog cache without a store, with a tombstone for each archived deletion
+/// that it has recorded. Returns `None` if it is absent or damaged. A log node of version 0.2.0 caches only
 /// `scope`.
 pub async fn read_cached_catalog(directory: PathBuf, scope: CatalogScope) -> Option<Catalog> {
     run_blocking(move || {
         let catalog = open_cache(directory.clone(), scope).load_catalog()?;
-        let deletions = read_deletions(&directory)
+        let mut deletions = read_deletions(&directory)
             .inspect_err(|error| tracing::warn!(%error, "ignoring the catalog cache"))
             .ok()?;
+        match read_archived_timelines(&directory) {
+            Ok(timelines) => deletions.extend(timelines),
+            // Every other log node has the same copy.
+            Err(error) => tracing::warn!(%error, "ignoring the copy of the tombstone archive"),
+        }
         Some(catalog.with_archived_tombstones(deletions))
     })
     .await
@@ -59,6 +65,14 @@ impl RemoteStore {
             ..known.get_position()
         });
         let mut catalog = self.load_catalog(CatalogScope::All).await?;
+        let mut is_history_lost = known.get_version() > catalog.get_version()
+            || self.find_catalog_position(known.get_position()).await? != Some(true);
+        let batches = self
+            .list_objects(&format!("{CATALOG_PREFIX}batches/"))
+            .await?;
+        let versions =
+            (batches.iter()).filter_map(|object| object.key.rsplit('/').next()?.parse().ok());
+        let last_stored_version = versions.max().unwrap_or(version);
         let mut is_merged = false;
         loop {
             let mut batch = if is_merged {
@@ -74,11 +88,15 @@ impl RemoteStore {
             };
             if batch.is_empty()
                 && catalog.get_version() > known.get_version()
+                && catalog.get_version() >= last_stored_version
+                && (is_merged || !is_history_lost)
                 && catalog.get_content_version() >= known.get_content_version()
             {
                 self.write_snapshot(&catalog).await?;
                 return Ok(catalog);
             }
+            is_history_lost |= !batch.is_empty();
+            batch.recovery_version = is_history_lost.then_some(batch.version);
             // A process that was running during the restore may have stored a batch beyond the end.
             // It is part of the lost history, and cannot be deleted, so the chain is joined to it.
             let successor = self

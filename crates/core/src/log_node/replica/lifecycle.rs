@@ -20,11 +20,13 @@ use crate::rules::{Acceptor, Reconciliation, Takeover, UnverifiedCause};
 use crate::{LeaseEpoch, Lsn, Membership, NodeId, StreamEpoch};
 
 impl Replica {
-    /// Creates the replica of a timeline that the disk does not hold.
+    /// Creates the replica of a timeline that the disk does not hold. Unless `is_new`, an earlier
+    /// disk of this node may have held it.
     pub(in crate::log_node) fn create(
         context: &mut Context,
         index: ReplicaIndex,
         spec: &TimelineSpec,
+        is_new: bool,
     ) -> Self {
         let metadata = ReplicaMetadata {
             spec: *spec,
@@ -44,6 +46,9 @@ impl Replica {
         let mut replica = Self::restore(context, index, metadata, None);
         if spec.membership.replacement.is_some() {
             replica.change_membership(context, spec.membership);
+        }
+        if !is_new {
+            replica.mark_unverified(context, true);
         }
         replica.inherit_exclusion(context);
         replica
