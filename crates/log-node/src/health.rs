@@ -102,6 +102,7 @@ impl HealthHooks {
         (metrics.delayed_appends).inc_by(counts.backpressure_count - exported.backpressure_count);
         let facts = LogNodeFacts {
             configured_budget_bytes: self.configured_budget_bytes,
+            tails: query.needs_tails.then(|| node.list_tail_references()),
             ..node.inspect_health(now, &query.timelines)
         };
         _ = query.reply.send(ProcessFacts {

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use tokio::task::spawn_blocking;
@@ -21,6 +22,8 @@ use walbroker_service::{NodeServer, StoreGuard};
 use crate::LogNodeSettings;
 use crate::disk::{Disk, measure_usage};
 use crate::registration_file::RegistrationFile;
+
+const STORE_ACCESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct RecoveredNode {
     pub(crate) node: LogNode,
@@ -153,11 +156,7 @@ pub(crate) async fn open_inputs(
     history: &HistoryFile,
 ) -> anyhow::Result<StartupInputs> {
     let disk = open_existing_disk(settings).await?;
-    let remote = RemoteStore::open(&settings.store)?;
-    remote.restrict_access()?;
-    if disk.is_some() && !history.has_other_settings() {
-        remote.confirm_location();
-    }
+    let remote = open_store(settings, disk.is_some() && !history.has_other_settings()).await?;
     let applied = (disk.as_ref()).map_or(Ok(None), |disk| {
         read_catalog_position(disk.cluster, &disk.recovery.state)
     })?;
@@ -187,6 +186,24 @@ pub(crate) async fn open_inputs(
         disk,
         is_store_recovered: recovered.is_some(),
     })
+}
+
+/// A store that the disk has used (`is_confirmed`) neither fails nor blocks a start while it is down.
+async fn open_store(settings: &LogNodeSettings, is_confirmed: bool) -> anyhow::Result<RemoteStore> {
+    if !is_confirmed {
+        let store = RemoteStore::open(&settings.store)?;
+        store.restrict_access()?;
+        return Ok(store);
+    }
+    let store = RemoteStore::open_confirmed(&settings.store)?;
+    let handle = store.clone();
+    let restriction = spawn_blocking(move || {
+        if let Err(error) = handle.restrict_access() {
+            tracing::warn!(%error, "cannot check the permissions of the store's directory");
+        }
+    });
+    _ = tokio::time::timeout(STORE_ACCESS_TIMEOUT, restriction).await;
+    Ok(store)
 }
 
 pub(crate) fn get_catalog_scope(settings: &LogNodeSettings) -> CatalogScope {

@@ -41,7 +41,7 @@ pub struct StoreRecovery {
 /// store. It deletes nothing, and may be repeated.
 pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRecovery> {
     let (node, directory) = (settings.fleet.id, settings.data_directory.display());
-    let disk = (open_existing_disk(settings).await?)
+    let mut disk = (open_existing_disk(settings).await?)
         .with_context(|| format!("data_directory {directory} holds no log"))?;
     let (cache_directory, scope) = (get_cache_directory(settings), get_catalog_scope(settings));
     let position = read_catalog_position(disk.cluster, &disk.recovery.state)?;
@@ -58,7 +58,7 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
     if let Some(position) = position.filter(|it| it.version < catalog.get_recovery_version())
         && retry_transient(|| store.find_catalog_position(position)).await? != Some(false)
     {
-        disk.store.clear_marker();
+        disk.store.mark_damaged()?;
     }
     let replicas = exchange_summaries(&store, node, &catalog, &disk.recovery.state).await?;
     let uploader = Uploader {
@@ -274,5 +274,42 @@ impl Uploader {
         let disk_range = range.start.max(replica.committed_range.start)..range.end;
         parts.push(spawn_blocking(move || reader.read_range(timeline, disk_range)).await??);
         Ok(parts.concat().into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use walbroker_remote_store::keys::format_segment_key;
+    use walbroker_remote_store::{StoreSettings, initialize_cluster};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn listing_that_omits_or_invents_a_key_does_not_change_the_result() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = RemoteStore::open(&StoreSettings::from_directory(&directory)).unwrap();
+        initialize_cluster(&store).await.unwrap();
+        let (timeline, byte_count) = (1.into(), 1024);
+        let data = vec![0; byte_count as usize].into();
+        store
+            .upload_segment(timeline, SegmentIndex(0), data)
+            .await
+            .unwrap();
+        let key = format_segment_key(timeline, SegmentIndex(1));
+        let (listing, segment_size) = (
+            [StoredObject { key, byte_count }],
+            byte_count.try_into().unwrap(),
+        );
+        for (index, is_stored) in [(0, true), (1, false)] {
+            let check = async || {
+                store
+                    .check_segment(timeline, segment_size, SegmentIndex(index))
+                    .await
+            };
+            assert_eq!(
+                has_intact_object(&store, &listing, check).await.unwrap(),
+                is_stored
+            );
+        }
     }
 }

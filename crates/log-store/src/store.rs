@@ -162,11 +162,6 @@ impl LogStore {
         Ok(())
     }
 
-    /// Makes the next open unverified, as a reboot does.
-    pub fn clear_marker(&self) {
-        self.shared.state.lock().get_marker().clear_generation();
-    }
-
     /// Makes an unverified store writable. It records `generation`, makes `operations` durable, and
     /// only then validates the marker, so a crash before that leaves the store unverified.
     ///

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use walbroker_core::catalog::CatalogPosition;
+use walbroker_core::{SegmentIndex, TimelineId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::blocking::run_blocking;
@@ -30,6 +31,17 @@ struct Record {
     /// A hash of the store settings with which the node wrote that counter.
     settings_hash: Option<u64>,
     recovered_position: Option<CatalogPosition>,
+    /// Stored after the other fields, where version 0.4.0 ignores it.
+    #[serde(skip)]
+    missing_segment: Option<(TimelineId, SegmentIndex)>,
+}
+
+fn decode_record(content: &[u8]) -> Result<Record, StoreError> {
+    let (record, rest) = ENVELOPE.decode_prefix(FILE_NAME, content)?;
+    Ok(Record {
+        missing_segment: postcard::from_bytes(rest).unwrap_or_default(),
+        ..record
+    })
 }
 
 /// The file `store-history` in a data directory.
@@ -38,14 +50,16 @@ pub struct HistoryFile {
     path: PathBuf,
     record: Record,
     settings_hash: u64,
+    has_current_format: bool,
 }
 
 impl HistoryFile {
     /// Reads the file. A damaged one counts as absent, like any other part of a damaged disk.
     pub fn open(data_directory: &Path, settings: &StoreSettings) -> Result<Self, StoreError> {
         let path = data_directory.join(FILE_NAME);
+        let mut has_current_format = false;
         let record = match std::fs::read(&path) {
-            Ok(content) => match ENVELOPE.decode_value(FILE_NAME, &content) {
+            Ok(content) => match decode_record(&content) {
                 Err(error @ StoreError::Corrupt { .. }) => {
                     tracing::warn!(%error, "ignoring the store's write counter");
                     Record::default()
@@ -54,7 +68,10 @@ impl HistoryFile {
                     write_counter: 0,
                     ..ENVELOPE_V1.decode_value(FILE_NAME, &content)?
                 },
-                result => result?,
+                result => {
+                    has_current_format = true;
+                    result?
+                }
             },
             Err(cause) if cause.kind() == ErrorKind::NotFound => Record::default(),
             Err(cause) => return Err(StoreError::Io { path, cause }),
@@ -64,6 +81,7 @@ impl HistoryFile {
         Ok(Self {
             path,
             record,
+            has_current_format,
             settings_hash: xxh3_64(names.join("\n").as_bytes()),
         })
     }
@@ -84,6 +102,32 @@ impl HistoryFile {
         self.record.recovered_position
     }
 
+    /// Returns a cross-checked segment that the store denied at the node's last check.
+    pub fn get_missing_segment(&self) -> Option<(TimelineId, SegmentIndex)> {
+        self.record.missing_segment
+    }
+
+    /// Sets [`Self::get_missing_segment`]. A power loss may leave an earlier value.
+    pub async fn save_missing_segment(
+        &mut self,
+        missing_segment: Option<(TimelineId, SegmentIndex)>,
+    ) -> Result<(), StoreError> {
+        self.save_record(Record {
+            missing_segment,
+            ..self.record
+        })
+        .await
+    }
+
+    /// Durably gives the file the current format version, by which version 0.3.0 refuses the disk.
+    pub async fn upgrade_format(&mut self) -> Result<(), StoreError> {
+        if self.has_current_format {
+            return Ok(());
+        }
+        self.save_record(self.record).await?;
+        self.sync_directory().await
+    }
+
     /// A power loss may leave an earlier value.
     pub async fn save_write_counter(&mut self, write_counter: u64) -> Result<(), StoreError> {
         self.save_record(Record {
@@ -100,8 +144,13 @@ impl HistoryFile {
             write_counter: 0,
             settings_hash: Some(self.settings_hash),
             recovered_position: Some(position),
+            missing_segment: None,
         })
         .await?;
+        self.sync_directory().await
+    }
+
+    async fn sync_directory(&self) -> Result<(), StoreError> {
         let path = self.path.clone();
         run_blocking(move || {
             let result = path.parent().map_or(Ok(()), sync_ancestors);
@@ -111,14 +160,17 @@ impl HistoryFile {
     }
 
     async fn save_record(&mut self, record: Record) -> Result<(), StoreError> {
-        if record != self.record {
+        if record != self.record || !self.has_current_format {
             let path = self.path.clone();
             run_blocking(move || {
-                replace_file(&path, &ENVELOPE.encode_value(&record))
-                    .map_err(|cause| StoreError::Io { path, cause })
+                replace_file(
+                    &path,
+                    &ENVELOPE.encode_value(&(record, record.missing_segment)),
+                )
+                .map_err(|cause| StoreError::Io { path, cause })
             })
             .await?;
-            self.record = record;
+            (self.record, self.has_current_format) = (record, true);
         }
         Ok(())
     }

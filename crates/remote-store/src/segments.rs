@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use object_store::{Attribute, Attributes};
+use object_store::{Attribute, Attributes, PutOptions};
 use walbroker_core::storage::MAX_PUT_DELAY;
 use walbroker_core::store_verification::ObjectDigest;
 use walbroker_core::{Lsn, SegmentIndex, SegmentSize, TimelineId};
@@ -85,8 +85,16 @@ impl RemoteStore {
             && (outcome == CreateOutcome::Created
                 || find_header(&self.read_part(&key, Some(0..1)).await?).is_some());
         if !has_header {
-            self.create_object(&format_checksums_key(&key), checksums.into())
-                .await?;
+            let (key, checksums) = (format_checksums_key(&key), Bytes::from(checksums));
+            match self.create_object(&key, checksums.clone()).await {
+                // The segment equals `data`, so other checksums are damaged or those of a deleted object.
+                Err(StoreError::Mismatch { .. }) => {
+                    self.send_put(&key, checksums, PutOptions::default())
+                        .await?;
+                    self.sync_directory_entries(&key).await?;
+                }
+                result => _ = result?,
+            }
         }
         Ok(outcome)
     }

@@ -133,9 +133,11 @@ impl StoreSettings {
         Ok(Box::new(PrefixStore::new(client, prefix)))
     }
 
+    /// With `is_lazy`, only requests access `directory`.
     pub(crate) fn build_directory_backend(
         &self,
         directory: &str,
+        is_lazy: bool,
     ) -> Result<Box<dyn ObjectStore>, StoreError> {
         let to_error = |reason: &dyn fmt::Display| {
             StoreError::InvalidSettings(format!("store {directory:?}: {reason}"))
@@ -145,6 +147,14 @@ impl StoreSettings {
         }
         if self.store_endpoint.is_some() {
             return Err(to_error(&"store_endpoint applies only to an s3:// store"));
+        }
+        // A prefix has no `..` component, which only the file system can resolve.
+        if is_lazy
+            && let Ok(path) = std::path::absolute(directory)
+            && let Some(Ok(prefix)) = path.to_str().map(object_store::path::Path::parse)
+        {
+            let backend = LocalFileSystem::new().with_fsync(true);
+            return Ok(Box::new(PrefixStore::new(backend, prefix)));
         }
         std::fs::create_dir_all(directory).map_err(|error| to_error(&error))?;
         let backend =

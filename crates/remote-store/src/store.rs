@@ -104,6 +104,16 @@ impl std::fmt::Debug for RemoteStore {
 impl RemoteStore {
     /// Validates `settings` and sends no request.
     pub fn open(settings: &StoreSettings) -> Result<Self, StoreError> {
+        Self::build_handle(settings, false)
+    }
+
+    /// Opens a location that the caller's disk has used: see [`Self::confirm_location`]. It neither
+    /// creates nor accesses a directory, whose file system may be down.
+    pub fn open_confirmed(settings: &StoreSettings) -> Result<Self, StoreError> {
+        Self::build_handle(settings, true).inspect(Self::confirm_location)
+    }
+
+    fn build_handle(settings: &StoreSettings, is_lazy: bool) -> Result<Self, StoreError> {
         let location = settings.store.clone().ok_or_else(|| {
             StoreError::InvalidSettings(
                 "store is not set: pass --store or set WALBROKER_STORE".to_owned(),
@@ -118,7 +128,7 @@ impl RemoteStore {
                 None,
             ),
             None => (
-                settings.build_directory_backend(&location)?,
+                settings.build_directory_backend(&location, is_lazy)?,
                 None,
                 Some(PathBuf::from(&location)),
             ),

@@ -52,10 +52,10 @@ async fn measure_broker(
     if let Some(mut file) = report_file {
         file.write_all(json.as_bytes())?;
     }
-    write_output(json.as_bytes())?;
+    let output_result = write_output(json.as_bytes());
     anyhow::ensure!(
         report.is_correct(),
         "subscribers received wrong or reordered values, or missed final values"
     );
-    Ok(())
+    output_result
 }

@@ -42,7 +42,7 @@ pub(crate) struct CreateArguments {
     /// Time until the new certificates expire
     #[arg(long, value_name = "DURATION", default_value = "5years", value_parser = humantime::parse_duration)]
     validity: Duration,
-    /// Reissue the existing certificates of these identities, keeping their keys
+    /// Reissue the certificates of the named ids, or without ids those of admin and broker, keeping their keys
     #[arg(long)]
     renew: bool,
     #[command(flatten)]
@@ -57,12 +57,19 @@ struct CertificateSummary {
 }
 
 pub(crate) fn run_command(Command::Create(arguments): Command) -> anyhow::Result<()> {
-    let mut identities = BTreeSet::from([Identity::Admin, Identity::Broker]);
+    let mut identities = BTreeSet::new();
     let iter_ids = |ranges: Vec<RangeInclusive<u32>>| ranges.into_iter().flatten();
     identities.extend(iter_ids(arguments.log_nodes).map(|id| Identity::LogNode(NodeId(id))));
     identities.extend(iter_ids(arguments.page_servers).map(|id| Identity::PageServer(NodeId(id))));
     identities.extend(iter_ids(arguments.writers).map(|id| Identity::Writer(TenantId(id))));
     identities.extend(arguments.consumers);
+    let implicit_identities = BTreeSet::from([Identity::Admin, Identity::Broker]);
+    let renewed_identities = match arguments.renew {
+        true if identities.is_empty() => implicit_identities.clone(),
+        true => identities.clone(),
+        false => BTreeSet::new(),
+    };
+    identities.extend(implicit_identities);
 
     let authority = CertificateAuthority::open(&arguments.output_directory)?;
     let issued_identities = BTreeSet::from_iter(authority.list_identities()?);
@@ -72,7 +79,7 @@ pub(crate) fn run_command(Command::Create(arguments): Command) -> anyhow::Result
         let issue_certificate = || authority.issue_certificate(identity, arguments.validity);
         let (action, tls_directory) = match authority.find_certificate(identity) {
             None => ("created", issue_certificate()?),
-            Some(_) if arguments.renew => ("renewed", issue_certificate()?),
+            Some(_) if renewed_identities.contains(&identity) => ("renewed", issue_certificate()?),
             Some(tls_directory) => ("kept", tls_directory),
         };
         summaries.push(CertificateSummary {

@@ -17,6 +17,7 @@ use crate::output::{OutputArguments, format_optional, format_table};
 
 const LAYOUT_FILE_NAME: &str = "cluster.toml";
 const RESTART_INTERVAL: Duration = Duration::from_secs(5);
+const CATALOG_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -222,12 +223,20 @@ async fn supervise_nodes(
     cluster: &mut LocalCluster,
     output: OutputArguments,
 ) -> anyhow::Result<()> {
+    cluster.discard_removed_nodes().await?;
     cluster.start_nodes().await?;
     print_cluster(cluster, output)?;
     loop {
         tokio::time::sleep(RESTART_INTERVAL).await;
-        for exit in cluster.poll_unplanned_exits() {
-            let node = cluster.get_node_mut(exit.name);
+        let exits = cluster.poll_unplanned_exits();
+        if !exits.is_empty() {
+            // A warm restart must not wait for a store that is down.
+            _ = tokio::time::timeout(CATALOG_TIMEOUT, cluster.discard_removed_nodes()).await;
+        }
+        for exit in exits {
+            let Some(node) = cluster.iter_nodes_mut().find(|node| node.name == exit.name) else {
+                continue;
+            };
             eprintln!(
                 "Restarting {}, which exited ({}); see {}",
                 exit.name,

@@ -12,6 +12,7 @@ mod postgres;
 mod scenario;
 mod status;
 mod store;
+mod store_dependencies;
 mod store_recovery;
 mod timeline;
 

@@ -1,19 +1,23 @@
 //! `walbroker store verify`.
 
-use std::collections::BTreeMap;
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::ensure;
-use futures::{StreamExt, TryStreamExt, stream};
+use anyhow::{Context, ensure};
+use futures::{StreamExt, stream};
 use walbroker_client::{Client, ClientSettings};
-use walbroker_core::catalog::{ConsumerSpec, TimelineSpec};
+use walbroker_core::catalog::{
+    CatalogPosition, CatalogScope, ConsumerSpec, NodeSpec, NodeState, TimelineSpec,
+};
 use walbroker_core::page::CheckpointView;
-use walbroker_core::progress::Progress;
-use walbroker_core::{Lsn, SegmentIndex, ShardId};
+use walbroker_core::progress::NodeRole;
+use walbroker_core::{NodeId, SegmentIndex, ShardId};
 use walbroker_remote_store::checkpoints::ShardView;
 use walbroker_remote_store::keys::format_segment_key;
-use walbroker_remote_store::{RemoteStore, StoreError};
+use walbroker_remote_store::{CatalogClient, RemoteStore, StoreError};
 
+use super::store_dependencies::{Positions, query_dependencies, query_positions};
 use crate::output::{format_count, write_output};
 
 const MAX_PARALLEL_REQUESTS: usize = 64;
@@ -21,10 +25,12 @@ const MAX_PARALLEL_REQUESTS: usize = 64;
 const MAX_PARALLEL_LOADS: usize = 4;
 /// Covers a wrong answer, and a compaction that deletes a run during the check of its shard.
 const RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(250), Duration::from_millis(750)];
+/// How often the check of a node follows the tail objects that it has replaced meanwhile.
+const MAX_TAIL_ROUND_COUNT: usize = 5;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// Check that a store holds every segment and checkpoint on which the log nodes rely
+    /// Check that a store holds every segment, tail object and checkpoint on which the log nodes rely
     Verify(Arguments),
 }
 
@@ -37,85 +43,52 @@ pub(crate) struct Arguments {
     client: ClientSettings,
 }
 
-/// The highest positions that a timeline's replicas report.
-struct Positions {
-    spec: TimelineSpec,
-    uploaded_lsn: Lsn,
-    page_durable_lsn: Lsn,
+/// One run of the command. Whatever it cannot check counts as a problem.
+struct StoreCheck {
+    arguments: Arguments,
+    store: RemoteStore,
+    client: Client,
+    problem_count: Cell<u64>,
 }
 
 pub(crate) async fn run_command(Command::Verify(arguments): Command) -> anyhow::Result<()> {
-    let store = &RemoteStore::open_existing(&arguments.client.store)?;
-    let client = Client::connect(&arguments.client).await?;
+    let check = StoreCheck {
+        store: RemoteStore::open_existing(&arguments.client.store)?,
+        client: Client::connect(&arguments.client).await?,
+        arguments,
+        problem_count: Cell::default(),
+    };
+    let (client, timeout) = (&check.client, check.arguments.client.timeout);
     client.get_transport().require_administrator()?;
     let catalog = client.get_catalog_client().get_catalog();
-    store.check_catalog_position(catalog.get_position()).await?;
-    let mut problem_count = 0;
-    let mut report_problem = |problem: String| {
-        problem_count += 1;
-        write_output(format!("{problem}\n").as_bytes())
+    let log_nodes = (catalog.iter_nodes())
+        .filter(|node| node.role == NodeRole::LogNode && node.state != NodeState::Removed);
+    // Tails precede segments, because a node deletes a tail once its segment is uploaded.
+    let node_positions = check.check_log_nodes(log_nodes.collect()).await;
+    let specs = match repeat_check(async || check.check_catalog(&node_positions).await).await {
+        Ok(specs) => specs,
+        Err(error) => {
+            check.report_problem(format!("{error:#}"));
+            catalog.iter_timelines().copied().collect()
+        }
     };
-
-    let mut timelines = Vec::new();
-    let mut replies = client
-        .get_reader()
-        .get_replica_states(catalog.iter_timelines().copied());
-    while let Some((spec, states)) = replies.next().await {
-        let reports = states
-            .iter()
-            .filter_map(|(_, state)| Some(state.as_ref().ok()?.progress));
-        match merge_positions(spec, reports.filter(|report| report.is_verified)) {
-            Some(positions) => timelines.push(positions),
-            None => report_problem(format!("no verified replica reports timeline {}", spec.id))?,
-        }
+    let running_nodes = node_positions
+        .iter()
+        .filter_map(|(node, position)| position.map(|_| *node));
+    let timelines = query_positions(client, specs, &Vec::from_iter(running_nodes), timeout).await;
+    for problem in timelines
+        .iter()
+        .filter_map(|positions| positions.problem.clone())
+    {
+        check.report_problem(problem);
     }
-
-    let (mut segment_count, mut unprotected_segments) = (0, Vec::new());
-    let mut results = stream::iter(timelines.iter().flat_map(iter_segments))
-        .map(async |(spec, index)| {
-            let result = repeat_check(async || check_segment(store, spec, index).await).await;
-            (spec.id, index, result)
-        })
-        .buffer_unordered(MAX_PARALLEL_REQUESTS);
-    while let Some((timeline, index, result)) = results.next().await {
-        segment_count += 1;
-        match result {
-            Ok(()) => {}
-            Err(StoreError::MissingChecksums { key }) if arguments.add_checksums => {
-                unprotected_segments.push(Ok((timeline, index, key)));
-            }
-            Err(error) => report_problem(error.to_string())?,
-        }
-    }
-    stream::iter(unprotected_segments)
-        .try_for_each_concurrent(MAX_PARALLEL_LOADS, async |(timeline, index, key)| {
-            let data = store.read_object(&key).await?;
-            let data = data.ok_or(StoreError::NotFound { key })?;
-            store.upload_segment(timeline, index, data).await.map(drop)
-        })
-        .await?;
-
-    let mut shards = BTreeMap::<_, Vec<_>>::new();
-    for positions in &timelines {
-        if let ConsumerSpec::Shard(shard) = positions.spec.consumer {
-            shards.entry(shard).or_default().push(positions);
-        }
-    }
-    let mut results = stream::iter(&shards)
-        .map(|(&shard, timelines)| {
-            repeat_check(async move || check_shard(store, shard, timelines).await)
-        })
-        .buffer_unordered(MAX_PARALLEL_LOADS);
-    while let Some(result) = results.next().await {
-        result.or_else(|error| report_problem(error.to_string()))?;
-    }
-
     let summary = format!(
         "{} of {}, and the checkpoints of {}",
-        format_count(segment_count, "segment"),
+        format_count(check.check_segments(&timelines).await, "segment"),
         format_count(timelines.len() as u64, "timeline"),
-        format_count(shards.len() as u64, "shard")
+        format_count(check.check_shards(&timelines).await, "shard")
     );
+    let problem_count = check.problem_count.get();
     ensure!(
         problem_count == 0,
         "found {} in {summary}",
@@ -124,15 +97,210 @@ pub(crate) async fn run_command(Command::Verify(arguments): Command) -> anyhow::
     write_output(format!("the store holds all {summary}\n").as_bytes())
 }
 
-fn merge_positions(
-    spec: TimelineSpec,
-    reports: impl Iterator<Item = Progress> + Clone,
-) -> Option<Positions> {
-    Some(Positions {
-        spec,
-        uploaded_lsn: reports.clone().map(|report| report.uploaded_lsn).max()?,
-        page_durable_lsn: reports.map(|report| report.page_durable_lsn).max()?,
-    })
+impl StoreCheck {
+    fn report_problem(&self, problem: String) {
+        self.problem_count.update(|count| count + 1);
+        // The command fails in any case, and a closed standard output would count as success.
+        _ = write_output(format!("{problem}\n").as_bytes());
+    }
+
+    /// Checks the tail objects of `nodes`, and returns the catalog position of each that answers.
+    async fn check_log_nodes(
+        &self,
+        nodes: Vec<&NodeSpec>,
+    ) -> BTreeMap<NodeId, Option<CatalogPosition>> {
+        if nodes.is_empty() {
+            self.report_problem(
+                "the catalog lists no log node that could confirm its version".to_owned(),
+            );
+        }
+        let checks = stream::iter(nodes).map(async |node| {
+            let result = self.check_tails(node).await.inspect_err(|error| {
+                self.report_problem(format!(
+                    "cannot check what log node {} relies on: {error:#}",
+                    node.id
+                ))
+            });
+            (node.id, result.ok())
+        });
+        checks.buffer_unordered(MAX_PARALLEL_LOADS).collect().await
+    }
+
+    /// Returns the catalog position of `node`.
+    async fn check_tails(&self, node: &NodeSpec) -> anyhow::Result<CatalogPosition> {
+        let query_node = || query_dependencies(&self.client, node, self.arguments.client.timeout);
+        let (mut dependencies, mut stored_tails) = (query_node().await?, BTreeSet::new());
+        for _ in 0..MAX_TAIL_ROUND_COUNT {
+            dependencies
+                .tails
+                .retain(|reference| !stored_tails.contains(&reference.tail));
+            let checks = stream::iter(&dependencies.tails).map(async |reference| {
+                let (tail, payload_bytes) = (reference.tail, reference.payload_bytes);
+                let check = async || self.store.check_tail(node.id, tail, payload_bytes).await;
+                (tail, repeat_check(check).await)
+            });
+            let results: Vec<_> = checks
+                .buffer_unordered(MAX_PARALLEL_REQUESTS)
+                .collect()
+                .await;
+            let mut errors = BTreeMap::new();
+            for (tail, result) in results {
+                match result {
+                    Ok(()) => _ = stored_tails.insert(tail),
+                    Err(error) => _ = errors.insert(tail, error),
+                }
+            }
+            if errors.is_empty() {
+                return Ok(dependencies.catalog_position);
+            }
+            dependencies = query_node().await?;
+            let mut is_confirmed = false;
+            for reference in &dependencies.tails {
+                if let Some(error) = errors.get(&reference.tail) {
+                    is_confirmed = true;
+                    for timeline in &reference.timelines {
+                        self.report_problem(format!(
+                            "offloaded bytes of timeline {timeline}: {error}"
+                        ));
+                    }
+                }
+            }
+            if is_confirmed {
+                return Ok(dependencies.catalog_position);
+            }
+        }
+        anyhow::bail!("it has replaced tail objects during each of {MAX_TAIL_ROUND_COUNT} checks")
+    }
+
+    /// Checks that a load from the store reaches the position of every log node, and returns the
+    /// timelines of the result.
+    async fn check_catalog(
+        &self,
+        node_positions: &BTreeMap<NodeId, Option<CatalogPosition>>,
+    ) -> anyhow::Result<Vec<TimelineSpec>> {
+        let opening = CatalogClient::open(self.store.clone(), CatalogScope::All, None);
+        let catalog = opening
+            .await
+            .context("cannot load the store's catalog")?
+            .get_catalog();
+        for node in catalog
+            .iter_nodes()
+            .filter(|node| catalog.get_replica_count(node.id) > 0)
+        {
+            ensure!(
+                node_positions.contains_key(&node.id),
+                "log node {} was not in the catalog when the check began: repeat the command",
+                node.id
+            );
+        }
+        let mut checked_positions = Vec::new();
+        for (node, position) in node_positions {
+            if let Some(position) =
+                position.filter(|position| !checked_positions.contains(position))
+            {
+                ensure!(
+                    catalog.get_version() >= position.version,
+                    "the store's catalog ends at version {}, but log node {node} has version {}",
+                    catalog.get_version(),
+                    position.version
+                );
+                self.store.check_catalog_position(position).await?;
+                checked_positions.push(position);
+            }
+        }
+        self.store.check_archive(&catalog).await?;
+        Ok(catalog.iter_timelines().copied().collect())
+    }
+
+    /// Returns the number of segments.
+    async fn check_segments(&self, timelines: &[Positions]) -> u64 {
+        let check_segment = async |spec: &TimelineSpec, index| {
+            repeat_check(async || {
+                self.store
+                    .check_segment(spec.id, spec.segment_size, index)
+                    .await
+            })
+            .await
+        };
+        let (mut segment_count, mut unprotected_segments) = (0, Vec::new());
+        let mut results = stream::iter(timelines.iter().flat_map(iter_segments))
+            .map(async |(spec, index)| (spec, index, check_segment(spec, index).await))
+            .buffer_unordered(MAX_PARALLEL_REQUESTS);
+        while let Some((spec, index, result)) = results.next().await {
+            segment_count += 1;
+            match result {
+                Ok(()) => {}
+                Err(StoreError::MissingChecksums { .. }) if self.arguments.add_checksums => {
+                    unprotected_segments.push((spec, index));
+                }
+                Err(error) => self.report_problem(error.to_string()),
+            }
+        }
+        stream::iter(unprotected_segments)
+            .for_each_concurrent(MAX_PARALLEL_LOADS, async |(spec, index)| {
+                let repair = async {
+                    self.add_checksums(spec, index).await?;
+                    anyhow::Ok(check_segment(spec, index).await?)
+                };
+                if let Err(error) = repair.await {
+                    self.report_problem(error.to_string());
+                }
+            })
+            .await;
+        segment_count
+    }
+
+    async fn add_checksums(&self, spec: &TimelineSpec, index: SegmentIndex) -> anyhow::Result<()> {
+        let key = format_segment_key(spec.id, index);
+        let data = (self.store.read_object(&key).await?)
+            .filter(|data| data.len() as u64 == spec.segment_size.to_bytes())
+            .with_context(|| format!("segment {key} has changed during the check"))?;
+        self.store.upload_segment(spec.id, index, data).await?;
+        Ok(())
+    }
+
+    /// Returns the number of shards.
+    async fn check_shards(&self, timelines: &[Positions]) -> u64 {
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        for positions in timelines {
+            if let ConsumerSpec::Shard(shard) = positions.spec.consumer {
+                shards.entry(shard).or_default().push(positions);
+            }
+        }
+        stream::iter(&shards)
+            .for_each_concurrent(MAX_PARALLEL_LOADS, |(&shard, timelines)| {
+                self.check_shard(shard, timelines)
+            })
+            .await;
+        shards.len() as u64
+    }
+
+    async fn check_shard(&self, shard: ShardId, timelines: &[&Positions]) {
+        let load_view = async || {
+            let view = self.store.load_view(&ShardView::new(shard), 0).await?;
+            self.store.verify_runs(&view).await.map(|()| view)
+        };
+        let view = match repeat_check(load_view).await {
+            Ok(view) => view,
+            Err(error) => return self.report_problem(error.to_string()),
+        };
+        for Positions {
+            spec,
+            page_durable_lsn,
+            ..
+        } in timelines
+        {
+            let lsn = view
+                .find_position(spec.id)
+                .map_or(spec.start_lsn, |position| position.lsn);
+            if lsn < *page_durable_lsn {
+                self.report_problem(format!(
+                    "the checkpoint of shard {shard} ends at LSN {lsn} of timeline {}, but page_durable_lsn is {page_durable_lsn}",
+                    spec.id
+                ));
+            }
+        }
+    }
 }
 
 fn iter_segments(positions: &Positions) -> impl Iterator<Item = (&TimelineSpec, SegmentIndex)> {
@@ -142,53 +310,12 @@ fn iter_segments(positions: &Positions) -> impl Iterator<Item = (&TimelineSpec, 
     (first..end).map(move |index| (spec, SegmentIndex(index)))
 }
 
-async fn repeat_check<E>(run_check: impl AsyncFn() -> Result<(), E>) -> Result<(), E> {
+async fn repeat_check<T, E>(run_check: impl AsyncFn() -> Result<T, E>) -> Result<T, E> {
     for delay in RETRY_DELAYS {
-        if run_check().await.is_ok() {
-            return Ok(());
+        if let Ok(value) = run_check().await {
+            return Ok(value);
         }
         tokio::time::sleep(delay).await;
     }
     run_check().await
-}
-
-async fn check_segment(
-    store: &RemoteStore,
-    spec: &TimelineSpec,
-    index: SegmentIndex,
-) -> Result<(), StoreError> {
-    let (key, expected_bytes) = (
-        format_segment_key(spec.id, index),
-        spec.segment_size.to_bytes(),
-    );
-    let byte_count = store.read_digest(&key, 1).await?.byte_count;
-    if byte_count != expected_bytes {
-        let reason = format!("it has {byte_count} bytes, but segment_size is {expected_bytes}");
-        return Err(StoreError::Corrupt { key, reason });
-    }
-    Ok(())
-}
-
-async fn check_shard(
-    store: &RemoteStore,
-    shard: ShardId,
-    timelines: &[&Positions],
-) -> anyhow::Result<()> {
-    let view = store.load_view(&ShardView::new(shard), 0).await?;
-    for Positions {
-        spec,
-        page_durable_lsn,
-        ..
-    } in timelines
-    {
-        let lsn = view
-            .find_position(spec.id)
-            .map_or(spec.start_lsn, |position| position.lsn);
-        ensure!(
-            lsn >= *page_durable_lsn,
-            "the checkpoint of shard {shard} ends at LSN {lsn} of timeline {}, but page_durable_lsn is {page_durable_lsn}",
-            spec.id
-        );
-    }
-    Ok(store.verify_runs(&view).await?)
 }

@@ -112,3 +112,21 @@ async fn page_servers_share_one_default_cache_unless_its_size_is_set() {
         supervisor.wait_for_exit().await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn cluster_resumes_without_its_removed_nodes() {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir().unwrap();
+    for node_count in [7, 5] {
+        let (mut supervisor, pids) =
+            start_cluster(directory.path(), &["--log-nodes=4", "--page-servers=2"]);
+        assert_eq!(pids.len(), node_count);
+        expect_success(
+            build_command(directory.path(), &["node", "remove", "1", "1001"]),
+            b"",
+        )
+        .await;
+        supervisor.send_signal(Signal::INT).unwrap();
+        assert!(supervisor.wait_for_exit().await.unwrap().success());
+    }
+}

@@ -25,6 +25,7 @@ mod node_identity;
 mod recovery;
 mod repair;
 mod scenarios;
+mod signals;
 mod store_history;
 pub mod support;
 

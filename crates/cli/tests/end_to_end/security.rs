@@ -609,8 +609,15 @@ async fn certs_create_adds_identities_under_the_same_authority() {
     );
     assert_eq!(read_file("log-node-4/ca.pem"), read_file("writer-0/ca.pem"));
     assert_eq!(read_file("log-node-3/cert.pem"), certificate);
+    let implicit_names = ["admin/cert.pem", "broker/cert.pem"];
+    let implicit_certificates = implicit_names.map(read_file);
     create_certificates(&["--log-nodes=3", "--renew"]).await;
     assert_ne!(read_file("log-node-3/cert.pem"), certificate);
+    assert_eq!(implicit_names.map(read_file), implicit_certificates);
+    create_certificates(&["--renew"]).await;
+    for (name, certificate) in implicit_names.into_iter().zip(implicit_certificates) {
+        assert_ne!(read_file(name), certificate);
+    }
     create_certificates(&["--consumers=5000:0"]).await;
     for (argument, expected) in [
         ("--writers=9-1", "FIRST-LAST"),

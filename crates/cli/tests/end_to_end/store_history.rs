@@ -1,5 +1,10 @@
 //! Copies of the store, a store that is restored from a backup, and the procedures for both.
 
+mod random_recovery;
+mod recovery;
+mod restarts;
+mod verification;
+
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 

@@ -37,6 +37,11 @@ impl Catalog {
         self.plan_replacement(&nodes, is_available, |_| true)
     }
 
+    /// Fails unless the active log nodes span enough racks for a timeline's replicas.
+    pub(crate) fn require_enough_racks(&self) -> Result<(), CatalogError> {
+        Ring::new(self).map(drop)
+    }
+
     /// Plans moves away from `nodes` in any state, under the rules of [`Self::plan_drain`]. Only
     /// nodes that also satisfy `may_join` receive replicas.
     pub fn plan_replacement(

@@ -2,6 +2,7 @@
 
 use super::{Batch, Catalog, NodeSpec, NodeState};
 use crate::CatalogVersion;
+use crate::progress::NodeRole;
 
 impl Catalog {
     /// Returns the version, less what the batches of a recovery at the chain's end have added to it.
@@ -84,13 +85,16 @@ impl Catalog {
     }
 
     /// One history can give a replica or a shard to a node that the other has removed. Only a
-    /// draining node is excluded, replaced and reported.
+    /// draining node is excluded, replaced and reported. The removal has declared its disk lost.
     fn resume_incomplete_removals(&mut self) {
         for (id, node) in self.nodes.clone() {
             if node.state == NodeState::Removed
                 && self.get_replica_count(id) + self.iter_owned_shards(id).count() > 0
             {
                 self.nodes[&id].state = NodeState::Draining;
+                if node.role == NodeRole::LogNode {
+                    self.extension.lost_disks.insert(id, node.generation);
+                }
             }
         }
     }
@@ -98,9 +102,54 @@ impl Catalog {
 
 #[cfg(test)]
 mod tests {
-    use crate::catalog::Change;
-    use crate::catalog::tests::{PAGE_SERVER, build_catalog};
+    use crate::catalog::tests::{PAGE_SERVER, build_catalog, create_timelines};
+    use crate::catalog::{Catalog, Change, ConsumerSpec, NodeState, TimelineRequest};
     use crate::{NodeId, ShardId};
+
+    fn recover_from(recovered: &mut Catalog, known: &Catalog) {
+        recovered
+            .apply_batches(&[recovered.plan_recovery(known)])
+            .unwrap();
+    }
+
+    #[test]
+    fn removed_node_drains_again_if_the_restored_chain_has_given_it_a_replica() {
+        let mut recovered = build_catalog(3, 3, 1, 0);
+        let (mut lost, node, state) = (recovered.clone(), NodeId(0), NodeState::Removed);
+        lost.apply_changes([Change::SetNodeState { node, state }])
+            .unwrap();
+        let mut unchanged = recovered.clone();
+        recover_from(&mut unchanged, &lost);
+        assert_eq!(unchanged.get_node(node).unwrap().state, NodeState::Removed);
+
+        create_timelines(&mut recovered, &[TimelineRequest::new(1.into())]).unwrap();
+        recover_from(&mut recovered, &lost);
+        assert_eq!(recovered.get_node(node).unwrap().state, NodeState::Draining);
+        assert!(recovered.plan_recovery(&lost).is_empty());
+    }
+
+    #[test]
+    fn change_of_a_consumer_survives_in_either_order() {
+        let (mut backup, timeline) = (build_catalog(3, 3, 1, 0), 1.into());
+        let request = TimelineRequest {
+            consumer: Some(ConsumerSpec::NONE),
+            ..TimelineRequest::new(timeline)
+        };
+        create_timelines(&mut backup, &[request]).unwrap();
+        let (mut lost, node) = (backup.clone(), Some(NodeId(5000)));
+        lost.apply_changes([Change::SetConsumer { timeline, node }])
+            .unwrap();
+        for catalogs in [[&backup, &lost], [&lost, &backup]] {
+            let mut recovered = backup.clone();
+            for known in catalogs {
+                recover_from(&mut recovered, known);
+            }
+            assert_eq!(
+                recovered.get_timeline(timeline),
+                lost.get_timeline(timeline)
+            );
+        }
+    }
 
     #[test]
     fn latest_catalog_wins_after_repeated_recoveries_from_an_older_one() {

@@ -118,7 +118,7 @@ pub fn find_unfinished_change(catalog: &Catalog) -> Option<UnfinishedChange> {
 }
 
 /// Returns the changes that mark `nodes` as draining. It skips removed nodes, and fails if the
-/// remaining active nodes could not take over their replicas or shards.
+/// remaining active nodes could not take over their replicas or shards, or hold a new timeline.
 pub fn plan_drain_start(catalog: &Catalog, nodes: &[NodeId]) -> Result<Vec<Change>, CatalogError> {
     let changes: Vec<_> = nodes
         .iter()
@@ -135,10 +135,16 @@ pub fn plan_drain_start(catalog: &Catalog, nodes: &[NodeId]) -> Result<Vec<Chang
     let mut drained = catalog.clone();
     drained.apply_changes(changes.clone())?;
     drained.plan_drain(nodes, |_| true)?;
-    let has_shards = drained
-        .iter_shards()
-        .any(|shard| nodes.contains(&shard.owner));
-    if has_shards
+    let has_role = |role| {
+        let mut specs = nodes
+            .iter()
+            .filter_map(|&node| drained.require_node(node).ok());
+        specs.any(|spec| spec.role == role)
+    };
+    if has_role(NodeRole::LogNode) {
+        drained.require_enough_racks()?;
+    }
+    if has_role(NodeRole::PageServer)
         && drained
             .iter_active_nodes(NodeRole::PageServer)
             .next()

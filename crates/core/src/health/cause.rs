@@ -64,7 +64,7 @@ define_causes! {
     "Check the object store's errors and bandwidth. `walbroker timeline top --by upload-lag` lists the timelines.";
     CertificateExpired, "certificate_expired", Critical,
     "a TLS certificate has expired, so new connections fail",
-    "Issue a new one with `walbroker certs create`, and restart the process.";
+    "Issue a new one with `walbroker certs create --renew`, and restart the process.";
     Unreachable, "unreachable", Critical,
     "the node runs, but other nodes cannot reach it at its catalog address",
     "Check the firewall and the route, or restart the node with a correct advertise address.";
@@ -109,7 +109,7 @@ define_causes! {
     "Check the page server's access to the object store.";
     CertificateExpiring, "certificate_expiring", Degraded,
     "a TLS certificate expires within 30 days",
-    "Issue a new one with `walbroker certs create`, and restart the process.";
+    "Issue a new one with `walbroker certs create --renew`, and restart the process.";
     NotReporting, "not_reporting", Unknown,
     "the node's health is unknown, because its report is missing",
     "If this lasts, check the node's broker setting and its route to the broker.";

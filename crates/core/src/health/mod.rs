@@ -29,7 +29,9 @@ pub use self::process::{
     LogNodeFacts, PageServerFacts, ProcessFacts, StoreFailure, diagnose_certificate,
     diagnose_process,
 };
-pub use self::report::{NodeReport, Probe, ReplicaDetail, Roster, RosterEntry, TimelineFinding};
+pub use self::report::{
+    NodeReport, Probe, ReplicaDetail, Roster, RosterEntry, TailReference, TimelineFinding,
+};
 pub use self::timeline::{
     ReplicaHealth, ReplicaObservation, TimelineHealth, TimelineObservation, diagnose_timeline,
 };

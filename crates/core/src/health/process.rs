@@ -57,6 +57,7 @@ pub struct LogNodeFacts {
     pub limited_tenants: FxHashMap<TenantId, String>,
     /// Those of the requested timelines.
     pub replicas: Vec<ReplicaDetail>,
+    pub tails: Option<Vec<super::TailReference>>,
 }
 
 /// For how long each problem of a page server has lasted.

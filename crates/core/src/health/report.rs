@@ -1,11 +1,14 @@
 //! What a node tells the brokers about its health, about once a second.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::Finding;
 use crate::catalog::{Catalog, CatalogScope, NodeSpec, NodeState, TimelineSpec};
 use crate::progress::NodeRole;
-use crate::{CatalogVersion, ClusterId, NodeId, RackKey, StreamEpoch, TimelineId};
+use crate::storage::TailId;
+use crate::{BatchId, CatalogVersion, ClusterId, NodeId, RackKey, StreamEpoch, TimelineId};
 
 const PROBED_NODE_COUNT: usize = 3;
 
@@ -18,6 +21,7 @@ pub struct NodeReport {
     /// Chosen at random at each start.
     pub process: u64,
     pub catalog_version: CatalogVersion,
+    pub catalog_batch_id: Option<BatchId>,
     /// The cluster's, if the node's catalog holds every timeline.
     pub timeline_count: Option<u64>,
     pub replica_count: u64,
@@ -29,6 +33,16 @@ pub struct NodeReport {
     pub roster: Option<Roster>,
     /// The node's replicas of the timelines that the broker has asked about.
     pub replicas: Vec<ReplicaDetail>,
+    /// Present if the caller has asked a log node for them.
+    pub tails: Option<Vec<TailReference>>,
+}
+
+/// A tail object that holds bytes of a log node's replicas.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TailReference {
+    pub tail: TailId,
+    pub payload_bytes: u64,
+    pub timelines: BTreeSet<TimelineId>,
 }
 
 fn count_timelines(catalog: &Catalog) -> Option<u64> {
@@ -42,6 +56,7 @@ impl NodeReport {
             cluster: catalog.get_cluster_id(),
             node,
             catalog_version: catalog.get_version(),
+            catalog_batch_id: catalog.get_batch_id(),
             timeline_count: count_timelines(catalog),
             replica_count: catalog.get_replica_count(node) as u64,
             ..Self::default()

@@ -10,6 +10,7 @@ use super::disk_queue::BatchNumber;
 use super::replica::Replica;
 use crate::catalog::{Catalog, ConsumerSpec};
 use crate::protocol::{Request, RequestBody};
+use crate::rules::UnverifiedCause;
 use crate::timeouts::HANDOVER_TIMEOUT;
 use crate::{Instant, TimelineId};
 
@@ -25,6 +26,19 @@ pub(super) struct OutdatedTimelines {
     batch: BatchNumber,
     /// Whether the change includes the recovery of a restored store.
     has_recovery: bool,
+    /// Whether this disk has taken part in the recovery, which records damage if it has reason to.
+    pub(super) is_store_recovered: bool,
+}
+
+impl OutdatedTimelines {
+    /// Returns why a replica that the change adds is unverified: the disk may have been judged by a
+    /// restored catalog, and an earlier disk may then have held that replica.
+    fn find_unverified_cause(&self) -> Option<UnverifiedCause> {
+        self.has_recovery.then_some(match self.is_store_recovered {
+            true => UnverifiedCause::Rebooted,
+            false => UnverifiedCause::DiskUnverified,
+        })
+    }
 }
 
 impl LogNode {
@@ -178,7 +192,7 @@ impl LogNode {
             }
             (Some(spec), None) => self.replicas.insert_replica(|index| {
                 let mut replica =
-                    Replica::create(context, index, spec, !self.outdated.has_recovery);
+                    Replica::create(context, index, spec, self.outdated.find_unverified_cause());
                 replica.consumer_node = catalog.get_consumer_node(spec.consumer);
                 replica
             }),

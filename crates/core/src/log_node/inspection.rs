@@ -1,8 +1,10 @@
 //! What a log node tells its health monitor. Nothing here runs for an append or a report.
 
+use std::collections::BTreeMap;
+
 use super::LogNode;
 use super::replica::Replica;
-use crate::health::{Cause, Finding, LogNodeFacts};
+use crate::health::{Cause, Finding, LogNodeFacts, TailReference};
 use crate::protocol::Refusal;
 use crate::{Instant, TimelineId};
 
@@ -54,7 +56,24 @@ impl LogNode {
             replicas: (timelines.iter())
                 .filter_map(|timeline| Some(self.replicas.get_replica(*timeline)?.build_detail()))
                 .collect(),
+            tails: None,
         }
+    }
+
+    /// Lists the tail objects that the replicas refer to. It visits every replica.
+    pub fn list_tail_references(&self) -> Vec<TailReference> {
+        let mut references = BTreeMap::new();
+        for replica in self.replicas.iter_replicas() {
+            for extent in replica.get_extents() {
+                let reference = references.entry(extent.tail).or_insert(TailReference {
+                    tail: extent.tail,
+                    payload_bytes: extent.object_bytes,
+                    timelines: Default::default(),
+                });
+                reference.timelines.insert(replica.spec.id);
+            }
+        }
+        references.into_values().collect()
     }
 
     /// Lets refusals name the root cause among the node's current `findings`.

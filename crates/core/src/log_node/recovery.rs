@@ -51,6 +51,16 @@ impl LogNode {
         startup: Startup,
         catalog: &Catalog,
     ) -> Result<Self, MetadataError> {
+        Self::restore_node(now, settings, startup, catalog, false)
+    }
+
+    pub(super) fn restore_node(
+        now: Instant,
+        settings: LogNodeSettings,
+        startup: Startup,
+        catalog: &Catalog,
+        is_store_recovered: bool,
+    ) -> Result<Self, MetadataError> {
         let Startup {
             identity,
             stored,
@@ -93,6 +103,7 @@ impl LogNode {
                 Replica::restore(&mut node.context, index, metadata, range)
             });
         }
+        node.outdated.is_store_recovered = is_store_recovered;
         node.handle_catalog(now, catalog);
         node.context.restore_admission(metadata.catalog_epoch);
         // A node's first disk has no predecessor whose promises it could lack.

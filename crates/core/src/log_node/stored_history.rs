@@ -167,9 +167,88 @@ impl LogNode {
             }
             timeline.metadata = encode_metadata(&metadata);
         }
-        let mut node = Self::recover(now, settings, startup, catalog)?;
+        let mut node = Self::restore_node(now, settings, startup, catalog, true)?;
         node.context.save_metadata();
         node.update_all_replicas(Replica::save_positions);
         Ok(node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalog::TimelineRequest;
+    use crate::catalog::tests::{build_catalog, create_timelines};
+    use crate::log_node::{DiskUsage, DiskVerification, NodeIdentity};
+    use crate::progress::Incarnation;
+    use crate::storage::{StoredTimeline, WriteOperation};
+    use crate::{Generation, NodeId};
+
+    /// Starts a node whose disk holds `timelines`, and returns what it stores for its only replica.
+    fn recover_metadata(catalog: &Catalog, timelines: Vec<StoredTimeline>) -> ReplicaMetadata {
+        let startup = Startup {
+            identity: NodeIdentity {
+                cluster: catalog.get_cluster_id(),
+                node: NodeId(0),
+                incarnation: Incarnation {
+                    generation: Generation(2),
+                    boot_count: 0,
+                },
+            },
+            stored: StoredState {
+                node_metadata: None,
+                timelines,
+            },
+            verification: DiskVerification::Rebooted,
+            disk_usage: DiskUsage {
+                budget_bytes: 1 << 30,
+                used_bytes: 0,
+                live_bytes: 0,
+                compaction_debt: 0.0,
+            },
+        };
+        let node =
+            LogNode::recover_after_restore(Instant::ZERO, Default::default(), startup, catalog);
+        let operations = node.unwrap().poll_write_batch().unwrap();
+        let find_metadata = |operation| match operation {
+            WriteOperation::SetMetadata { metadata, .. } => {
+                Some(decode_metadata(&metadata).unwrap())
+            }
+            _ => None,
+        };
+        operations.into_iter().find_map(find_metadata).unwrap()
+    }
+
+    #[test]
+    fn recovery_forgets_uploads_and_checkpoints_but_keeps_the_state_of_an_external_consumer() {
+        for consumer in [None, Some(ConsumerSpec::External(NodeId(5000)))] {
+            let (mut catalog, timeline) = (build_catalog(3, 3, 1, 0), 1.into());
+            let request = TimelineRequest {
+                consumer,
+                ..TimelineRequest::new(timeline)
+            };
+            create_timelines(&mut catalog, &[request]).unwrap();
+            let [start_lsn, end_lsn] =
+                [1, 3].map(|count| Lsn(count * request.segment_size.to_bytes()));
+            let metadata = encode_metadata(&ReplicaMetadata {
+                uploaded_lsn: end_lsn,
+                page_durable_lsn: start_lsn,
+                stream_claim: 7,
+                ..recover_metadata(&catalog, Vec::new())
+            });
+            let stored = StoredTimeline {
+                timeline,
+                start_lsn,
+                end_lsn,
+                metadata,
+            };
+            let recovered = recover_metadata(&catalog, vec![stored]);
+            assert_eq!(recovered.uploaded_lsn, start_lsn);
+            let expected = consumer.map_or((0, Lsn(0)), |_| (7, start_lsn));
+            assert_eq!(
+                (recovered.stream_claim, recovered.page_durable_lsn),
+                expected
+            );
+        }
     }
 }

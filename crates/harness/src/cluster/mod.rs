@@ -31,9 +31,11 @@ use anyhow::{Context, ensure};
 use tokio::time::{Instant, timeout, timeout_at};
 use walbroker_client::{Client, ClientSettings};
 use walbroker_core::NodeId;
+use walbroker_core::catalog::NodeState;
 use walbroker_proto::{CertificateAuthority, Identity, TransportSettings};
 use walbroker_remote_store::{
-    RemoteStore, StoreSettings, initialize_cluster, make_directory_private,
+    CatalogClient, CatalogScope, RemoteStore, StoreSettings, initialize_cluster,
+    make_directory_private,
 };
 use walbroker_service::{PROFILE_FILE_NAME, Profile};
 
@@ -184,6 +186,19 @@ impl LocalCluster {
             is_terminating: false,
         };
         Ok(self.nodes.entry(name).or_insert(node))
+    }
+
+    /// Drops the stopped nodes that the catalog lists as removed, because they cannot start again.
+    pub async fn discard_removed_nodes(&mut self) -> anyhow::Result<()> {
+        let store = RemoteStore::open_existing(&self.get_store_settings())?;
+        let catalog = CatalogClient::open(store, CatalogScope::Fleet, None)
+            .await?
+            .get_catalog();
+        self.nodes.retain(|name, node| {
+            let spec = name.get_node_id().and_then(|id| catalog.get_node(id));
+            node.process.is_some() || spec.is_none_or(|spec| spec.state != NodeState::Removed)
+        });
+        Ok(())
     }
 
     /// Reserves a loopback address for as long as the cluster exists.

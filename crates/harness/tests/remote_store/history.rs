@@ -6,6 +6,8 @@ use walbroker_core::catalog::chain::{LinkMessage, LinkPeer, StoredBatch};
 use walbroker_core::catalog::{CatalogError, MAX_TOMBSTONE_COUNT};
 use walbroker_core::{NodeId, SegmentIndex, TimelineId};
 use walbroker_harness::faults::disk::snapshot_directory;
+use walbroker_harness::polling::wait_with_timeout;
+use walbroker_remote_store::keys::format_segment_key;
 use walbroker_remote_store::{
     CatalogClient, CatalogScope, RemoteStore, StoreError, StoreSettings, decode_batch,
     encode_batch, read_cached_catalog,
@@ -138,6 +140,78 @@ async fn recovery_does_not_revive_a_timeline_whose_tombstone_was_archived_after_
         let recovered = open_store(&backup).recover_catalog(catalog).await.unwrap();
         assert!(recovered.iter_timelines().eq(&specs[1..]));
     }
+}
+
+#[tokio::test]
+async fn recovery_joins_a_batch_beyond_the_version_of_every_node() {
+    let fixture = Fixture::new();
+    let directory = fixture.directory.path().join("restored");
+    let store = RemoteStore::open(&StoreSettings::from_directory(&directory)).unwrap();
+    let administrator = create_cluster(&store).await;
+    let known = administrator.get_catalog();
+    for id in 0..3 {
+        churn_timelines(&administrator, id..id + 1).await;
+    }
+    let stray_version = administrator.get_catalog().get_version();
+    for version in known.get_version().0 + 1..stray_version.0 {
+        std::fs::remove_file(directory.join(format!("catalog/batches/{version:020}"))).unwrap();
+    }
+    let store = RemoteStore::open(&StoreSettings::from_directory(&directory)).unwrap();
+    assert!(store.recover_catalog(&known).await.unwrap().get_version() >= stray_version);
+    churn_timelines(&open_client(&store, CatalogScope::All).await, 3..4).await;
+}
+
+#[tokio::test]
+async fn disk_that_is_newer_than_an_archived_deletion_keeps_it_in_a_recovery() {
+    let fixture = Fixture::new();
+    let [lost, backup, cache] =
+        ["lost", "backup", "cache"].map(|name| fixture.directory.path().join(name));
+    let open_store = |path| RemoteStore::open(&StoreSettings::from_directory(path)).unwrap();
+    let administrator = create_cluster(&open_store(&lost)).await;
+    let specs = administrator
+        .create_timelines(&build_requests(0..2))
+        .await
+        .unwrap();
+    snapshot_directory(&lost, &backup).unwrap();
+    administrator.delete_timelines(&[0.into()]).await.unwrap();
+    churn_timelines(&administrator, 2..2 + MAX_TOMBSTONE_COUNT as u128).await;
+    let node = CatalogClient::open_for_log_node(open_store(&lost), NodeId(1), cache.clone())
+        .await
+        .unwrap();
+    assert!(!node.get_catalog().is_deleted(0.into()));
+    let has_copy = async || cache.join("tombstones").exists();
+    tokio::select! {
+        () = node.maintain_archive_copy(cache.clone()) => unreachable!(),
+        () = wait_with_timeout(Duration::from_secs(90), "the archive is copied", has_copy) => {}
+    }
+
+    let known = read_cached_catalog(cache, CatalogScope::All).await.unwrap();
+    let recovered = open_store(&backup).recover_catalog(&known).await.unwrap();
+    assert!(recovered.iter_timelines().eq(&specs[1..]));
+    expect_deleted(
+        &open_client(&open_store(&backup), CatalogScope::All).await,
+        2,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn upload_replaces_the_checksums_of_a_deleted_segment() {
+    let fixture = Fixture::new();
+    let directory = fixture.directory.path().join("directory");
+    let store = RemoteStore::open(&StoreSettings::from_directory(&directory)).unwrap();
+    let (timeline, index) = (TimelineId::from(1), SegmentIndex(0));
+    let upload_segment = |byte| store.upload_segment(timeline, index, vec![byte; 1024].into());
+    let check_segment = || store.check_segment(timeline, 1024.try_into().unwrap(), index);
+    upload_segment(1).await.unwrap();
+    assert!(matches!(
+        upload_segment(2).await,
+        Err(StoreError::Mismatch { .. })
+    ));
+    check_segment().await.unwrap();
+    std::fs::remove_file(directory.join(format_segment_key(timeline, index))).unwrap();
+    upload_segment(2).await.unwrap();
+    check_segment().await.unwrap();
 }
 
 /// The method of the figures in `docs/performance.md`.

@@ -72,6 +72,15 @@ impl RemoteStore {
         Ok(catalog.with_archived_tombstones(archived))
     }
 
+    /// Reads and verifies the archive of `catalog`, if it has one.
+    pub async fn check_archive(&self, catalog: &Catalog) -> Result<(), StoreError> {
+        let Some(archive) = catalog.get_archive() else {
+            return Ok(());
+        };
+        let part = self.read_part(&format_key(archive), None).await?;
+        decode_archive(archive, &part.data).map(drop)
+    }
+
     pub(super) async fn find_archived_timelines(
         &self,
         catalog: &Catalog,

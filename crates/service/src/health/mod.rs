@@ -19,6 +19,8 @@ pub use self::monitor::HealthMonitor;
 pub struct Inspection {
     /// The timelines whose replicas the answer must describe.
     pub timelines: Vec<TimelineId>,
+    /// Whether the answer of a log node must list its tail objects.
+    pub needs_tails: bool,
     /// The result of the previous inspection.
     pub findings: Vec<Finding>,
     /// Takes the facts of the node's role. The monitor adds those that all nodes have.

@@ -93,10 +93,15 @@ impl HealthMonitor {
     }
 
     /// Diagnoses the node. Returns `None` if its event loop does not answer.
-    async fn build_report(&self, timelines: Vec<TimelineId>) -> Option<NodeReport> {
+    async fn build_report(
+        &self,
+        timelines: Vec<TimelineId>,
+        needs_tails: bool,
+    ) -> Option<NodeReport> {
         let (reply, answer) = oneshot::channel();
         let inspection = Inspection {
             timelines,
+            needs_tails,
             findings: self.health.get_findings(),
             reply,
         };
@@ -124,6 +129,7 @@ impl HealthMonitor {
             timeline_findings,
             probes: self.probes.lock().clone(),
             replicas: log_node.replicas,
+            tails: log_node.tails,
             ..self.get_last_report()
         })
     }
@@ -141,7 +147,7 @@ impl HealthMonitor {
                 needs_roster: true,
                 watched_timelines: Vec::new(),
             });
-            if let Some(mut report) = self.build_report(request.watched_timelines).await
+            if let Some(mut report) = self.build_report(request.watched_timelines, false).await
                 && let Some(current) = channel.take().or_else(|| connect().ok())
             {
                 let catalog = self.catalog.get_catalog();
@@ -240,7 +246,9 @@ impl NodeHealth for HealthMonitor {
             }
             report
         } else {
-            (self.build_report(Vec::from_iter(timeline)).await)
+            (self
+                .build_report(Vec::from_iter(timeline), request.get_ref().needs_tails)
+                .await)
                 .ok_or_else(|| Status::unavailable("the node's event loop does not answer"))?
         };
         Ok(Response::new(HealthDocument::from_value(&report)))

@@ -1,10 +1,12 @@
 //! Notices that a node's object store is a copy, or has been restored from a backup.
 
+mod recent_segments;
 mod service;
 mod verifier;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
@@ -23,6 +25,7 @@ use walbroker_remote_store::{
     CatalogClient, HistoryFile, ObjectReference, RemoteStore, StoreError,
 };
 
+use self::recent_segments::SegmentId;
 pub use self::verifier::ObjectVerifier;
 use self::verifier::{ROUND_TIMEOUT, VERIFICATION_TIMEOUT};
 
@@ -38,8 +41,8 @@ const STARTUP_TIMEOUT: Duration = Duration::from_millis(200);
 const NEW_ADDRESS_TIMEOUT: Duration = Duration::from_secs(5);
 const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Checks one node's store: that it holds the node's catalog and write counter, and that another
-/// log node sees the next counter.
+/// Checks one node's store: that it holds the node's catalog, write counter and recent segments,
+/// and that another log node sees the next counter.
 pub struct StoreGuard {
     verifier: Arc<ObjectVerifier>,
     store: RemoteStore,
@@ -50,6 +53,8 @@ pub struct StoreGuard {
     verified_counter: Option<u64>,
     /// Each attempt writes the same value, so that none which lands late can lower it.
     pending_counter: Option<u64>,
+    /// A recent segment that the store has denied.
+    missing_segment: Option<SegmentId>,
     /// Set while the last check has passed.
     checked_position: Option<CatalogPosition>,
 }
@@ -68,6 +73,7 @@ impl StoreGuard {
             store: catalog.get_store().clone(),
             verifier: Arc::new(ObjectVerifier::new(node, transport, catalog, is_trusted)),
             verified_counter: file.as_ref().and_then(HistoryFile::get_write_counter),
+            missing_segment: file.as_ref().and_then(HistoryFile::get_missing_segment),
             file,
             monitor: StoreMonitor::new(clock.now()),
             clock,
@@ -87,16 +93,22 @@ impl StoreGuard {
     }
 
     /// Fails if the store is known to be wrong. A starting node calls it before it commits to the
-    /// catalog, which would tie it to a copy.
+    /// catalog, which would tie it to a copy. A node without a disk has no history that could
+    /// reveal one, so it waits for a verifier.
     pub async fn check_before_commit(&mut self, address: &str) -> Result<(), StoreError> {
         let catalog = self.verifier.catalog.get_catalog();
         let spec = catalog.get_node(self.verifier.node);
         let has_moved = spec.is_some_and(|spec| spec.address != address);
         let mut remaining = NEW_ADDRESS_TIMEOUT * u32::from(has_moved);
+        let mut min_timeout = STARTUP_TIMEOUT;
         loop {
             let start_time = Instant::now();
-            match self.run_check(remaining.max(STARTUP_TIMEOUT)).await {
+            match self.run_check(remaining.max(min_timeout)).await {
                 (Ok(()), _) => return Ok(()),
+                (Err(error @ StoreError::Unverified { .. }), _) if self.file.is_none() => {
+                    tracing::warn!(%error, "waiting for a log node to confirm the object store");
+                    min_timeout = ROUND_TIMEOUT.min(2 * min_timeout);
+                }
                 (Err(StoreError::Unverified { .. }), _) => {
                     remaining = remaining.saturating_sub(start_time.elapsed() + STARTUP_TIMEOUT);
                     if remaining.is_zero() {
@@ -165,7 +177,7 @@ impl StoreGuard {
                 self.advance_counter().await?;
                 self.save_counter().await;
             }
-            Ok::<_, StoreError>(())
+            self.check_recent_segments().await
         };
         _ = timeout(FINAL_WRITE_TIMEOUT, writes).await;
     }
@@ -212,6 +224,8 @@ impl StoreGuard {
     async fn check_store(&mut self, verifier_timeout: Duration) -> Result<(), StoreError> {
         let start_time = Instant::now();
         let object = self.advance_counter().await?;
+        self.check_recent_segments().await?;
+        self.verifier.has_checked_history.store(true, Relaxed);
         let catalog = self.verifier.catalog.get_catalog();
         // The first node of a cluster has no timeline, and so no object that must count.
         if !catalog

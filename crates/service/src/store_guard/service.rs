@@ -1,5 +1,7 @@
 //! The server side of the `ObjectVerification` service.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use tonic::{Request, Response, Status};
 use walbroker_core::store_verification::ObjectDigest;
 use walbroker_proto::Identity;
@@ -38,8 +40,14 @@ impl ObjectVerification for ObjectVerifier {
                 "key must have 1 to {MAX_KEY_BYTES} bytes"
             )));
         }
+        // Nodes that are about to refuse an outdated copy must not make it trusted.
+        if !self.is_trusted() && !self.has_checked_history.load(Relaxed) {
+            return Err(Status::unavailable(
+                "this log node has not yet checked its new store",
+            ));
+        }
         let object = ObjectReference {
-            key: request.key,
+            key: request.key.clone(),
             digest: ObjectDigest {
                 byte_count: request.byte_count,
                 checksum: request.checksum,
@@ -52,6 +60,9 @@ impl ObjectVerification for ObjectVerifier {
             .await
             .map_err(|error| Status::unavailable(error.to_string()))?
             .map_err(|error| Status::unavailable(error.to_string()))?;
+        if has_object {
+            self.recent_segments.record_object(&request.key);
+        }
         Ok(Response::new(VerifyObjectResponse {
             has_object,
             is_trusted,

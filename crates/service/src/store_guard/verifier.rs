@@ -23,6 +23,8 @@ use walbroker_proto::v1::object_verification_client::ObjectVerificationClient;
 use walbroker_proto::{Identity, Transport};
 use walbroker_remote_store::{CatalogClient, ObjectReference, StoreError};
 
+use super::recent_segments::RecentSegments;
+
 /// Covers a verifier's read at the default `store_timeout`.
 pub(super) const ROUND_TIMEOUT: Duration = Duration::from_secs(6);
 /// After this time a writer stores the object again.
@@ -38,6 +40,9 @@ pub struct ObjectVerifier {
     is_trusted: AtomicBool,
     /// Whether a round was denied since the last verified one.
     is_denied: AtomicBool,
+    /// Whether this process has found the node's earlier writes in its store.
+    pub(super) has_checked_history: AtomicBool,
+    pub(super) recent_segments: RecentSegments,
     /// Orders the verifiers, so that processes spread over them.
     seed: u128,
     /// By node and address.
@@ -63,6 +68,8 @@ impl ObjectVerifier {
             catalog,
             is_trusted: is_trusted.into(),
             is_denied: AtomicBool::default(),
+            has_checked_history: false.into(),
+            recent_segments: RecentSegments::new(),
             seed: rand::random(),
             clients: Mutex::default(),
             preferred_nodes: Mutex::default(),
@@ -80,7 +87,7 @@ impl ObjectVerifier {
             loop {
                 _ = failure_time.wait_for(Option::is_none).await;
                 if self.run_round(object, ROUND_TIMEOUT).await == VerificationResult::Verified {
-                    return;
+                    return self.recent_segments.record_object(&object.key);
                 }
             }
         };

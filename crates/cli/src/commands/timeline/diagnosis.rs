@@ -135,7 +135,10 @@ async fn contact_node(
         let timeline = spec.id.to_string();
         let mut service = NodeHealthClient::new(channel);
         let response = service
-            .get_node_health(GetNodeHealthRequest { timeline })
+            .get_node_health(GetNodeHealthRequest {
+                timeline,
+                needs_tails: false,
+            })
             .await;
         match response.and_then(|it| it.get_ref().parse_value::<NodeReport>()) {
             Ok(report) if report.node == node => NodeContact::Reported(Box::new(report)),
@@ -149,7 +152,7 @@ async fn contact_node(
 
 /// Returns the position of a page server that has reached `min_lsn`. It reads the last page, which is
 /// almost never written, so the read does no I/O.
-pub(super) async fn query_applied_lsn(
+async fn query_applied_lsn(
     client: &Client,
     spec: &TimelineSpec,
     min_lsn: Lsn,

@@ -3,14 +3,23 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use futures::future::try_join_all;
 use serde_json::json;
+use tonic::Code;
 use walbroker_client::Client;
-use walbroker_core::catalog::{ConsumerSpec, TimelineSpec};
+use walbroker_core::catalog::{ConsumerSpec, NodeSpec, NodeState, TimelineSpec};
+use walbroker_core::page::CheckpointView;
+use walbroker_core::progress::NodeRole;
 use walbroker_core::protocol::{Alarm, ReplicaState};
 use walbroker_core::{Lsn, Membership};
+use walbroker_proto::Identity;
+use walbroker_proto::v1::GetPageRequest;
+use walbroker_proto::v1::pages_client::PagesClient;
+use walbroker_remote_store::checkpoints::ShardView;
+use walbroker_remote_store::keys::{format_segment_key, format_segment_prefix, parse_segment_key};
+use walbroker_remote_store::{RemoteStore, StoreSettings};
 
 use super::TimelineArguments;
-use super::diagnosis::query_applied_lsn;
 
 const PAGE_SERVER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -49,10 +58,12 @@ pub(super) async fn repair_timeline(arguments: Arguments) -> anyhow::Result<()> 
 
     // New appends would contradict bytes that already have a copy outside the log nodes.
     let consumer_lsn = find_consumer_lsn(&client, &spec, end_lsn, arguments.consumer_lsn).await?;
+    let stored_lsn = (find_stored_lsn(&client, &target.client.store, &spec, end_lsn).await)
+        .context("the object store may hold later bytes")?;
     let copied_lsn = states
         .iter()
         .flat_map(|state| [state.progress.uploaded_lsn, state.progress.page_durable_lsn])
-        .fold(consumer_lsn, Lsn::max);
+        .fold(consumer_lsn.max(stored_lsn), Lsn::max);
     if copied_lsn > end_lsn {
         bail!(
             "the best log ends at LSN {end_lsn}, but bytes up to LSN {copied_lsn} were uploaded or applied: copy what you need to a new timeline"
@@ -100,8 +111,45 @@ async fn query_all_members(
     Ok(samples.into_iter().map(|sample| sample.state).collect())
 }
 
-/// Returns the consumer's position, or at least one above `end_lsn` if it is beyond that. The
-/// replicas know only what an external consumer has checkpointed, so the operator states the rest.
+/// Returns the end of the timeline's segments and checkpoint. The replicas that knew it may be the
+/// lost ones.
+async fn find_stored_lsn(
+    client: &Client,
+    settings: &StoreSettings,
+    spec: &TimelineSpec,
+    end_lsn: Lsn,
+) -> anyhow::Result<Lsn> {
+    let store = RemoteStore::open_existing(settings)?;
+    let position = client.get_catalog_client().get_catalog().get_position();
+    store.check_catalog_position(position).await?;
+    let objects = store.list_objects(&format_segment_prefix(spec.id)).await?;
+    let mut indexes = Vec::from_iter(
+        objects
+            .iter()
+            .filter_map(|object| Some(parse_segment_key(&object.key)?.1)),
+    );
+    // A listing can omit keys.
+    let next_index = spec.segment_size.get_index(end_lsn);
+    if !store
+        .confirm_absence(&format_segment_key(spec.id, next_index))
+        .await?
+    {
+        indexes.push(next_index);
+    }
+    let mut lsns = Vec::from_iter(
+        indexes
+            .iter()
+            .map(|&index| spec.segment_size.get_range(index).end),
+    );
+    if let ConsumerSpec::Shard(shard) = spec.consumer {
+        let view = store.load_view(&ShardView::new(shard), 0).await?;
+        lsns.extend(view.find_position(spec.id).map(|position| position.lsn));
+    }
+    Ok(lsns.into_iter().fold(spec.start_lsn, Lsn::max))
+}
+
+/// Returns the highest position of the timeline's consumers. The replicas
+/// know only what an external consumer has checkpointed, so the operator states the rest.
 async fn find_consumer_lsn(
     client: &Client,
     spec: &TimelineSpec,
@@ -119,12 +167,39 @@ async fn find_consumer_lsn(
             )
         }),
         ConsumerSpec::Shard(_) => {
-            // The first read takes either server's answer. Only one beyond `end_lsn` answers the second.
-            let (applied_lsn, excess_lsn) = tokio::join!(
-                query_applied_lsn(client, spec, spec.start_lsn, PAGE_SERVER_TIMEOUT),
-                query_applied_lsn(client, spec, end_lsn + 1, PAGE_SERVER_TIMEOUT),
-            );
-            applied_lsn.max(excess_lsn).context("the page server does not report its position")
+            // A server that has lost its role keeps its pages until it learns of that.
+            let catalog = client.get_catalog_client().get_catalog();
+            let servers = (catalog.iter_nodes())
+                .filter(|node| node.role == NodeRole::PageServer && node.state != NodeState::Removed);
+            let queries = servers.map(async |server| {
+                let query = query_page_server(client, server, spec);
+                let result = tokio::time::timeout(PAGE_SERVER_TIMEOUT, query).await;
+                result.unwrap_or_else(|_| bail!("no answer within {PAGE_SERVER_TIMEOUT:?}")).with_context(|| {
+                    format!("page server {} may have applied later bytes: start it, or stop and remove it", server.id)
+                })
+            });
+            Ok(try_join_all(queries).await?.into_iter().fold(spec.start_lsn, Lsn::max))
         }
+    }
+}
+
+/// Returns the position of `server`. It reads the last page, which is almost never written.
+async fn query_page_server(
+    client: &Client,
+    server: &NodeSpec,
+    spec: &TimelineSpec,
+) -> anyhow::Result<Lsn> {
+    let connection =
+        (client.get_transport()).connect_channel(&server.address, Identity::PageServer(server.id));
+    let request = GetPageRequest {
+        timeline: spec.id.to_string(),
+        page_number: u32::MAX,
+        ..GetPageRequest::default()
+    };
+    match PagesClient::new(connection.await?).get_page(request).await {
+        Ok(response) => Ok(Lsn(response.get_ref().lsn)),
+        // The server neither owns nor follows the shard.
+        Err(status) if status.code() == Code::FailedPrecondition => Ok(spec.start_lsn),
+        Err(status) => bail!("{}", status.message()),
     }
 }

@@ -231,6 +231,15 @@ fn drain_without_a_successor_is_refused() {
 }
 
 #[test]
+fn drain_of_a_node_without_replicas_must_leave_three_racks() {
+    assert_eq!(
+        plan_drain_start(&build_catalog(3, 3, 1, 0), &[NodeId(0)]),
+        Err(CatalogError::TooFewRacks { rack_count: 2 })
+    );
+    assert!(plan_drain_start(&build_catalog(4, 3, 1, 0), &[NodeId(0)]).is_ok());
+}
+
+#[test]
 fn unfinished_change_names_the_goal_that_completes_it() {
     let mut fleet = Fleet::new();
     assert_eq!(find_unfinished_change(&fleet.catalog), None);

@@ -20,13 +20,12 @@ use crate::rules::{Acceptor, Reconciliation, Takeover, UnverifiedCause};
 use crate::{LeaseEpoch, Lsn, Membership, NodeId, StreamEpoch};
 
 impl Replica {
-    /// Creates the replica of a timeline that the disk does not hold. Unless `is_new`, an earlier
-    /// disk of this node may have held it.
+    /// Creates the replica of a timeline that the disk does not hold.
     pub(in crate::log_node) fn create(
         context: &mut Context,
         index: ReplicaIndex,
         spec: &TimelineSpec,
-        is_new: bool,
+        unverified_cause: Option<UnverifiedCause>,
     ) -> Self {
         let metadata = ReplicaMetadata {
             spec: *spec,
@@ -47,8 +46,8 @@ impl Replica {
         if spec.membership.replacement.is_some() {
             replica.change_membership(context, spec.membership);
         }
-        if !is_new {
-            replica.mark_unverified(context, true);
+        if let Some(cause) = unverified_cause {
+            replica.mark_unverified(context, cause != UnverifiedCause::Rebooted);
         }
         replica.inherit_exclusion(context);
         replica

@@ -1,0 +1,142 @@
+//! Asks the log nodes what they need from the store, for `walbroker store verify`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use futures::StreamExt;
+use tokio::time::{Instant, sleep};
+use walbroker_client::{Client, ReplicaStates};
+use walbroker_core::catalog::{CatalogPosition, NodeSpec, TimelineSpec};
+use walbroker_core::health::{NodeReport, TailReference};
+use walbroker_core::{Lsn, NodeId};
+use walbroker_proto::Identity;
+use walbroker_proto::v1::GetNodeHealthRequest;
+use walbroker_proto::v1::node_health_client::NodeHealthClient;
+
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// What one log node needs besides the segments and checkpoints of its timelines.
+pub(super) struct NodeDependencies {
+    pub(super) catalog_position: CatalogPosition,
+    pub(super) tails: Vec<TailReference>,
+}
+
+/// The highest positions that a timeline's replicas report.
+pub(super) struct Positions {
+    pub(super) spec: TimelineSpec,
+    pub(super) uploaded_lsn: Lsn,
+    pub(super) page_durable_lsn: Lsn,
+    /// Why a replica may rely on higher positions.
+    pub(super) problem: Option<String>,
+}
+
+pub(super) async fn query_dependencies(
+    client: &Client,
+    node: &NodeSpec,
+    timeout: Duration,
+) -> anyhow::Result<NodeDependencies> {
+    let exchange = async {
+        let connection =
+            (client.get_transport()).connect_channel(&node.address, Identity::LogNode(node.id));
+        let mut service =
+            NodeHealthClient::new(connection.await?).max_decoding_message_size(usize::MAX);
+        let request = GetNodeHealthRequest {
+            needs_tails: true,
+            ..GetNodeHealthRequest::default()
+        };
+        (service.get_node_health(request).await)
+            .and_then(|response| response.get_ref().parse_value::<NodeReport>())
+            .map_err(|status| anyhow!("{}", status.message()))
+    };
+    let report = (tokio::time::timeout(timeout, exchange).await)
+        .map_err(|_| anyhow!("no answer within {timeout:?}"))??;
+    ensure!(
+        report.node == node.id,
+        "node {} has its address",
+        report.node
+    );
+    Ok(NodeDependencies {
+        catalog_position: CatalogPosition {
+            cluster: report.cluster,
+            version: report.catalog_version,
+            batch_id: report.catalog_batch_id,
+        },
+        tails: (report.tails).context("it reports no tail objects, as before version 0.5.0")?,
+    })
+}
+
+/// Returns the positions of each of `specs`. It repeats for `timeout` the queries that one of the
+/// `running_nodes` has not answered as a verified replica.
+pub(super) async fn query_positions(
+    client: &Client,
+    mut specs: Vec<TimelineSpec>,
+    running_nodes: &[NodeId],
+    timeout: Duration,
+) -> Vec<Positions> {
+    let (mut timelines, start_time) = (BTreeMap::new(), Instant::now());
+    loop {
+        let mut replies = client
+            .get_reader()
+            .get_replica_states(std::mem::take(&mut specs));
+        while let Some((spec, states)) = replies.next().await {
+            let positions = merge_positions(spec, &states, running_nodes);
+            if positions.problem.is_some()
+                && spec
+                    .membership
+                    .has_quorum(|node| running_nodes.contains(&node))
+            {
+                specs.push(spec);
+            }
+            timelines.insert(spec.id, positions);
+        }
+        if specs.is_empty() || start_time.elapsed() >= timeout {
+            return timelines.into_values().collect();
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+/// A node outside `running_nodes` is one problem, and not one for each of its timelines.
+fn merge_positions(
+    spec: TimelineSpec,
+    states: &ReplicaStates,
+    running_nodes: &[NodeId],
+) -> Positions {
+    let (mut uploaded_lsn, mut page_durable_lsn) = (spec.start_lsn, spec.start_lsn);
+    let (mut verified_nodes, mut problem) = (Vec::new(), None);
+    for (node, result) in states {
+        match result {
+            Ok(state) => {
+                let progress = state.progress;
+                uploaded_lsn = uploaded_lsn
+                    .max(progress.uploaded_lsn)
+                    .max(progress.start_lsn);
+                page_durable_lsn = page_durable_lsn.max(progress.page_durable_lsn);
+                verified_nodes.extend(progress.is_verified.then_some(*node));
+            }
+            Err(error) if running_nodes.contains(node) => {
+                problem = Some(format!(
+                    "log node {node} does not report timeline {}: {error}",
+                    spec.id
+                ));
+            }
+            Err(_) => {}
+        }
+    }
+    if !spec
+        .membership
+        .has_quorum(|node| verified_nodes.contains(&node))
+    {
+        problem = Some(format!(
+            "no quorum of verified replicas reports timeline {}",
+            spec.id
+        ));
+    }
+    Positions {
+        spec,
+        uploaded_lsn,
+        page_durable_lsn,
+        problem,
+    }
+}

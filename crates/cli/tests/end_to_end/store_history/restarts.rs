@@ -1,0 +1,36 @@
+//! What a log node's start needs from its store, and what it records first.
+
+use walbroker_core::catalog::ConsumerSpec;
+
+use super::recovery::*;
+use super::*;
+
+#[tokio::test]
+async fn warm_restart_serves_while_the_directory_of_its_store_is_absent() {
+    let (mut cluster, client, store) = start_log_nodes(&[]).await;
+    let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
+    log.extend_to(&client, 1).await;
+    log.wait_for_segments(&client, true).await;
+    cluster.stop_nodes().await.unwrap();
+    let [volume, unmounted] =
+        ["volume", "unmounted"].map(|name| cluster.get_directory().join(name));
+    std::fs::rename(&store, &unmounted).unwrap();
+    std::os::unix::fs::symlink(&volume, &store).unwrap();
+    cluster.start_nodes().await.unwrap();
+    log.extend_to(&client, 2).await;
+
+    std::fs::rename(&unmounted, &volume).unwrap();
+    log.wait_for_segments(&client, true).await;
+    log.verify_content(&client, 0).await;
+}
+
+/// Version 0.3.0 refuses a data directory only by the format version of this file.
+#[tokio::test]
+async fn log_node_without_a_verifier_records_the_format_version_before_it_serves() {
+    let mut cluster = TestCluster::create(|_| {}).await;
+    cluster.start_node(LOG_NODES[0]).await.unwrap();
+    let node = cluster.get_node_mut(LOG_NODES[0]);
+    node.kill_process().unwrap();
+    let content = std::fs::read(node.data_directory.join("store-history")).unwrap();
+    assert!(content.starts_with(b"WBSH\x02\0\0\0"));
+}

@@ -1,0 +1,91 @@
+//! A sample of the segments that were cross-checked since the last write counter. A backup from that
+//! period has the counter, so only a missing segment reveals its restore.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use walbroker_core::catalog::Catalog;
+use walbroker_core::{SegmentIndex, TimelineId};
+use walbroker_remote_store::StoreError;
+use walbroker_remote_store::keys::{format_segment_key, parse_segment_key};
+
+use super::StoreGuard;
+
+/// Covers two check intervals.
+const MAX_SAMPLE_COUNT: usize = 128;
+
+pub(super) type SegmentId = (TimelineId, SegmentIndex);
+
+pub(super) struct RecentSegments {
+    start_time: Instant,
+    /// The last segment of each second since `start_time`.
+    samples: Mutex<BTreeMap<u64, SegmentId>>,
+}
+
+impl RecentSegments {
+    pub(super) fn new() -> Self {
+        Self {
+            start_time: Instant::now(),
+            samples: Mutex::default(),
+        }
+    }
+
+    /// Records that this process and another have found `key`, if it is a segment.
+    pub(super) fn record_object(&self, key: &str) {
+        if let Some(segment) = parse_segment_key(key) {
+            let mut samples = self.samples.lock();
+            samples.insert(self.start_time.elapsed().as_secs(), segment);
+            if samples.len() > MAX_SAMPLE_COUNT {
+                samples.pop_first();
+            }
+        }
+    }
+}
+
+impl StoreGuard {
+    /// Fails if the store has lost a sampled segment. It follows the write of a counter, which
+    /// covers the segments from then on.
+    pub(super) async fn check_recent_segments(&mut self) -> Result<(), StoreError> {
+        let (verifier, store) = (self.verifier.clone(), self.store.clone());
+        let samples = verifier.recent_segments.samples.lock().clone();
+        let is_live =
+            |catalog: &Catalog, segment: SegmentId| catalog.get_timeline(segment.0).is_some();
+        let catalog = verifier.catalog.get_catalog();
+        let segments: Vec<_> = (self
+            .missing_segment
+            .into_iter()
+            .chain(samples.values().copied()))
+        .filter(|&segment| is_live(&catalog, segment))
+        .map(|segment| (segment, format_segment_key(segment.0, segment.1)))
+        .collect();
+        let results = try_join_all(segments.iter().map(|(_, key)| store.has_object(key))).await?;
+        for ((segment, key), is_stored) in segments.into_iter().zip(results) {
+            if is_stored {
+                continue;
+            }
+            // Before the confirmation, for which a stopping node has no time.
+            self.save_missing_segment(Some(segment)).await;
+            if store.confirm_absence(&key).await?
+                && is_live(&*verifier.catalog.refresh_catalog().await?, segment)
+            {
+                let (store, node) = (store.get_location().to_owned(), verifier.node);
+                return Err(StoreError::LostWrites { store, node });
+            }
+        }
+        self.save_missing_segment(None).await;
+        (verifier.recent_segments.samples.lock())
+            .retain(|second, segment| samples.get(second) != Some(segment));
+        Ok(())
+    }
+
+    async fn save_missing_segment(&mut self, segment: Option<SegmentId>) {
+        self.missing_segment = segment;
+        if let Some(file) = &mut self.file
+            && let Err(error) = file.save_missing_segment(segment).await
+        {
+            tracing::warn!(%error, "cannot record the store's missing segment");
+        }
+    }
+}
