@@ -10,6 +10,7 @@ use walbroker_core::broker::{
     ClientMessage, Participant, Publication, Router, RouterSettings, SessionError, SessionId,
 };
 use walbroker_core::{Instant, TenantId};
+use walbroker_proto::v1::PublishResponse;
 
 use crate::routing::{Input, Output, RoutingTask};
 
@@ -27,6 +28,8 @@ pub struct Broker {
     pub(crate) router: Arc<Mutex<Router>>,
     inputs: mpsc::UnboundedSender<Input>,
     pub(crate) clock: Clock,
+    /// Random, so that session ids differ after a restart.
+    session_id_mask: u64,
     pub(crate) scan_permits: Arc<Semaphore>,
 }
 
@@ -37,6 +40,7 @@ impl Broker {
             router: Arc::new(Mutex::new(Router::new(settings))),
             inputs,
             clock: Clock::start(),
+            session_id_mask: rand::random(),
             scan_permits: Arc::new(Semaphore::new(crate::queries::MAX_CONCURRENT_SCANS)),
         };
         (broker.clone(), RoutingTask::new(broker, receiver))
@@ -66,9 +70,20 @@ impl Broker {
         })
     }
 
-    /// Returns whether the broker had no session of the reporter.
-    pub(crate) fn apply_publication(&self, publication: &Publication) -> Result<bool, Status> {
-        let result = self.access_router(|router, now| router.handle_publication(now, publication));
+    pub(crate) fn apply_publication(
+        &self,
+        publication: &Publication,
+    ) -> Result<PublishResponse, Status> {
+        let result = self.access_router(|router, now| {
+            let is_new_session = router.handle_publication(now, publication)?;
+            let serial = router
+                .find_session_serial(publication)
+                .ok_or(SessionError::Closed)?;
+            Ok(PublishResponse {
+                is_new_session,
+                session_id: serial ^ self.session_id_mask,
+            })
+        });
         self.submit_input(Input::Published);
         result.map_err(convert_error)
     }

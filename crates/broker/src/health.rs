@@ -44,17 +44,21 @@ impl HealthService {
         }
     }
 
-    /// Returns every cluster that has a session or has ever reported.
+    /// Returns the clusters that have ever reported their health, or else those with a session. Another
+    /// program's reports, under an id of its own, are no fleet.
     pub(crate) fn list_clusters(&self) -> Vec<ClusterId> {
         let mut clusters: Vec<_> = self.boards.lock().keys().copied().collect();
-        (self.broker).access_router(|router, _| clusters.extend(router.iter_clusters()));
-        clusters.sort();
-        clusters.dedup();
+        if clusters.is_empty() {
+            (self.broker).access_router(|router, _| clusters.extend(router.iter_clusters()));
+        }
         clusters
     }
 
     /// Like [`Broker::resolve_cluster`], but remembers a cluster whose nodes are all down.
     pub(crate) fn resolve_cluster(&self, text: &str) -> Result<ClusterId, Status> {
+        if let ("", &[cluster]) = (text, &self.list_clusters()[..]) {
+            return Ok(cluster);
+        }
         let (cluster, boards) = (self.broker.resolve_cluster(text)?, self.boards.lock());
         let latest = (boards.iter()).max_by_key(|(_, board)| board.get_last_report_time());
         Ok(cluster.or(latest.map(|(id, _)| *id)).unwrap_or_default())

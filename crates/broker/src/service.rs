@@ -68,8 +68,7 @@ impl broker_server::Broker for Service {
         let publication =
             parse_publication(request.into_inner(), identity.get_tenant_restriction())?;
         authorize_reporter(identity, &publication.reporter)?;
-        let is_new_session = self.broker.apply_publication(&publication)?;
-        Ok(Response::new(PublishResponse { is_new_session }))
+        (self.broker.apply_publication(&publication)).map(Response::new)
     }
 
     async fn watch(

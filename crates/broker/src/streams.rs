@@ -2,14 +2,21 @@
 //!
 //! An error ends the stream, which closes its session.
 
+use std::convert::Infallible;
+
 use futures::StreamExt;
 use futures::stream::{BoxStream, try_unfold};
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, Streaming};
 use walbroker_core::TimelineId;
 use walbroker_core::broker::ClientState;
 use walbroker_proto::v1::{BrokerSessionRequest, BrokerSessionResponse, WatchResponse};
 
 use crate::broker::Session;
+
+/// Keeps a response near 100 KiB, because its values age while it is sent.
+const MAX_RESPONSE_REPORT_COUNT: usize = 1024;
 
 pub(crate) type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
 
@@ -44,20 +51,50 @@ pub(crate) fn create_watch_stream(
         client.subscribe_timeline(timeline);
     }
     client.open_session(0);
-    try_unfold((session, client), async |(mut session, mut client)| {
-        let clock = session.broker.clock;
+    let (requests, receiver) = mpsc::channel(1);
+    let task = AbortOnDropHandle::new(tokio::spawn(run_watch(session, client, receiver)));
+    try_unfold((requests, task), async |(requests, task)| {
+        let (reply, response) = oneshot::channel();
+        _ = requests.send(reply).await;
+        match response.await {
+            Ok(response) => Ok(Some((response, (requests, task)))),
+            Err(_) => match task.await {
+                Ok(Err(status)) => Err(status),
+                Err(error) => Err(Status::unavailable(error.to_string())),
+            },
+        }
+    })
+    .boxed()
+}
+
+/// Answers each of `requests` with the latest reports, or with a heartbeat. It reads the session while
+/// the transport waits for a slow reader, so that values are skipped and the session stays open.
+async fn run_watch(
+    mut session: Session,
+    mut client: ClientState,
+    mut requests: mpsc::Receiver<oneshot::Sender<WatchResponse>>,
+) -> Result<Infallible, Status> {
+    let (clock, mut has_message) = (session.broker.clock, false);
+    loop {
         while let Some(message) = client.poll_message(clock.now(), 0) {
             session.submit_message(message).await;
         }
-        let message = session.next_message().await?;
-        if let Some(refusal) = message.refusal {
-            return Err(Status::resource_exhausted(refusal));
+        tokio::select! {
+            Some(reply) = requests.recv(), if has_message => {
+                let reports = client.take_reports(MAX_RESPONSE_REPORT_COUNT);
+                has_message = reports.len() == MAX_RESPONSE_REPORT_COUNT;
+                let reports = reports.into_iter().map(Into::into).collect();
+                _ = reply.send(WatchResponse { reports });
+            }
+            message = session.next_message() => {
+                let message = message?;
+                if let Some(refusal) = message.refusal {
+                    return Err(Status::resource_exhausted(refusal));
+                }
+                (client.handle_message(clock.now(), 0, &message))
+                    .map_err(|error| Status::internal(error.to_string()))?;
+                has_message = true;
+            }
         }
-        (client.handle_message(clock.now(), 0, &message))
-            .map_err(|error| Status::internal(error.to_string()))?;
-        let reports = client.poll_updates().unwrap_or_default().reports;
-        let reports = reports.into_iter().map(Into::into).collect();
-        Ok(Some((WatchResponse { reports }, (session, client))))
-    })
-    .boxed()
+    }
 }

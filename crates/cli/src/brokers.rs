@@ -21,6 +21,7 @@ pub(crate) struct BrokerAddresses {
         long = "broker",
         value_name = "HOST:PORT",
         value_delimiter = ',',
+        value_parser = walbroker_service::parse_address,
         required = true
     )]
     pub(crate) brokers: Vec<String>,
@@ -69,5 +70,20 @@ impl BrokerAddresses {
             }
         }
         incomplete_answer.with_context(|| errors.join("; "))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn broker_list_may_have_spaces() {
+        let command = BrokerAddresses::augment_args(Command::new("test"));
+        let matches = command.get_matches_from(["test", "--broker", "a:1, b:2"]);
+        let addresses = BrokerAddresses::from_arg_matches(&matches).unwrap();
+        assert_eq!(addresses.brokers, ["a:1", "b:2"]);
     }
 }

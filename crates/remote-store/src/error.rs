@@ -20,7 +20,7 @@ pub enum StoreError {
     InvalidSettings(String),
     #[error("invalid store request: {0}")]
     InvalidRequest(String),
-    #[error("the object store request for {key} failed: {cause}")]
+    #[error("the object store request for {key} failed: {}", format_cause(cause))]
     Request {
         key: String,
         cause: Box<object_store::Error>,
@@ -29,7 +29,10 @@ pub enum StoreError {
     Timeout { key: String, timeout: Duration },
     #[error("the request for {key} was not sent because the object store is failing: {last_error}")]
     Suspended { key: String, last_error: String },
-    #[error("permission denied by the object store for {key}: {cause}")]
+    #[error(
+        "permission denied by the object store for {key}: {}",
+        format_cause(cause)
+    )]
     PermissionDenied {
         key: String,
         cause: Box<object_store::Error>,
@@ -161,6 +164,16 @@ impl StoreError {
             reason: reason.to_string(),
         }
     }
+}
+
+/// Omits what follows the message of an S3 error, which can repeat the request's session token.
+fn format_cause(cause: &object_store::Error) -> String {
+    let mut text = cause.to_string();
+    let end = ["</Message>", "</Code>"]
+        .into_iter()
+        .find_map(|tag| Some(text.find(tag)? + tag.len()));
+    text.truncate(end.unwrap_or(text.len()));
+    text
 }
 
 fn find_response_body(error: &object_store::Error) -> &str {

@@ -23,6 +23,8 @@ mod blocking;
 mod catalog;
 pub mod checkpoints;
 mod connections;
+#[cfg(test)]
+mod credential_tests;
 mod deletion;
 mod digests;
 mod directory;

@@ -129,6 +129,20 @@ impl StoreSettings {
                 .with_access_key_id(&credentials.access_key_id)
                 .with_secret_access_key(&credentials.secret_access_key);
         }
+        for key in [
+            AmazonS3ConfigKey::AccessKeyId,
+            AmazonS3ConfigKey::SecretAccessKey,
+            AmazonS3ConfigKey::Token,
+            AmazonS3ConfigKey::Region,
+        ] {
+            if builder
+                .get_config_value(&key)
+                .is_some_and(|value| value != value.trim())
+            {
+                let name = key.as_ref().to_uppercase();
+                return Err(to_error(&format!("{name} starts or ends with whitespace")));
+            }
+        }
         let client = builder.build().map_err(|error| to_error(&error))?;
         Ok(Box::new(PrefixStore::new(client, prefix)))
     }

@@ -25,6 +25,8 @@ pub enum Ambiguity {
     BitsOrBytes,
     #[error("~ and $ are not expanded: write the full path, or prefix it with ./")]
     UnexpandedPath,
+    #[error("the path starts or ends with whitespace: remove it, or enclose it in ./ and /")]
+    PaddedPath,
 }
 
 /// Checks the text of a duration.
@@ -61,6 +63,9 @@ pub fn check_size(text: &str) -> Result<(), Ambiguity> {
 
 /// Checks a path, which no shell has expanded if it comes from a file or a service definition.
 pub fn check_path(text: &str) -> Result<(), Ambiguity> {
+    if text != text.trim() {
+        return Err(Ambiguity::PaddedPath);
+    }
     match text.starts_with(['~', '$']) {
         true => Err(Ambiguity::UnexpandedPath),
         false => Ok(()),
@@ -108,6 +113,9 @@ mod tests {
             assert_eq!(check_size(text), Err(Ambiguity::BitsOrBytes));
         }
         assert_eq!(check_path("./~/data"), Ok(()));
+        for text in [" /volume", "/volume\n"] {
+            assert_eq!(check_path(text), Err(Ambiguity::PaddedPath));
+        }
         for text in ["~/data", "$HOME/data"] {
             assert_eq!(check_path(text), Err(Ambiguity::UnexpandedPath));
         }

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 
 /// The buffer is written out at this size even if the node has not asked for a flush.
 const MAX_BUFFER_BYTES: usize = 256 << 10;
+
+/// What may wait for the reader of a full pipe.
+const MAX_BACKLOG_BYTES: usize = 4 << 20;
 
 /// One line of an event log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +39,7 @@ fn read_clock(clock: ClockId) -> u64 {
 /// An audit file with one [`EventRecord`] per line. The default value discards all events.
 ///
 /// The file is not synced, and a crash can leave one incomplete line. A write error is logged and
-/// drops the buffered events: auditing must not stop a node.
+/// drops the buffered events, and so does a pipe that stays full: auditing must not stop a node.
 #[derive(Clone, Debug, Default)]
 pub struct EventLog(Option<Arc<Mutex<LineWriter>>>);
 
@@ -53,6 +56,7 @@ impl EventLog {
             .create(true)
             .read(true)
             .append(true)
+            .custom_flags(rustix::fs::OFlags::NONBLOCK.bits() as i32)
             .open(path)?;
         if let Some(last_offset) = file.metadata()?.len().checked_sub(1) {
             let mut last_byte = [0];
@@ -95,10 +99,26 @@ impl EventLog {
 
 impl LineWriter {
     fn write_buffer(&mut self) {
-        if let Err(error) = self.file.write_all(&self.buffer) {
-            tracing::error!(%error, "cannot write event_log");
+        while !self.buffer.is_empty() {
+            match self.file.write(&self.buffer) {
+                Ok(byte_count) => drop(self.buffer.drain(..byte_count)),
+                Err(error)
+                    if error.kind() == io::ErrorKind::WouldBlock
+                        && self.buffer.len() < MAX_BACKLOG_BYTES =>
+                {
+                    return;
+                }
+                Err(error) => {
+                    tracing::error!(%error, byte_count = self.buffer.len(), "cannot write event_log");
+                    // The first line may be written in part.
+                    let line_end = self.buffer.iter().position(|&byte| byte == b'\n');
+                    let is_full = error.kind() == io::ErrorKind::WouldBlock;
+                    return self
+                        .buffer
+                        .truncate(line_end.filter(|_| is_full).map_or(0, |index| index + 1));
+                }
+            }
         }
-        self.buffer.clear();
     }
 }
 
@@ -111,6 +131,30 @@ impl Drop for LineWriter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn full_pipe_drops_whole_events_and_blocks_nothing() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("pipe");
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+        let event_log = EventLog::open(&path).unwrap();
+        let (writer, (sender, receiver)) = (event_log.clone(), std::sync::mpsc::channel());
+        std::thread::spawn(move || {
+            (0..100_000).for_each(|index| writer.record_event(&index));
+            sender.send(())
+        });
+        (receiver.recv_timeout(std::time::Duration::from_secs(60))).expect("the writer is blocked");
+        let mut lines = io::BufRead::lines(io::BufReader::new(File::open(&path).unwrap()));
+        let read_event = || {
+            event_log.flush_events();
+            let line = lines.next().unwrap().unwrap();
+            serde_json::from_str::<EventRecord<u32>>(&line)
+                .unwrap()
+                .event
+        };
+        let events = std::iter::repeat_with(read_event).take_while(|&index| index < 99_999);
+        assert!((1..99_999).contains(&events.count()));
+    }
 
     #[test]
     fn event_after_an_incomplete_line_is_readable() {

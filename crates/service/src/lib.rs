@@ -34,6 +34,6 @@ pub use memory::{release_free_memory, release_free_memory_above, set_allocator_t
 pub use metrics::add_metric;
 pub use node_server::NodeServer;
 pub use profile::{DEFAULT_CLUSTER_DIRECTORY, PROFILE_FILE_NAME, Profile};
-pub use settings::{FleetSettings, NodeSettings};
+pub use settings::{FleetSettings, NodeSettings, parse_address};
 pub use shutdown::listen_for_shutdown;
 pub use store_guard::{ObjectVerifier, StoreGuard};

@@ -76,7 +76,8 @@ fn parse_rack(text: &str) -> anyhow::Result<String> {
     Ok(text.trim().to_owned())
 }
 
-fn parse_address(text: &str) -> anyhow::Result<String> {
+/// Parses `HOST:PORT`, without the whitespace around it.
+pub fn parse_address(text: &str) -> anyhow::Result<String> {
     let address = text.trim();
     let is_name = |host: &str| {
         !host.is_empty()

@@ -27,10 +27,8 @@ async fn plain_calls_and_sessions_share_reports() {
             load,
             ..create_publish_request(2, timeline, lsn)
         };
-        assert_eq!(
-            stub.publish(request).await.unwrap().into_inner(),
-            PublishResponse { is_new_session }
-        );
+        let response = stub.publish(request).await.unwrap().into_inner();
+        assert_eq!(response.is_new_session, is_new_session);
     }
     expect_report(&node, 2, 10).await;
 
@@ -201,4 +199,54 @@ async fn reflection_lists_only_the_served_services() {
             "grpc.reflection.v1alpha.ServerReflection",
         ]
     );
+}
+
+#[tokio::test]
+async fn session_id_shows_a_restart_after_the_first_reply_was_lost() {
+    let mut broker = TestBroker::start_plaintext();
+    let mut ids = Vec::new();
+    for _ in 0..2 {
+        let mut stub = broker.create_stub(&Transport::default());
+        for lsn in 1..=2 {
+            let response = stub.publish(create_publish_request(1, TIMELINE, lsn)).await;
+            ids.push(response.unwrap().into_inner().session_id);
+        }
+        broker.restart_service();
+    }
+    assert!(
+        ids[0] == ids[1] && ids[1] != ids[2] && ids[2] == ids[3],
+        "{ids:?}"
+    );
+}
+
+#[tokio::test]
+async fn watch_outlasts_a_reader_that_is_slower_than_the_session_timeout() {
+    let broker = TestBroker::start_plaintext();
+    let timelines = Vec::from_iter((0..10_000).map(TimelineId::from));
+    let request = WatchRequest {
+        cluster: CLUSTER.to_string(),
+        timelines: timelines.iter().map(ToString::to_string).collect(),
+    };
+    let mut stub = broker.create_stub(&Transport::default());
+    let mut responses = stub.watch(request).await.unwrap().into_inner();
+    let (node, last_lsn) = (broker.start_node(1), 400);
+    for lsn in 1..=last_lsn {
+        for &timeline in &timelines {
+            node.register_timeline(timeline, None);
+            node.publish_progress(timeline, create_progress(lsn));
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    let mut latest_count = 0;
+    while latest_count < timelines.len() {
+        let response = run_with_timeout(responses.message())
+            .await
+            .unwrap()
+            .unwrap();
+        let lsns = response
+            .reports
+            .iter()
+            .map(|report| report.progress.unwrap().flush_lsn);
+        latest_count += lsns.filter(|&lsn| lsn == last_lsn).count();
+    }
 }

@@ -16,6 +16,7 @@ mod demo;
 mod deployment;
 mod environment;
 mod fleet_changes;
+mod foreign_reports;
 mod guide;
 pub mod guide_code;
 mod health;

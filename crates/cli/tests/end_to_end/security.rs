@@ -312,7 +312,7 @@ async fn consumer_of_another_tenant_with_the_same_id_causes_no_trim() {
     let _consumer = report_as(Identity::Consumer(CONSUMER, TenantId(8)), CONSUMER, end_lsn);
     let broker = cluster.get_node(NodeName::Broker(1));
     let mut stub = BrokerClient::new(
-        (admin.get_transport())
+        create_transport(&cluster, Identity::Consumer(CONSUMER, TenantId(8)))
             .create_lazy_channel(&broker.address.to_string(), Identity::Broker)
             .unwrap(),
     );

@@ -46,7 +46,10 @@ impl LogNode {
         let limit = context.settings.max_session_count;
         match hello.role {
             // Clients must not be able to exclude the fleet's own nodes.
-            SessionRole::Client { .. } if context.sessions.get_session_count() >= limit => {
+            SessionRole::Client { .. }
+            | SessionRole::Consumer {
+                tenant: Some(_), ..
+            } if context.sessions.get_session_count() >= limit => {
                 return Err(SessionError::TooManySessions { limit });
             }
             SessionRole::Peer { node, generation } => {

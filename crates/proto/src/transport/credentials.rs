@@ -25,7 +25,7 @@ type TlsFiles = [Vec<u8>; 3];
 /// Has no `Debug` implementation, because it holds a private key.
 pub(super) struct Credentials {
     pub(super) identity: Identity,
-    /// When the certificate's chain or the last of the authorities expires.
+    /// When the certificate's chain or the authority that has signed it expires.
     #[cfg(feature = "server")]
     pub(super) expiry_unix_seconds: Option<i64>,
     pub(super) socket_configs: SocketConfigs,
@@ -72,9 +72,7 @@ impl Credentials {
             socket_configs: SocketConfigs::new(&authority, &chain, &key).map_err(build_error)?,
             identity,
             #[cfg(feature = "server")]
-            expiry_unix_seconds: (iter_expiries(&certificate))
-                .chain(iter_expiries(&authority).max())
-                .min(),
+            expiry_unix_seconds: find_expiry(&chain, &authority),
             chain,
             authority: Certificate::from_pem(authority),
             certified_key: tonic::transport::Identity::from_pem(certificate, key),
@@ -133,10 +131,53 @@ fn read_files(directory: &Path) -> Result<TlsFiles, TransportError> {
 }
 
 #[cfg(feature = "server")]
-fn iter_expiries(pem: &[u8]) -> impl Iterator<Item = i64> {
-    CertificateDer::pem_slice_iter(pem).filter_map(|certificate| {
-        let certificate = certificate.ok()?;
-        let (_, parsed) = x509_parser::parse_x509_certificate(&certificate).ok()?;
-        Some(parsed.validity().not_after.timestamp())
-    })
+fn find_expiry(chain: &[CertificateDer<'_>], authority_pem: &[u8]) -> Option<i64> {
+    use x509_parser::certificate::X509Certificate;
+
+    fn parse_certificates<'a>(encoded: &'a [CertificateDer<'_>]) -> Vec<X509Certificate<'a>> {
+        let results = encoded
+            .iter()
+            .map(|der| x509_parser::parse_x509_certificate(der));
+        results.flatten().map(|(_, parsed)| parsed).collect()
+    }
+    let get_expiry = |parsed: &X509Certificate<'_>| parsed.validity().not_after.timestamp();
+    let authorities = Vec::from_iter(CertificateDer::pem_slice_iter(authority_pem).flatten());
+    let (chain, authorities) = (parse_certificates(chain), parse_certificates(&authorities));
+    // During a rotation, both authorities can have the same name.
+    let issuer = authorities.iter().max_by_key(|authority| {
+        let key = Some(authority.public_key());
+        let is_issuer = chain
+            .iter()
+            .any(|parsed| parsed.verify_signature(key).is_ok());
+        (is_issuer, get_expiry(authority))
+    });
+    chain.iter().chain(issuer).map(get_expiry).min()
+}
+
+#[cfg(all(test, feature = "server"))]
+mod tests {
+    use rcgen::{CertificateParams, CertifiedIssuer, KeyPair, date_time_ymd};
+
+    use super::*;
+
+    #[test]
+    fn second_authority_does_not_hide_the_expiry_of_the_issuer() {
+        let years = [2030, 2040];
+        let authorities = years.map(|year| {
+            let mut parameters = CertificateParams::default();
+            parameters.not_after = date_time_ymd(year, 1, 1);
+            CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap()
+        });
+        let pem = authorities[0].pem() + &authorities[1].pem();
+        for (issuer, year) in authorities.iter().zip(years) {
+            let key = KeyPair::generate().unwrap();
+            let certificate = CertificateParams::default()
+                .signed_by(&key, issuer)
+                .unwrap();
+            assert_eq!(
+                find_expiry(&[certificate.into()], pem.as_bytes()),
+                Some(date_time_ymd(year, 1, 1).unix_timestamp())
+            );
+        }
+    }
 }

@@ -176,6 +176,14 @@ impl Inbox {
         })
     }
 
+    pub(super) fn take_reports(&mut self, max_count: usize) -> Vec<Report> {
+        let count = max_count.min(self.reports.len());
+        let reports = self.reports.drain(..count).collect();
+        self.report_handles.drain(..count);
+        (0..self.reports.len()).for_each(|index| self.record_report_index(index));
+        reports
+    }
+
     fn discard_report(&mut self, handle: u32, watermark: &Watermark) {
         let index = watermark.report_index as usize;
         if self.report_handles.get(index) != Some(&handle)
@@ -185,6 +193,10 @@ impl Inbox {
         }
         self.reports.swap_remove(index);
         self.report_handles.swap_remove(index);
+        self.record_report_index(index);
+    }
+
+    fn record_report_index(&mut self, index: usize) {
         if let Some(moved) = self.reports.get(index) {
             let watermarks =
                 &mut self.subscriptions[self.report_handles[index] as usize].watermarks;

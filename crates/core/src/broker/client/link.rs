@@ -102,6 +102,10 @@ impl Link {
         }
     }
 
+    pub(super) fn has_refusal(&self) -> bool {
+        self.retry_time.is_some()
+    }
+
     pub(super) fn is_silent(&self, now: Instant) -> bool {
         self.flow.is_broker_silent(now)
     }

@@ -15,7 +15,7 @@ use self::link::Link;
 use super::rows::Version;
 use super::{BrokerMessage, ClientMessage, ProtocolError};
 use crate::prefetch::prefetch_object;
-use crate::progress::{NodeLoad, Progress};
+use crate::progress::{NodeLoad, Progress, Report};
 use crate::{Instant, TenantId, TimelineId};
 
 /// Fewer vacant handles, at about 1 KB each, are not worth registering timelines again.
@@ -167,6 +167,11 @@ impl ClientState {
         self.inbox.take_updates()
     }
 
+    /// Returns up to `max_count` reports, those that have waited longest first.
+    pub fn take_reports(&mut self, max_count: usize) -> Vec<Report> {
+        self.inbox.take_reports(max_count)
+    }
+
     /// Starts a session with `broker`, on which everything is registered and published again.
     pub fn open_session(&mut self, broker: usize) {
         self.links[broker] = Some(Link::new(&self.timelines));
@@ -221,7 +226,12 @@ impl ClientState {
         let count = self.timelines.len();
         let (_, previous_count) = std::mem::replace(&mut self.compaction_check, (now, count));
         let vacant_count = self.get_handle_count() - count;
-        if count < previous_count || vacant_count < count.max(MIN_FREED_HANDLE_COUNT) {
+        // A broker's quotas count vacant handles too, so they could refuse every retry.
+        let min_vacant_count = match self.links.iter().flatten().any(Link::has_refusal) {
+            true => 1,
+            false => count.max(MIN_FREED_HANDLE_COUNT),
+        };
+        if count < previous_count || vacant_count < min_vacant_count {
             return;
         }
         self.timelines.compact(|timeline, handle, new_handle| {

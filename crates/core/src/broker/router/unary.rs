@@ -60,6 +60,11 @@ impl Router {
         self.handle_message(now, id, &message).and(result)
     }
 
+    /// Returns a number that no other session of this router has, if `publication` has a session.
+    pub fn find_session_serial(&self, publication: &Publication) -> Option<u64> {
+        self.find_unary_session(publication).map(|id| id.serial)
+    }
+
     fn find_unary_session(&self, publication: &Publication) -> Option<SessionId> {
         let cluster = self.clusters.get(&publication.cluster)?;
         let node = cluster.nodes.get(&publication.reporter.node)?;

@@ -52,3 +52,45 @@ fn tenant_with_the_id_of_a_node_neither_replaces_nor_hides_it() {
     network.run_millis(200);
     assert_eq!(network.get_lsn(0, TIMELINE, 1), Some(200));
 }
+
+#[test]
+fn consumers_of_another_tenant_take_no_slot_and_appear_only_in_their_own_views() {
+    for replica_index in [0, 16] {
+        let mut network = Network::with_nodes(1, &[]);
+        let [other, owner] = [7, 8].map(|id| Some(TenantId(id)));
+        let mut sessions = Vec::from_iter((1000..1016).map(|node| (node, other)));
+        sessions.insert(replica_index, (1, None));
+        for (node, tenant) in sessions.into_iter().chain([(5000, owner)]) {
+            let client = network.add_client(create_participant(node, 0), tenant);
+            let state = &mut network.clients[client].state;
+            state.register_timeline(TIMELINE, owner);
+            state.publish_progress(TIMELINE, create_progress(10));
+            network.run_millis(100);
+        }
+        let observer = network.add_client(
+            Participant {
+                cluster: CLUSTER,
+                reporter: None,
+            },
+            None,
+        );
+        network.clients[observer].state.subscribe_timeline(TIMELINE);
+        network.run_millis(100);
+        network.clients[8]
+            .state
+            .publish_progress(TIMELINE, create_progress(1 << 40));
+        network.run_millis(100);
+        let observed = network.clients[observer]
+            .view
+            .keys()
+            .map(|(_, node)| node.0);
+        assert_eq!(Vec::from_iter(observed), [1, 5000]);
+        let count_reports = |tenant| {
+            network.routers[0]
+                .get_timeline(network.now, CLUSTER, TIMELINE, tenant)
+                .reports
+                .len()
+        };
+        assert_eq!([None, other].map(count_reports), [2, 14]);
+    }
+}

@@ -185,3 +185,18 @@ fn state_does_not_grow_with_new_clusters_nodes_and_timelines() {
     }));
     assert_eq!(line_counts, [line_counts[0]; 20]);
 }
+
+#[test]
+fn refused_timelines_are_registered_once_their_node_is_below_the_quota() {
+    let settings = RouterSettings {
+        max_session_timelines: 100,
+        ..RouterSettings::default()
+    };
+    let mut network = Network::new(1, settings);
+    let client = network.add_client(create_participant(1, 0), None);
+    (0..120).for_each(|id| network.publish_lsn(client, id.into(), 10));
+    network.run_millis(100);
+    (0..100).for_each(|id| network.clients[client].state.unregister_timeline(id.into()));
+    network.run_millis(25_000);
+    assert_eq!(network.routers[0].get_statistics().registration_count, 20);
+}

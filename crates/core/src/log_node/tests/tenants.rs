@@ -77,3 +77,25 @@ fn only_an_administrator_seals_a_postgres_timeline() {
         assert_eq!(is_granted, tenant.is_none());
     }
 }
+
+#[test]
+fn session_limit_applies_to_the_consumers_of_tenants() {
+    let mut cluster = Cluster::start();
+    cluster.nodes[0].context.settings.max_session_count = 1;
+    let are_accepted = [TENANT, None].map(|tenant| {
+        let hello = Hello {
+            cluster: cluster.catalog.get_cluster_id(),
+            target: NODES[0],
+            role: SessionRole::Consumer {
+                node: crate::NodeId(5000),
+                tenant,
+            },
+            heartbeat_interval: std::time::Duration::from_secs(1),
+            permits_idling: false,
+        };
+        let node = &mut cluster.nodes[0];
+        node.open_session(node.context.now, crate::log_node::SessionId(1000), &hello)
+            .is_ok()
+    });
+    assert_eq!(are_accepted, [false, true]);
+}

@@ -52,6 +52,17 @@ impl Topic {
         (self.members.iter()).map_while(|member| Some((member, member.slot?)))
     }
 
+    /// Returns whether `session` is restricted to another tenant than the replicas have registered.
+    /// Only that tenant sees its reports. A refusal would tell it that the timeline exists.
+    fn is_foreign(&self, tables: &[HandleTable], session: u16) -> bool {
+        let tenant = tables[usize::from(session)].tenant;
+        tenant.is_some()
+            && self.iter_publishers().any(|(member, _)| {
+                let table = &tables[usize::from(member.session)];
+                table.tenant.is_none() && !table.details[member.handle].accepts_publisher(tenant)
+            })
+    }
+
     fn get_slot_mask(&self) -> u16 {
         (self.iter_publishers()).fold(0, |mask, (_, slot)| mask | 1 << slot)
     }
@@ -220,6 +231,9 @@ impl RoutingTable {
             self.remove_registration(session, old_handle);
             topic_index = self.find_or_insert_topic(session, registration.timeline);
         }
+        if registration.is_publisher {
+            self.evict_foreign_publisher(topic_index, session, registration.tenant);
+        }
         let topic = &mut self.topics[topic_index as usize];
         let slot_mask = topic.get_slot_mask();
         let slot = (registration.is_publisher).then_some(slot_mask.trailing_ones() as u8);
@@ -245,6 +259,34 @@ impl RoutingTable {
         refresh_routes(&mut self.tables, topic);
         self.queue_snapshot(session, handle, slot_mask);
         Ok(())
+    }
+
+    /// Frees a slot of a full topic for `session`, unless that belongs to another tenant itself.
+    fn evict_foreign_publisher(
+        &mut self,
+        topic_index: u32,
+        session: u16,
+        tenant: Option<TenantId>,
+    ) {
+        let (tables, topic) = (&self.tables, &self.topics[topic_index as usize]);
+        if (topic.get_slot_mask().count_ones() as usize) < MAX_PUBLISHER_COUNT
+            || topic.is_foreign(tables, session)
+        {
+            return;
+        }
+        // The first replica to register tells the topic's tenant.
+        let owner = tenant.filter(|_| tables[usize::from(session)].tenant.is_none());
+        let foreign = topic
+            .iter_publishers()
+            .map(|(member, _)| *member)
+            .find(|member| {
+                let tenants = owner.zip(tables[usize::from(member.session)].tenant);
+                topic.is_foreign(tables, member.session)
+                    || tenants.is_some_and(|(owner, tenant)| owner != tenant)
+            });
+        if let Some(member) = foreign {
+            self.remove_registration(member.session, member.handle);
+        }
     }
 
     pub(super) fn remove_registration(&mut self, session: u16, handle: u32) {
@@ -304,6 +346,9 @@ impl RoutingTable {
         tenant: Option<TenantId>,
     ) -> impl Iterator<Item = StoredReport<'a>> {
         (topic.iter_publishers())
+            .filter(move |(member, _)| {
+                tenant.is_some() || !topic.is_foreign(&self.tables, member.session)
+            })
             .filter_map(move |(member, _)| StoredReport::from_member(&self.tables, member, tenant))
     }
 
@@ -364,10 +409,12 @@ fn iter_subscribers<'a>(
 ) -> impl Iterator<Item = &'a Member> {
     let source = &tables[usize::from(publisher)];
     let details = &source.details[handle];
+    let is_foreign = topic.is_foreign(tables, publisher);
     topic.members.iter().filter(move |member| {
         let table = &tables[usize::from(member.session)];
         member.session != publisher
             && details.is_visible(table.tenant)
+            && (table.tenant.is_some() || !is_foreign)
             && table.details[member.handle].accepts_publisher(source.tenant)
     })
 }

@@ -69,6 +69,7 @@ impl RoutingTable {
             for (member, slot) in topic.iter_publishers() {
                 if slot_mask & 1 << slot != 0
                     && member.session != session
+                    && (table.tenant.is_some() || !topic.is_foreign(&self.tables, member.session))
                     && table.details[handle]
                         .accepts_publisher(self.tables[usize::from(member.session)].tenant)
                     && let Some(report) =
