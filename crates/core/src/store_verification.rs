@@ -2,7 +2,8 @@
 //!
 //! `uploaded_lsn` and `page_durable_lsn` are facts about one store, and a copy of that store has the
 //! same cluster id and catalog. So an object counts only once log nodes other than its writer have
-//! found it in their own stores. No false position then arises, and a second-hand one needs no check.
+//! found it in their own stores. Each replica also compares a segment with its own bytes before it
+//! trims them.
 
 use std::time::Duration;
 

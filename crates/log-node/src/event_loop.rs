@@ -334,6 +334,9 @@ impl EventLoop {
             Action::VerifySegment(written) => {
                 self.start_task(|storage| storage.verify_segment(written))
             }
+            Action::CompareSegment { plan, segment } => {
+                self.start_task(|storage| storage.compare_segment(plan, segment))
+            }
             Action::Offload { tail, plans } => {
                 self.start_task(|storage| storage.offload_tails(tail, plans))
             }

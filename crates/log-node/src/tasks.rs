@@ -1,5 +1,7 @@
 //! Reads, uploads and tail objects: the actions that wait for the disk or the object store.
 
+mod segments;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,17 +11,12 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, Semaphore};
 use walbroker_core::catalog::{AdmissionChange, Change};
-use walbroker_core::log_node::{
-    Completion, NodeIdentity, ReadPart, ReadPlan, TaskId, UploadOutcome, WrittenSegment,
-};
+use walbroker_core::log_node::{Completion, NodeIdentity, ReadPart, ReadPlan, TaskId};
 use walbroker_core::storage::{DeletionIntent, TailId};
-use walbroker_core::{Generation, Lsn, NodeId, SegmentIndex, TimelineId};
+use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
 use walbroker_log_store::LogReader;
 use walbroker_proto::Transport;
-use walbroker_remote_store::keys::format_segment_key;
-use walbroker_remote_store::{
-    CatalogClient, ObjectReference, RemoteStore, StoreError, compute_segment_digest,
-};
+use walbroker_remote_store::{CatalogClient, RemoteStore};
 use walbroker_service::ObjectVerifier;
 
 use crate::peer_reader::{PeerReader, read_from_peers};
@@ -69,6 +66,7 @@ pub(crate) struct Storage {
     catalog: CatalogClient,
     peers: Arc<Mutex<PeerReader>>,
     disk_reads: Arc<Semaphore>,
+    comparison_bytes: Arc<Semaphore>,
     tail_deletions: Arc<Semaphore>,
     /// Keeps each listing from queueing the waiting deletions again.
     deleting_tails: Arc<Mutex<BTreeSet<TailId>>>,
@@ -91,6 +89,7 @@ impl Storage {
             remote: catalog.get_store().clone(),
             catalog,
             disk_reads: Arc::new(Semaphore::new(MAX_DISK_READ_COUNT)),
+            comparison_bytes: Arc::new(Semaphore::new(segments::MAX_COMPARISON_BYTES as usize)),
             tail_deletions: Arc::new(Semaphore::new(MAX_TAIL_DELETION_COUNT)),
             deleting_tails: Arc::default(),
         }
@@ -130,63 +129,6 @@ impl Storage {
         });
         // The task fails only while the runtime shuts down.
         (tokio::task::spawn_blocking(|| completions.collect()).await).unwrap_or_default()
-    }
-
-    pub(crate) async fn upload_segment(self, plan: ReadPlan, segment: SegmentIndex) -> Completion {
-        let (timeline, segment_size) = (plan.timeline, plan.segment_size);
-        let upload = async {
-            let data = self.execute_plan(plan).await?;
-            // The reads can outlast the sweeps that follow a deletion.
-            anyhow::ensure!(
-                (self.catalog.get_catalog().get_timeline(timeline))
-                    .is_some_and(|spec| spec.membership.contains(self.node)),
-                "the catalog does not assign the timeline to this node"
-            );
-            let digest = compute_segment_digest(segment_size, &data);
-            self.remote.upload_segment(timeline, segment, data).await?;
-            Ok(WrittenSegment {
-                timeline,
-                segment,
-                digest,
-            })
-        };
-        let outcome = match upload
-            .await
-            .inspect_err(|error| tracing::warn!(%timeline, %segment, %error, "upload failed"))
-        {
-            Ok(written) => return Completion::SegmentWritten(written),
-            Err(error) if matches!(error.downcast_ref(), Some(StoreError::Mismatch { .. })) => {
-                UploadOutcome::Mismatch
-            }
-            Err(_) => UploadOutcome::Failed,
-        };
-        Completion::Upload {
-            timeline,
-            segment,
-            outcome,
-        }
-    }
-
-    pub(crate) async fn verify_segment(self, written: WrittenSegment) -> Completion {
-        let WrittenSegment {
-            timeline,
-            segment,
-            digest,
-        } = written;
-        let key = format_segment_key(timeline, segment);
-        let object = ObjectReference { key, digest };
-        let outcome = match self.verifier.wait_for_verification(&object).await {
-            Ok(()) => UploadOutcome::Stored,
-            Err(error) => {
-                tracing::warn!(%error, "upload failed");
-                UploadOutcome::Failed
-            }
-        };
-        Completion::Upload {
-            timeline,
-            segment,
-            outcome,
-        }
     }
 
     pub(crate) async fn offload_tails(self, tail: TailId, plans: Vec<ReadPlan>) -> Completion {

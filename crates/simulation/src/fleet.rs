@@ -134,6 +134,12 @@ impl Simulation {
         self.world.store.segments.remove(&(timeline, segment));
     }
 
+    /// Removes a segment that `uploaded_lsn` covers, as the restore of a backup does.
+    pub fn lose_segment(&mut self, timeline: TimelineId, segment: SegmentIndex) {
+        self.world.history.incomplete_timelines.insert(timeline);
+        self.delete_segment(timeline, segment);
+    }
+
     /// Returns whether `writer` is opening the timeline, or has opened it and is not known fenced.
     pub fn has_writer(&self, writer: NodeId, timeline: TimelineId) -> bool {
         self.find_process::<WriterProcess>(writer)

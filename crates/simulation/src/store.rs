@@ -93,6 +93,8 @@ pub(crate) struct TailObject {
 #[derive(Clone, Debug)]
 pub(crate) enum StoreRequest {
     PutSegment(TimelineId, SegmentIndex, Bytes),
+    /// Reads the digest, and stores and verifies the bytes unless it matches.
+    CompareSegment(TimelineId, SegmentIndex, Bytes),
     PutTail(NodeId, TailId, TailObject),
     PutIntent(NodeId, DeletionIntent),
     DeleteTail(NodeId, TailId),
@@ -132,6 +134,8 @@ pub(crate) enum StoreReply {
 #[derive(Debug, Default)]
 pub(crate) struct ObjectStore {
     pub(crate) segments: BTreeMap<(TimelineId, SegmentIndex), Bytes>,
+    /// The segments that were written to the copy of the store.
+    pub(crate) copied_segments: BTreeSet<(TimelineId, SegmentIndex)>,
     pub(crate) tails: BTreeMap<(NodeId, TailId), TailObject>,
     pub(crate) intents: BTreeSet<(NodeId, DeletionIntent)>,
     pub(crate) manifests: BTreeMap<TimelineId, Manifest>,
@@ -158,7 +162,8 @@ impl ObjectStore {
 
     fn apply_request(&mut self, request: StoreRequest) -> StoreReply {
         match request {
-            StoreRequest::PutSegment(timeline, segment, data) => {
+            StoreRequest::PutSegment(timeline, segment, data)
+            | StoreRequest::CompareSegment(timeline, segment, data) => {
                 if *self
                     .segments
                     .entry((timeline, segment))
@@ -351,6 +356,12 @@ impl World {
             .into_iter()
             .find(|replica| replica.spec.id == plan.timeline)?;
         let (Range { mut start, end }, mut parts) = (plan.range.clone(), Vec::new());
+        let retained_lsn = (replica.extents.first())
+            .map_or(replica.committed_range.start, |(range, ..)| range.start);
+        if start < retained_lsn {
+            parts.push(ReadPart::Segment(start..retained_lsn.min(end)));
+            start = retained_lsn.min(end);
+        }
         for (range, tail, offset) in replica.extents {
             if range.contains(&start) && start < end {
                 let part_end = range.end.min(end);

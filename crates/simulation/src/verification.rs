@@ -34,6 +34,20 @@ impl Simulation {
         let is_relocated = self.world.relocated_processes.contains_key(&process);
         let (reply, duration) = match request {
             VerifySegment(..) | VerifyManifest(..) => self.verify_object(process),
+            CompareSegment(timeline, segment, _) if is_relocated => {
+                match self.world.store.copied_segments.insert((timeline, segment)) {
+                    true => self.verify_object(process),
+                    false => (StoreReply::Success, Duration::ZERO),
+                }
+            }
+            CompareSegment(timeline, segment, _) => {
+                let is_found = self.world.store.segments.contains_key(&(timeline, segment))
+                    && !self.world.draw_false_not_found();
+                match self.world.apply_store_request(request.clone()) {
+                    StoreReply::Success if !is_found => self.verify_object(process),
+                    reply => (reply, Duration::ZERO),
+                }
+            }
             PutTail(..) => {
                 if !is_relocated {
                     self.world.apply_store_request(request.clone());
@@ -45,7 +59,10 @@ impl Simulation {
                 Duration::ZERO,
             ),
             // A probe fails, as it does in a suspended process.
-            PutSegment(..) => (StoreReply::Success, Duration::ZERO),
+            PutSegment(timeline, segment, _) => {
+                self.world.store.copied_segments.insert((timeline, segment));
+                (StoreReply::Success, Duration::ZERO)
+            }
             _ => (StoreReply::Failure, Duration::ZERO),
         };
         let delay = duration + self.world.draw_latency();

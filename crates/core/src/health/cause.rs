@@ -34,7 +34,7 @@ define_causes! {
     "Start the log nodes that are down: an unverified replica waits for its peers. If a peer's disk is lost, run `walbroker node remove --declare-disk-lost` on that peer.";
     SegmentMismatch, "segment_mismatch", Critical,
     "alarm: a stored segment differs from the committed log, so trimming is stopped",
-    "The replicas have the right bytes. Find what wrote the segment that starts at the uploaded LSN, then delete that object.";
+    "The replicas with the alarm keep their bytes. Find what wrote the named segment, or else the one at the uploaded LSN, and see 'Alarms' in docs/operations.md.";
     LogLost, "log_lost", Critical,
     "alarm: every replica ends below a committed LSN, so the timeline is stopped",
     "Two disks were lost, or a client announced a false commit. Run `walbroker timeline repair`, which says what can be resumed.";

@@ -72,8 +72,14 @@ pub enum Action {
     },
     /// Have another node find the segment in its store, and report [`Completion::Upload`].
     VerifySegment(WrittenSegment),
+    /// Compare `plan` with the uploaded segment in this node's store. If the digests differ or the
+    /// object is missing, upload and verify it. The driver bounds the memory of these tasks.
+    CompareSegment {
+        plan: ReadPlan,
+        segment: SegmentIndex,
+    },
     /// Store the concatenation of `plans` as a tail object. If a plan has a [`ReadPart::Tail`] and
-    /// cannot be read, read its range from a peer.
+    /// cannot be read, read its range from a peer, as for `Upload` and `CompareSegment`.
     Offload {
         tail: TailId,
         plans: Vec<ReadPlan>,
@@ -113,7 +119,7 @@ pub struct WrittenSegment {
     pub digest: ObjectDigest,
 }
 
-/// The result of an [`Action::Upload`].
+/// The result of an [`Action::Upload`] or [`Action::CompareSegment`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum UploadOutcome {
@@ -132,6 +138,11 @@ pub enum Completion {
     },
     SegmentWritten(WrittenSegment),
     Upload {
+        timeline: TimelineId,
+        segment: SegmentIndex,
+        outcome: UploadOutcome,
+    },
+    CompareSegment {
         timeline: TimelineId,
         segment: SegmentIndex,
         outcome: UploadOutcome,

@@ -77,6 +77,11 @@ impl Log {
         self.start_lsn
     }
 
+    /// Returns the first byte that is in an extent or on the disk.
+    pub(super) fn get_retained_lsn(&self) -> Lsn {
+        (self.extents.first()).map_or(self.start_lsn, |extent| extent.range.start)
+    }
+
     pub(super) fn get_flush_lsn(&self) -> Lsn {
         self.flush_lsn
     }
@@ -248,14 +253,9 @@ impl Log {
     }
 
     /// Locates each byte of `range`, which ends at or below `flush_lsn`.
-    pub(super) fn plan_read(
-        &self,
-        segment_size: SegmentSize,
-        uploaded_lsn: Lsn,
-        range: Range<Lsn>,
-    ) -> ReadPlan {
+    pub(super) fn plan_read(&self, segment_size: SegmentSize, range: Range<Lsn>) -> ReadPlan {
         let (mut lsn, mut parts) = (range.start, Vec::new());
-        let segments_end_lsn = self.start_lsn.min(uploaded_lsn);
+        let segments_end_lsn = self.get_retained_lsn();
         while lsn < range.end.min(segments_end_lsn) {
             let segment = segment_size.get_range(segment_size.get_index(lsn));
             let end_lsn = segment.end.min(range.end).min(segments_end_lsn);

@@ -248,6 +248,16 @@ impl LogNode {
                     self.announce_draining();
                 }
             }
+            Completion::CompareSegment {
+                timeline,
+                segment,
+                outcome,
+            } => {
+                (self.context.comparisons).finish_transfer(&(timeline, segment));
+                self.update_replica(timeline, |replica, context| {
+                    replica.finish_comparison(context, segment, outcome)
+                });
+            }
             Completion::Offload { tail, is_stored } => self.handle_offload_result(tail, is_stored),
             Completion::ChangeAdmission => self.context.exclusion.finish_commit(now),
             Completion::ListTails(tails) => self.handle_tail_listing(tails),
@@ -261,7 +271,7 @@ impl LogNode {
     /// `--recover-store` can upload again only from the disks.
     pub fn set_store_suspended(&mut self, is_suspended: bool) {
         if std::mem::replace(&mut self.context.store.is_suspended, is_suspended) && !is_suspended {
-            self.update_all_replicas(Replica::trim_log);
+            self.update_all_replicas(Replica::restart_comparisons);
         }
     }
 
@@ -348,6 +358,9 @@ impl LogNode {
     fn admit_transfers(&mut self) {
         while let Some(timeline) = self.context.uploads.pop_admissible() {
             self.update_replica(timeline, Replica::admit_upload);
+        }
+        while let Some(timeline) = self.context.comparisons.pop_admissible() {
+            self.update_replica(timeline, Replica::admit_comparison);
         }
         // Catch-up yields the disk to commits.
         if self.context.disk.get_unsynced_bytes() <= self.context.settings.transfer_bytes / 4 {

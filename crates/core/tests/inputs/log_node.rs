@@ -239,6 +239,11 @@ impl Driver<'_> {
                     segment,
                     outcome: input.take_value(),
                 },
+                Action::CompareSegment { plan, segment } => Completion::CompareSegment {
+                    timeline: plan.timeline,
+                    segment,
+                    outcome: input.take_value(),
+                },
                 Action::Offload { tail, .. } => Completion::Offload {
                     tail,
                     is_stored: input.take_value(),

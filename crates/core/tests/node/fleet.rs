@@ -271,6 +271,11 @@ impl Fleet {
                     segment,
                     outcome: UploadOutcome::Stored,
                 },
+                Action::CompareSegment { plan, segment } => Completion::CompareSegment {
+                    timeline: plan.timeline,
+                    segment,
+                    outcome: UploadOutcome::Stored,
+                },
                 _ => continue,
             };
             state.handle_completion(now, completion);

@@ -43,4 +43,6 @@ pub(crate) struct History {
     pub(crate) faulty_consumer_timelines: BTreeSet<TimelineId>,
     /// The timelines for which a scenario has stored a wrong segment.
     pub(crate) corrupted_timelines: BTreeSet<TimelineId>,
+    /// The timelines of which the store has lost an uploaded segment.
+    pub(crate) incomplete_timelines: BTreeSet<TimelineId>,
 }

@@ -39,7 +39,7 @@ impl World {
             ..
         } = *progress;
         assert!(
-            uploaded_lsn <= stored_lsn,
+            uploaded_lsn <= stored_lsn || self.history.incomplete_timelines.contains(&timeline),
             "P2: node {node} reports uploaded_lsn {uploaded_lsn} of {timeline}, but the segments end at {stored_lsn}"
         );
         assert!(

@@ -34,13 +34,25 @@ fn build_request(
         }),
         Action::Upload { plan, segment } => {
             let timeline = plan.timeline;
-            let data = world.read_plan(node, &plan).ok_or(Completion::Upload {
-                timeline,
-                segment,
-                outcome: UploadOutcome::Failed,
-            })?;
+            let data = world
+                .read_or_fetch_plan(node, &plan)
+                .ok_or(Completion::Upload {
+                    timeline,
+                    segment,
+                    outcome: UploadOutcome::Failed,
+                })?;
             world.check_segment(timeline, segment, &data);
             Ok(StoreRequest::PutSegment(timeline, segment, data))
+        }
+        Action::CompareSegment { plan, segment } => {
+            let timeline = plan.timeline;
+            let data =
+                (world.read_or_fetch_plan(node, &plan)).ok_or(Completion::CompareSegment {
+                    timeline,
+                    segment,
+                    outcome: UploadOutcome::Failed,
+                })?;
+            Ok(StoreRequest::CompareSegment(timeline, segment, data))
         }
         Action::Offload { tail, plans } => {
             let parts: Option<Vec<_>> = plans
@@ -95,6 +107,11 @@ fn build_request(
 
 pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Option<Completion> {
     let is_success = matches!(reply, StoreReply::Success);
+    let outcome = match reply {
+        StoreReply::Success => UploadOutcome::Stored,
+        StoreReply::Conflict => UploadOutcome::Mismatch,
+        _ => UploadOutcome::Failed,
+    };
     match (request, reply) {
         (&StoreRequest::PutSegment(timeline, segment, _), StoreReply::Success) => {
             Some(Completion::SegmentWritten(WrittenSegment {
@@ -106,14 +123,14 @@ pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Opt
         (
             &(StoreRequest::PutSegment(timeline, segment, _)
             | StoreRequest::VerifySegment(timeline, segment)),
-            reply,
-        ) => {
-            let outcome = match reply {
-                StoreReply::Success => UploadOutcome::Stored,
-                StoreReply::Conflict => UploadOutcome::Mismatch,
-                _ => UploadOutcome::Failed,
-            };
-            Some(Completion::Upload {
+            _,
+        ) => Some(Completion::Upload {
+            timeline,
+            segment,
+            outcome,
+        }),
+        (&StoreRequest::CompareSegment(timeline, segment, _), _) => {
+            Some(Completion::CompareSegment {
                 timeline,
                 segment,
                 outcome,

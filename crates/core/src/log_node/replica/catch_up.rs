@@ -260,6 +260,10 @@ impl Replica {
         // What the donor has trimmed is committed, uploaded and checkpointed.
         let lsn = state.progress.start_lsn;
         if self.acceptor.end_lsn < lsn {
+            self.learn_commit(state.progress.term, lsn);
+            if self.is_awaiting_comparison(context) {
+                return self.queue_comparison(context);
+            }
             self.reset_log(context, lsn);
             self.log.record_when_durable(
                 context,

@@ -57,9 +57,9 @@ impl Replica {
             return Err(Refusal::Backpressure);
         }
         let complete_lsn = self.spec.segment_size.round_down(self.acceptor.commit_lsn);
-        let is_freed_by_upload = self.uploader.get_uploaded_lsn() <= self.get_released_lsn()
+        let is_freed_by_upload = self.get_matched_lsn() <= self.get_released_lsn()
             || (self.spec.is_postgres() && retained_bytes >= self.get_timeline_limit(context));
-        let blocker = if self.uploader.get_uploaded_lsn() < complete_lsn && is_freed_by_upload {
+        let blocker = if self.get_matched_lsn() < complete_lsn && is_freed_by_upload {
             TrimBlocker::Upload
         } else if self.get_released_lsn() < self.acceptor.commit_lsn {
             TrimBlocker::Checkpoint

@@ -25,7 +25,11 @@ impl Replica {
         context: &Context,
     ) -> impl Iterator<Item = (TimelineId, Cause, String)> + use<> {
         let timeline = self.spec.id;
-        let alarm = (self.alarm).map(|alarm| (timeline, alarm.into(), String::new()));
+        let alarm = self.alarm.map(|alarm| {
+            let detail =
+                (self.find_mismatched_segment()).map(|segment| format!("segment {segment}"));
+            (timeline, alarm.into(), detail.unwrap_or_default())
+        });
         let refusal = (self.check_retention(context, TEST_APPEND_BYTES).err())
             .filter(|refusal| matches!(refusal, Refusal::RetentionExceeded { .. }))
             .map(|refusal| (timeline, Cause::AppendsRefused, refusal.to_string()));

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::{Replica, Witness};
+use super::{Replica, SegmentComparisons, Witness};
 use crate::catalog::{ConsumerSpec, TimelineSpec};
 use crate::log_node::Action;
 use crate::log_node::context::Context;
@@ -82,6 +82,7 @@ impl Replica {
                 .map(|cause| Box::new(Reconciliation::new(cause, context.node, spec.membership))),
             takeover: (metadata.takeover).map(|completed| Box::new(Takeover::new(Some(completed)))),
             alarm: None,
+            comparisons: SegmentComparisons::new(spec.segment_size, &log),
             log,
             page_durable_lsn: metadata.page_durable_lsn,
             witnessed: Witness {

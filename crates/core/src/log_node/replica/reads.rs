@@ -126,11 +126,7 @@ impl Replica {
 
     /// Locates each byte of `range`, which is durable.
     pub(in crate::log_node) fn plan_read(&self, range: Range<Lsn>) -> ReadPlan {
-        (self.log).plan_read(
-            self.spec.segment_size,
-            self.uploader.get_uploaded_lsn(),
-            range,
-        )
+        (self.log).plan_read(self.spec.segment_size, range)
     }
 
     pub(super) fn check_readable(&self, lsn: Lsn) -> Result<(), Refusal> {

@@ -61,7 +61,10 @@ impl Replica {
 
     /// Returns whether an extent is in an object that has `state`.
     pub(in crate::log_node) fn has_tail(&self, context: &Context, state: TailState) -> bool {
-        let mut extents = self.get_extents().iter();
+        // Reconciliation does not wait for an extent whose segment is uploaded.
+        let mut extents = self.get_extents().iter().filter(|extent| {
+            state != TailState::Suspect || extent.range.end > self.uploader.get_uploaded_lsn()
+        });
         extents.any(|extent| context.tails.get_state(context.now, extent.tail) == state)
     }
 
@@ -83,12 +86,13 @@ impl Replica {
         compute_trim_lsn(
             self.spec.segment_size,
             self.get_released_lsn(),
-            self.uploader.get_uploaded_lsn(),
+            self.get_matched_lsn(),
             self.acceptor.commit_lsn,
         )
     }
 
     pub(in crate::log_node) fn trim_log(&mut self, context: &mut Context) {
+        self.queue_comparison(context);
         let lsn = self.get_trimmable_lsn();
         if lsn > self.log.get_start_lsn() && self.alarm.is_none() && !context.store.is_suspended {
             self.log.discard_prefix(context, lsn);
@@ -106,5 +110,6 @@ impl Replica {
     pub(super) fn reset_log(&mut self, context: &mut Context, lsn: Lsn) {
         self.log.discard_all(context, lsn);
         (self.acceptor.commit_lsn, self.acceptor.end_lsn) = (lsn, lsn);
+        self.restart_comparisons(context);
     }
 }

@@ -55,6 +55,8 @@ impl Replica {
     ) {
         if outcome == UploadOutcome::Failed {
             context.store.failure_time = Some(context.now);
+        } else if outcome == UploadOutcome::Stored {
+            self.finish_comparison(context, segment, outcome);
         }
         let segment_size = self.spec.segment_size;
         if !(self.uploader).finish_upload(context.now, segment_size, segment, outcome) {
@@ -89,10 +91,8 @@ impl Replica {
         if lsn > self.uploader.get_uploaded_lsn() {
             self.witnessed.lsn = self.witnessed.lsn.max(lsn);
             self.update_uploader(|uploader, view| uploader.advance_uploaded(context, view, lsn));
-            if !self.uploader.has_mismatch(self.spec.segment_size) {
-                self.clear_alarm(Alarm::SegmentMismatch);
-            }
-            self.log.release_extents(context, lsn);
+            self.clear_resolved_mismatch();
+            self.log.release_extents(context, self.get_matched_lsn());
         }
         self.trim_log(context);
     }

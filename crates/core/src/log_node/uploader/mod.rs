@@ -340,11 +340,9 @@ impl Uploader {
             None => Event::AssistanceStarted { timeline, segment },
         });
         context.actions.push_back(Action::Upload {
-            plan: replica.log.plan_read(
-                segment_size,
-                self.uploaded_lsn,
-                segment_size.get_range(segment),
-            ),
+            plan: replica
+                .log
+                .plan_read(segment_size, segment_size.get_range(segment)),
             segment,
         });
     }

@@ -1,0 +1,199 @@
+//! A replica discards a segment only after it has found its own bytes in its own store.
+//!
+//! `uploaded_lsn` is a peer's word. That peer may use a copy of the bucket or have other bytes, and
+//! the bucket may since have been restored. The results are not stored, so a restart repeats them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::Replica;
+use crate::log_node::context::Context;
+use crate::log_node::log::Log;
+use crate::log_node::{Action, UploadOutcome};
+use crate::protocol::Alarm;
+use crate::{Instant, Lsn, SegmentIndex, SegmentSize};
+
+/// The comparisons that a node has in flight, and that a replica runs ahead of an unfinished one.
+pub(in crate::log_node) const MAX_COMPARISON_COUNT: usize = 256;
+const FAILURE_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A mismatch lasts until an operator acts, and each attempt transfers the whole segment.
+const MISMATCH_RETRY_DELAY: Duration = Duration::from_secs(3);
+
+#[derive(Debug)]
+pub(super) struct SegmentComparisons {
+    /// Every segment below it has matched, or was never held.
+    matched_lsn: Lsn,
+    pending: Option<Box<PendingComparisons>>,
+}
+
+#[derive(Debug, Default)]
+struct PendingComparisons {
+    /// Segments that have matched, but follow one that has not.
+    matched_segments: BTreeSet<SegmentIndex>,
+    /// Every earlier segment has matched or is in flight.
+    cursor: SegmentIndex,
+    /// The last outcome of the segment at `matched_lsn`, and when that segment alone is retried.
+    failure: Option<(UploadOutcome, Instant)>,
+    is_queued: bool,
+}
+
+impl SegmentComparisons {
+    pub(super) fn new(segment_size: SegmentSize, log: &Log) -> Self {
+        // A segment loses its extents only once it has matched.
+        let lsn = log.get_retained_lsn().0;
+        Self {
+            matched_lsn: Lsn(lsn
+                .checked_next_multiple_of(segment_size.to_bytes())
+                .unwrap_or(lsn)),
+            pending: None,
+        }
+    }
+
+    fn get_failure(&self) -> Option<UploadOutcome> {
+        Some(self.pending.as_ref()?.failure?.0)
+    }
+}
+
+impl Replica {
+    /// Returns the end of the segments that are cross-checked, and have matched on this replica.
+    pub(super) fn get_matched_lsn(&self) -> Lsn {
+        self.comparisons
+            .matched_lsn
+            .min(self.uploader.get_uploaded_lsn())
+    }
+
+    pub(super) fn has_unmatched_segment(&self) -> bool {
+        let complete_lsn = self.spec.segment_size.round_down(self.acceptor.commit_lsn);
+        self.comparisons.matched_lsn < complete_lsn.min(self.uploader.get_uploaded_lsn())
+    }
+
+    /// Returns the uploaded segment whose object differs from this replica's bytes.
+    pub(super) fn find_mismatched_segment(&self) -> Option<SegmentIndex> {
+        (self.comparisons.get_failure() == Some(UploadOutcome::Mismatch)).then(|| {
+            self.spec
+                .segment_size
+                .get_index(self.comparisons.matched_lsn)
+        })
+    }
+
+    /// Returns whether catch-up must wait before it replaces the log. It does not wait for a store
+    /// that fails, because commits may need this replica meanwhile.
+    pub(super) fn is_awaiting_comparison(&self, context: &Context) -> bool {
+        self.has_unmatched_segment()
+            && self.comparisons.get_failure() != Some(UploadOutcome::Failed)
+            && !context.store.is_suspended
+    }
+
+    /// Forgets all results, which may describe another store.
+    pub(in crate::log_node) fn restart_comparisons(&mut self, context: &mut Context) {
+        self.comparisons = SegmentComparisons::new(self.spec.segment_size, &self.log);
+        self.clear_resolved_mismatch();
+        self.trim_log(context);
+    }
+
+    pub(super) fn clear_resolved_mismatch(&mut self) {
+        if !self.uploader.has_mismatch(self.spec.segment_size)
+            && self.find_mismatched_segment().is_none()
+        {
+            self.clear_alarm(Alarm::SegmentMismatch);
+        }
+    }
+
+    pub(super) fn queue_comparison(&mut self, context: &mut Context) {
+        if self.find_due_comparison(context).is_some()
+            && let Some(pending) = &mut self.comparisons.pending
+            && !std::mem::replace(&mut pending.is_queued, true)
+        {
+            context.comparisons.waiting.push_back(self.spec.id);
+        }
+    }
+
+    /// Starts one comparison, for which the node has capacity, and queues the next.
+    pub(in crate::log_node) fn admit_comparison(&mut self, context: &mut Context) {
+        if let Some(pending) = &mut self.comparisons.pending {
+            pending.is_queued = false;
+        }
+        if let Some(segment) = self.find_due_comparison(context) {
+            let plan = self.plan_read(self.spec.segment_size.get_range(segment));
+            (context.comparisons).start_transfer((self.spec.id, segment), 0, ());
+            (context.actions).push_back(Action::CompareSegment { plan, segment });
+            self.queue_comparison(context);
+        }
+    }
+
+    /// Handles the result of a comparison, or this replica's own successful upload.
+    pub(in crate::log_node) fn finish_comparison(
+        &mut self,
+        context: &mut Context,
+        segment: SegmentIndex,
+        outcome: UploadOutcome,
+    ) {
+        let segment_size = self.spec.segment_size;
+        let mut next_segment = segment_size.get_index(self.comparisons.matched_lsn);
+        // The result may be that of an earlier replica of the timeline.
+        if segment < next_segment || segment >= segment_size.get_index(self.acceptor.commit_lsn) {
+            return;
+        }
+        let pending = self.comparisons.pending.get_or_insert_default();
+        if outcome != UploadOutcome::Stored {
+            pending.cursor = pending.cursor.min(segment);
+            if segment == next_segment {
+                self.record_comparison_failure(context, outcome);
+            }
+            return;
+        }
+        pending.matched_segments.insert(segment);
+        while pending.matched_segments.remove(&next_segment) {
+            (next_segment, pending.failure) = (next_segment.next(), None);
+        }
+        self.comparisons.matched_lsn = segment_size.get_range(next_segment).start;
+        if !self.has_unmatched_segment() {
+            (self.comparisons.pending).take_if(|pending| pending.matched_segments.is_empty());
+            if self.catch_up.is_some() && self.acceptor.end_lsn < self.uploader.get_uploaded_lsn() {
+                self.request_catch_up(context);
+            }
+        }
+        self.log.release_extents(context, self.get_matched_lsn());
+        self.clear_resolved_mismatch();
+        self.trim_log(context);
+    }
+
+    fn record_comparison_failure(&mut self, context: &mut Context, outcome: UploadOutcome) {
+        // A failed retry does not disprove a mismatch.
+        let failure =
+            if outcome == UploadOutcome::Mismatch || self.find_mismatched_segment().is_some() {
+                if self.alarm.is_none() {
+                    self.raise_alarm(context, Alarm::SegmentMismatch);
+                }
+                (UploadOutcome::Mismatch, context.now + MISMATCH_RETRY_DELAY)
+            } else {
+                (outcome, context.now + FAILURE_RETRY_DELAY)
+            };
+        self.comparisons.pending.get_or_insert_default().failure = Some(failure);
+    }
+
+    fn find_due_comparison(&mut self, context: &Context) -> Option<SegmentIndex> {
+        let segment_size = self.spec.segment_size;
+        let end_lsn = self
+            .get_readable_lsn()
+            .min(self.uploader.get_uploaded_lsn());
+        let [first_segment, end_segment] =
+            [self.comparisons.matched_lsn, end_lsn].map(|lsn| segment_size.get_index(lsn));
+        if first_segment >= end_segment || context.store.is_suspended || context.is_draining {
+            return None;
+        }
+        let pending = self.comparisons.pending.get_or_insert_default();
+        let max_count = match pending.failure {
+            Some((_, retry_time)) => u64::from(context.now >= retry_time),
+            None => MAX_COMPARISON_COUNT as u64,
+        };
+        pending.cursor = pending.cursor.max(first_segment);
+        while pending.matched_segments.contains(&pending.cursor)
+            || (context.comparisons).is_active(&(self.spec.id, pending.cursor))
+        {
+            pending.cursor = pending.cursor.next();
+        }
+        Some(pending.cursor)
+            .filter(|segment| segment.0 < end_segment.0.min(first_segment.0 + max_count))
+    }
+}

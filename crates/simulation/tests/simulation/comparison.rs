@@ -1,0 +1,69 @@
+//! A segment that peers report as uploaded is missing from a replica's store, or differs there.
+
+use walbroker_core::{Lsn, NodeId, SegmentIndex};
+use walbroker_simulation::*;
+
+use crate::disk_pressure::start_with_offloaded_tails;
+use crate::scenario::*;
+
+const ABSENT_NODE: NodeId = MEMBERS[2];
+
+/// Completes the first segment on all members. While `ABSENT_NODE` is down, the others add
+/// `later_segment_count` segments, and upload and trim all. Returns the end of the log.
+fn trim_beside_absent_node(simulation: &mut Simulation, later_segment_count: u64) -> Lsn {
+    simulation.impair_member_uploads(StoreFault::Refusal);
+    simulation.commit_bytes(SEGMENT_BYTES - simulation.get_committed_lsn(TIMELINE).0);
+    simulation.run_seconds(1);
+    simulation.stop_node(ABSENT_NODE, Shutdown::Crash);
+    for node in MEMBERS {
+        simulation.remove_fault(Fault::Store(node, StoreFault::Refusal));
+    }
+    for _ in 0..later_segment_count {
+        simulation.commit_bytes(SEGMENT_BYTES);
+    }
+    let end_lsn = simulation.get_committed_lsn(TIMELINE);
+    simulation.wait_until(30, |simulation| {
+        (MEMBERS[..2].iter())
+            .all(|&node| simulation.get_disk_range(node, TIMELINE).start == end_lsn)
+    });
+    simulation.run_seconds(10);
+    end_lsn
+}
+
+fn start_scenarios() -> [(Simulation, Lsn); 3] {
+    [
+        (start_scenario(0), 0),
+        (start_scenario(0), 2),
+        (start_with_offloaded_tails(), 0),
+    ]
+    .map(|(mut simulation, later_segment_count)| {
+        let end_lsn = trim_beside_absent_node(&mut simulation, later_segment_count);
+        (simulation, end_lsn)
+    })
+}
+
+#[test]
+fn replica_stores_a_lost_segment_again_before_it_discards_the_last_copy() {
+    for (mut simulation, end_lsn) in start_scenarios() {
+        simulation.lose_segment(TIMELINE, SegmentIndex(0));
+        simulation.start_node(ABSENT_NODE);
+        simulation.wait_for_upload(end_lsn);
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn replica_keeps_its_bytes_and_raises_the_alarm_if_the_uploaded_segment_differs() {
+    for (mut simulation, _) in start_scenarios() {
+        let range = simulation.get_disk_range(ABSENT_NODE, TIMELINE);
+        // The other members would serve the object to its reader.
+        simulation.stop_node(OPERATOR, Shutdown::Crash);
+        simulation.corrupt_segment(TIMELINE, SegmentIndex(0));
+        simulation.start_node(ABSENT_NODE);
+        simulation.run_seconds(20);
+        assert_eq!(simulation.get_disk_range(ABSENT_NODE, TIMELINE), range);
+        assert_eq!(simulation.get_count("event.AlarmRaised"), 1);
+        simulation.lose_segment(TIMELINE, SegmentIndex(0));
+        simulation.check_recovery();
+    }
+}
