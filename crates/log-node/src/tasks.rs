@@ -106,7 +106,8 @@ impl Storage {
         blocks: PrefetchedBlocks,
     ) -> Completion {
         let reads = plan.parts.iter().map(|part| async {
-            match blocks.read_part(part).await {
+            // A block may have been loaded before the store was found to be wrong.
+            match (blocks.read_part(part).await).filter(|_| !self.is_store_suspended()) {
                 Some(data) => Ok(data),
                 None => self.read_part(&plan, part.clone()).await,
             }

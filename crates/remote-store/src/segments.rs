@@ -106,6 +106,7 @@ impl RemoteStore {
         segment_size: SegmentSize,
         range: Range<Lsn>,
     ) -> Result<Bytes, StoreError> {
+        self.get_suspension().require_inactive()?;
         self.confirm_cluster().await?;
         let mut parts = Vec::new();
         let mut lsn = range.start;

@@ -16,7 +16,7 @@ pub struct Suspension {
 }
 
 impl Suspension {
-    /// While there is a `cause`, conditional creates, probes and deletions fail with it.
+    /// While there is a `cause`, creates, probes, deletions and reads of the log fail with it.
     /// `None` states that a check has just passed.
     pub fn set_cause(&self, cause: Option<String>) {
         if cause.is_none() {

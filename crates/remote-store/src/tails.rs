@@ -98,6 +98,7 @@ impl RemoteStore {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
+        self.get_suspension().require_inactive()?;
         self.confirm_cluster().await?;
         let key = format_tail_key(node, id);
         let part = self
