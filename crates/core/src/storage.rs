@@ -1,5 +1,6 @@
 //! The contract between a log node and its disk.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -119,4 +120,6 @@ pub struct DeletionIntent {
 pub struct TailListing {
     pub intents: Vec<DeletionIntent>,
     pub tails: Vec<TailId>,
+    /// The payload size of each of `tails`, unless it is known to be corrupt.
+    pub payload_sizes: BTreeMap<TailId, u64>,
 }

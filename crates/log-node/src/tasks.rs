@@ -16,7 +16,7 @@ use walbroker_core::storage::{DeletionIntent, TailId};
 use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
 use walbroker_log_store::LogReader;
 use walbroker_proto::Transport;
-use walbroker_remote_store::{CatalogClient, RemoteStore};
+use walbroker_remote_store::{CatalogClient, RemoteStore, StoreError};
 use walbroker_service::ObjectVerifier;
 
 use crate::peer_reader::{PeerReader, read_from_peers};
@@ -70,6 +70,8 @@ pub(crate) struct Storage {
     tail_deletions: Arc<Semaphore>,
     /// Keeps each listing from queueing the waiting deletions again.
     deleting_tails: Arc<Mutex<BTreeSet<TailId>>>,
+    /// The tail objects of which a read has failed its checksum.
+    corrupt_tails: Arc<Mutex<BTreeSet<TailId>>>,
 }
 
 impl Storage {
@@ -92,6 +94,7 @@ impl Storage {
             comparison_bytes: Arc::new(Semaphore::new(segments::MAX_COMPARISON_BYTES as usize)),
             tail_deletions: Arc::new(Semaphore::new(MAX_TAIL_DELETION_COUNT)),
             deleting_tails: Arc::default(),
+            corrupt_tails: Arc::default(),
         }
     }
 
@@ -152,13 +155,14 @@ impl Storage {
     }
 
     pub(crate) async fn list_tails(self) -> Completion {
-        Completion::ListTails(
-            self.remote
-                .delete_fulfilled_intents(self.node)
-                .await
-                .inspect_err(|error| tracing::warn!(%error, "tail listing failed"))
-                .ok(),
-        )
+        let mut listing = (self.remote.delete_fulfilled_intents(self.node).await)
+            .inspect_err(|error| tracing::warn!(%error, "tail listing failed"))
+            .ok();
+        if let Some(listing) = &mut listing {
+            (self.corrupt_tails.lock().await)
+                .retain(|tail| listing.payload_sizes.remove(tail).is_some());
+        }
+        Completion::ListTails(listing)
     }
 
     pub(crate) async fn delete_tail(self, tail: TailId) {
@@ -241,7 +245,11 @@ impl Storage {
                     .await?
             }
             ReadPart::Tail(tail, range) => {
-                self.remote.read_tail_range(self.node, tail, range).await?
+                let result = self.remote.read_tail_range(self.node, tail, range).await;
+                if let Err(StoreError::Corrupt { .. }) = result {
+                    self.corrupt_tails.lock().await.insert(tail);
+                }
+                result?
             }
             ReadPart::Disk(range) => {
                 let (_permit, reader) = (self.disk_reads.acquire().await?, self.reader.clone());

@@ -1,6 +1,8 @@
 //! Listing and deleting tail objects, in the order that
 //! [`walbroker_core::rules::select_usable_tails`] requires.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use walbroker_core::NodeId;
 use walbroker_core::storage::{DeletionIntent, TailListing};
@@ -9,6 +11,7 @@ use crate::keys::{
     format_intent_key, format_intent_prefix, format_tail_key, format_tail_prefix, parse_intent_key,
     parse_tail_key,
 };
+use crate::tails::compute_payload_bytes;
 use crate::{CatalogClient, RemoteStore, StoreError};
 
 impl RemoteStore {
@@ -17,11 +20,21 @@ impl RemoteStore {
         let intents = (self.list_objects(&format_intent_prefix(node)).await?.iter())
             .filter_map(|object| parse_intent_key(node, &object.key))
             .collect();
-        let mut tails: Vec<_> = (self.list_objects(&format_tail_prefix(node)).await?.iter())
-            .filter_map(|object| Some(parse_tail_key(&object.key)?.1))
-            .collect();
-        tails.sort_unstable();
-        Ok(TailListing { intents, tails })
+        let payload_sizes: BTreeMap<_, _> =
+            (self.list_objects(&format_tail_prefix(node)).await?.iter())
+                .filter_map(|object| {
+                    Some((
+                        parse_tail_key(&object.key)?.1,
+                        compute_payload_bytes(object.byte_count),
+                    ))
+                })
+                .collect();
+        let tails = payload_sizes.keys().copied().collect();
+        Ok(TailListing {
+            intents,
+            tails,
+            payload_sizes,
+        })
     }
 
     /// Like [`Self::list_tails`], and deletes the intents whose object no longer exists.

@@ -38,6 +38,12 @@ pub(crate) fn compute_encoded_bytes(payload_bytes: u64) -> u64 {
     payload_bytes.saturating_add(checksum_bytes)
 }
 
+/// Returns the size of an object of `object_bytes` without its checksums.
+pub(crate) fn compute_payload_bytes(object_bytes: u64) -> u64 {
+    let last_block_bytes = (object_bytes % BLOCK_BYTES).saturating_sub(BLOCK_BYTES - PAYLOAD_BYTES);
+    object_bytes / BLOCK_BYTES * PAYLOAD_BYTES + last_block_bytes
+}
+
 /// Returns the byte range of the blocks that hold the payload `range`.
 fn get_encoded_range(range: &Range<u64>) -> Range<u64> {
     (range.start / PAYLOAD_BYTES).saturating_mul(BLOCK_BYTES)

@@ -148,10 +148,13 @@ pub(crate) struct ObjectStore {
 impl ObjectStore {
     fn list_tails(&self, node: NodeId) -> TailListing {
         let intents = self.intents.iter().filter(|key| key.0 == node);
-        let tails = self.tails.keys().filter(|key| key.0 == node);
+        let tails = self.tails.iter().filter(|(key, _)| key.0 == node);
         TailListing {
             intents: intents.map(|key| key.1).collect(),
-            tails: tails.map(|key| key.1).collect(),
+            tails: tails.clone().map(|(key, _)| key.1).collect(),
+            payload_sizes: tails
+                .map(|(key, object)| (key.1, object.data.len() as u64))
+                .collect(),
         }
     }
 

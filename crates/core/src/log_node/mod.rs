@@ -214,6 +214,9 @@ impl LogNode {
         match completion {
             Completion::Read { task, result } => {
                 if let Some((read, plan)) = self.context.reads.finish_read(task) {
+                    if result.is_err() && plan.has_tail() {
+                        self.offloader.record_failed_read(now);
+                    }
                     self.update_reading_replica(read, |replica, context, read| {
                         replica.handle_read_result(context, read, &plan, result)
                     });

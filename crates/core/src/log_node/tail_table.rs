@@ -57,6 +57,10 @@ impl TailTable {
         self.objects.contains_key(&tail)
     }
 
+    pub(super) fn get_stored_bytes(&self, tail: TailId) -> Option<u64> {
+        Some(self.objects.get(&tail)?.stored_bytes)
+    }
+
     pub(super) fn add_extent(&mut self, extent: &TailExtent) {
         let object = self.objects.entry(extent.tail).or_insert_with(|| {
             self.total.stored_bytes += extent.object_bytes;

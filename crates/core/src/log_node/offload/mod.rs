@@ -101,6 +101,18 @@ impl Offloader {
             expected_tails: None,
         }
     }
+
+    /// Notes that a tail object may be missing or damaged, which the next listing decides.
+    pub(super) fn record_failed_read(&mut self, now: Instant) {
+        self.schedule_listing(now + SUSPECT_LISTING_INTERVAL);
+    }
+
+    fn schedule_listing(&mut self, due_time: Instant) {
+        self.next_listing_time = Some(
+            self.next_listing_time
+                .map_or(due_time, |time| time.min(due_time)),
+        );
+    }
 }
 
 impl LogNode {
@@ -332,12 +344,7 @@ impl LogNode {
             }
         } else {
             offloader.failed_put_time = now;
-            let due_time = now + LISTING_INTERVAL;
-            offloader.next_listing_time = Some(
-                offloader
-                    .next_listing_time
-                    .map_or(due_time, |time| time.min(due_time)),
-            );
+            offloader.schedule_listing(now + LISTING_INTERVAL);
         }
         self.context.delete_unreferenced_tail(tail);
         self.apply_pending_extents();
@@ -347,7 +354,11 @@ impl LogNode {
         let (now, tails) = (self.context.now, &mut self.context.tails);
         let expected_tails = self.offloader.expected_tails.take().unwrap_or_default();
         if let Some(listing) = &listing {
-            tails.set_suspects(now, &expected_tails - &select_usable_tails(listing));
+            let mut usable_tails = select_usable_tails(listing);
+            usable_tails.retain(|&tail| {
+                listing.payload_sizes.get(&tail).copied() == tails.get_stored_bytes(tail)
+            });
+            tails.set_suspects(now, &expected_tails - &usable_tails);
         }
         // A failed PUT can land until the listing after `MAX_PUT_DELAY`, which this clock may
         // measure a tenth too fast.
