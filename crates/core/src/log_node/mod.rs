@@ -223,8 +223,7 @@ impl LogNode {
                 }
             }
             Completion::SegmentWritten(written) => {
-                let uploads = &mut self.context.uploads;
-                uploads.start_verification(now, written.timeline, written.segment);
+                self.context.uploads.start_verification(now, written);
                 self.context
                     .actions
                     .push_back(Action::VerifySegment(written));
@@ -235,6 +234,9 @@ impl LogNode {
                 outcome,
             } => {
                 let has_failed = outcome == UploadOutcome::Failed;
+                if has_failed && self.repeat_verification(timeline, segment) {
+                    return;
+                }
                 (self.context.uploads).finish_upload(now, timeline, segment, has_failed);
                 self.context.record_event(Event::UploadFinished {
                     timeline,

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::WrittenSegment;
 use crate::protocol::UploadLimit;
 use crate::{Instant, SegmentIndex, TimelineId};
 
@@ -47,6 +48,14 @@ struct ActiveUpload {
     start_byte_micros: u128,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct PendingVerification {
+    written: WrittenSegment,
+    byte_count: u64,
+    /// [`UploadQueue::verified_count`] when the segment was written.
+    start_verified_count: u64,
+}
+
 /// A congestion window over all uploads of a node.
 ///
 /// A store with a long latency needs many requests in flight, and one with little bandwidth times
@@ -57,8 +66,10 @@ pub(super) struct UploadQueue {
     waiting: BinaryHeap<Reverse<WaitingUpload>>,
     active: FxHashMap<(TimelineId, SegmentIndex), ActiveUpload>,
     active_bytes: u64,
-    /// The sizes of the segments that await their verification. They use no memory or bandwidth.
-    verifying: FxHashMap<(TimelineId, SegmentIndex), u64>,
+    /// The segments that await their verification. They use no memory or bandwidth.
+    verifying: FxHashMap<(TimelineId, SegmentIndex), PendingVerification>,
+    verified_count: u64,
+    has_verification_failed: bool,
     /// The integral of `active_bytes` over time, until `integral_time`.
     byte_micros: u128,
     integral_time: Instant,
@@ -87,6 +98,8 @@ impl UploadQueue {
             active: FxHashMap::default(),
             active_bytes: 0,
             verifying: FxHashMap::default(),
+            verified_count: 0,
+            has_verification_failed: false,
             byte_micros: 0,
             integral_time: Instant::ZERO,
             window_bytes: transfer_bytes / INITIAL_WINDOW_DIVISOR,
@@ -164,17 +177,28 @@ impl UploadQueue {
         self.active.insert((timeline, segment), upload);
     }
 
-    pub(super) fn start_verification(
-        &mut self,
-        now: Instant,
-        timeline: TimelineId,
-        segment: SegmentIndex,
-    ) {
+    pub(super) fn start_verification(&mut self, now: Instant, written: WrittenSegment) {
+        let (timeline, segment) = (written.timeline, written.segment);
         if let Some(&upload) = self.active.get(&(timeline, segment)) {
             self.finish_upload(now, timeline, segment, false);
-            self.verifying
-                .insert((timeline, segment), upload.byte_count);
+            let pending = PendingVerification {
+                written,
+                byte_count: upload.byte_count,
+                start_verified_count: self.verified_count,
+            };
+            self.verifying.insert((timeline, segment), pending);
         }
+    }
+
+    /// Returns a segment that awaits its verification, if none has succeeded since it was written.
+    /// Its failure is then no evidence against the object.
+    pub(super) fn find_unanswered_segment(
+        &self,
+        timeline: TimelineId,
+        segment: SegmentIndex,
+    ) -> Option<WrittenSegment> {
+        let pending = self.verifying.get(&(timeline, segment))?;
+        (pending.start_verified_count == self.verified_count).then_some(pending.written)
     }
 
     pub(super) fn finish_upload(
@@ -184,7 +208,10 @@ impl UploadQueue {
         segment: SegmentIndex,
         has_failed: bool,
     ) {
-        self.verifying.remove(&(timeline, segment));
+        if self.verifying.remove(&(timeline, segment)).is_some() {
+            self.verified_count += u64::from(!has_failed);
+            self.has_verification_failed = has_failed;
+        }
         let Some(upload) = self.active.remove(&(timeline, segment)) else {
             return;
         };
@@ -217,8 +244,8 @@ impl UploadQueue {
 
     /// Recomputes the limit from `backlogs`, the unstored bytes of each waiting timeline.
     ///
-    /// There is none while uploads fail: slower writers would not end an outage, and the disk
-    /// budget limits them.
+    /// There is none while uploads or their verifications fail: slower writers would not end an
+    /// outage, and the disk budget limits them.
     pub(super) fn update_limit(&mut self, now: Instant, backlogs: Vec<u64>) {
         // A segment that the current tick has queued may not have to wait at all.
         let is_saturated = !self.is_next_admissible();
@@ -228,7 +255,8 @@ impl UploadQueue {
             .max()
             .filter(|_| is_saturated)
             .unwrap_or(0);
-        let is_failing = self.failure_count > u32::from(now < self.success_expiry);
+        let is_failing = self.has_verification_failed
+            || self.failure_count > u32::from(now < self.success_expiry);
         if is_failing || self.max_backlog_bytes == 0 {
             self.limit
                 .take_if(|_| is_failing || now >= self.limit_expiry);
@@ -248,7 +276,11 @@ impl UploadQueue {
         let measured_bytes = self.seconds_per_byte.map_or(u64::MAX, |seconds| {
             (MAX_QUEUE_DURATION.as_secs_f64() / seconds) as u64
         });
-        let verifying_bytes: u64 = self.verifying.values().sum();
+        let verifying_bytes: u64 = self
+            .verifying
+            .values()
+            .map(|pending| pending.byte_count)
+            .sum();
         let total_bytes = self.active_bytes + verifying_bytes + queue_bytes.min(measured_bytes);
         self.limit = Some(UploadLimit {
             backlog_bytes: compute_fair_limit(total_bytes, backlogs),
@@ -390,6 +422,35 @@ mod tests {
         });
         queue.update_limit(Instant::ZERO, vec![1024]);
         assert!(queue.get_limit().is_none() && !queue.is_limit_exceeded());
+    }
+
+    #[test]
+    fn failed_verification_lifts_the_limit_although_puts_succeed() {
+        let (mut queue, now, timeline) =
+            (UploadQueue::new(TRANSFER_BYTES), Instant::ZERO, 0.into());
+        queue.push_upload(WaitingUpload {
+            follows_upload: true,
+            commit_time: now,
+            timeline,
+            byte_count: TRANSFER_BYTES,
+        });
+        (0..10).for_each(|index| {
+            queue.start_upload(now, timeline, SegmentIndex(index), TRANSFER_BYTES)
+        });
+        for (segment, has_failed) in (0..).map(SegmentIndex).zip([false, true, false]) {
+            let digest = Default::default();
+            queue.start_verification(
+                now,
+                WrittenSegment {
+                    timeline,
+                    segment,
+                    digest,
+                },
+            );
+            queue.finish_upload(now, timeline, segment, has_failed);
+            queue.update_limit(now, vec![10 * TRANSFER_BYTES]);
+            assert_eq!(queue.get_limit().is_none(), has_failed);
+        }
     }
 
     #[test]

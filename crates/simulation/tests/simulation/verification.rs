@@ -61,3 +61,20 @@ fn two_running_members_whose_store_becomes_a_copy_cause_no_early_trim() {
         assert_eq!(simulation.get_count("copy.Verified"), 0);
     }
 }
+
+#[test]
+fn holder_without_a_verifier_neither_repeats_its_backlog_nor_stops_the_writer() {
+    let mut simulation = start_scenario(0);
+    for &node in &LOG_NODES[1..] {
+        simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
+    }
+    let latency = StoreFault::Latency(std::time::Duration::from_secs(1));
+    simulation.add_fault(Fault::Store(MEMBERS[0], latency));
+    for _ in 0..100 {
+        simulation.commit_bytes(SEGMENT_BYTES);
+        simulation.run_for(std::time::Duration::from_millis(500));
+    }
+    let duplicate_count = simulation.get_count("store.duplicate_upload");
+    assert!(duplicate_count < 50, "{duplicate_count}");
+    simulation.check_recovery();
+}

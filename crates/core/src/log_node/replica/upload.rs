@@ -3,11 +3,32 @@
 use super::Replica;
 use crate::log_node::context::Context;
 use crate::log_node::uploader::{ReplicaView, Uploader};
-use crate::log_node::{LogNode, SessionId, UploadOutcome};
+use crate::log_node::{Action, LogNode, SessionId, UploadOutcome};
 use crate::protocol::{Alarm, LeaseReply, LeaseRequest, ReplyBody, RequestBody, SessionRole};
 use crate::{Lsn, NodeId, SegmentIndex, TimelineId};
 
 impl LogNode {
+    /// While no node verifies anything, only a timeline's first waiting segment fails and is
+    /// uploaded again. Returns whether the verification of `segment` is repeated instead.
+    pub(in crate::log_node) fn repeat_verification(
+        &mut self,
+        timeline: TimelineId,
+        segment: SegmentIndex,
+    ) -> bool {
+        let follows_waiting_segment = self.replicas.get_replica(timeline).is_some_and(|replica| {
+            segment > (replica.spec.segment_size).get_index(replica.uploader.get_uploaded_lsn())
+        });
+        let written = (self
+            .context
+            .uploads
+            .find_unanswered_segment(timeline, segment))
+        .filter(|_| follows_waiting_segment);
+        self.context
+            .actions
+            .extend(written.map(Action::VerifySegment));
+        written.is_some()
+    }
+
     /// Tells the replicas of a segment that this node has stored without their lease: it assists the
     /// holder, or has lost the lease or its replica. Each answer to a lease request repeats that.
     pub(in crate::log_node) fn announce_segment(
