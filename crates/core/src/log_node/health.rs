@@ -104,6 +104,8 @@ pub(super) struct OffloadHealth {
     is_awaiting_result: bool,
     has_failed: bool,
     progress_expiry: Instant,
+    /// Other files fill the file system, and may take whatever an offload frees.
+    pub(super) is_disk_filled: bool,
 }
 
 impl OffloadHealth {
@@ -111,13 +113,13 @@ impl OffloadHealth {
         self.is_awaiting_result = true;
     }
 
-    pub(super) fn finish_offload(&mut self, now: Instant, is_stored: bool) {
+    pub(super) fn finish_offload(&mut self, now: Instant, is_stored: bool, is_progress: bool) {
         (self.is_awaiting_result, self.has_failed) = (false, !is_stored);
-        self.progress_expiry = if is_stored {
-            now + OFFLOAD_PROGRESS_TIMEOUT
-        } else {
-            self.progress_expiry.min(now + OFFLOAD_FAILURE_TIMEOUT)
-        };
+        if !is_stored {
+            self.progress_expiry = self.progress_expiry.min(now + OFFLOAD_FAILURE_TIMEOUT);
+        } else if is_progress {
+            self.progress_expiry = now + OFFLOAD_PROGRESS_TIMEOUT;
+        }
     }
 
     pub(super) fn has_failed(&self) -> bool {
@@ -126,7 +128,8 @@ impl OffloadHealth {
 
     /// Returns whether offloading is freeing space. A retry after a failure is no evidence of that.
     pub(super) fn is_advancing(&self, now: Instant) -> bool {
-        now < self.progress_expiry || (self.is_awaiting_result && !self.has_failed)
+        !self.is_disk_filled
+            && (now < self.progress_expiry || (self.is_awaiting_result && !self.has_failed))
     }
 }
 

@@ -78,6 +78,9 @@ impl LogNode {
 
     /// Lets refusals name the root cause among the node's current `findings`.
     pub fn handle_findings(&mut self, findings: &[Finding]) {
+        self.context.offloads.is_disk_filled = findings
+            .iter()
+            .any(|finding| finding.has_cause(Cause::DiskFilled));
         let root_finding = (ROOT_CAUSES.iter())
             .find_map(|&cause| findings.iter().find(|finding| finding.has_cause(cause)));
         self.context.refusal_cause = root_finding.map(|finding| {

@@ -33,3 +33,17 @@ fn lasting_disk_pressure_leaves_a_small_writer_few_extents_and_objects() {
     simulation.commit_bytes(100);
     simulation.check_recovery();
 }
+
+#[test]
+fn offloads_of_a_small_writer_do_not_hide_the_refusal_of_others() {
+    let mut simulation = start_small_disks(8 * SEGMENT_BYTES);
+    let retained = open_retained_timelines(&mut simulation, 8);
+    for _ in 0..60 {
+        append_to_each(&mut simulation, &retained, 40);
+        simulation.commit_bytes(10);
+        simulation.run_seconds(1);
+    }
+    assert!(simulation.get_count("event.Offloaded") > 3);
+    assert!(simulation.get_count("blocker.Checkpoint") >= 8);
+    simulation.check_recovery();
+}

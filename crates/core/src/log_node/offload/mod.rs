@@ -29,6 +29,8 @@ const MAX_WRITE_COUNT: usize = 4;
 /// If objects take longer, bytes are copied while they await their checkpoint or an earlier segment.
 /// On a faster store that would only make the objects small.
 const EARLY_OFFLOAD_DURATION: Duration = Duration::from_secs(1);
+/// A full node slows writers instead of refusing them only if this fraction of its budget can be offloaded.
+const PROGRESS_DIVISOR: u64 = 64;
 /// Segments that began together tend to complete together, which empties objects without a copy.
 const REWRITE_DELAY: Duration = Duration::from_secs(5);
 /// Each extent of a rewrite costs one GET.
@@ -50,7 +52,10 @@ struct TailWrite {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum TailSource {
-    Disk,
+    /// `is_progress` is false if too little can be offloaded to admit a blocked writer.
+    Disk {
+        is_progress: bool,
+    },
     Objects,
     AdjacentExtents,
 }
@@ -175,8 +180,16 @@ impl LogNode {
             return;
         }
         candidates.sort_by_key(|(_, range)| Reverse(range.end - range.start));
-        self.context.offloads.start_offload();
-        self.start_tail_write(TailSource::Disk, candidates);
+        let candidate_bytes: u64 = candidates
+            .iter()
+            .map(|(_, range)| range.end - range.start)
+            .sum();
+        let is_progress = self.offloader.offloading_bytes + candidate_bytes
+            >= self.context.disk_usage.budget_bytes / PROGRESS_DIVISOR;
+        if is_progress {
+            self.context.offloads.start_offload();
+        }
+        self.start_tail_write(TailSource::Disk { is_progress }, candidates);
     }
 
     /// Keeps the stored bytes within twice the live bytes plus one object, and replaces suspects.
@@ -269,7 +282,7 @@ impl LogNode {
                 (plan.timeline, extent)
             })
             .collect();
-        if source == TailSource::Disk {
+        if matches!(source, TailSource::Disk { .. }) {
             for (timeline, extent) in &extents {
                 offloader.pending.push_extent(*timeline, extent.clone());
             }
@@ -309,7 +322,7 @@ impl LogNode {
             return;
         };
         match source {
-            TailSource::Disk => {
+            TailSource::Disk { is_progress } => {
                 for (timeline, extent) in &extents {
                     (offloader.pending).finish_write(
                         &mut self.context,
@@ -319,7 +332,9 @@ impl LogNode {
                     );
                     offloader.offloading_bytes -= extent.get_byte_count();
                 }
-                self.context.offloads.finish_offload(now, is_stored);
+                self.context
+                    .offloads
+                    .finish_offload(now, is_stored, is_progress);
                 if !is_stored {
                     offloader.next_offload_time = now + RETRY_DELAY;
                 }
@@ -337,7 +352,10 @@ impl LogNode {
             if source != TailSource::AdjacentExtents {
                 offloader.write_duration = now - start_time;
             }
-            for (timeline, extent) in extents.into_iter().filter(|_| source != TailSource::Disk) {
+            for (timeline, extent) in extents
+                .into_iter()
+                .filter(|_| !matches!(source, TailSource::Disk { .. }))
+            {
                 self.update_replica(timeline, |replica, context| {
                     replica.relocate_extent(context, extent)
                 });

@@ -1,10 +1,11 @@
-//! A disk on which version 0.4.0 has left one extent for each of many offloads.
+//! Offloading on one node, above all from a disk on which version 0.4.0 has left many extents.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::fixture::{DISK_USAGE, NODES, TIMELINE};
 use crate::catalog::tests::build_catalog;
+use crate::health::{Cause, Finding};
 use crate::log_node::metadata::{ReplicaMetadata, TailExtent, decode_metadata};
 use crate::log_node::*;
 use crate::progress::Incarnation;
@@ -139,4 +140,14 @@ fn long_extent_list_is_merged_without_disk_pressure_and_despite_failures() {
     let replica = node.replicas.get_replica(TIMELINE).unwrap();
     let plan = replica.plan_read(Lsn(0)..Lsn(EXTENT_COUNT));
     assert_eq!(read_plan(&objects, &plan), Vec::from_iter(0..EXTENT_COUNT));
+}
+
+#[test]
+fn offloading_does_not_count_as_progress_while_other_files_fill_the_disk() {
+    let mut node = start_node(Vec::new());
+    node.context.offloads.start_offload();
+    node.handle_findings(&[Finding::new(Cause::DiskFilled, String::new())]);
+    assert!(!node.context.offloads.is_advancing(Instant::ZERO));
+    node.handle_findings(&[]);
+    assert!(node.context.offloads.is_advancing(Instant::ZERO));
 }
