@@ -182,7 +182,7 @@ impl Storage {
 
     pub(crate) async fn probe_store(self) -> Completion {
         Completion::ProbeStore {
-            is_writable: self.remote.probe_write(self.node).await.is_ok(),
+            is_writable: self.remote.probe_segments(self.node).await.is_ok(),
         }
     }
 

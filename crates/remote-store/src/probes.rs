@@ -4,7 +4,7 @@ use bytes::Bytes;
 use object_store::{PutMode, PutOptions};
 use walbroker_core::NodeId;
 
-use crate::keys::{CHECKPOINTS_PREFIX, PROBES_PREFIX, format_probe_key};
+use crate::keys::{CHECKPOINTS_PREFIX, PROBES_PREFIX, SEGMENTS_PREFIX, format_probe_key};
 use crate::{RemoteStore, StoreError};
 
 impl RemoteStore {
@@ -32,6 +32,20 @@ impl RemoteStore {
         let nonce = Bytes::from_owner(rand::random::<u64>().to_le_bytes());
         self.send_put(&format_probe_key(node), nonce, PutOptions::default())
             .await
+    }
+
+    /// Writes an object among the segments, because a store can throttle or deny by prefix.
+    pub async fn probe_segments(&self, node: NodeId) -> Result<(), StoreError> {
+        self.validate_store().await?;
+        let (store, key) = (
+            self.clone(),
+            format!("{SEGMENTS_PREFIX}{}", format_probe_key(node)),
+        );
+        self.send_put(&key, Bytes::from_static(b"probe"), PutOptions::default())
+            .await?;
+        // The caller measures the latency of one request. After a failure, the next probe deletes it.
+        tokio::spawn(async move { store.send_delete(&key).await });
+        Ok(())
     }
 
     /// Does [`Self::probe_write`], and also writes and reads an object among the checkpoints, because
