@@ -28,18 +28,20 @@ const MAX_PARALLEL_RANGE_COUNT: usize = 32;
 
 /// Returns once a repair has failed, and with it the store.
 pub(crate) async fn repair_blocks(repairer: LogRepairer, mut peers: PeerReader, repairs: Counter) {
-    let mut deadline = None;
+    // Only the attempts of one repair share it.
+    let mut shared_deadline = None;
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let Some(corruption) = repairer.get_corruption() else {
-            deadline = None;
+            shared_deadline = None;
             peers.close_sessions();
             continue;
         };
-        let deadline = *deadline.get_or_insert_with(|| Instant::now() + REPAIR_TIMEOUT);
+        let deadline = *shared_deadline.get_or_insert_with(|| Instant::now() + REPAIR_TIMEOUT);
         let result = tokio::time::timeout_at(deadline, repair_damage(&repairer, &mut peers)).await;
         match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
             Ok(byte_count) => {
+                shared_deadline = None;
                 repairs.inc();
                 tracing::error!(%corruption, byte_count, "repaired from peers");
             }
