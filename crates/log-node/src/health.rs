@@ -59,12 +59,10 @@ impl HealthHooks {
         metrics: HealthMetrics,
         inspections: mpsc::Receiver<Inspection>,
     ) -> Self {
-        let capacity_bytes = rustix::fs::statvfs(&settings.data_directory)
-            .map_or(u64::MAX, |it| it.f_blocks.saturating_mul(it.f_frsize));
         Self {
             inspections,
             metrics,
-            configured_budget_bytes: settings.get_disk_budget_bytes().min(capacity_bytes),
+            configured_budget_bytes: settings.measure_max_log_bytes(),
             exported_refusals: RefusalCounts::default(),
             open_batch_time: None,
             written_batch_time: None,

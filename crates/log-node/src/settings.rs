@@ -93,6 +93,14 @@ impl LogNodeSettings {
     pub(crate) fn get_disk_budget_bytes(&self) -> u64 {
         self.disk_budget.map_or(u64::MAX, |budget| budget.as_u64())
     }
+
+    /// Returns the disk budget, or the size of the file system if that is known and lower.
+    pub(crate) fn measure_max_log_bytes(&self) -> u64 {
+        let statistics = rustix::fs::statvfs(&self.data_directory).ok();
+        (statistics.filter(|it| it.f_blocks > 0))
+            .map_or(u64::MAX, |it| it.f_blocks.saturating_mul(it.f_frsize))
+            .min(self.get_disk_budget_bytes())
+    }
 }
 
 fn parse_rate(text: &str) -> Result<NonZeroU64, String> {

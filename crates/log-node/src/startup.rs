@@ -246,7 +246,7 @@ fn build_store_settings(settings: &LogNodeSettings, cluster: ClusterId) -> LogSt
         runtime_directory: settings.runtime_directory.clone(),
         cluster,
         node: settings.fleet.id,
-        disk_budget_bytes: settings.get_disk_budget_bytes(),
+        disk_budget_bytes: settings.measure_max_log_bytes(),
         file_system: Arc::new(OsFileSystem),
     }
 }

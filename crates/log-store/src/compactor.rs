@@ -57,8 +57,12 @@ impl Compactor {
         state.check_failure()?;
         let backlog_percent = state.get_backlog_percent(&self.shared.limits);
         drop(state);
-        let is_due = backlog_percent >= 100
-            || is_release_due(&self.shared.clone_files(), &self.shared.limits, activity);
+        let limits = self.shared.get_current_limits();
+        self.shared
+            .log_files
+            .limit_spare_files(limits.spare_bytes)?;
+        let is_due =
+            backlog_percent >= 100 || is_release_due(&self.shared.clone_files(), &limits, activity);
         if is_due {
             self.write_checkpoint()?;
         }

@@ -44,7 +44,8 @@ impl Shared {
         };
         is_behind
             || self.is_closing.load(Relaxed)
-            || self.directory.file_bytes.load(Relaxed) > 2 * self.limits.pressure_bytes
+            || self.directory.file_bytes.load(Relaxed)
+                > 2 * self.get_current_limits().pressure_bytes
     }
 
     /// Publishes and returns [`State::get_backlog_percent`].

@@ -95,12 +95,7 @@ impl Merger {
             return Ok(false);
         }
         drop(state);
-        // The file system may have less space than the budget.
-        let mut limits = shared.limits;
-        let file_bytes = shared.directory.file_bytes.load(Relaxed);
-        let space_bytes = file_bytes.saturating_add(shared.available_bytes.load(Relaxed));
-        limits.pressure_bytes = limits.pressure_bytes.min(space_bytes / 3);
-        let files = plan_reclamation(&shared.clone_files(), &limits, is_idle);
+        let files = plan_reclamation(&shared.clone_files(), &shared.get_current_limits(), is_idle);
         if let Some(files) = &files {
             let is_paced = self.is_paced && self.reclamation_time.elapsed() >= MIN_PACED_INTERVAL;
             self.reclaim_files(files, is_paced)?;
@@ -115,7 +110,7 @@ impl Merger {
             .merges
             .last()
             .map_or(u8::MAX, |(plan, _)| plan.output_tier - 1);
-        if let Some(plan) = plan_merge(&index, &shared.limits, tier_limit) {
+        if let Some(plan) = plan_merge(&index, &shared.get_current_limits(), tier_limit) {
             self.merges.push((plan, shared.allocate_number()));
         }
         let Some(&(ref plan, run)) = self.merges.last() else {

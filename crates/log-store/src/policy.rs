@@ -63,6 +63,18 @@ impl Limits {
         }
     }
 
+    /// Lowers the limits on dead and temporary bytes to those of a budget of `space_bytes`.
+    pub(crate) fn restrict_to_space(self, space_bytes: u64) -> Self {
+        let other = Self::new(space_bytes, NodeId(0));
+        Self {
+            pressure_bytes: self.pressure_bytes.min(other.pressure_bytes),
+            unreferenced_bytes: self.unreferenced_bytes.min(other.unreferenced_bytes),
+            spare_bytes: self.spare_bytes.min(other.spare_bytes),
+            merge_bytes: self.merge_bytes.min(other.merge_bytes),
+            ..self
+        }
+    }
+
     /// Returns how many reclaimable bytes may stay on the disk.
     fn get_garbage_limit(&self, live_bytes: u64) -> u64 {
         self.pressure_bytes

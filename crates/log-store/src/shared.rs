@@ -101,6 +101,13 @@ impl Shared {
         }
     }
 
+    /// Returns the limits for the file system's current space, which may be less than the budget.
+    pub(crate) fn get_current_limits(&self) -> Limits {
+        let file_bytes = self.directory.file_bytes.load(Relaxed);
+        (self.limits)
+            .restrict_to_space(file_bytes.saturating_add(self.available_bytes.load(Relaxed)))
+    }
+
     pub(crate) fn allocate_number(&self) -> u64 {
         self.next_number.fetch_add(1, Relaxed)
     }

@@ -304,3 +304,19 @@ fn store_starts_and_frees_space_on_a_full_file_system() {
         fixture.assert_verified_restart();
     }
 }
+
+#[test]
+fn dead_and_spare_files_are_limited_by_the_space_of_the_file_system() {
+    let mut fixture = Fixture::new(0);
+    fixture.limits = Limits {
+        file_size: BUDGET_BYTES / 128,
+        ..Limits::new(u64::MAX, NodeId(1))
+    };
+    fixture.file_system.lock_disk().capacity = Some(BUDGET_BYTES);
+    fixture.restart_store().unwrap();
+    (0..24).for_each(|_| fixture.append_bytes([0], 1 << 20));
+    trim_timeline(&mut fixture, 0, 0);
+    fixture.finish_compaction(Activity::Busy);
+    let usage = fixture.get_store().get_usage();
+    assert!(usage.used_bytes < BUDGET_BYTES / 16, "{usage:?}");
+}
