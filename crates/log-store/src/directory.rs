@@ -7,12 +7,15 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use rustix::process::{Resource, getrlimit};
 
 use crate::block::{BLOCK_SIZE, BlockBuffer, FileId, FileKey, PAYLOAD_SIZE, get_block_range};
 use crate::{File, FileSystem, OpenMode, StoreError};
 
 /// The cache of read handles is emptied at this size.
-const MAX_READ_HANDLE_COUNT: usize = 128;
+const MAX_READ_HANDLE_COUNT: u64 = 128;
+/// The cache also takes at most this fraction of `RLIMIT_NOFILE`, of which connections may use half.
+const READ_HANDLE_DIVISOR: u64 = 16;
 /// An empty file. It exists from when a start finds the disk empty, damaged or old until the first
 /// batch of the next generation, which tells each replica, is durable.
 const DAMAGE_FLAG_NAME: &str = "damaged";
@@ -25,6 +28,7 @@ pub(crate) struct Directory {
     pub(crate) written_bytes: AtomicU64,
     file_sizes: Mutex<FxHashMap<FileId, u64>>,
     read_handles: Mutex<FxHashMap<(FileId, OpenMode), ReadHandle>>,
+    max_read_handle_count: usize,
 }
 
 type ReadHandle = Arc<dyn File>;
@@ -40,6 +44,7 @@ impl Directory {
             .into_iter()
             .filter_map(|(name, size)| Some((FileId::parse_name(&name)?, size)))
             .collect();
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         Ok(Self {
             file_system,
             path,
@@ -47,6 +52,8 @@ impl Directory {
             written_bytes: AtomicU64::new(0),
             file_sizes: Mutex::new(file_sizes),
             read_handles: Mutex::default(),
+            max_read_handle_count: MAX_READ_HANDLE_COUNT.min(descriptor_limit / READ_HANDLE_DIVISOR)
+                as usize,
         })
     }
 
@@ -152,7 +159,7 @@ impl Directory {
             .map_err(|error| StoreError::from_read(&path, error))?
             .into();
         let mut handles = self.read_handles.lock();
-        if handles.len() == MAX_READ_HANDLE_COUNT {
+        if handles.len() >= self.max_read_handle_count {
             handles.clear();
         }
         handles.insert((id, mode), handle.clone());
