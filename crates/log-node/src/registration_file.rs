@@ -5,9 +5,11 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use walbroker_core::NodeId;
 use walbroker_core::admission::RegistrationHistory;
+use walbroker_log_store::is_space_error;
 
 const FILE_NAME: &str = "registration.json";
 const FORMAT_VERSION: u32 = 1;
@@ -36,6 +38,10 @@ impl RegistrationFile {
     pub(crate) fn load_history(&self) -> anyhow::Result<RegistrationHistory> {
         let bytes = match fs::read(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                tracing::warn!(%error, path = %self.path.display(), "treating the file as corrupt");
+                Vec::new()
+            }
             result => result.with_context(|| format!("cannot read {}", self.path.display()))?,
         };
         let content = serde_json::from_slice::<Content>(&bytes).ok();
@@ -62,8 +68,23 @@ impl RegistrationFile {
         };
         match replace_file() {
             // The log store frees its reserve only after a write of its own has failed.
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
+            Err(error) if is_space_error(&error) => Ok(()),
             result => result.with_context(|| format!("cannot write {}", self.path.display())),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unreadable_file_counts_as_corrupt() {
+        // Address 0 is not mapped, so the read fails with EIO.
+        let file = RegistrationFile {
+            path: "/proc/self/mem".into(),
+            node: NodeId(1),
+        };
+        assert!(file.load_history().unwrap().requests.is_empty());
     }
 }

@@ -106,7 +106,8 @@ impl StoreError {
     }
 }
 
-fn is_space_error(error: &io::Error) -> bool {
+/// Returns whether the file system or the quota is full.
+pub fn is_space_error(error: &io::Error) -> bool {
     matches!(
         error.kind(),
         io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded

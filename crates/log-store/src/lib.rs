@@ -62,7 +62,7 @@ mod tests;
 mod timeline;
 mod traversal;
 
-pub use error::{Corruption, ReadError, StoreError};
+pub use error::{Corruption, ReadError, StoreError, is_space_error};
 pub use file_system::{File, FileSystem, OpenMode, OsFileSystem};
 pub use frame::MAX_BATCH_BYTES;
 pub use manifest::{Identity, read_identity};

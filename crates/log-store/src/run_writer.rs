@@ -140,10 +140,14 @@ impl<'a> Output<'a> {
         }
     }
 
-    fn finish_files(mut self, relocation: &mut Relocation) -> Result<(), StoreError> {
+    fn sync_files(&mut self) -> Result<(), StoreError> {
         self.writer.flush_blocks()?;
+        self.writer.sink.finish_file()
+    }
+
+    /// Passes the synced files to `relocation`. From then on, no failure removes them.
+    fn finish_files(self, relocation: &mut Relocation) {
         let mut sink = self.writer.sink;
-        sink.finish_file()?;
         let payload_size = sink.shared.limits.file_size / BLOCK_SIZE as u64 * PAYLOAD_SIZE as u64;
         let mut position = 0;
         for (timeline, mut range) in self.ranges {
@@ -163,7 +167,6 @@ impl<'a> Output<'a> {
             }
         }
         relocation.files.append(&mut sink.finished_files);
-        Ok(())
     }
 }
 
@@ -262,8 +265,9 @@ pub(crate) fn write_run(
         copier: target.copier,
         ..Relocation::default()
     };
+    outputs.iter_mut().try_for_each(Output::sync_files)?;
     for output in outputs {
-        output.finish_files(&mut relocation)?;
+        output.finish_files(&mut relocation);
     }
     Ok(relocation)
 }
@@ -289,6 +293,7 @@ pub(crate) fn write_replacements(
         copier: target.copier,
         ..Relocation::default()
     };
-    output.finish_files(&mut relocation)?;
+    output.sync_files()?;
+    output.finish_files(&mut relocation);
     Ok(relocation)
 }

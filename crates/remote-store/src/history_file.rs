@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use walbroker_core::catalog::CatalogPosition;
 use walbroker_core::{SegmentIndex, TimelineId};
@@ -74,6 +75,10 @@ impl HistoryFile {
                 }
             },
             Err(cause) if cause.kind() == ErrorKind::NotFound => Record::default(),
+            Err(cause) if Errno::from_io_error(&cause) == Some(Errno::IO) => {
+                tracing::warn!(%cause, "ignoring the unreadable file {FILE_NAME}");
+                Record::default()
+            }
             Err(cause) => return Err(StoreError::Io { path, cause }),
         };
         let names = [&settings.store, &settings.store_endpoint]

@@ -320,3 +320,16 @@ fn dead_and_spare_files_are_limited_by_the_space_of_the_file_system() {
     let usage = fixture.get_store().get_usage();
     assert!(usage.used_bytes < BUDGET_BYTES / 16, "{usage:?}");
 }
+
+#[test]
+fn checkpoint_that_fills_the_file_system_leaves_no_run_file() {
+    let mut fixture = create_fixture();
+    // Short and long ranges go to separate files, and only the last write lacks space.
+    fixture.append_bytes([0], 100);
+    (0..100).for_each(|_| fixture.append_bytes([1], 3000));
+    let used_bytes = fixture.file_system.lock_disk().get_used_bytes();
+    fixture.file_system.lock_disk().capacity = Some(used_bytes + 280_000);
+    let result = fixture.get_store().compactor.lock().write_checkpoint();
+    assert!(matches!(result, Err(StoreError::DiskFull { .. })));
+    assert_eq!(fixture.file_system.lock_disk().get_used_bytes(), used_bytes);
+}
