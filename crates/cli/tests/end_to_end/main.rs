@@ -27,6 +27,7 @@ mod recovery;
 mod repair;
 mod scenarios;
 mod signals;
+mod storage_faults;
 mod store_history;
 pub mod support;
 

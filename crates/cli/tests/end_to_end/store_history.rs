@@ -3,6 +3,7 @@
 mod random_recovery;
 mod recovery;
 mod restarts;
+mod shared_copy;
 mod verification;
 
 use std::path::{Path, PathBuf};
@@ -143,6 +144,21 @@ fn set_store(cluster: &mut TestCluster, names: &[NodeName], store: &Path) {
     }
 }
 
+/// Makes the store at `links` lead to `target`. A store resolves symbolic links when it opens, so
+/// `links` is a real directory with a link to each prefix.
+fn link_prefixes(links: &Path, target: &Path) {
+    std::fs::create_dir_all(links).unwrap();
+    for prefix in ["catalog", "probes", "segments"] {
+        link_prefix(links, target, prefix);
+    }
+}
+
+fn link_prefix(links: &Path, target: &Path, prefix: &str) {
+    std::fs::create_dir_all(target.join(prefix)).unwrap();
+    std::os::unix::fs::symlink(target.join(prefix), links.join("next")).unwrap();
+    std::fs::rename(links.join("next"), links.join(prefix)).unwrap();
+}
+
 async fn recover_store(cluster: &TestCluster, name: NodeName) -> String {
     let mut command = cluster.get_node(name).build_command();
     command.arg("--recover-store");
@@ -177,18 +193,8 @@ async fn nodes_on_a_copy_exit_and_the_original_keeps_every_byte() {
 #[tokio::test]
 async fn node_whose_store_is_swapped_for_a_copy_is_suspended_until_the_original_returns() {
     let (mut cluster, client, store) = start_cluster().await;
-    // A store resolves symbolic links when it opens, so the node's own path is a real directory
-    // with a link to each prefix.
     let links = cluster.get_directory().join("links");
-    let link_prefixes = |target: &Path| {
-        for prefix in ["catalog", "probes", "segments"] {
-            std::fs::create_dir_all(target.join(prefix)).unwrap();
-            std::os::unix::fs::symlink(target.join(prefix), links.join("next")).unwrap();
-            std::fs::rename(links.join("next"), links.join(prefix)).unwrap();
-        }
-    };
-    std::fs::create_dir(&links).unwrap();
-    link_prefixes(&store);
+    link_prefixes(&links, &store);
     let mut log = Log::create(&client).await;
     let uploader = NodeName::LogNode(
         client
@@ -204,7 +210,7 @@ async fn node_whose_store_is_swapped_for_a_copy_is_suspended_until_the_original_
     log.wait_for_segments(&client, true).await;
 
     cluster.get_node_mut(uploader).pause_process().unwrap();
-    link_prefixes(&copy_store(&cluster, &store, "copy").await);
+    link_prefixes(&links, &copy_store(&cluster, &store, "copy").await);
     cluster.get_node_mut(uploader).resume_process().unwrap();
     log.extend_to(&client, 3).await;
     wait_for_suspension(&cluster, uploader, true).await;
@@ -212,7 +218,7 @@ async fn node_whose_store_is_swapped_for_a_copy_is_suspended_until_the_original_
     let last_segment = format_segment_key(log.timeline, SegmentIndex(2));
     assert!(store.join(last_segment).exists());
 
-    link_prefixes(&store);
+    link_prefixes(&links, &store);
     wait_for_suspension(&cluster, uploader, false).await;
     log.wait_for_segments(&client, true).await;
     log.verify_content(&client, 0).await;

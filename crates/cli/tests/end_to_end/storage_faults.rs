@@ -1,0 +1,206 @@
+//! Log nodes with full disks, damaged files and objects, and few descriptors.
+
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use walbroker_client::Client;
+use walbroker_core::catalog::{ConsumerSpec, TimelineRequest};
+use walbroker_core::{Lsn, NodeId, TimelineId};
+use walbroker_harness::cluster::NodeName;
+use walbroker_harness::store_service::{
+    FaultRule, RequestMethod, StoreFault, StoreService, StoreServiceSettings,
+};
+use walbroker_remote_store::keys::{SEGMENTS_PREFIX, format_tail_prefix, parse_segment_key};
+
+use crate::support::{TIMEOUT, TestCluster, wait_until};
+
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const ABSENT_CONSUMER: ConsumerSpec = ConsumerSpec::External(NodeId(5000));
+/// Over half of the disk budget, in about 70 files.
+const FILLER_BYTES: usize = 18 << 20;
+
+async fn create_cluster() -> TestCluster {
+    TestCluster::create(|settings| {
+        (settings.store, settings.page_server_count) = (None, 0);
+        settings.log_node_arguments = vec!["--disk-budget=32MiB".into()];
+    })
+    .await
+}
+
+/// Creates a timeline, and waits until every replica has committed `byte_count` bytes of value 1.
+async fn create_log(
+    client: &Client,
+    consumer: ConsumerSpec,
+    segment_bytes: u64,
+    byte_count: usize,
+) -> TimelineId {
+    let request = TimelineRequest {
+        segment_size: segment_bytes.try_into().unwrap(),
+        consumer: Some(consumer),
+        ..TimelineRequest::new(rand::random::<u128>().into())
+    };
+    let timeline = client
+        .get_catalog_client()
+        .create_timelines(&[request])
+        .await
+        .unwrap()[0]
+        .id;
+    let writer = client.open_writer(timeline).await.unwrap();
+    for data in vec![1; byte_count].chunks(1 << 20) {
+        writer.append(data.to_vec()).await.unwrap();
+    }
+    for node in NODES {
+        wait_until("the replica has committed the log", async || {
+            let state = client.get_reader().get_replica_state(node, timeline).await;
+            state.is_ok_and(|state| state.progress.commit_lsn == Lsn(byte_count as u64))
+        })
+        .await;
+    }
+    timeline
+}
+
+/// Reads the log of [`create_log`] from `node` alone, and repeats each failed read at once.
+async fn read_log(client: &Client, node: NodeId, timeline: TimelineId, byte_count: usize) {
+    // Until then, the node serves the log from memory.
+    tokio::time::sleep(2 * walbroker_core::timeouts::CACHE_DURATION).await;
+    let (mut lsn, mut progress_time) = (Lsn(0), std::time::Instant::now());
+    while lsn < Lsn(byte_count as u64) {
+        assert!(
+            progress_time.elapsed() < TIMEOUT,
+            "node {node} does not serve LSN {lsn}"
+        );
+        if let Ok(reply) = client
+            .get_reader()
+            .read_replica(node, timeline, lsn, 64 << 10)
+            .await
+        {
+            assert!(!reply.data.is_empty() && reply.data.iter().all(|&byte| byte == 1));
+            (lsn, progress_time) = (lsn + reply.data.len() as u64, std::time::Instant::now());
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+    }
+}
+
+async fn fetch_metric(cluster: &TestCluster, node: NodeId, name: &str) -> f64 {
+    let name = format!("walbroker_log_node_{name}");
+    cluster
+        .get_node(NodeName::LogNode(node))
+        .fetch_metric(&name)
+        .await
+        .unwrap()
+}
+
+fn list_paths(directory: impl AsRef<Path>) -> impl Iterator<Item = PathBuf> {
+    std::fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+}
+
+/// Ignores a file that the node has removed meanwhile.
+fn corrupt_byte(path: &Path, offset: u64) {
+    if let Ok(file) = std::fs::File::options().write(true).open(path)
+        && file.metadata().unwrap().len() > offset
+    {
+        file.write_all_at(&[2], offset).unwrap();
+        file.sync_all().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn truncated_and_corrupt_tail_objects_are_copied_from_a_peer() {
+    let mut cluster = create_cluster().await;
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    let timeline = create_log(&client, ConsumerSpec::NONE, 1 << 20, 10_000).await;
+    create_log(&client, ABSENT_CONSUMER, 32 << 20, FILLER_BYTES).await;
+    let store = PathBuf::from(cluster.get_store_settings().store.unwrap());
+    let damages: [fn(&Path); 2] = [
+        |path| std::fs::write(path, "").unwrap(),
+        |path| corrupt_byte(path, 100),
+    ];
+    for (node, damage) in NODES.into_iter().zip(damages) {
+        wait_until("the tail is offloaded", async || {
+            fetch_metric(&cluster, node, "offloads_total").await > 0.0
+        })
+        .await;
+        (list_paths(store.join(format_tail_prefix(node))).filter(|path| path.is_file()))
+            .for_each(|path| damage(&path));
+        read_log(&client, node, timeline, 10_000).await;
+    }
+}
+
+/// One repair starts every 200 ms, so those of all files outlast the timeout of 10 s.
+#[tokio::test]
+async fn successive_block_repairs_do_not_reopen_the_disk() {
+    let mut cluster = create_cluster().await;
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    let timeline = create_log(&client, ABSENT_CONSUMER, 32 << 20, FILLER_BYTES).await;
+    list_paths(&cluster.get_node(NodeName::LogNode(NODES[0])).data_directory)
+        .filter(|path| {
+            path.extension()
+                .is_some_and(|it| it == "log" || it == "run")
+        })
+        .for_each(|path| corrupt_byte(&path, 100_000));
+    read_log(&client, NODES[0], timeline, FILLER_BYTES).await;
+    assert_eq!(
+        fetch_metric(&cluster, NODES[0], "corruptions_total").await,
+        0.0
+    );
+    assert!(fetch_metric(&cluster, NODES[0], "block_repairs_total").await > 0.0);
+}
+
+#[tokio::test]
+async fn node_with_the_least_descriptor_limit_keeps_few_log_files_open() {
+    let (mut cluster, name) = (create_cluster().await, NodeName::LogNode(NODES[0]));
+    let wrapper = ["sh", "-c", "ulimit -n 128 && exec \"$@\"", "sh"].map(Into::into);
+    cluster.get_node_mut(name).launcher.splice(..0, wrapper);
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    let timeline = create_log(&client, ABSENT_CONSUMER, 32 << 20, FILLER_BYTES).await;
+    read_log(&client, NODES[0], timeline, FILLER_BYTES).await;
+    let node = cluster.get_node(name);
+    let file_count = list_paths(format!("/proc/{}/fd", node.get_pid().unwrap()))
+        .filter(|path| {
+            path.read_link()
+                .is_ok_and(|it| it.starts_with(&node.data_directory))
+        })
+        .count();
+    assert!((1..=16).contains(&file_count), "{file_count} open files");
+}
+
+#[tokio::test]
+async fn outage_of_the_segment_prefix_does_not_flap_the_lease() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = StoreService::start(StoreServiceSettings::new(directory.path())).unwrap();
+    store.add_fault(FaultRule {
+        key_prefix: SEGMENTS_PREFIX.to_owned(),
+        methods: vec![RequestMethod::Put],
+        ..FaultRule::new(StoreFault::Refusal)
+    });
+    let cluster =
+        TestCluster::start(|settings| settings.store = Some(store.get_store_settings("cluster")))
+            .await;
+    let client = cluster.connect_client().await;
+    let timeline = create_log(&client, ConsumerSpec::NONE, 16 << 10, 20_000).await;
+    let mut probe_count = 0;
+    wait_until(
+        "the candidates' probes have failed for a while",
+        async || {
+            let state = client
+                .get_reader()
+                .get_replica_state(NODES[0], timeline)
+                .await;
+            // On a starved machine, the holder may fall silent once.
+            assert!(state.unwrap().progress.lease.epoch.0 <= 2);
+            probe_count += (store.take_records().iter())
+                .filter(|record| {
+                    record.key.starts_with(SEGMENTS_PREFIX)
+                        && parse_segment_key(&record.key).is_none()
+                })
+                .count();
+            probe_count >= 60
+        },
+    )
+    .await;
+}

@@ -1,0 +1,160 @@
+//! The store name of running log nodes begins to lead to a copy.
+
+use walbroker_core::catalog::ConsumerSpec;
+
+use super::*;
+
+/// A cluster whose timeline has one trimmed segment, which both stores hold.
+struct Fixture {
+    cluster: TestCluster,
+    client: Client,
+    log: Log,
+    original: PathBuf,
+    copy: PathBuf,
+    /// The first one holds the upload lease.
+    nodes: [NodeId; 3],
+}
+
+fn get_links_path(cluster: &TestCluster, node: NodeId) -> PathBuf {
+    cluster.get_directory().join(format!("links-{node}"))
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let mut cluster = TestCluster::create(|settings| {
+            (settings.store, settings.page_server_count) = (None, 0)
+        })
+        .await;
+        let original = PathBuf::from(cluster.get_store_settings().store.unwrap());
+        for name in LOG_NODES {
+            let links = get_links_path(&cluster, name.get_node_id().unwrap());
+            link_prefixes(&links, &original);
+            set_store(&mut cluster, &[name], &links);
+        }
+        cluster.start_nodes().await.unwrap();
+        let client = cluster.connect_client().await;
+        let request = TimelineRequest {
+            segment_size: SEGMENT_BYTES.try_into().unwrap(),
+            consumer: Some(ConsumerSpec::NONE),
+            ..TimelineRequest::new(1.into())
+        };
+        let spec = client
+            .get_catalog_client()
+            .create_timelines(&[request])
+            .await
+            .unwrap()[0];
+        let mut log = Log {
+            timeline: spec.id,
+            content: Vec::new(),
+        };
+        log.extend_to(&client, 1).await;
+        log.wait_for_segments(&client, true).await;
+        let mut nodes = spec.membership.members;
+        nodes.sort_by_key(|&node| node != spec.first_uploader);
+        let copy = copy_store(&cluster, &original, "copy").await;
+        Self {
+            cluster,
+            client,
+            log,
+            original,
+            copy,
+            nodes,
+        }
+    }
+
+    /// Redirects only the segments, so that the result does not depend on when the nodes next
+    /// check their write counters.
+    fn redirect_segments(&self, node_count: usize) {
+        for &node in &self.nodes[..node_count] {
+            link_prefix(&get_links_path(&self.cluster, node), &self.copy, "segments");
+        }
+    }
+
+    fn has_original_segment(&self, index: u64) -> bool {
+        self.original
+            .join(format_segment_key(self.log.timeline, SegmentIndex(index)))
+            .exists()
+    }
+
+    /// Gives the copy a valid first segment of zeros, as a staging clone could have written it.
+    async fn diverge_copy(&self) {
+        let timeline = self.log.timeline;
+        std::fs::remove_dir_all(self.copy.join(format_segment_prefix(timeline))).unwrap();
+        let store = RemoteStore::open(&StoreSettings::from_directory(&self.copy)).unwrap();
+        let data = vec![0; SEGMENT_BYTES as usize].into();
+        store
+            .upload_segment(timeline, SegmentIndex(0), data)
+            .await
+            .unwrap();
+    }
+
+    async fn is_copy_served(&self) -> bool {
+        tokio::time::sleep(2 * walbroker_core::timeouts::CACHE_DURATION).await;
+        let read =
+            self.client
+                .get_reader()
+                .read_replica(self.nodes[0], self.log.timeline, Lsn(0), 100);
+        read.await.is_ok_and(|reply| reply.data == [0; 100][..])
+    }
+}
+
+#[tokio::test]
+async fn replica_on_the_original_trims_no_segment_that_only_the_copy_has() {
+    let mut fixture = Fixture::start().await;
+    fixture.redirect_segments(2);
+    fixture.log.extend_to(&fixture.client, 2).await;
+    let (reader, end_lsn) = (fixture.client.get_reader(), Lsn(2 * SEGMENT_BYTES));
+    wait_until("the third replica learns of the upload", async || {
+        let state = reader
+            .get_replica_state(fixture.nodes[2], fixture.log.timeline)
+            .await;
+        state.is_ok_and(|state| {
+            assert!(state.progress.start_lsn < end_lsn || fixture.has_original_segment(1));
+            state.progress.uploaded_lsn.min(state.progress.commit_lsn) == end_lsn
+        })
+    })
+    .await;
+    wait_until("the original has the segment", async || {
+        fixture.has_original_segment(1)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn known_issue_all_replicas_on_one_copy_trim_segments_that_the_original_lacks() {
+    let mut fixture = Fixture::start().await;
+    fixture.redirect_segments(3);
+    fixture.log.extend_to(&fixture.client, 2).await;
+    fixture.log.wait_for_segments(&fixture.client, true).await;
+    let shows = !fixture.has_original_segment(1);
+    assert!(
+        shows,
+        "known issue no longer shows: all replicas on one copy trim segments that the original lacks; remove it from the README and invert this test"
+    );
+}
+
+#[tokio::test]
+async fn suspended_node_serves_no_segment_of_the_copy() {
+    let mut fixture = Fixture::start().await;
+    fixture.diverge_copy().await;
+    link_prefixes(
+        &get_links_path(&fixture.cluster, fixture.nodes[0]),
+        &fixture.copy,
+    );
+    fixture.log.extend_to(&fixture.client, 2).await;
+    wait_for_suspension(&fixture.cluster, NodeName::LogNode(fixture.nodes[0]), true).await;
+    assert!(!fixture.is_copy_served().await);
+    fixture.log.verify_content(&fixture.client, 0).await;
+}
+
+#[tokio::test]
+async fn known_issue_node_serves_a_diverged_copy_until_it_is_suspended() {
+    let fixture = Fixture::start().await;
+    fixture.diverge_copy().await;
+    fixture.redirect_segments(1);
+    let shows = fixture.is_copy_served().await;
+    assert!(
+        shows,
+        "known issue no longer shows: a node serves a diverged copy until it is suspended; remove it from the README and invert this test"
+    );
+}
