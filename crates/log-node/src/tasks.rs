@@ -136,22 +136,51 @@ impl Storage {
     }
 
     pub(crate) async fn offload_tails(self, tail: TailId, plans: Vec<ReadPlan>) -> Completion {
+        let mut unreadable_indexes = Vec::new();
         let offload = async {
-            let reads = plans
-                .into_iter()
-                .map(|plan| self.read_or_fetch_range(plan))
-                .collect();
-            let data = concatenate_reads(reads).await?;
+            let data = self.read_extents(plans, &mut unreadable_indexes).await?;
             let object = self.remote.put_tail(self.node, tail, data).await?;
             anyhow::Ok(self.verifier.wait_for_verification(&object).await?)
         };
+        let is_stored = (offload.await)
+            .inspect_err(|error| tracing::warn!(%error, "tail offload failed"))
+            .is_ok();
         Completion::Offload {
             tail,
-            is_stored: offload
-                .await
-                .inspect_err(|error| tracing::warn!(%error, "tail offload failed"))
-                .is_ok(),
+            is_stored,
+            unreadable_indexes,
         }
+    }
+
+    /// Concatenates `plans`, with zeros for an offloaded range that no replica can supply. That
+    /// range would otherwise prevent the repair of all others in its object.
+    async fn read_extents(
+        &self,
+        plans: Vec<ReadPlan>,
+        unreadable_indexes: &mut Vec<usize>,
+    ) -> anyhow::Result<Bytes> {
+        let reads = Vec::from_iter(
+            plans
+                .iter()
+                .map(|plan| self.read_or_fetch_range(plan.clone())),
+        );
+        let mut results = stream::iter(reads)
+            .buffered(MAX_PARALLEL_PART_COUNT)
+            .enumerate();
+        let mut data =
+            Vec::with_capacity(plans.iter().map(ReadPlan::get_byte_count).sum::<u64>() as usize);
+        while let Some((index, result)) = results.next().await {
+            let plan = &plans[index];
+            match result {
+                Err(error) if plan.has_tail() && unreadable_indexes.len() + 1 < plans.len() => {
+                    tracing::warn!(timeline = %plan.timeline, %error, "cannot copy an extent");
+                    unreadable_indexes.push(index);
+                    data.resize(data.len() + plan.get_byte_count() as usize, 0);
+                }
+                result => data.extend_from_slice(&result?),
+            }
+        }
+        Ok(data.into())
     }
 
     pub(crate) async fn list_tails(self) -> Completion {

@@ -140,6 +140,12 @@ impl Simulation {
         self.delete_segment(timeline, segment);
     }
 
+    /// Removes the tail objects of `node` from the object store.
+    pub fn lose_tails(&mut self, node: NodeId) {
+        self.world.history.nodes_with_lost_tails.insert(node);
+        self.world.store.tails.retain(|key, _| key.0 != node);
+    }
+
     /// Returns whether `writer` is opening the timeline, or has opened it and is not known fenced.
     pub fn has_writer(&self, writer: NodeId, timeline: TimelineId) -> bool {
         self.find_process::<WriterProcess>(writer)

@@ -88,6 +88,7 @@ impl CheckpointView for Manifest {
 pub(crate) struct TailObject {
     pub(crate) data: Bytes,
     pub(crate) ranges: Vec<(TimelineId, Range<Lsn>)>,
+    pub(crate) unreadable_indexes: Vec<usize>,
 }
 
 #[derive(Clone, Debug)]

@@ -544,9 +544,12 @@ async fn bytes_after_a_lost_tail_object_survive_the_recovery_and_a_reboot() {
                 .unwrap(),
             b"suffix"[..]
         );
+        // A replica copies what it lacks from any peer that has it.
+        let is_lost = reports
+            .iter()
+            .all(|report| report.contains(&spec.id.to_string()));
         for (name, report) in LOG_NODES.iter().zip(&reports) {
-            let is_lost = report.contains(&spec.id.to_string());
-            lost_count += usize::from(is_lost);
+            lost_count += usize::from(report.contains(&spec.id.to_string()));
             wait_until("the report predicts the read", async || {
                 let read = reader
                     .read_replica(name.get_node_id().unwrap(), spec.id, Lsn(0), 100)

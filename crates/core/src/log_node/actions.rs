@@ -79,7 +79,8 @@ pub enum Action {
         segment: SegmentIndex,
     },
     /// Store the concatenation of `plans` as a tail object. If a plan has a [`ReadPart::Tail`] and
-    /// cannot be read, read its range from a peer, as for `Upload` and `CompareSegment`.
+    /// cannot be read, read its range from a peer, as for `Upload` and `CompareSegment`. If that
+    /// fails too, store zeros for it, unless no plan is left.
     Offload {
         tail: TailId,
         plans: Vec<ReadPlan>,
@@ -150,6 +151,8 @@ pub enum Completion {
     Offload {
         tail: TailId,
         is_stored: bool,
+        /// The indexes of the plans for which the object holds only zeros.
+        unreadable_indexes: Vec<usize>,
     },
     ChangeAdmission,
     /// `None` if the listing failed.

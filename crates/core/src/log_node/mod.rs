@@ -263,7 +263,11 @@ impl LogNode {
                     replica.finish_comparison(context, segment, outcome)
                 });
             }
-            Completion::Offload { tail, is_stored } => self.handle_offload_result(tail, is_stored),
+            Completion::Offload {
+                tail,
+                is_stored,
+                unreadable_indexes,
+            } => self.handle_offload_result(tail, is_stored, &unreadable_indexes),
             Completion::ChangeAdmission => self.context.exclusion.finish_commit(now),
             Completion::ListTails(tails) => self.handle_tail_listing(tails),
             Completion::ProbeStore { is_writable } => {

@@ -247,6 +247,7 @@ impl Driver<'_> {
                 Action::Offload { tail, .. } => Completion::Offload {
                     tail,
                     is_stored: input.take_value(),
+                    unreadable_indexes: Vec::new(),
                 },
                 Action::ListTails => Completion::ListTails(Some(Default::default())),
                 Action::ProbeStore => Completion::ProbeStore {

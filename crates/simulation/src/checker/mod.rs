@@ -45,4 +45,6 @@ pub(crate) struct History {
     pub(crate) corrupted_timelines: BTreeSet<TimelineId>,
     /// The timelines of which the store has lost an uploaded segment.
     pub(crate) incomplete_timelines: BTreeSet<TimelineId>,
+    /// The nodes whose tail objects the store has lost.
+    pub(crate) nodes_with_lost_tails: BTreeSet<NodeId>,
 }

@@ -134,7 +134,9 @@ impl World {
     pub(crate) fn check_remote_prefix(&self, node: NodeId, timeline: TimelineId, lsn: Lsn) {
         // A successor deletes the objects of a replaced machine.
         let stored_lsn = self.find_stored_lsn(timeline);
-        let Some(mut stored_lsn) = stored_lsn.filter(|_| !self.is_superseded(node)) else {
+        let is_exempt =
+            self.is_superseded(node) || self.history.nodes_with_lost_tails.contains(&node);
+        let Some(mut stored_lsn) = stored_lsn.filter(|_| !is_exempt) else {
             return;
         };
         let tails = self.store.tails.iter().filter(|(key, _)| key.0 == node);

@@ -55,25 +55,32 @@ fn build_request(
             Ok(StoreRequest::CompareSegment(timeline, segment, data))
         }
         Action::Offload { tail, plans } => {
-            let parts: Option<Vec<_>> = plans
-                .iter()
-                .map(|plan| world.read_or_fetch_plan(node, plan))
-                .collect();
-            let data = parts
-                .ok_or(Completion::Offload {
-                    tail,
-                    is_stored: false,
-                })?
-                .concat()
-                .into();
-            let ranges = plans
-                .into_iter()
-                .map(|plan| (plan.timeline, plan.range))
-                .collect();
+            let (mut data, mut ranges, mut unreadable_indexes) =
+                (Vec::new(), Vec::new(), Vec::new());
+            for (index, plan) in plans.iter().enumerate() {
+                if let Some(part) = world.read_or_fetch_plan(node, plan) {
+                    data.extend(part);
+                    ranges.push((plan.timeline, plan.range.clone()));
+                } else if plan.has_tail() && unreadable_indexes.len() + 1 < plans.len() {
+                    data.resize(data.len() + plan.get_byte_count() as usize, 0);
+                    unreadable_indexes.push(index);
+                } else {
+                    return Err(Completion::Offload {
+                        tail,
+                        is_stored: false,
+                        unreadable_indexes,
+                    });
+                }
+            }
+            let data = data.into();
             Ok(StoreRequest::PutTail(
                 node,
                 tail,
-                TailObject { data, ranges },
+                TailObject {
+                    data,
+                    ranges,
+                    unreadable_indexes,
+                },
             ))
         }
         Action::ExcludeNodes(nodes) => {
@@ -136,9 +143,10 @@ pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Opt
                 outcome,
             })
         }
-        (&StoreRequest::PutTail(_, tail, _), _) => Some(Completion::Offload {
+        (&StoreRequest::PutTail(_, tail, ref object), _) => Some(Completion::Offload {
             tail,
             is_stored: is_success,
+            unreadable_indexes: object.unreadable_indexes.clone(),
         }),
         (StoreRequest::ListTails(_), StoreReply::Tails(tails)) => {
             Some(Completion::ListTails(Some(tails)))

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use walbroker_core::TimelineId;
+use walbroker_core::{Lsn, TimelineId};
 use walbroker_simulation::*;
 
 use crate::disk_pressure::*;
@@ -45,5 +45,28 @@ fn offloads_of_a_small_writer_do_not_hide_the_refusal_of_others() {
     }
     assert!(simulation.get_count("event.Offloaded") > 3);
     assert!(simulation.get_count("blocker.Checkpoint") >= 8);
+    simulation.check_recovery();
+}
+
+#[test]
+fn extent_that_no_peer_supplies_does_not_block_the_repair_of_its_object() {
+    let mut simulation = start_small_disks(16 * SEGMENT_BYTES);
+    let other_timeline = simulation.create_timeline([MEMBERS[0], MEMBERS[1], SPARE_NODE], Lsn(0));
+    simulation.open_timeline(WRITER, other_timeline);
+    let retained = open_retained_timelines(&mut simulation, 1);
+    append_to_each(&mut simulation, &[TIMELINE, other_timeline], 100);
+    simulation.run_seconds(10);
+    (0..22).for_each(|_| append_to_each(&mut simulation, &retained, 400));
+    simulation.wait_until(10, |simulation| {
+        simulation.get_extent_count(MEMBERS[0], TIMELINE) == 1
+    });
+    assert_eq!(simulation.get_tail_bytes(MEMBERS[0]), 200);
+    for &node in &MEMBERS[1..] {
+        simulation.add_fault(Fault::Isolation(node));
+    }
+    simulation.lose_tails(MEMBERS[0]);
+    simulation.wait_until(60, |simulation| {
+        simulation.get_count("event.ExtentRelocated") == 1
+    });
     simulation.check_recovery();
 }

@@ -22,9 +22,9 @@ pub(super) struct ExtentMerger {
 }
 
 impl ExtentMerger {
-    pub(super) fn finish_merge(&mut self, now: Instant, is_stored: bool) {
+    pub(super) fn finish_merge(&mut self, now: Instant, is_complete: bool) {
         self.is_active = false;
-        self.retry_time = (!is_stored).then_some(now + REWRITE_DELAY);
+        self.retry_time = (!is_complete).then_some(now + REWRITE_DELAY);
     }
 }
 

@@ -311,7 +311,12 @@ impl LogNode {
             .push_back(Action::Offload { tail, plans });
     }
 
-    pub(super) fn handle_offload_result(&mut self, tail: TailId, is_stored: bool) {
+    pub(super) fn handle_offload_result(
+        &mut self,
+        tail: TailId,
+        is_stored: bool,
+        unreadable_indexes: &[usize],
+    ) {
         let (now, offloader) = (self.context.now, &mut self.offloader);
         let Some(TailWrite {
             source,
@@ -321,6 +326,7 @@ impl LogNode {
         else {
             return;
         };
+        let is_complete = is_stored && unreadable_indexes.is_empty();
         match source {
             TailSource::Disk { is_progress } => {
                 for (timeline, extent) in &extents {
@@ -341,21 +347,22 @@ impl LogNode {
             }
             TailSource::Objects => {
                 offloader.rewriter.is_active = false;
-                offloader.rewriter.has_failed = !is_stored;
-                if !is_stored {
+                offloader.rewriter.has_failed = !is_complete;
+                if !is_complete {
                     offloader.rewriter.due_time = Some(now + REWRITE_DELAY);
                 }
             }
-            TailSource::AdjacentExtents => offloader.merger.finish_merge(now, is_stored),
+            TailSource::AdjacentExtents => offloader.merger.finish_merge(now, is_complete),
         }
         if is_stored {
             if source != TailSource::AdjacentExtents {
                 offloader.write_duration = now - start_time;
             }
-            for (timeline, extent) in extents
-                .into_iter()
-                .filter(|_| !matches!(source, TailSource::Disk { .. }))
-            {
+            for (index, (timeline, extent)) in extents.into_iter().enumerate() {
+                if matches!(source, TailSource::Disk { .. }) || unreadable_indexes.contains(&index)
+                {
+                    continue;
+                }
                 self.update_replica(timeline, |replica, context| {
                     replica.relocate_extent(context, extent)
                 });

@@ -126,7 +126,14 @@ fn long_extent_list_is_merged_without_disk_pressure_and_despite_failures() {
                     let data = plans.iter().flat_map(|plan| read_plan(&objects, plan));
                     objects.insert(tail, data.collect());
                     let is_stored = tail.sequence % 5 > 0;
-                    node.handle_completion(now, Completion::Offload { tail, is_stored });
+                    node.handle_completion(
+                        now,
+                        Completion::Offload {
+                            tail,
+                            is_stored,
+                            unreadable_indexes: Vec::new(),
+                        },
+                    );
                 }
                 Action::DeleteTail(tail) => drop(objects.remove(&tail)),
                 _ => {}
