@@ -470,3 +470,24 @@ fn candidates_whose_probes_cross_do_not_split_the_vote() {
     };
     assert_eq!(Vec::from_iter((0..64).filter(is_split)), [0; 0]);
 }
+
+#[test]
+fn busy_timeline_is_uploaded_although_syncs_are_slow() {
+    // Each catalog change makes all messages of a node wait for its metadata.
+    for (sync_millis, has_catalog_changes) in [(900, false), (600, true)] {
+        let mut simulation = start_scenario(0);
+        simulation.add_fault(Fault::SlowSyncs(Duration::from_millis(sync_millis)));
+        for step in 0..120 {
+            if has_catalog_changes && step % 4 == 0 {
+                simulation.create_timeline(MEMBERS, Lsn(0));
+            }
+            simulation.append_bytes(WRITER, TIMELINE, 50);
+            simulation.run_for(Duration::from_millis(100));
+        }
+        assert!(
+            simulation.get_stored_lsn(TIMELINE) > Lsn(0),
+            "{sync_millis}"
+        );
+        simulation.check_recovery();
+    }
+}

@@ -22,12 +22,29 @@ use crate::{Instant, LeaseEpoch, Membership, NodeId};
 pub(super) struct LeaseRound {
     request: LeaseRequest,
     start_time: Instant,
+    /// The id and time of the timed-out requests for the same epoch. Their grants count too,
+    /// because slow syncs can delay every reply beyond the timeout.
+    earlier_requests: Vec<(u64, Instant)>,
+    /// The time of the oldest request that one of `grantors` has granted.
+    oldest_grant_time: Instant,
     grantors: SmallVec<[NodeId; Membership::MAX_NODE_COUNT]>,
     /// The peers that have refused a renewal, each with the time at which it is asked again. After a
     /// membership change, their catalogs lag by much less than the round's timeout.
     retries: SmallVec<[(NodeId, Instant); Membership::MAX_NODE_COUNT]>,
     /// A peer has promised the requested epoch to another node.
     is_contested: bool,
+}
+
+impl LeaseRound {
+    fn inherit_requests(&mut self, expired: Self, lease_duration: Duration) {
+        let get_key =
+            |request: LeaseRequest| (request.epoch, request.is_probe, request.membership_version);
+        if get_key(expired.request) == get_key(self.request) {
+            self.earlier_requests = expired.earlier_requests;
+            (self.earlier_requests).push((expired.request.request_id, expired.start_time));
+            (self.earlier_requests).retain(|&(_, time)| self.start_time - time < lease_duration);
+        }
+    }
 }
 
 impl Uploader {
@@ -82,8 +99,8 @@ impl Uploader {
                     .copied(),
             ),
         };
-        replica.log.emit_when_durable(
-            context,
+        context.emit_after(
+            self.promise_batch,
             Output::Reply(session, replica.spec.id, ReplyBody::Lease(reply)),
         );
     }
@@ -103,22 +120,27 @@ impl Uploader {
         let Some(backlog) = self.backlog.as_mut().filter(|_| has_segment && is_admitted) else {
             return;
         };
-        let Some(round) = backlog
-            .round
-            .as_mut()
-            .filter(|round| round.request.request_id == reply.request_id)
+        let Some(round) = &mut backlog.round else {
+            return;
+        };
+        let LeaseRequest {
+            request_id,
+            epoch,
+            is_probe,
+            ..
+        } = round.request;
+        let is_unexpired =
+            |(_, time): &(u64, Instant)| context.now - *time < context.settings.lease_duration;
+        let Some((_, request_time)) = (round.earlier_requests.iter().copied().filter(is_unexpired))
+            .chain([(request_id, round.start_time)])
+            .find(|&(id, _)| id == reply.request_id)
         else {
             return;
         };
-        let (
-            LeaseRequest {
-                epoch, is_probe, ..
-            },
-            start_time,
-        ) = (round.request, round.start_time);
         if reply.is_granted {
             round.grantors.push(peer);
-        } else if round.request.is_renewal {
+            round.oldest_grant_time = round.oldest_grant_time.min(request_time);
+        } else if round.request.is_renewal && reply.request_id == request_id {
             round.retries.push((peer, context.now + TICK_INTERVAL));
         }
         round.is_contested |=
@@ -130,6 +152,7 @@ impl Uploader {
         {
             return;
         }
+        let start_time = round.oldest_grant_time;
         backlog.round = None;
         if is_probe {
             return self.start_round(context, replica, epoch, false);
@@ -157,6 +180,7 @@ impl Uploader {
         let Some(backlog) = &mut self.backlog else {
             return;
         };
+        let mut expired_round = None;
         if let Some(round) = &mut backlog.round {
             if context.now - round.start_time < context.settings.lease_duration / 3 {
                 while let Some(index) = round
@@ -177,9 +201,9 @@ impl Uploader {
                 epoch: round.request.epoch,
                 holder: None,
             };
-            if backlog
-                .round
-                .take()
+            expired_round = backlog.round.take();
+            if expired_round
+                .as_ref()
                 .is_some_and(|round| round.is_contested && !round.request.is_probe)
             {
                 self.update_grantor(context, replica, |grantor| grantor.merge_promise(contested));
@@ -190,6 +214,11 @@ impl Uploader {
             self.start_round(context, replica, epoch, false);
         } else if self.may_take_over(context, replica) {
             self.start_round(context, replica, epoch.next(), true);
+        }
+        if let Some(expired) = expired_round
+            && let Some(round) = self.backlog.as_mut().and_then(|it| it.round.as_mut())
+        {
+            round.inherit_requests(expired, context.settings.lease_duration);
         }
     }
 
@@ -386,8 +415,8 @@ impl Uploader {
             return;
         }
         for peer in membership.iter_peers(node) {
-            replica.log.emit_when_durable(
-                context,
+            context.emit_after(
+                self.promise_batch,
                 Output::Request(peer, replica.spec.id, RequestBody::Lease(request)),
             );
         }
@@ -399,6 +428,8 @@ impl Uploader {
             backlog.round = Some(LeaseRound {
                 request,
                 start_time: context.now,
+                earlier_requests: Vec::new(),
+                oldest_grant_time: context.now,
                 grantors,
                 retries: SmallVec::new(),
                 is_contested: false,
@@ -455,6 +486,7 @@ impl Uploader {
         let result = update(&mut self.grantor);
         if self.grantor.promise != promise {
             replica.log.save_metadata(context);
+            self.promise_batch = context.disk.get_open_number();
         }
         if self.grantor.promise.epoch != promise.epoch
             && let Some(backlog) = &mut self.backlog

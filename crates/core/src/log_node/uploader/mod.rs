@@ -12,6 +12,7 @@ use std::time::Duration;
 use self::commit_times::CommitTimes;
 use self::lease::LeaseRound;
 use super::context::Context;
+use super::disk_queue::BatchNumber;
 use super::log::Log;
 use super::upload_queue::WaitingUpload;
 use super::{Action, Event, UploadOutcome};
@@ -89,6 +90,8 @@ pub(super) struct ReplicaView<'a> {
 pub(super) struct Uploader {
     uploaded_lsn: Lsn,
     grantor: LeaseGrantor,
+    /// The batch that stores the promise. Lease messages wait for it, and not for later appends.
+    promise_batch: BatchNumber,
     /// The last epoch that a quorum granted to this process, and when that grant expires.
     held_lease: (LeaseEpoch, Instant),
     /// Present while a complete, committed segment is not uploaded.
@@ -100,6 +103,7 @@ impl Uploader {
         Self {
             uploaded_lsn,
             grantor: LeaseGrantor::new(promise, context.now, context.settings.lease_duration),
+            promise_batch: BatchNumber::default(),
             held_lease: Default::default(),
             backlog: None,
         }
