@@ -46,6 +46,10 @@ pub enum StoreError {
     UnconfirmedAbsence { key: String },
     #[error("the bucket of the object store does not exist, so check --store: {cause}")]
     MissingBucket { cause: Box<object_store::Error> },
+    #[error(
+        "the bucket of the object store is in another region, so check AWS_REGION and --store-endpoint: {}", format_cause(.cause)
+    )]
+    WrongRegion { cause: Box<object_store::Error> },
     #[error("the object store reported a conflict for {key} and stored nothing")]
     Conflict { key: String },
     #[error("object {key} already exists with different content")]
@@ -144,6 +148,9 @@ impl StoreError {
             cause if is_bucket_missing => Self::MissingBucket {
                 cause: Box::new(cause),
             },
+            cause if is_wrong_region(&cause) => Self::WrongRegion {
+                cause: Box::new(cause),
+            },
             object_store::Error::NotFound { .. } if is_key_missing => Self::NotFound { key },
             object_store::Error::AlreadyExists { .. } => Self::Conflict { key },
             object_store::Error::PermissionDenied { .. }
@@ -176,8 +183,41 @@ fn format_cause(cause: &object_store::Error) -> String {
     text
 }
 
+/// S3 answers with a redirect that has no `Location` header, or refuses the signature's region.
+fn is_wrong_region(error: &object_store::Error) -> bool {
+    // `object_store` exposes neither the status nor the body of such a redirect.
+    find_response_body(error).contains("<Code>AuthorizationHeaderMalformed</Code>")
+        || matches!(error, object_store::Error::Generic { source, .. }
+            if source.to_string().contains("redirect without LOCATION"))
+}
+
 fn find_response_body(error: &object_store::Error) -> &str {
     std::iter::successors(error.source(), |&error| error.source())
         .find_map(|error| error.downcast_ref::<object_store::RetryError>()?.body())
         .unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::mock_store::start_mock_store;
+
+    #[tokio::test]
+    async fn wrong_region_is_permanent_and_names_the_setting() {
+        for (response, is_wrong_region) in [
+            (
+                (
+                    400,
+                    "<Error><Code>AuthorizationHeaderMalformed</Code></Error>",
+                ),
+                true,
+            ),
+            ((301, "<Error><Code>PermanentRedirect</Code></Error>"), true),
+            ((400, "<Error><Code>ExpiredToken</Code></Error>"), false),
+        ] {
+            let (store, _requests) = start_mock_store(move |_| response).await;
+            let error = store.read_object("key").await.unwrap_err();
+            assert_eq!(error.is_transient(), !is_wrong_region, "{error}");
+            assert_eq!(error.to_string().contains("AWS_REGION"), is_wrong_region);
+        }
+    }
 }

@@ -14,6 +14,7 @@ use walbroker_core::{Lsn, SegmentIndex, SegmentSize, TimelineId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::keys::{format_checksums_key, format_segment_key};
+use crate::retry::retry_corrupt_read;
 use crate::store::ObjectPart;
 use crate::{CreateOutcome, RemoteStore, StoreError};
 
@@ -116,7 +117,8 @@ impl RemoteStore {
             let end_lsn = segment.end.min(range.end);
             let offsets = lsn - segment.start..end_lsn - segment.start;
             let key = format_segment_key(timeline, index);
-            parts.push(self.read_segment_part(&key, segment_size, offsets).await?);
+            let read = || self.read_segment_part(&key, segment_size, offsets.clone());
+            parts.push(retry_corrupt_read(read).await?);
             lsn = end_lsn;
         }
         Ok(match parts.as_slice() {

@@ -303,7 +303,12 @@ impl RemoteStore {
             };
             // A conflict may be a 409 that stored nothing, and a failed request may have stored the
             // object, so only the stored content decides.
-            match self.read_object(key).await {
+            let mut result = self.read_object(key).await;
+            // The difference may be in the response only.
+            if matches!(&result, Ok(Some(stored)) if *stored != data) {
+                result = self.read_object(key).await;
+            }
+            match result {
                 Ok(Some(stored)) if stored == data => return Ok(CreateOutcome::AlreadyStored),
                 Ok(Some(_)) => {
                     return Err(StoreError::Mismatch {

@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::blocking::run_blocking;
 use crate::keys::format_tail_key;
+use crate::retry::retry_corrupt_read;
 use crate::{ObjectReference, RemoteStore, StoreError};
 
 const PAYLOAD_BYTES: u64 = 4096;
@@ -106,11 +107,14 @@ impl RemoteStore {
         }
         self.get_suspension().require_inactive()?;
         self.confirm_cluster().await?;
-        let key = format_tail_key(node, id);
-        let part = self
-            .read_part(&key, Some(get_encoded_range(&range)))
-            .await?;
-        run_blocking(move || decode_blocks(&key, &part.data, range)).await
+        retry_corrupt_read(|| async {
+            let (key, range) = (format_tail_key(node, id), range.clone());
+            let part = self
+                .read_part(&key, Some(get_encoded_range(&range)))
+                .await?;
+            run_blocking(move || decode_blocks(&key, &part.data, range)).await
+        })
+        .await
     }
 }
 

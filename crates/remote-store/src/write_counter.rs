@@ -7,6 +7,7 @@ use walbroker_core::store_verification::COUNTER_SLOT_COUNT;
 
 use crate::envelope::Envelope;
 use crate::keys::PROBES_PREFIX;
+use crate::retry::retry_corrupt_read;
 use crate::{ObjectReference, RemoteStore, StoreError};
 
 /// The body is the counter and a random nonce, which tells the write from that of a cloned node.
@@ -28,10 +29,13 @@ impl RemoteStore {
         counter: u64,
     ) -> Result<Option<u64>, StoreError> {
         let key = format_counter_key(node, counter);
-        let content = self.read_object(&key).await?;
-        content
-            .map(|content| ENVELOPE.decode_value(&key, &content))
-            .transpose()
+        retry_corrupt_read(|| async {
+            let content = self.read_object(&key).await?;
+            content
+                .map(|content| ENVELOPE.decode_value(&key, &content))
+                .transpose()
+        })
+        .await
     }
 
     /// Fails with [`StoreError::LostWrites`] if the slot of `counter` has a lower value, or is

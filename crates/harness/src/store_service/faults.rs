@@ -1,5 +1,6 @@
 //! Selects the faults of each request.
 
+use std::collections::HashSet;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ pub enum StoreFault {
     LostReply,
     /// Corrupts a byte of a PUT's body, or closes the connection halfway through a GET's body.
     BrokenBody,
+    /// Inverts a bit in the body of the first GET of each key. The object stays intact.
+    CorruptFirstGet,
     /// Closes the connection of a PUT without a reply, and applies the PUT this much later.
     LatePut(#[serde(with = "humantime_serde")] Duration),
     /// Answers a GET with `NoSuchKey`, even if the object exists.
@@ -44,7 +47,7 @@ impl StoreFault {
             Self::Bandwidth(_) | Self::Conflict | Self::LatePut(_) | Self::IgnoredCondition => {
                 method == RequestMethod::Put
             }
-            Self::FalseAbsence => method == RequestMethod::Get,
+            Self::FalseAbsence | Self::CorruptFirstGet => method == RequestMethod::Get,
             Self::BrokenBody => matches!(method, RequestMethod::Put | RequestMethod::Get),
         }
     }
@@ -90,6 +93,8 @@ pub struct FaultId(u64);
 struct ActiveRule {
     id: FaultId,
     rule: FaultRule,
+    /// The keys that [`StoreFault::CorruptFirstGet`] has affected.
+    corrupted_keys: HashSet<String>,
     removal: CancellationToken,
     _removal_guard: DropGuard,
 }
@@ -115,6 +120,7 @@ impl FaultTable {
         self.rules.push(ActiveRule {
             id,
             rule,
+            corrupted_keys: HashSet::new(),
             _removal_guard: removal.clone().drop_guard(),
             removal,
         });
@@ -131,12 +137,14 @@ impl FaultTable {
         request: &RequestRecord,
     ) -> Vec<(StoreFault, CancellationToken)> {
         self.rules
-            .iter()
-            .filter(|active| {
-                active.rule.is_match(request)
+            .iter_mut()
+            .filter_map(|active| {
+                let is_drawn = active.rule.is_match(request)
                     && self.random.random::<f64>() < active.rule.probability
+                    && (active.rule.fault != StoreFault::CorruptFirstGet
+                        || active.corrupted_keys.insert(request.key.clone()));
+                is_drawn.then(|| (active.rule.fault, active.removal.clone()))
             })
-            .map(|active| (active.rule.fault, active.removal.clone()))
             .collect()
     }
 }

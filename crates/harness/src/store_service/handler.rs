@@ -205,7 +205,10 @@ impl Exchange {
             .transpose()?;
         let range = requested.clone().unwrap_or(0..object.byte_count);
         self.record.byte_count = range.end - range.start;
-        let data = run_file_io(self.record.byte_count, || object.read_range(range))?;
+        let mut data = run_file_io(self.record.byte_count, || object.read_range(range))?;
+        if self.record.fault == Some(StoreFault::CorruptFirstGet) && !data.is_empty() {
+            data = [&[data[0] ^ 1], &data[1..]].concat().into();
+        }
         self.record.outcome = RequestOutcome::Succeeded;
         let body = if self.record.fault == Some(StoreFault::BrokenBody) {
             let error = io::Error::from(io::ErrorKind::ConnectionAborted);

@@ -8,6 +8,7 @@ use walbroker_core::catalog::{ARCHIVE_BLOCK_ID_COUNT, Archival, Catalog, Tombsto
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::blocking::run_blocking;
+use crate::retry::retry_corrupt_read;
 use crate::{RemoteStore, StoreError};
 
 const ARCHIVES_PREFIX: &str = "catalog/tombstones/";
@@ -101,10 +102,13 @@ impl RemoteStore {
         let key = &format_key(archive);
         let lookups = stream::iter(blocks).map(|(index, mut timelines)| async move {
             let offset = (index * BLOCK_BYTES) as u64;
-            let part = self
-                .read_part(key, Some(offset..offset + BLOCK_BYTES as u64))
-                .await?;
-            let ids = decode_block(archive, index, &part.data)?;
+            let ids = retry_corrupt_read(|| async {
+                let part = self
+                    .read_part(key, Some(offset..offset + BLOCK_BYTES as u64))
+                    .await?;
+                decode_block(archive, index, &part.data)
+            })
+            .await?;
             timelines.retain(|timeline| ids.binary_search(timeline).is_ok());
             Ok::<_, StoreError>(timelines)
         });

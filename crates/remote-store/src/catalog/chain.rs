@@ -18,6 +18,7 @@ use crate::absence::ABSENCE_DELAYS;
 use crate::blocking::{ENCODED_TIMELINE_BYTES, run_blocking, run_work};
 use crate::envelope::Envelope;
 use crate::keys::{SNAPSHOTS_PREFIX, format_batch_key, format_snapshot_key};
+use crate::retry::retry_corrupt_read;
 use crate::{RemoteStore, StoreError};
 
 /// Holds the version of a recent snapshot. Superseded snapshots are deleted, so on a versioned
@@ -185,8 +186,8 @@ impl RemoteStore {
         version: CatalogVersion,
     ) -> Result<StoredBatch, StoreError> {
         let key = format_batch_key(version);
-        match self.read_object(&key).await? {
-            Some(encoded) => decode_stored_batch(key, encoded).await,
+        match self.read_stored_batch(&key).await? {
+            Some(stored) => Ok(stored),
             None => Err(StoreError::CatalogUnavailable(
                 StoreError::NotFound { key }.to_string(),
             )),
@@ -200,7 +201,7 @@ impl RemoteStore {
     ) -> Result<(Vec<StoredBatch>, ReadEnd), StoreError> {
         self.confirm_cluster().await?;
         let range = read.max_bytes.map(|max_bytes| 0..max_bytes);
-        let read_batch = |version| {
+        let read_batch = &|version| {
             let (key, range) = (format_batch_key(CatalogVersion(version)), range.clone());
             async move {
                 let part = match self.read_part(&key, range).await {
@@ -215,7 +216,7 @@ impl RemoteStore {
             }
         };
         let mut results = stream::iter(read.versions)
-            .map(read_batch)
+            .map(|version| retry_corrupt_read(move || read_batch(version)))
             .buffered(MAX_PARALLEL_READS as usize);
         let (mut batches, mut end) = (Vec::new(), ReadEnd::Complete);
         // A cancelled GET would close its connection.
@@ -283,11 +284,18 @@ impl RemoteStore {
     }
 
     pub(super) async fn read_batch(&self, key: String) -> Result<Option<Batch>, StoreError> {
-        let Some(encoded) = self.read_object(&key).await? else {
-            return Ok(None);
-        };
-        let stored = decode_stored_batch(key, encoded).await?;
-        Ok(Some(Arc::unwrap_or_clone(stored.batch)))
+        let stored = self.read_stored_batch(&key).await?;
+        Ok(stored.map(|stored| Arc::unwrap_or_clone(stored.batch)))
+    }
+
+    async fn read_stored_batch(&self, key: &str) -> Result<Option<StoredBatch>, StoreError> {
+        retry_corrupt_read(|| async {
+            match self.read_object(key).await? {
+                Some(encoded) => decode_stored_batch(key.to_owned(), encoded).await.map(Some),
+                None => Ok(None),
+            }
+        })
+        .await
     }
 
     async fn read_latest_snapshot(&self) -> Result<Option<Batch>, StoreError> {

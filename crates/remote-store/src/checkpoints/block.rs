@@ -7,6 +7,7 @@ use walbroker_core::{ShardId, TimelineId};
 
 use super::run::{BlockEntry, RunId};
 use crate::envelope::Envelope;
+use crate::retry::retry_corrupt_read;
 use crate::{RemoteStore, StoreError};
 
 pub(super) const BLOCK_ENVELOPE: Envelope = Envelope {
@@ -67,15 +68,18 @@ impl RemoteStore {
         self.get_suspension().require_inactive()?;
         let key = run.format_part_key(shard, blocks[0].part);
         let range = blocks[0].range.start..blocks[blocks.len() - 1].range.end;
-        let mut data = self.read_part(&key, Some(range)).await?.data;
-        let decode_block = |block: &BlockEntry| {
-            // A truncated object fails the block's checksum.
-            let encoded = data.split_to(
-                data.len()
-                    .min((block.range.end - block.range.start) as usize),
-            );
-            Block::from_encoded(&key, &encoded)
-        };
-        blocks.iter().map(decode_block).collect()
+        retry_corrupt_read(|| async {
+            let mut data = self.read_part(&key, Some(range.clone())).await?.data;
+            let decode_block = |block: &BlockEntry| {
+                // A truncated object fails the block's checksum.
+                let encoded = data.split_to(
+                    data.len()
+                        .min((block.range.end - block.range.start) as usize),
+                );
+                Block::from_encoded(&key, &encoded)
+            };
+            blocks.iter().map(decode_block).collect()
+        })
+        .await
     }
 }

@@ -9,6 +9,7 @@ use walbroker_core::{CatalogVersion, Generation, NodeId, ShardId};
 use super::run::RunReference;
 use crate::envelope::Envelope;
 use crate::keys::CHECKPOINTS_PREFIX;
+use crate::retry::retry_corrupt_read;
 use crate::{ObjectReference, RemoteStore, StoreError};
 
 pub(super) const MANIFEST_ENVELOPE: Envelope = Envelope {
@@ -112,6 +113,15 @@ impl RemoteStore {
         hint: u64,
     ) -> Result<Option<StoredManifest>, StoreError> {
         self.get_suspension().require_inactive()?;
+        retry_corrupt_read(|| self.search_manifests(shard, known, hint)).await
+    }
+
+    async fn search_manifests(
+        &self,
+        shard: ShardId,
+        known: u64,
+        hint: u64,
+    ) -> Result<Option<StoredManifest>, StoreError> {
         let (mut present, mut content, mut absent) = (known, None, None);
         let mut numbers = match hint > known {
             true => vec![hint, hint.saturating_add(1)],

@@ -9,6 +9,7 @@ use walbroker_core::{Lsn, ShardId, TimelineId};
 use super::block::PageKey;
 use crate::envelope::Envelope;
 use crate::keys::CHECKPOINTS_PREFIX;
+use crate::retry::retry_corrupt_read;
 use crate::{RemoteStore, StoreError};
 
 pub(super) const INDEX_ENVELOPE: Envelope = Envelope {
@@ -156,6 +157,14 @@ impl Run {
 
 impl RemoteStore {
     pub(super) async fn load_run(
+        &self,
+        shard: ShardId,
+        reference: RunReference,
+    ) -> Result<Run, StoreError> {
+        retry_corrupt_read(|| self.read_run_index(shard, reference.clone())).await
+    }
+
+    async fn read_run_index(
         &self,
         shard: ShardId,
         reference: RunReference,

@@ -133,7 +133,9 @@ impl RemoteStore {
             error.is_transient()
                 || matches!(
                     error,
-                    StoreError::PermissionDenied { .. } | StoreError::MissingBucket { .. }
+                    StoreError::PermissionDenied { .. }
+                        | StoreError::MissingBucket { .. }
+                        | StoreError::WrongRegion { .. }
                 )
         });
         self.shared.budgets.update_class(kind, key, |class, now| {
