@@ -1,13 +1,15 @@
 //! Deletes the segments of deleted timelines and the tails of removed nodes.
 //!
 //! Only a tombstone or [`NodeState::Removed`] permits a deletion, never absence from the catalog.
-//! Both are final, so a stale or paused collector deletes nothing that is needed.
+//! Both are final, so a stale or paused collector deletes nothing that is needed. They hold only
+//! for a store that has their batch, which each round of deletions checks first.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
-use walbroker_core::catalog::NodeState;
+use walbroker_core::catalog::{CatalogPosition, NodeState};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{NodeId, TimelineId};
 
@@ -61,15 +63,23 @@ impl CatalogClient {
             .iter()
             .map(|&(_, timeline)| format_segment_prefix(timeline))
             .collect();
-        let results = store.delete_prefixes(prefixes).await;
+        // A sweep is queued before its version is published, but not before the head has it.
+        let follower = self.find_follower().expect("a collector has the store");
+        let results = store
+            .delete_prefixes(follower.get_head().get_position(), prefixes)
+            .await;
+        let results = results.unwrap_or_else(|error| vec![Err(error)]);
         if let Some(error) = results.iter().find_map(|result| result.as_ref().err()) {
             tracing::warn!(%error, "cannot delete the segments of a deleted timeline");
         }
-        let outcomes: Vec<_> = (sweeps.into_iter().zip(results))
-            .map(|(sweep @ (_, timeline), result)| {
+        let outcomes: Vec<_> = (sweeps.into_iter().enumerate())
+            .map(|(index, sweep @ (_, timeline))| {
                 let is_pending = store.get_pending_uploads().contains(timeline);
                 let delay = is_pending.then_some(PENDING_UPLOAD_SWEEP_INTERVAL);
-                (sweep, result.map_or(Some(RETRY_DELAY), |_| delay))
+                match results.get(index) {
+                    Some(Ok(_)) => (sweep, delay),
+                    _ => (sweep, Some(RETRY_DELAY)),
+                }
             })
             .collect();
         self.access_sweeps(move |queue| queue.finish_sweeps(&outcomes))
@@ -91,7 +101,12 @@ impl CatalogClient {
     pub async fn collect_garbage(&self) -> Result<usize, StoreError> {
         let store = self.get_store();
         let mut timelines = store.list_directories(SEGMENTS_PREFIX).await?;
-        let catalog = store.load_catalog(CatalogScope::All).await?;
+        let mut catalog = self.get_catalog();
+        // Unlike a node's own catalog, a loaded one is not verified.
+        if catalog.get_scope() != CatalogScope::All {
+            catalog = Arc::new(store.load_catalog(CatalogScope::All).await?);
+        }
+        let position = catalog.get_position();
         let ids = timelines.iter().filter_map(|name| name.parse().ok());
         let catalog = store.load_tombstones(&catalog, ids.collect()).await?;
         timelines.retain(|name| {
@@ -103,7 +118,7 @@ impl CatalogClient {
             .iter()
             .map(|name| format!("{SEGMENTS_PREFIX}{name}/"))
             .collect();
-        let mut results = store.delete_prefixes(prefixes).await;
+        let mut results = store.delete_prefixes(position, prefixes).await?;
         results.push(self.delete_removed_tails().await);
         results.into_iter().sum()
     }
@@ -123,17 +138,22 @@ impl CatalogClient {
             .filter(is_removed)
             .map(format_tail_prefix)
             .collect();
-        store.delete_prefixes(prefixes).await.into_iter().sum()
+        let results = store.delete_prefixes(catalog.get_position(), prefixes);
+        results.await?.into_iter().sum()
     }
 }
 
 impl RemoteStore {
-    /// Returns the number of deleted objects for each of `prefixes`.
-    async fn delete_prefixes(&self, prefixes: Vec<String>) -> Vec<Result<usize, StoreError>> {
-        stream::iter(prefixes)
+    /// Returns the number of deleted objects for each of `prefixes`, which are unused at `position`.
+    async fn delete_prefixes(
+        &self,
+        position: CatalogPosition,
+        prefixes: Vec<String>,
+    ) -> Result<Vec<Result<usize, StoreError>>, StoreError> {
+        self.check_catalog_position(position).await?;
+        let results = stream::iter(prefixes)
             .map(|prefix| async move { self.delete_prefix(&prefix).await })
-            .buffered(MAX_PARALLEL_SWEEPS)
-            .collect()
-            .await
+            .buffered(MAX_PARALLEL_SWEEPS);
+        Ok(results.collect().await)
     }
 }

@@ -133,6 +133,7 @@ fn encode_status(status: &ChainStatus) -> ChainUpdate {
         first_relayed_version: status.first_relayed_version.0,
         relayed_byte_count: status.relayed_byte_count,
         is_isolated: status.is_isolated,
+        is_store_failing: status.is_store_failing,
         ..ChainUpdate::default()
     }
 }
@@ -159,5 +160,6 @@ async fn decode_update(update: ChainUpdate) -> Result<LinkMessage, Status> {
         first_relayed_version: CatalogVersion(update.first_relayed_version),
         relayed_byte_count: update.relayed_byte_count,
         is_isolated: update.is_isolated,
+        is_store_failing: update.is_store_failing,
     }))
 }

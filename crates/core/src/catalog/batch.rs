@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use super::{
-    Archival, Catalog, CatalogScope, ExtensionChanges, FollowerTable, MAX_TOMBSTONE_COUNT,
-    NodeSpec, ShardSpec, TimelineSpec,
+    Archival, Catalog, CatalogPosition, CatalogScope, ExtensionChanges, FollowerTable,
+    MAX_TOMBSTONE_COUNT, NodeSpec, ShardSpec, TimelineSpec,
 };
 use crate::{BatchId, CatalogVersion, ClusterId, ShardId, TimelineId};
 
@@ -108,6 +108,30 @@ pub enum BatchError {
     ShardGained(ShardId),
 }
 
+impl CatalogPosition {
+    /// Fails unless `batch` is the successor of this position.
+    pub(super) fn check_continuity(&self, batch: &Batch) -> Result<(), BatchError> {
+        if batch.cluster != self.cluster {
+            return Err(BatchError::WrongCluster {
+                expected: self.cluster,
+                actual: batch.cluster,
+            });
+        }
+        if batch.base_version != self.version {
+            return Err(BatchError::VersionGap {
+                base_version: batch.base_version,
+                version: self.version,
+            });
+        }
+        match (batch.extension.predecessor, self.batch_id) {
+            (Some(expected), Some(actual)) if expected != actual => {
+                Err(BatchError::Fork(self.version))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
 impl Catalog {
     /// Returns the batch that turns `previous`, an earlier version in the same scope, into `self`.
     pub fn compute_batch(&self, previous: &Self) -> Batch {
@@ -158,7 +182,7 @@ impl Catalog {
         let mut next = self.clone();
         // The final shard owners decide the scope, so they precede the timelines of every batch.
         for batch in batches {
-            next.check_continuity(batch)?;
+            next.get_position().check_continuity(batch)?;
             // A batch cannot supply the extension entries that a cache of version 0.2.0 lacks.
             let is_complete = next.batch_id.is_some() || next.version == CatalogVersion(0);
             next.batch_id = batch.id.filter(|_| is_complete);
@@ -193,27 +217,6 @@ impl Catalog {
         }
         *self = next;
         Ok(())
-    }
-
-    pub(super) fn check_continuity(&self, batch: &Batch) -> Result<(), BatchError> {
-        if batch.cluster != self.cluster {
-            return Err(BatchError::WrongCluster {
-                expected: self.cluster,
-                actual: batch.cluster,
-            });
-        }
-        if batch.base_version != self.version {
-            return Err(BatchError::VersionGap {
-                base_version: batch.base_version,
-                version: self.version,
-            });
-        }
-        match (batch.extension.predecessor, self.batch_id) {
-            (Some(expected), Some(actual)) if expected != actual => {
-                Err(BatchError::Fork(self.version))
-            }
-            _ => Ok(()),
-        }
     }
 
     /// Removes the timelines of the shards that the scope's node has lost since `previous`.

@@ -173,8 +173,11 @@ impl RemoteStore {
             .buffered(MAX_PARALLEL_READS as usize)
             .map_ok(|stored| Arc::unwrap_or_clone(stored.batch))
             .try_collect();
-        let (batches, archived_timelines) =
-            tokio::try_join!(batches, self.find_archived_timelines(catalog, timelines))?;
+        let (batches, archived_timelines, ()) = tokio::try_join!(
+            batches,
+            self.find_archived_timelines(catalog, timelines),
+            self.check_catalog_position(catalog.get_position())
+        )?;
         Ok(CommitInputs {
             batches,
             archived_timelines,
@@ -199,8 +202,36 @@ impl RemoteStore {
         &self,
         read: BatchRead,
     ) -> Result<(Vec<StoredBatch>, ReadEnd), StoreError> {
+        if let Some(position) = read.predecessor {
+            match self.check_catalog_position(position).await {
+                Err(StoreError::WrongStore { .. }) => return Ok((Vec::new(), ReadEnd::Diverged)),
+                result => result?,
+            }
+        }
+        let (mut batches, end) = self
+            .read_batch_range(read.versions.clone(), read.max_bytes)
+            .await?;
+        if read.needs_confirmed_end && end == ReadEnd::Absent {
+            let version = CatalogVersion(read.versions.start + batches.len() as u64 - 1);
+            let listed_keys = self.list_batches_after(version).await?;
+            if let Some(batch) = self
+                .find_denied_batch(version.next(), listed_keys.as_deref())
+                .await?
+            {
+                batches.push(batch);
+                return Ok((batches, ReadEnd::Complete));
+            }
+        }
+        Ok((batches, end))
+    }
+
+    async fn read_batch_range(
+        &self,
+        versions: Range<u64>,
+        max_bytes: Option<u64>,
+    ) -> Result<(Vec<StoredBatch>, ReadEnd), StoreError> {
         self.confirm_cluster().await?;
-        let range = read.max_bytes.map(|max_bytes| 0..max_bytes);
+        let range = max_bytes.map(|max_bytes| 0..max_bytes);
         let read_batch = &|version| {
             let (key, range) = (format_batch_key(CatalogVersion(version)), range.clone());
             async move {
@@ -215,7 +246,7 @@ impl RemoteStore {
                 decode_stored_batch(key, part.data).await.map(Ok)
             }
         };
-        let mut results = stream::iter(read.versions)
+        let mut results = stream::iter(versions)
             .map(|version| retry_corrupt_read(move || read_batch(version)))
             .buffered(MAX_PARALLEL_READS as usize);
         let (mut batches, mut end) = (Vec::new(), ReadEnd::Complete);
@@ -237,16 +268,10 @@ impl RemoteStore {
     ) -> Result<Vec<Batch>, StoreError> {
         let (mut batches, mut has_found_end) = (Vec::new(), false);
         let listed_keys = self.list_batches_after(version).await?;
-        let mut count = MAX_PARALLEL_READS.min(listed_keys.len() as u64 + 1);
+        let mut count = MAX_PARALLEL_READS.min(listed_keys.as_ref().map_or(0, Vec::len) as u64 + 1);
         loop {
             let first = version.0 + 1 + batches.len() as u64;
-            let (versions, max_bytes) = (first..first + count, None);
-            let (found, end) = self
-                .read_batches(BatchRead {
-                    versions,
-                    max_bytes,
-                })
-                .await?;
+            let (found, end) = self.read_batch_range(first..first + count, None).await?;
             batches.extend(
                 found
                     .into_iter()
@@ -256,10 +281,13 @@ impl RemoteStore {
             if end == ReadEnd::Absent {
                 let next_version = CatalogVersion(version.0 + 1 + batches.len() as u64);
                 let key = format_batch_key(next_version);
-                if listed_keys.contains(&key) {
-                    let backoff = ConstantBuilder::new().with_delay(END_CONFIRMATION_DELAY);
-                    let read = || self.read_existing_batch(next_version);
-                    batches.push(Arc::unwrap_or_clone(read.retry(backoff).await?.batch));
+                // Without a listing, `find_denied_batch` itself repeats the read.
+                has_found_end |= listed_keys.is_none();
+                if let Some(stored) = self
+                    .find_denied_batch(next_version, listed_keys.as_deref())
+                    .await?
+                {
+                    batches.push(Arc::unwrap_or_clone(stored.batch));
                     continue;
                 } else if has_found_end && next_version <= self.get_expected_version() {
                     return Err(StoreError::UnconfirmedAbsence { key });
@@ -272,14 +300,40 @@ impl RemoteStore {
         }
     }
 
-    /// Returns keys that override a 404. No batch is ever deleted, so the listing stays cheap on a
-    /// versioned bucket. A directory is not listed, because that would visit every batch.
-    async fn list_batches_after(&self, version: CatalogVersion) -> Result<Vec<String>, StoreError> {
+    /// Returns the batch of `version`, which one GET has denied, or `None` if `listed_keys` confirm
+    /// its absence. Without a listing, the GETs of a whole second must confirm it.
+    async fn find_denied_batch(
+        &self,
+        version: CatalogVersion,
+        listed_keys: Option<&[String]>,
+    ) -> Result<Option<StoredBatch>, StoreError> {
+        let key = format_batch_key(version);
+        let is_absent = match listed_keys {
+            Some(keys) => !keys.contains(&key),
+            None => self.confirm_absence(&key).await?,
+        };
+        if is_absent {
+            return Ok(None);
+        }
+        let backoff = ConstantBuilder::new().with_delay(END_CONFIRMATION_DELAY);
+        let read = || self.read_existing_batch(version);
+        read.retry(backoff).await.map(Some)
+    }
+
+    /// Returns keys that override a 404, or `None` if the listing has failed. No batch is ever
+    /// deleted, so it stays cheap on a versioned bucket. A directory is not listed, because that
+    /// would visit every batch.
+    async fn list_batches_after(
+        &self,
+        version: CatalogVersion,
+    ) -> Result<Option<Vec<String>>, StoreError> {
         let key = format_batch_key(version);
         let (prefix, _) = key.rsplit_once('/').expect("the key has a prefix");
         match self.get_directory() {
-            Some(_) => Ok(Vec::new()),
-            None => self.list_keys_after(prefix, &key, MAX_LISTED_COUNT).await,
+            Some(_) => Ok(Some(Vec::new())),
+            None => {
+                ignore_transient_error(self.list_keys_after(prefix, &key, MAX_LISTED_COUNT).await)
+            }
         }
     }
 
@@ -305,7 +359,9 @@ impl RemoteStore {
         {
             return Ok(Some(snapshot));
         }
-        for object in self.list_objects(SNAPSHOTS_PREFIX).await?.into_iter().rev() {
+        // The chain holds everything that a snapshot does.
+        let objects = ignore_transient_error(self.list_objects(SNAPSHOTS_PREFIX).await)?;
+        for object in objects.into_iter().flatten().rev() {
             if let Some(snapshot) = self.read_snapshot(object.key).await? {
                 return Ok(Some(snapshot));
             }
@@ -340,6 +396,16 @@ impl RemoteStore {
         let superseded = snapshots.into_iter().rev().skip(RETAINED_SNAPSHOT_COUNT);
         let keys = superseded.map(|object| object.key).collect();
         self.delete_objects(keys).await
+    }
+}
+
+fn ignore_transient_error<T>(result: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
+    match result {
+        Err(error) if error.is_transient() => {
+            tracing::warn!(%error, "reading the catalog without a listing");
+            Ok(None)
+        }
+        result => result.map(Some),
     }
 }
 

@@ -49,7 +49,11 @@ pub(crate) fn run_seed(seed: u64) -> BTreeSet<&'static str> {
         let pause = world.draw_duration(max_millis);
         world.advance_time(pause);
     }
+    finish_seed(world, process_count)
+}
 
+/// Ends all faults, and checks that each of the first `process_count` processes commits again.
+pub(crate) fn finish_seed(mut world: World, process_count: usize) -> BTreeSet<&'static str> {
     world.fault_probability = 0.0;
     let checked = Vec::from_iter((0..process_count).filter(|&index| world.is_checked(index)));
     for &index in &checked {
@@ -85,7 +89,7 @@ fn build_registration(node: NodeId, port: u64) -> Change {
 }
 
 impl World {
-    fn create_cluster(&mut self) -> Arc<Catalog> {
+    pub(crate) fn create_cluster(&mut self) -> Arc<Catalog> {
         let mut catalog = Catalog::new(1.into());
         let registrations = (0..NODE_COUNT).map(|node| build_registration(NodeId(node), 0));
         let mut batch = catalog.plan_batch(registrations).unwrap();
@@ -96,7 +100,7 @@ impl World {
     }
 
     /// Links each process to the next two.
-    fn open_ring(&mut self, process_count: usize) {
+    pub(crate) fn open_ring(&mut self, process_count: usize) {
         for index in 0..process_count {
             for distance in [1, 2] {
                 self.open_link([index, (index + distance) % process_count]);
@@ -139,7 +143,7 @@ impl World {
         proposal.into()
     }
 
-    fn send_request(&mut self) {
+    pub(crate) fn send_request(&mut self) {
         // Most requests go to one committer, and so share its commits.
         let index = if self.rng.random() {
             0
@@ -162,7 +166,7 @@ impl World {
         self.send_proposal(index, proposal);
     }
 
-    fn inject_fault(&mut self) {
+    pub(crate) fn inject_fault(&mut self) {
         let (index, other) = (self.draw_process(), self.draw_process());
         match self.rng.random_range(0..6) {
             0 => self.processes[index].resume_time = self.now + self.draw_duration(12_000),

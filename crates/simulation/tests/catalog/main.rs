@@ -6,6 +6,7 @@
 
 mod checker;
 mod faults;
+mod redirections;
 mod store;
 mod world;
 
@@ -13,14 +14,18 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// Returns the paths that the seeds have reached.
-fn run_seeds(seeds: Range<u64>, thread_count: usize) -> BTreeSet<&'static str> {
+fn run_seeds(
+    run_seed: fn(u64) -> BTreeSet<&'static str>,
+    seeds: Range<u64>,
+    thread_count: usize,
+) -> BTreeSet<&'static str> {
     let (mut paths, mut failed_seeds) = (BTreeSet::new(), BTreeSet::new());
     let (sender, receiver) = std::sync::mpsc::channel();
     for index in 0..thread_count {
         let (seeds, sender) = (seeds.clone(), sender.clone());
         std::thread::spawn(move || {
             for seed in seeds.skip(index).step_by(thread_count) {
-                _ = sender.send((seed, std::panic::catch_unwind(|| faults::run_seed(seed))));
+                _ = sender.send((seed, std::panic::catch_unwind(|| run_seed(seed))));
             }
         });
     }
@@ -42,7 +47,7 @@ fn run_seeds(seeds: Range<u64>, thread_count: usize) -> BTreeSet<&'static str> {
 
 #[test]
 fn seeds_pass_and_reach_every_path() {
-    let paths = run_seeds(0..400, 2);
+    let paths = run_seeds(faults::run_seed, 0..400, 2);
     for path in [
         "applied",
         "unchanged",
@@ -64,10 +69,16 @@ fn seeds_pass_and_reach_every_path() {
 }
 
 #[test]
+fn no_node_applies_or_extends_a_batch_from_a_changed_copy() {
+    let paths = run_seeds(redirections::run_seed, 0..400, 2);
+    assert!(paths.contains("pending_discarded"));
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn many_seeds_pass() {
-    run_seeds(
-        0..100_000,
-        std::thread::available_parallelism().unwrap().get(),
-    );
+    let thread_count = std::thread::available_parallelism().unwrap().get();
+    for run_seed in [faults::run_seed, redirections::run_seed] {
+        run_seeds(run_seed, 0..100_000, thread_count);
+    }
 }

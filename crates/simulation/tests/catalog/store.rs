@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use walbroker_core::catalog::Batch;
 use walbroker_core::catalog::chain::{BatchRead, ChainAction, CommitInputs, ReadEnd, StoredBatch};
+use walbroker_core::catalog::{Batch, CatalogPosition};
 
 use crate::world::{ProcessId, World};
 
@@ -34,8 +34,14 @@ impl World {
                         _ = chain.handle_read(now, result)
                     });
                 }
-                ChainAction::ReadCommitInputs { versions, .. } => {
-                    world.paths.insert("history_read");
+                ChainAction::ReadCommitInputs {
+                    catalog, versions, ..
+                } => {
+                    world
+                        .paths
+                        .extend((!versions.is_empty()).then_some("history_read"));
+                    let has_failed =
+                        has_failed || !world.has_position(store, catalog.get_position());
                     let read_batch =
                         |version| Some(Batch::clone(&world.stores[store].get(&version)?.batch));
                     let batches = versions.map(read_batch).collect::<Option<_>>();
@@ -79,6 +85,11 @@ impl World {
             .clone()
     }
 
+    fn has_position(&self, store: usize, position: CatalogPosition) -> bool {
+        let stored = self.stores[store].get(&position.version.0);
+        stored.is_some_and(|stored| position.matches_batch(&stored.batch))
+    }
+
     /// The store never gives one process two false 404s in a row.
     fn read_batches(
         &mut self,
@@ -87,6 +98,13 @@ impl World {
         read: BatchRead,
     ) -> (Vec<StoredBatch>, ReadEnd) {
         let mut batches = Vec::new();
+        if read
+            .predecessor
+            .is_some_and(|position| !self.has_position(store, position))
+        {
+            self.paths.insert("pending_discarded");
+            return (batches, ReadEnd::Diverged);
+        }
         for version in read.versions {
             let Some(stored) = self.stores[store].get(&version).cloned() else {
                 self.misinformed_processes.remove(&process);

@@ -1,7 +1,7 @@
 //! Commits proposals. Those that arrive during a commit share the next one.
 //!
-//! The conditional create itself shows that the head was the latest version, so no answer rests on
-//! the absence of a batch.
+//! A commit first finds the head in the store. The conditional create then shows that the head was
+//! the latest version, so no answer rests on the absence of a batch.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use crate::{BatchId, CatalogVersion, Instant, NodeId, TimelineId};
 /// Bounds the batches that are searched for an earlier attempt of a proposal.
 const MAX_PROPOSAL_AGE: u64 = 4096;
 /// A node whose commit has failed, or has taken this long, leaves the next ones to another node.
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const FAILURE_PAUSE: Duration = Duration::from_secs(5);
 
 /// The result of a valid [`Proposal`].
@@ -126,7 +126,7 @@ impl Committer {
 
     pub(super) fn advance_commits(&mut self, now: Instant, log: &mut ChainLog) {
         if self.queue.iter().any(|waiter| !waiter.needs_verification) {
-            log.apply_pending_batch();
+            log.apply_pending_batches(log.get_last_version());
         }
         match log.get_pending_time() {
             None if self.stage.is_none() => self.start_commit(now, log),
@@ -183,15 +183,11 @@ impl Committer {
             },
             now,
         ));
-        if versions.is_empty() && timelines.is_empty() {
-            self.handle_inputs(now, log, Some(CommitInputs::default()));
-        } else {
-            log.actions.push(ChainAction::ReadCommitInputs {
-                catalog,
-                versions,
-                timelines,
-            });
-        }
+        log.actions.push(ChainAction::ReadCommitInputs {
+            catalog,
+            versions,
+            timelines,
+        });
     }
 
     pub(super) fn handle_inputs(
@@ -298,7 +294,7 @@ impl Committer {
             .iter()
             .any(|(waiter, _)| !waiter.needs_verification)
         {
-            log.apply_pending_batch();
+            log.apply_pending_batches(answers.version);
         }
         self.answers.push((answers, now + VERIFICATION_TIMEOUT));
     }

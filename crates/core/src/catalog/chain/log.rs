@@ -8,7 +8,7 @@ use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{ChainAction, StoredBatch};
-use crate::catalog::{Batch, BatchError, Catalog};
+use crate::catalog::{Batch, BatchError, Catalog, CatalogPosition};
 use crate::{BatchId, CatalogVersion, Instant, NodeId};
 
 /// A process that is further behind its peers reads the store.
@@ -18,7 +18,7 @@ const MAX_BYTE_COUNT: usize = 2 << 20;
 const MAX_SPREADING_BYTE_COUNT: usize = 64 << 20;
 const SPREADING_DURATION: Duration = Duration::from_secs(20);
 /// How long the peers of a node's usual links may take to verify a batch.
-const VERIFIER_TIMEOUT: Duration = Duration::from_millis(250);
+pub(super) const VERIFIER_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub(super) struct ChainLog {
@@ -34,8 +34,8 @@ pub(super) struct ChainLog {
     recent: VecDeque<(StoredBatch, Instant)>,
     recent_byte_count: usize,
     verified_version: CatalogVersion,
-    /// The successor of the head, if this node has written it and it is not verified.
-    pending: Option<StoredBatch>,
+    /// The unverified successors of the head, each with the time at which the store returned it.
+    pending: VecDeque<(StoredBatch, Instant)>,
     /// When the store last returned a new batch.
     stored_time: Instant,
 }
@@ -52,7 +52,7 @@ impl ChainLog {
             recent: VecDeque::new(),
             recent_byte_count: 0,
             verified_version: CatalogVersion(0),
-            pending: None,
+            pending: VecDeque::new(),
             stored_time: Instant::ZERO,
         }
     }
@@ -61,9 +61,25 @@ impl ChainLog {
         &self.head
     }
 
-    /// Returns the version of the pending batch, or else that of the head.
+    /// Returns the version of the last pending batch, or else that of the head.
     pub(super) fn get_last_version(&self) -> CatalogVersion {
-        CatalogVersion(self.head.get_version().0 + u64::from(self.pending.is_some()))
+        CatalogVersion(self.head.get_version().0 + self.pending.len() as u64)
+    }
+
+    /// Returns the position of the last pending batch.
+    pub(super) fn get_pending_position(&self) -> Option<CatalogPosition> {
+        self.pending.back().map(|(stored, _)| CatalogPosition {
+            cluster: stored.batch.cluster,
+            version: stored.batch.version,
+            batch_id: stored.batch.id,
+        })
+    }
+
+    /// Returns the last version whose author may have acknowledged it.
+    pub(super) fn get_acknowledged_version(&self) -> CatalogVersion {
+        let mut batches = self.pending.iter().map(|(stored, _)| &stored.batch);
+        let last = batches.rfind(|batch| !self.is_from_own_node(batch));
+        last.map_or(self.head.get_version(), |batch| batch.version)
     }
 
     pub(super) fn get_verified_version(&self) -> CatalogVersion {
@@ -72,18 +88,30 @@ impl ChainLog {
 
     /// Returns since when a batch is pending.
     pub(super) fn get_pending_time(&self) -> Option<Instant> {
-        self.pending.as_ref().map(|_| self.stored_time)
+        self.pending.front().map(|(_, time)| *time)
+    }
+
+    pub(super) fn is_pending_for(&self, now: Instant, duration: Duration) -> bool {
+        self.get_pending_time()
+            .is_some_and(|time| now - time >= duration)
+    }
+
+    /// Returns for how long the oldest unverified batch, if there is one, has waited.
+    pub(super) fn get_unverified_duration(&self, now: Instant) -> Duration {
+        now - self.get_pending_time().unwrap_or(self.stored_time)
     }
 
     pub(super) fn estimate_pending_work(&self) -> usize {
-        let pending = self.pending.as_ref();
-        pending.map_or(0, |pending| pending.batch.estimate_work())
+        let pending = self.pending.iter();
+        pending
+            .map(|(stored, _)| stored.batch.estimate_work())
+            .sum()
     }
 
     pub(super) fn needs_verifier(&self, now: Instant) -> bool {
         self.node.is_some()
             && self.verified_version < self.get_last_version()
-            && now - self.stored_time >= VERIFIER_TIMEOUT
+            && self.get_unverified_duration(now) >= VERIFIER_TIMEOUT
     }
 
     /// Returns the versions that [`Self::find_batch`] has.
@@ -102,10 +130,10 @@ impl ChainLog {
     }
 
     pub(super) fn find_batch_id(&self, version: CatalogVersion) -> Option<BatchId> {
-        match &self.pending {
-            Some(pending) if pending.batch.version == version => pending.batch.id,
-            _ if version == self.head.get_version() => self.head.get_batch_id(),
-            _ => self.find_batch(version.0)?.batch.id,
+        match version.0.checked_sub(self.head.get_version().0) {
+            Some(0) => self.head.get_batch_id(),
+            Some(distance) => self.pending.get(distance as usize - 1)?.0.batch.id,
+            None => self.find_batch(version.0)?.batch.id,
         }
     }
 
@@ -125,61 +153,75 @@ impl ChainLog {
             .is_some_and(|node| has_author(batch, hash_node(node)))
     }
 
-    /// Accepts a batch from this process's store. It ignores a version that it already has.
+    /// Accepts a batch from this process's store. It ignores any but the next version.
     pub(super) fn accept_stored_batch(
         &mut self,
         now: Instant,
         stored: StoredBatch,
     ) -> Result<(), BatchError> {
-        if stored.batch.version <= self.get_last_version() {
+        if stored.batch.version != self.get_last_version().next() {
             return Ok(());
         }
-        let predecessor = stored.batch.extension.predecessor;
-        if let Some(pending) = self
-            .pending
-            .take_if(|pending| predecessor.is_some() && predecessor != pending.batch.id)
-        {
-            return Err(BatchError::Fork(pending.batch.version));
-        }
-        // The author of a successor has accepted the pending batch.
-        self.apply_pending_batch();
         self.stored_time = now;
-        if !self.is_from_own_node(&stored.batch) {
+        if self.node.or(self.restarted_node).is_none() {
             return self.apply_batch(now, stored);
         }
-        self.head.check_continuity(&stored.batch)?;
-        self.pending = Some(stored);
+        let last = self
+            .get_pending_position()
+            .unwrap_or(self.head.get_position());
+        last.check_continuity(&stored.batch)
+            .inspect_err(|_| self.discard_pending_batches())?;
+        self.pending.push_back((stored, now));
         Ok(())
     }
 
-    /// Accepts a batch that a node has relayed. It ignores any but the successor of the head.
+    /// Accepts a batch that a node has relayed, if it follows the head or a pending batch.
     pub(super) fn accept_verified_batch(
         &mut self,
         now: Instant,
         stored: StoredBatch,
     ) -> Result<(), BatchError> {
-        if stored.batch.version == self.head.get_version().next() {
+        let (version, id) = (stored.batch.version, stored.batch.id);
+        if let Some(predecessor) = stored.batch.extension.predecessor {
+            self.verify_batch(stored.batch.base_version, predecessor);
+        }
+        if version == self.head.get_version().next() {
             self.apply_batch(now, stored)?;
-            (self.pending, self.verified_version) = (None, self.head.get_version());
+            self.verified_version = version;
+            if self
+                .pending
+                .pop_front()
+                .is_some_and(|(pending, _)| pending.batch.id != id)
+            {
+                self.discard_pending_batches();
+            }
+        } else if version == self.get_last_version().next() {
+            // It names another predecessor than the last pending batch.
+            self.discard_pending_batches();
         }
         Ok(())
     }
 
-    /// Notes that another node has the batch `id` at `version`, and with it all its predecessors.
+    /// Notes that the batch `id` at `version` is verified, and with it all its predecessors.
     pub(super) fn verify_batch(&mut self, version: CatalogVersion, id: BatchId) {
         if version > self.verified_version && self.find_batch_id(version) == Some(id) {
-            if version > self.head.get_version() {
-                self.apply_pending_batch();
-            }
+            self.apply_pending_batches(version);
             self.verified_version = version;
         }
     }
 
-    pub(super) fn apply_pending_batch(&mut self) {
-        if let Some(pending) = self.pending.take() {
-            self.apply_batch(self.stored_time, pending)
-                .expect("the pending batch follows the head");
+    /// Applies the pending batches up to `version`.
+    pub(super) fn apply_pending_batches(&mut self, version: CatalogVersion) {
+        while self.head.get_version() < version
+            && let Some((stored, time)) = self.pending.pop_front()
+        {
+            self.apply_batch(time, stored)
+                .expect("the first pending batch follows the head");
         }
+    }
+
+    pub(super) fn discard_pending_batches(&mut self) {
+        self.pending.clear();
     }
 
     fn apply_batch(&mut self, now: Instant, stored: StoredBatch) -> Result<(), BatchError> {

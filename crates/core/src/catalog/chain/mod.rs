@@ -1,14 +1,16 @@
 //! One process's part in the chain of batches: it reads them from its store, exchanges them with
 //! other processes, and commits proposals.
 //!
-//! A batch is **verified** once two nodes have found it, each in its own store. A node relays and
-//! acknowledges only verified batches, and applies no batch that it has written before that. So a
-//! node whose store is a copy misleads no other process, and nobody acts on what it commits there.
+//! A batch is **verified** once enough nodes have found it, each in its own store: see
+//! `verification`. A node applies, relays, acknowledges and extends only verified batches, whoever
+//! has written them. Until then a batch is **pending**, and can be discarded without a trace. So a
+//! node whose store is a copy acts on nothing that it reads there, and misleads no other process.
 
 mod committer;
 mod log;
 mod reader;
 mod relay;
+mod verification;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,8 +19,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use thiserror::Error;
 
-use self::committer::Committer;
 pub use self::committer::{CommitInputs, CommitOutcome};
+use self::committer::{Committer, STALL_TIMEOUT};
 use self::log::ChainLog;
 use self::reader::StoreReader;
 pub use self::reader::{BatchRead, ReadEnd};
@@ -49,7 +51,8 @@ pub enum ChainAction {
     /// Completes with [`CatalogChain::handle_read`].
     Read(BatchRead),
     /// Reads the batches of `versions`, and finds those of `timelines` that the archive of `catalog`
-    /// holds. Completes with [`CatalogChain::handle_commit_inputs`].
+    /// holds. It fails if the store lacks the last batch of `catalog`, whose successor would break
+    /// that store's chain. Completes with [`CatalogChain::handle_commit_inputs`].
     ReadCommitInputs {
         catalog: Arc<Catalog>,
         versions: Range<u64>,
@@ -76,7 +79,7 @@ pub enum ChainError {
     ReadFailed,
     #[error("the object store has failed a commit")]
     CommitFailed,
-    #[error("no other node has found catalog version {0} in its object store")]
+    #[error("too few other nodes have found catalog version {0} in their object stores")]
     Unverified(CatalogVersion),
     #[error("other nodes have catalog version {0}, which this process has not received")]
     Behind(CatalogVersion),
@@ -103,7 +106,7 @@ pub enum ChainError {
 pub struct ChainHealth {
     /// A node that follows the chain relays it to this process.
     pub has_source: bool,
-    /// The process learns of new batches neither from nodes nor from the store.
+    /// The process gets verified batches neither from nodes nor from the store.
     pub is_isolated: bool,
     /// The head has been compared with the store's or another node's.
     pub is_current: bool,
@@ -153,8 +156,8 @@ impl CatalogChain {
     /// Returns the latest version that is known to exist, which the head may still lack.
     pub fn get_known_version(&self) -> CatalogVersion {
         let version = self
-            .get_head()
-            .get_version()
+            .log
+            .get_acknowledged_version()
             .max(self.relay.get_verified_version());
         version.max(self.reader.get_deferred_version())
     }
@@ -164,7 +167,7 @@ impl CatalogChain {
         let (has_source, has_failed) = (self.relay.has_source(), self.reader.has_failed());
         ChainHealth {
             has_source,
-            is_isolated: !has_source && has_failed,
+            is_isolated: !has_source && (has_failed || self.log.is_pending_for(now, STALL_TIMEOUT)),
             is_current: has_source || self.reader.has_found_end(),
             accepts_proposals: !has_failed && self.committer.is_prompt(now, &self.log),
             needs_verifier: self.log.needs_verifier(now),
@@ -247,12 +250,16 @@ impl CatalogChain {
 
     /// Returns what the inputs and the time have caused.
     pub fn poll_actions(&mut self, now: Instant) -> Vec<ChainAction> {
-        self.relay.verify_batches(&mut self.log);
+        self.relay.verify_batches(now, &mut self.log);
         self.committer.advance_commits(now, &mut self.log);
         self.log.evict_batches(now);
         let health = self.get_health(now);
-        self.relay
-            .send_status(now, &mut self.log, health.is_isolated);
+        self.relay.send_status(
+            now,
+            &mut self.log,
+            health.is_isolated,
+            self.reader.has_failed(),
+        );
         let is_fetching = self.relay.fetch_batches(now, &mut self.log);
         self.reader.answer_confirmations(now, &mut self.log);
         if !is_fetching {

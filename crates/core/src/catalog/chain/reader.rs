@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::log::ChainLog;
 use super::{ChainAction, ChainError, RequestNumber, StoredBatch, VERIFICATION_TIMEOUT};
-use crate::catalog::NodeState;
+use crate::catalog::{CatalogPosition, NodeState};
 use crate::{CatalogVersion, Instant};
 
 /// The mean interval of a process's polls, unless a node relays batches to it.
@@ -27,11 +27,15 @@ const STORE_BYTES_PER_SECOND: f64 = 200e6;
 const MAX_DEFERRAL: Duration = Duration::from_secs(10);
 
 /// A read of consecutive batches.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct BatchRead {
     pub versions: Range<u64>,
     /// The limit on the size of each batch.
     pub max_bytes: Option<u64>,
+    /// A pending batch that the store must still have, or the read ends as [`ReadEnd::Diverged`].
+    pub predecessor: Option<CatalogPosition>,
+    /// Whether an answer rests on [`ReadEnd::Absent`], which then needs more evidence than a 404.
+    pub needs_confirmed_end: bool,
 }
 
 /// What follows the batches that a read has returned.
@@ -43,6 +47,8 @@ pub enum ReadEnd {
     Absent,
     /// The next batch has this size, above `max_bytes`.
     Oversized(u64),
+    /// The store lacks `predecessor`, which therefore came from another store. No batch is returned.
+    Diverged,
 }
 
 #[derive(Debug)]
@@ -176,7 +182,7 @@ impl StoreReader {
             MIN_CONFIRMATION_INTERVAL
         } else if self.needs_refresh {
             MIN_REFRESH_INTERVAL
-        } else if self.has_failed || !has_source {
+        } else if self.has_failed || !has_source || log.get_pending_time().is_some() {
             self.add_jitter(POLL_INTERVAL)
         } else {
             log.node?;
@@ -210,6 +216,11 @@ impl StoreReader {
         log.actions.push(ChainAction::Read(BatchRead {
             versions: first..first + count.clamp(1, MAX_PARALLEL_READS),
             max_bytes: is_limited.then_some(MAX_POLLED_BYTES),
+            predecessor: log.get_pending_position(),
+            needs_confirmed_end: self
+                .confirmations
+                .iter()
+                .any(|confirmation| confirmation.absence_count + 1 == REQUIRED_ABSENCE_COUNT),
         }));
     }
 
@@ -261,6 +272,12 @@ impl StoreReader {
                 self.deferral = Some((next_version, now + self.add_jitter(delay)));
                 self.found_count += 1;
             }
+            ReadEnd::Diverged => {
+                log.discard_pending_batches();
+                self.found_count = 1;
+            }
+            // The pending batches were discarded during the read, so it has skipped versions.
+            ReadEnd::Absent if next_version > log.get_last_version().next() => self.found_count = 1,
             ReadEnd::Absent => {
                 self.finish_poll(now, true);
                 for confirmation in &mut self.confirmations {
@@ -289,14 +306,18 @@ impl StoreReader {
     }
 
     pub(super) fn answer_confirmations(&mut self, now: Instant, log: &mut ChainLog) {
+        // A prompt failure lets the client ask another node within its own timeout.
+        let is_overdue = log.is_pending_for(now, VERIFICATION_TIMEOUT);
         self.confirmations.retain(|confirmation| {
             if confirmation.is_registering && confirmation.deadline.is_some() {
-                log.apply_pending_batch();
+                log.apply_pending_batches(log.get_last_version());
             }
             let version = confirmation.version;
             let result = match confirmation.deadline {
                 Some(_) if log.get_head().get_version() >= version => Ok(()),
-                Some(deadline) if now >= deadline && log.get_last_version() >= version => {
+                Some(deadline)
+                    if (now >= deadline || is_overdue) && log.get_last_version() >= version =>
+                {
                     Err(ChainError::Unverified(version))
                 }
                 Some(deadline) if now >= deadline => Err(ChainError::Behind(version)),

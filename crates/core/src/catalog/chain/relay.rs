@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::log::ChainLog;
+use super::verification::verify_batches;
 use super::{ChainAction, StoredBatch};
 use crate::{BatchId, CatalogVersion, Instant, NodeId};
 
@@ -43,6 +44,8 @@ pub struct ChainStatus {
     /// At least the size of those batches.
     pub relayed_byte_count: u32,
     pub is_isolated: bool,
+    /// Its last read of the chain has failed, so a batch that it lacks may still be in its store.
+    pub is_store_failing: bool,
 }
 
 /// What the two ends of a link send each other.
@@ -57,10 +60,20 @@ pub enum LinkMessage {
 
 #[derive(Debug)]
 struct Link {
+    peer: LinkPeer,
     is_verifier: bool,
     is_source: bool,
     status: Option<ChainStatus>,
     has_own_status: bool,
+}
+
+impl Link {
+    fn get_version(&self) -> CatalogVersion {
+        self.status
+            .as_ref()
+            .map(|status| status.version)
+            .unwrap_or_default()
+    }
 }
 
 #[derive(Debug)]
@@ -83,6 +96,7 @@ impl Relay {
         // A node that has taken over the address of another one links to itself.
         let is_verifier = peer.is_node && (peer.node.is_none() || peer.node != own_node);
         let link = Link {
+            peer,
             is_verifier,
             is_source: is_verifier && peer.has_same_store_name,
             status: None,
@@ -150,17 +164,22 @@ impl Relay {
         }
     }
 
-    pub(super) fn verify_batches(&self, log: &mut ChainLog) {
-        for link in self.links.values().filter(|link| link.is_verifier) {
-            if let Some(status) = &link.status
-                && let Some(id) = status.batch_id
-            {
-                log.verify_batch(status.version, id);
-            }
-        }
+    pub(super) fn verify_batches(&self, now: Instant, log: &mut ChainLog) {
+        let verifiers = self.links.values().filter(|link| link.is_verifier);
+        verify_batches(
+            now,
+            log,
+            verifiers.map(|link| (link.peer, link.status.as_ref())),
+        );
     }
 
-    pub(super) fn send_status(&mut self, now: Instant, log: &mut ChainLog, is_isolated: bool) {
+    pub(super) fn send_status(
+        &mut self,
+        now: Instant,
+        log: &mut ChainLog,
+        is_isolated: bool,
+        is_store_failing: bool,
+    ) {
         let version = log.get_last_version();
         let status = ChainStatus {
             version,
@@ -169,12 +188,20 @@ impl Relay {
             first_relayed_version: CatalogVersion(log.get_recent_versions().start),
             relayed_byte_count: log.get_recent_byte_count() as u32,
             is_isolated,
+            is_store_failing,
         };
         let is_due = self.announcement.as_ref().is_none_or(|(sent, time)| {
             *sent != status || (log.needs_verifier(now) && now - *time >= ANNOUNCEMENT_INTERVAL)
         });
+        // The node that has announced a batch collects its verifiers. If they announced it in turn,
+        // their peers would read it from the store too.
+        let is_verifying = log.get_pending_time().is_some()
+            && !log.needs_verifier(now)
+            && (self.links.values()).any(|link| link.is_verifier && link.get_version() >= version);
         for (&id, link) in &mut self.links {
-            if !std::mem::replace(&mut link.has_own_status, true) || is_due {
+            link.has_own_status &= !is_due;
+            if !link.has_own_status && !(is_verifying && link.get_version() < version) {
+                link.has_own_status = true;
                 log.actions
                     .push(ChainAction::Send(id, LinkMessage::Status(status.clone())));
             }
@@ -197,10 +224,16 @@ impl Relay {
         if self.fetch.is_some() {
             return true;
         }
-        let source = self.iter_sources().find(|(_, status)| {
-            (status.first_relayed_version..=status.verified_version).contains(&next)
-        });
-        self.fetch = source.map(|(link, status)| {
+        // If no source has the pending batches any more, their successor verifies them.
+        let source = [next, log.get_last_version().next()]
+            .into_iter()
+            .find_map(|next| {
+                let source = self.iter_sources().find(|(_, status)| {
+                    (status.first_relayed_version..=status.verified_version).contains(&next)
+                });
+                Some((next, source?))
+            });
+        self.fetch = source.map(|(next, (link, status))| {
             let versions = next.0..status.verified_version.0.saturating_add(1);
             log.actions
                 .push(ChainAction::Send(link, LinkMessage::Request(versions)));
