@@ -6,7 +6,12 @@ use walbroker_remote_store::CatalogClient;
 /// Opens the catalog with every timeline that the caller may see.
 pub(crate) async fn open_catalog(settings: &ClientSettings) -> anyhow::Result<CatalogClient> {
     let client = Client::connect(settings).await?;
-    Ok(client.get_catalog_client().clone())
+    let catalog = client.get_catalog_client().clone();
+    // A load from the store is not compared with the version of the nodes.
+    if catalog.find_store().is_some() {
+        catalog.refresh_catalog().await?;
+    }
+    Ok(catalog)
 }
 
 /// Opens the catalog for changes. Through the nodes, it holds no timeline.

@@ -9,7 +9,7 @@ use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
 use walbroker_proto::{Transport, TransportSettings};
 use walbroker_remote_store::{CatalogClient, CatalogQuery, RemoteStore, StoreSettings};
 
-use crate::catalog::{connect_catalog_relay, connect_to_nodes};
+use crate::catalog::{connect_catalog_relay, connect_to_nodes, connect_version_source};
 use crate::progress::Reporter;
 use crate::{
     BatchWriter, ClientError, ConsumerError, LogConsumer, LogReader, LogWriter, PageReader,
@@ -132,6 +132,7 @@ impl Client {
         }
         let store = RemoteStore::open_existing(&settings.store)?;
         let catalog = CatalogClient::open(store, scope, None).await?;
+        connect_version_source(&catalog, &transport);
         // The relay carries every tenant's timelines.
         if transport.require_administrator().is_ok() {
             connect_catalog_relay(&catalog, &transport, &settings.store, None);

@@ -215,7 +215,12 @@ impl RegistrationRequest {
 
     fn is_superseded(&self, spec: &NodeSpec) -> bool {
         let (disk, requests) = (&self.disk, &self.disk.history.requests);
-        let is_empty = disk.generation == Generation(0) && requests.is_empty();
+        // A generation is issued once, so a request for that of `spec` is either `spec` itself or
+        // refused, even if a power loss has prevented its withdrawal.
+        let is_empty = disk.generation == Generation(0)
+            && requests
+                .iter()
+                .all(|(_, generation)| *generation == spec.generation);
         // A backup of the registered machine's disk, restored at a new address.
         let is_backup = spec.address != self.registration.address
             && requests.iter().any(|(address, _)| *address == spec.address);
@@ -341,7 +346,18 @@ mod tests {
                 "Superseded",
             ),
             ("replaced 0.2.0 disk", 2, &[], "Superseded"),
-            ("lost race", 0, &[(OTHER, 3)], "Superseded"),
+            (
+                "empty disk that has lost a race",
+                0,
+                &[(OTHER, 3)],
+                "Admitted",
+            ),
+            (
+                "old disk that has lost a race",
+                2,
+                &[(OTHER, 3)],
+                "Superseded",
+            ),
         ] {
             let mut request = build_request(OTHER, generation, requests);
             let results = [Silent, Node(ID)].map(|old| get_result(&request, ThisProcess, old));
@@ -353,6 +369,17 @@ mod tests {
                 assert_eq!(result, expected, "{case}");
             }
         }
+    }
+
+    /// The same history arises if the request was granted and the machine then replaced.
+    #[test]
+    fn known_issue_empty_disk_with_a_refused_request_for_an_older_generation_stays_refused() {
+        let request = build_request(OTHER, 0, &[(OTHER, 2)]);
+        let shows = get_result(&request, ThisProcess, Silent) == "Superseded";
+        assert!(
+            shows,
+            "known issue no longer shows: the empty disk is admitted; remove it from the README and invert this test"
+        );
     }
 
     #[test]

@@ -19,7 +19,8 @@ pub const TAILS_PREFIX: &str = "tails/";
 /// Version 0.2.0 writes snapshots without the batch extension to `catalog/snapshots/`.
 pub(crate) const SNAPSHOTS_PREFIX: &str = "catalog/snapshots-v2/";
 
-pub(crate) fn format_batch_key(version: CatalogVersion) -> String {
+/// Returns the key of the catalog batch of `version`.
+pub fn format_batch_key(version: CatalogVersion) -> String {
     format!("{CATALOG_PREFIX}batches/{version:020}")
 }
 

@@ -4,6 +4,7 @@ mod calls;
 mod link;
 mod lookups;
 mod relay;
+mod versions;
 mod watch;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use walbroker_core::catalog::Catalog;
 pub use self::link::{ChainLink, receive_update};
 pub(crate) use self::lookups::TimelineLookups;
 pub use self::relay::{connect_catalog_relay, identify_store};
+pub(crate) use self::versions::connect_version_source;
 pub(crate) use self::watch::connect_to_nodes;
 
 /// Waits for a catalog that satisfies `condition`. Never completes once `catalog` is final, so a

@@ -62,6 +62,7 @@ pub(crate) async fn connect_to_nodes(
         queries,
         timeout,
         current_node: Mutex::default(),
+        failed_addresses: Mutex::default(),
         last_failure: Mutex::new("no node has answered".to_owned()),
     });
     let nodes = Nodes(shared.clone());
@@ -92,17 +93,19 @@ struct Shared {
     timeout: Duration,
     /// The node of the last watch.
     current_node: Mutex<Option<Target>>,
+    /// The nodes whose watch has failed, each once, with the latest failure last.
+    failed_addresses: Mutex<Vec<String>>,
     last_failure: Mutex<String>,
 }
 
 impl Shared {
-    /// Returns the nodes in random order, except that `current_node` is the first.
+    /// Returns each address once: `current_node`, the others in random order, and `failed_addresses`.
     fn list_targets(&self) -> Vec<Target> {
         let catalog = self.catalog.borrow().clone();
         let log_nodes = catalog.iter_active_nodes(NodeRole::LogNode);
         let mut targets = self.seeds.clone();
         targets.extend(log_nodes.map(Target::from));
-        targets.shuffle(&mut rand::rng());
+        order_targets(&mut targets, &self.failed_addresses.lock());
         if let Some(current) = self.current_node.lock().clone() {
             targets.retain(|target| target.address != current.address);
             targets.insert(0, current);
@@ -113,6 +116,17 @@ impl Shared {
     fn build_timeout_error(&self, cause: &str) -> StoreError {
         StoreError::CatalogUnavailable(format!("no answer within {:?}: {cause}", self.timeout))
     }
+}
+
+fn order_targets(targets: &mut Vec<Target>, failed_addresses: &[String]) {
+    targets.sort_by(|first, second| first.address.cmp(&second.address));
+    targets.dedup_by(|first, second| first.address == second.address);
+    targets.shuffle(&mut rand::rng());
+    targets.sort_by_cached_key(|target| {
+        failed_addresses
+            .iter()
+            .position(|address| *address == target.address)
+    });
 }
 
 struct Nodes(Arc<Shared>);
@@ -194,6 +208,9 @@ impl Watcher {
             let Err(mut status) = self.run_watch().await;
             if let Some(node) = self.shared.current_node.lock().take() {
                 status = node.describe_failure(&status);
+                let mut failed_addresses = self.shared.failed_addresses.lock();
+                failed_addresses.retain(|address| *address != node.address);
+                failed_addresses.push(node.address);
             }
             tracing::debug!(cause = status.message(), "the catalog watch has ended");
             status
@@ -393,5 +410,23 @@ impl Watcher {
             ));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_address_is_listed_once_and_the_latest_failure_last() {
+        let create_target = |address: &str| Target {
+            address: address.to_owned(),
+            identity: None,
+        };
+        for _ in 0..20 {
+            let mut targets = ["a", "a", "b", "c"].map(create_target).to_vec();
+            order_targets(&mut targets, &["c".to_owned(), "a".to_owned()]);
+            assert_eq!(targets, ["b", "c", "a"].map(create_target));
+        }
     }
 }

@@ -18,7 +18,7 @@ use walbroker_core::writer::{
 use walbroker_core::{Lsn, TimelineId, WriterId};
 use walbroker_proto::log::BatchItem;
 use walbroker_proto::{Identity, Transport};
-use walbroker_remote_store::CatalogClient;
+use walbroker_remote_store::{CatalogClient, StoreError};
 
 use crate::catalog::TimelineLookups;
 use crate::{
@@ -95,7 +95,7 @@ pub struct BatchWriter {
     catalog_updates: watch::Receiver<Arc<Catalog>>,
     /// The version whose memberships and deletions `writer` has received.
     catalog: Arc<Catalog>,
-    /// Set if the catalog holds only the timelines that were looked up.
+    /// The timelines that `catalog` lacks, although they may exist.
     lookups: Option<TimelineLookups<ElectionKind>>,
     events: Vec<(TimelineId, WriterEvent)>,
     timer: Option<Pin<Box<Sleep>>>,
@@ -127,10 +127,9 @@ impl BatchWriter {
         }
     }
 
-    /// Makes [`Self::open_timeline`] look up its timeline, if `catalog` has only the nodes.
+    /// Makes [`Self::open_timeline`] look up a timeline that the catalog lacks.
     pub(crate) fn with_lookups(mut self, catalog: &CatalogClient) -> Self {
-        let has_store = catalog.find_store().is_some();
-        self.lookups = (!has_store).then(|| TimelineLookups::new(catalog.clone()));
+        self.lookups = Some(TimelineLookups::new(catalog.clone()));
         self
     }
 
@@ -258,8 +257,8 @@ impl BatchWriter {
         tokio::select! {
             biased;
             Ok(()) = self.catalog_updates.changed() => self.apply_catalog(),
-            Some(timelines) = OptionFuture::from(self.lookups.as_mut().map(TimelineLookups::next_timelines)) => {
-                self.open_looked_up_timelines(timelines)
+            Some((timelines, result)) = OptionFuture::from(self.lookups.as_mut().map(TimelineLookups::next_timelines)) => {
+                self.open_looked_up_timelines(timelines, result.err())
             }
             () = self.pool.wait_for_events() => {
                 let now = self.clock.now();
@@ -354,15 +353,25 @@ impl BatchWriter {
         ClientError::from_writer_error(timeline, self.identity, error)
     }
 
-    fn open_looked_up_timelines(&mut self, timelines: Vec<(TimelineId, ElectionKind)>) {
+    fn open_looked_up_timelines(
+        &mut self,
+        timelines: Vec<(TimelineId, ElectionKind)>,
+        lookup_error: Option<StoreError>,
+    ) {
         for (timeline, kind) in timelines {
-            match self.find_writable_timeline(timeline) {
-                Ok(spec) => self.start_election(&spec, kind),
-                Err(_) => {
-                    let error = WriterError::Refused(Refusal::UnknownTimeline);
-                    self.events.push((timeline, WriterEvent::Failed(error)));
+            let refusal = match (self.find_writable_timeline(timeline), &lookup_error) {
+                (Ok(spec), _) => {
+                    self.start_election(&spec, kind);
+                    continue;
                 }
-            }
+                (Err(ClientError::PermissionDenied { .. }), _) => Refusal::PermissionDenied,
+                (Err(_), Some(error)) => {
+                    Refusal::Unavailable(format!("cannot look up the timeline: {error}"))
+                }
+                (Err(_), None) => Refusal::UnknownTimeline,
+            };
+            self.events
+                .push((timeline, WriterEvent::Failed(WriterError::Refused(refusal))));
         }
     }
 
@@ -377,7 +386,12 @@ impl BatchWriter {
             return;
         }
         let now = self.clock.now();
+        let mut found_timelines = Vec::new();
         for (timeline, spec) in latest.iter_timeline_changes(&self.catalog) {
+            // Its lookup may share a request with an absent timeline, which needs the store.
+            let kind =
+                (self.lookups.as_mut()).and_then(|lookups| lookups.remove_timeline(timeline));
+            found_timelines.extend(kind.map(|kind| (timeline, kind)));
             match spec {
                 Some(spec) => {
                     self.writer
@@ -388,6 +402,7 @@ impl BatchWriter {
             }
         }
         self.catalog = latest;
+        self.open_looked_up_timelines(found_timelines, None);
         self.collect_events();
     }
 }

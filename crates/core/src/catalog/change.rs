@@ -186,6 +186,12 @@ impl Catalog {
             self.pin_followers();
         }
         if !self.nodes.contains_key(&id) {
+            let consumer = ConsumerSpec::External(id);
+            if consumer == ConsumerSpec::NONE
+                || self.iter_timelines().any(|spec| spec.consumer == consumer)
+            {
+                return Err(CatalogError::NodeIdReserved(id));
+            }
             let (generation, state) = (Generation(0), NodeState::Active);
             self.nodes.insert(
                 id,

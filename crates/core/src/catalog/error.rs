@@ -79,6 +79,10 @@ pub enum CatalogError {
     #[error("external consumer id {0} belongs to a registered node")]
     ConsumerIdInUse(NodeId),
     #[error(
+        "id {0} is reserved or belongs to a timeline's external consumer: give the node another id"
+    )]
+    NodeIdReserved(NodeId),
+    #[error(
         "the fleet's page servers hold the pages of timeline {0}, so its consumer cannot change"
     )]
     ShardConsumer(TimelineId),

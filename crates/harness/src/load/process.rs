@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
-use walbroker_client::{Client, ClientSettings, WriterOptions};
+use walbroker_client::{BatchWriter, Client, ClientSettings, WriterOptions};
 use walbroker_core::writer::WriterEvent;
 use walbroker_core::{Lsn, TimelineId};
 
@@ -113,7 +113,9 @@ pub async fn run_writer(settings: WriterProcessSettings) -> Result<()> {
         .filter(|(_, owner)| **owner == writer_index);
 
     let timelines: Vec<_> = owned.map(|(index, _)| index).collect();
-    let writer = client.create_batch_writer(options);
+    // It has no lookups, because the schedule opens a timeline without waiting for its creation.
+    let catalog = client.get_catalog_client().subscribe();
+    let writer = BatchWriter::new(client.get_transport().clone(), catalog, options);
     let mut process = WriterProcess {
         plan: &plan,
         client: &client,

@@ -133,7 +133,13 @@ async fn recovery_does_not_revive_a_timeline_whose_tombstone_was_archived_after_
     let outdated = node.get_catalog();
     administrator.delete_timelines(&[0.into()]).await.unwrap();
     churn_timelines(&administrator, 2..2 + MAX_TOMBSTONE_COUNT as u128).await;
-    assert!(!node.refresh_for_registration().await.unwrap().is_deleted(0.into()));
+    assert!(
+        !node
+            .refresh_for_registration()
+            .await
+            .unwrap()
+            .is_deleted(0.into())
+    );
 
     let known = read_cached_catalog(cache, CatalogScope::All).await.unwrap();
     for catalog in [&known, &outdated] {

@@ -2,6 +2,7 @@
 //! `WALBROKER_TEST_S3_ENDPOINT` is set, an external S3 service.
 
 mod catalog;
+mod chain_end;
 mod corrupt_responses;
 mod faults;
 mod fixture;

@@ -191,9 +191,9 @@ impl RemoteStore {
         let key = format_batch_key(version);
         match self.read_stored_batch(&key).await? {
             Some(stored) => Ok(stored),
-            None => Err(StoreError::CatalogUnavailable(
-                StoreError::NotFound { key }.to_string(),
-            )),
+            None => Err(StoreError::CatalogUnavailable(format!(
+                "the object store does not return {key}, although that batch is committed"
+            ))),
         }
     }
 

@@ -197,7 +197,7 @@ impl CatalogClient {
     async fn run_query(&self, query: CatalogQuery) -> Result<Arc<Catalog>, StoreError> {
         match &self.source {
             Source::Store(follower) => {
-                follower.confirm_head().await?;
+                follower.confirm_head_with_nodes().await?;
                 follower.publish_head().await?;
             }
             Source::Nodes(nodes) => nodes.send_query(query).await?,

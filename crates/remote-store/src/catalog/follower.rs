@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -19,7 +19,7 @@ use walbroker_core::{CatalogVersion, NodeId, TimelineId};
 use super::archiver::Archiver;
 use super::cache::CatalogCache;
 use super::driver::{ChainDriver, Input, Reply, estimate_work};
-use super::remote::CatalogCommitters;
+use super::remote::{CatalogCommitters, CatalogVersionSource};
 use super::sweep_queue::SweepQueue;
 use crate::blocking::{run_blocking, run_work};
 use crate::{RemoteStore, StoreError};
@@ -56,6 +56,7 @@ pub struct CatalogFollower {
     node: OnceLock<NodeId>,
     pub(super) archiver: Archiver,
     pub(super) committers: OnceLock<Box<dyn CatalogCommitters>>,
+    version_source: OnceLock<Box<dyn CatalogVersionSource>>,
 }
 
 impl CatalogFollower {
@@ -109,6 +110,7 @@ impl CatalogFollower {
             node: OnceLock::new(),
             archiver: Archiver::default(),
             committers: OnceLock::new(),
+            version_source: OnceLock::new(),
         });
         follower.publish_head().await?;
         if is_cached {
@@ -157,6 +159,11 @@ impl CatalogFollower {
             self.node.get_or_init(|| node);
             self.send_input(move |driver| driver.chain.set_node(node));
         }
+    }
+
+    /// Makes a client without a relay compare the end of its store's chain with `source`.
+    pub fn set_version_source(&self, source: Box<dyn CatalogVersionSource>) {
+        self.version_source.get_or_init(|| source);
     }
 
     /// Returns `None` for a client.
@@ -211,6 +218,26 @@ impl CatalogFollower {
     /// share the reads of the store, so any client may cause it.
     pub fn confirm_head(&self) -> impl Future<Output = Result<(), StoreError>> + Send + use<> {
         self.start_confirmation(false)
+    }
+
+    /// Like [`Self::confirm_head`], but also fails if a node has a version that the store denies.
+    pub(super) async fn confirm_head_with_nodes(&self) -> Result<(), StoreError> {
+        // A confirmation already waits for the versions of the relay's sources.
+        let Some(source) = (self.version_source.get()).filter(|_| !self.get_health().has_source)
+        else {
+            return self.confirm_head().await;
+        };
+        let head = self.get_head();
+        let ((), version) =
+            tokio::try_join!(self.confirm_head(), source.find_version(&head).map(Ok))?;
+        let version = version.unwrap_or_default();
+        self.wait_for_version(version).await.map_err(|error| {
+            StoreError::CatalogUnavailable(format!(
+                "a node has catalog version {version}, which the object store {} does not return. \
+                 Its answers are wrong, or it is an outdated copy or restored from a backup ({error})",
+                self.store.get_location()
+            ))
+        })
     }
 
     pub(super) fn start_confirmation(

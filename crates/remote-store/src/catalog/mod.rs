@@ -22,6 +22,6 @@ pub use client::CatalogClient;
 pub use follower::CatalogFollower;
 pub use format::{decode_batch, encode_batch};
 pub use recovery::{read_cached_catalog, write_cached_catalog};
-pub use remote::{CatalogCommitters, CatalogNodes, CatalogQuery};
+pub use remote::{CatalogCommitters, CatalogNodes, CatalogQuery, CatalogVersionSource};
 pub use walbroker_core::catalog::MAX_CHANGES_PER_COMMIT;
 pub use walbroker_core::catalog::chain::CommitOutcome;

@@ -18,6 +18,13 @@ pub trait CatalogCommitters: Send + Sync {
     ) -> BoxFuture<'a, Option<CommitOutcome>>;
 }
 
+/// The nodes, for a client that has the store. A store that denies a batch in GETs and listings
+/// alike cannot be told from one without it, but a node may have that batch.
+pub trait CatalogVersionSource: Send + Sync {
+    /// Returns the version of some node of `catalog`, or `None` if none answers.
+    fn find_version<'a>(&'a self, catalog: &'a Catalog) -> BoxFuture<'a, Option<CatalogVersion>>;
+}
+
 /// What a client without the store waits for.
 #[derive(Clone, Debug, Default)]
 pub struct CatalogQuery {

@@ -1,6 +1,8 @@
 //! The catalog through the nodes.
 
 pub mod fixture;
+mod lookups;
+mod store_faults;
 
 use std::time::Duration;
 

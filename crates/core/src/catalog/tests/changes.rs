@@ -167,3 +167,26 @@ fn late_decision_about_an_earlier_move_is_refused() {
         (5, [3, 1, 2].map(NodeId))
     );
 }
+
+#[test]
+fn new_node_cannot_take_the_id_of_an_external_consumer() {
+    let mut catalog = build_catalog(3, 3, 0, 0);
+    let request = TimelineRequest {
+        consumer: Some(ConsumerSpec::External(NodeId(5000))),
+        ..TimelineRequest::new(1.into())
+    };
+    create_timelines(&mut catalog, &[request]).unwrap();
+    for id in [5000, u32::MAX] {
+        for role in [NodeRole::LogNode, NodeRole::PageServer] {
+            assert_refused!(
+                catalog.plan_batch([register_node(id, role, "rack-0")]),
+                NodeIdReserved
+            );
+        }
+    }
+    let changes = [
+        Change::DeleteTimeline(request.id),
+        register_log_node(5000, 0),
+    ];
+    catalog.apply_changes(changes).unwrap();
+}

@@ -1,0 +1,162 @@
+//! Starts and catalog changes while the store fails or answers wrongly.
+
+use std::time::Duration;
+
+use walbroker_client::{Client, ClientSettings};
+use walbroker_core::NodeId;
+use walbroker_core::catalog::TimelineRequest;
+use walbroker_harness::cluster::{FIRST_PAGE_SERVER_ID, NodeName};
+use walbroker_harness::store_service::{FaultRule, RequestMethod, StoreFault};
+
+use super::fixture::{Fixture, write_page};
+use crate::support::{TIMEOUT, TestCluster, create_timelines, wait_until};
+
+const FIRST_NODE: NodeName = NodeName::LogNode(NodeId(1));
+
+#[tokio::test]
+async fn fleet_reboots_and_serves_pages_although_each_first_get_is_corrupt() {
+    let mut fixture = Fixture::start(|settings| {
+        (settings.page_server_arguments).push("--checkpoint-interval=200ms".into());
+    })
+    .await;
+    let client = fixture.cluster.connect_client().await;
+    let (spec, pages) = (
+        create_timelines(&client, 1, 1 << 20).await[0],
+        client.create_page_reader(),
+    );
+    let lsn = write_page(&client, &pages, spec.id).await;
+    let expected = pages.get_page(spec.id, 0, lsn, TIMEOUT).await.unwrap();
+    wait_until("the page is checkpointed", async || {
+        let state = client
+            .get_reader()
+            .get_replica_state(spec.first_uploader, spec.id)
+            .await;
+        state.is_ok_and(|state| state.progress.page_durable_lsn >= lsn)
+    })
+    .await;
+    fixture.power_off_fleet();
+    fixture
+        .store
+        .add_fault(FaultRule::new(StoreFault::CorruptFirstGet));
+    fixture.power_on_fleet().await;
+    let page = pages.get_page(spec.id, 0, lsn, TIMEOUT).await.unwrap();
+    assert_eq!(page.data, expected.data);
+}
+
+/// That node cannot tell its store from a copy.
+#[tokio::test]
+async fn known_issue_catalog_changes_fail_while_only_one_node_reaches_the_store() {
+    let fixture = Fixture::start(|_| ()).await;
+    let settings = ClientSettings {
+        timeout: Duration::from_secs(15),
+        ..ClientSettings::from_nodes(fixture.cluster.get_log_node_addresses())
+    };
+    let client = Client::connect(&settings).await.unwrap();
+    let others = fixture
+        .cluster
+        .iter_nodes()
+        .filter(|node| node.name != FIRST_NODE);
+    fixture.store.add_fault(FaultRule {
+        callers: others.map(|node| node.name.to_string()).collect(),
+        ..FaultRule::new(StoreFault::Refusal)
+    });
+    let requests = [TimelineRequest::new(1.into())];
+    let result = client
+        .get_catalog_client()
+        .create_timelines(&requests)
+        .await;
+    let shows = result.is_err_and(|error| error.is_transient());
+    assert!(
+        shows,
+        "known issue no longer shows: one node with the store commits a change; remove it from the README and invert this test"
+    );
+}
+
+/// Starts the node, and returns whether it exits with `message`.
+async fn start_and_check_exit(cluster: &mut TestCluster, name: NodeName, message: &str) -> bool {
+    let node = cluster.get_node_mut(name);
+    node.start_process().unwrap();
+    let wait_for_exit = async {
+        loop {
+            match node.check_process() {
+                Err(exit) => return exit.log_tail.contains(message),
+                Ok(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        }
+    };
+    tokio::time::timeout(TIMEOUT, wait_for_exit)
+        .await
+        .unwrap_or(false)
+}
+
+/// The answers equal those for a mistyped `--store`.
+#[tokio::test]
+async fn known_issue_node_without_a_disk_exits_while_the_store_hides_the_whole_catalog() {
+    let mut cluster = TestCluster::start(|settings| settings.store = None).await;
+    cluster.stop_nodes().await.unwrap();
+    let store = cluster.get_store_settings().store.unwrap();
+    std::fs::rename(
+        format!("{store}/catalog"),
+        cluster.get_directory().join("hidden"),
+    )
+    .unwrap();
+    let name = NodeName::PageServer(NodeId(FIRST_PAGE_SERVER_ID));
+    let shows = start_and_check_exit(&mut cluster, name, "holds no cluster catalog").await;
+    assert!(
+        shows,
+        "known issue no longer shows: the page server waits for the catalog; remove it from the README and invert this test"
+    );
+}
+
+/// The answers equal those of a restored bucket.
+#[tokio::test]
+async fn known_issue_warm_restart_exits_while_the_store_denies_its_write_counter() {
+    let mut fixture = Fixture::start(|_| ()).await;
+    fixture.cluster.stop_node(FIRST_NODE).await.unwrap();
+    // A reboot beside running peers records a counter before the node is ready.
+    std::fs::remove_dir_all(&fixture.cluster.get_node(FIRST_NODE).runtime_directory).unwrap();
+    fixture.cluster.start_node(FIRST_NODE).await.unwrap();
+    fixture.cluster.stop_node(FIRST_NODE).await.unwrap();
+    fixture.store.add_fault(FaultRule {
+        callers: vec![FIRST_NODE.to_string()],
+        key_prefix: "probes/counters/".to_owned(),
+        ..FaultRule::new(StoreFault::FalseAbsence)
+    });
+    let shows =
+        start_and_check_exit(&mut fixture.cluster, FIRST_NODE, "restored from a backup").await;
+    assert!(
+        shows,
+        "known issue no longer shows: the log node waits for its counter; remove it from the README and invert this test"
+    );
+}
+
+/// Only a listing shows that a claim does not land in a gap of the shard's manifests.
+#[tokio::test]
+async fn known_issue_page_server_loads_no_shard_while_listings_fail() {
+    let mut fixture = Fixture::start(|_| ()).await;
+    let name = NodeName::PageServer(NodeId(FIRST_PAGE_SERVER_ID));
+    let node = fixture.cluster.get_node_mut(name);
+    node.kill_process().unwrap();
+    fixture.store.add_fault(FaultRule {
+        methods: vec![RequestMethod::List],
+        ..FaultRule::new(StoreFault::Refusal)
+    });
+    node.start_process().unwrap();
+    wait_until(
+        "the registered server lists a shard's manifests",
+        async || {
+            let records = fixture.store.take_records();
+            (records.iter())
+                .any(|record| record.fault.is_some() && record.key.contains("/manifests"))
+        },
+    )
+    .await;
+    let readiness = fixture.cluster.wait_until_ready(name);
+    let shows = tokio::time::timeout(Duration::from_secs(10), readiness)
+        .await
+        .is_err();
+    assert!(
+        shows,
+        "known issue no longer shows: the page server is ready without listings; remove it from the README and invert this test"
+    );
+}
