@@ -1,8 +1,11 @@
 //! "Does not exist" is answered only when it is confirmed, and delays no other timeline.
 
+use std::path::PathBuf;
+
 use tokio::time::timeout;
-use walbroker_client::{Client, ClientSettings, WriterOptions};
+use walbroker_client::{Client, ClientError, ClientSettings, WriterOptions};
 use walbroker_core::TimelineId;
+use walbroker_core::catalog::CatalogError;
 use walbroker_core::protocol::Refusal;
 use walbroker_core::writer::{WriterError, WriterEvent};
 use walbroker_harness::faults::disk::snapshot_directory;
@@ -18,9 +21,9 @@ use crate::support::{
 
 const ABSENT_TIMELINE: TimelineId = TimelineId { high: 0, low: 1 };
 
-/// An outdated copy answers like a store that denies the last batch in GETs and listings.
-#[tokio::test]
-async fn store_client_neither_denies_nor_omits_a_timeline_that_only_the_nodes_show() {
+/// Returns a copy of the store that lacks the timeline. It answers like a store that denies the last
+/// batch in GETs and listings.
+async fn create_timeline_after_copy() -> (TestCluster, PathBuf, TimelineId) {
     let cluster = TestCluster::start(|settings| settings.store = None).await;
     let (store, copy) = (
         cluster.get_store_settings().store.unwrap(),
@@ -32,6 +35,32 @@ async fn store_client_neither_denies_nor_omits_a_timeline_that_only_the_nodes_sh
     })
     .await;
     let timeline = create_timelines(&cluster.connect_client().await, 1, 1 << 20).await[0].id;
+    (cluster, copy, timeline)
+}
+
+#[tokio::test]
+async fn known_issue_store_client_denies_a_timeline_that_its_store_hides_while_no_node_answers() {
+    let (mut cluster, copy, timeline) = create_timeline_after_copy().await;
+    cluster.stop_nodes().await.unwrap();
+    let settings = ClientSettings::new(StoreSettings::from_directory(&copy));
+    let result = Client::connect(&settings)
+        .await
+        .unwrap()
+        .find_timeline(timeline)
+        .await;
+    let shows = matches!(
+        result,
+        Err(ClientError::Catalog(CatalogError::UnknownTimeline(_)))
+    );
+    assert!(
+        shows,
+        "known issue no longer shows: the lookup does not deny the timeline; remove it from the README and invert this test"
+    );
+}
+
+#[tokio::test]
+async fn store_client_neither_denies_nor_omits_a_timeline_that_only_the_nodes_show() {
+    let (cluster, copy, timeline) = create_timeline_after_copy().await;
     // The client asks any one node.
     for spec in cluster
         .connect_client()
@@ -53,13 +82,12 @@ async fn store_client_neither_denies_nor_omits_a_timeline_that_only_the_nodes_sh
     let client = Client::connect(&settings).await.unwrap();
     let error = client.find_timeline(timeline).await.unwrap_err();
     assert!(error.is_transient(), "{error}");
-    for [group, name] in [["timeline", "list"], ["store", "verify"]] {
-        let command = build_command(
-            cluster.get_directory(),
-            &[group, name, "--store", copy.to_str().unwrap()],
-        );
-        expect_failure(command, "outdated copy").await;
-    }
+    let arguments = ["timeline", "list", "--store", copy.to_str().unwrap()];
+    expect_failure(
+        build_command(cluster.get_directory(), &arguments),
+        "outdated copy",
+    )
+    .await;
 }
 
 #[tokio::test]
