@@ -118,7 +118,10 @@ async fn empty_disk_that_has_started_on_the_restored_store_is_unverified_after_t
         cluster.stop_node(replaced).await.unwrap();
         recover_twice(&cluster, &LOG_NODES[..recovering_count]).await;
 
-        cluster.start_node(replaced).await.unwrap();
+        // The second node verifies the recovered catalog. A reconciliation needs the third too.
+        for name in [replaced, lagging] {
+            cluster.start_node(name).await.unwrap();
+        }
         let (client, node) = (
             cluster.connect_client().await,
             replaced.get_node_id().unwrap(),
