@@ -200,7 +200,8 @@ impl Relay {
             && (self.links.values()).any(|link| link.is_verifier && link.get_version() >= version);
         for (&id, link) in &mut self.links {
             link.has_own_status &= !is_due;
-            if !link.has_own_status && !(is_verifying && link.get_version() < version) {
+            let is_withheld = is_verifying && link.get_version() < version;
+            if !link.has_own_status && !is_withheld {
                 link.has_own_status = true;
                 log.actions
                     .push(ChainAction::Send(id, LinkMessage::Status(status.clone())));
