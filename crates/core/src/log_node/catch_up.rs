@@ -172,12 +172,14 @@ impl CatchUp {
     }
 
     /// Ends the attempt of a replica that still needs a fetch, and whose log ends at `end_lsn`.
-    /// Returns whether the next one is queued at once.
+    /// Returns whether the next one is queued at once. With `needs_other_answers` it asks the next
+    /// peer even after progress, because the end of a busy donor's log is never reached.
     pub(super) fn schedule_retry(
         &mut self,
         context: &mut Context,
         has_advanced: bool,
         end_lsn: Lsn,
+        needs_other_answers: bool,
     ) -> bool {
         context.fetches.finish_fetch(self.timeline);
         self.miss_count = if has_advanced {
@@ -185,7 +187,7 @@ impl CatchUp {
         } else {
             self.miss_count.saturating_add(1)
         };
-        if !has_advanced || end_lsn >= self.donor_end_lsn {
+        if !has_advanced || needs_other_answers || end_lsn >= self.donor_end_lsn {
             self.donor_choice = DonorChoice::InTurn;
             self.donor_cursor += 1;
         }

@@ -321,10 +321,15 @@ impl Replica {
     }
 
     fn finish_attempt(&mut self, context: &mut Context, has_advanced: bool) {
+        let needs_other_answers = match &self.reconciliation {
+            Some(reconciliation) => !reconciliation.has_enough_answers(),
+            None => self.find_due_takeover(context).is_some(),
+        };
+        let end_lsn = self.acceptor.end_lsn;
         if !self.needs_catch_up(context) {
             self.stop_catch_up(context);
         } else if let Some(catch_up) = &mut self.catch_up
-            && !catch_up.schedule_retry(context, has_advanced, self.acceptor.end_lsn)
+            && !catch_up.schedule_retry(context, has_advanced, end_lsn, needs_other_answers)
         {
             self.report_gap(context);
         }
