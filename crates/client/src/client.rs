@@ -175,6 +175,26 @@ impl Client {
         self.reader.find_timeline(timeline).await
     }
 
+    /// Returns whether the replicas of `spec` know `timeline`, live or deleted. A store that was
+    /// restored or copied can lack what their catalog has.
+    pub async fn is_known_to_replicas(
+        &self,
+        spec: &TimelineSpec,
+        timeline: TimelineId,
+        timeout: Duration,
+    ) -> Result<bool, ClientError> {
+        let catalog = self.catalog.get_catalog();
+        let nodes = (spec.membership.iter_nodes()).filter_map(|node| catalog.get_node(node));
+        let addresses = Vec::from_iter(nodes.map(|node| node.address.clone()));
+        let query = CatalogQuery {
+            timelines: vec![timeline],
+            ..CatalogQuery::default()
+        };
+        let client = connect_to_nodes(&self.transport, &addresses, query, timeout).await?;
+        let catalog = client.get_catalog();
+        Ok(catalog.get_timeline(timeline).is_some() || catalog.is_deleted(timeline))
+    }
+
     /// Becomes the one writer of `timeline`, which fences every earlier writer.
     pub async fn open_writer(&self, timeline: TimelineId) -> Result<TimelineWriter, ClientError> {
         self.find_timeline(timeline).await?;

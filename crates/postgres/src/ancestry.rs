@@ -9,7 +9,7 @@ use walbroker_core::{Lsn, TimelineId};
 
 use crate::PostgresError;
 use crate::lineage::Lineage;
-use crate::records::{ends_in_switch_padding, has_complete_record};
+use crate::records::{ends_in_switch_padding, has_broken_link, has_complete_record};
 use crate::server::Server;
 
 /// The part of one timeline that a recovery can replay.
@@ -94,7 +94,7 @@ impl<'a> Ancestry<'a> {
             .ok_or(PostgresError::NotDescendant(self.timeline))?;
         let start_lsn = spec.segment_size.round_down(end_lsn);
         let next_segment_lsn = start_lsn + spec.segment_size.to_bytes();
-        match server
+        let start_lsn = match server
             .verify_last_segment(self.client, spec.id, end_lsn)
             .await
         {
@@ -107,6 +107,44 @@ impl<'a> Ancestry<'a> {
                 Ok(next_segment_lsn)
             }
             result => result.map(|()| start_lsn),
+        }?;
+        if start_lsn >= end_lsn && end_lsn > spec.start_lsn {
+            self.verify_continuation(server, spec, end_lsn, start_lsn)
+                .await?;
         }
+        Ok(start_lsn)
+    }
+
+    /// Checks that the server's WAL from `boundary_lsn` on continues the log up to `end_lsn`. That
+    /// is the only evidence if the server has removed the segment before this boundary.
+    async fn verify_continuation(
+        &self,
+        server: &mut Server,
+        spec: &TimelineSpec,
+        end_lsn: Lsn,
+        boundary_lsn: Lsn,
+    ) -> Result<(), PostgresError> {
+        let segment_bytes = spec.segment_size.to_bytes();
+        let header_lsn = Lsn(boundary_lsn.0 - segment_bytes);
+        match server.require_wal(header_lsn).await {
+            Err(PostgresError::WalRemoved(_)) => {}
+            result => return result,
+        }
+        let continuation = match server
+            .read_range(boundary_lsn..boundary_lsn + segment_bytes)
+            .await
+        {
+            // A standby may have only a later timeline's file. A link fails when it creates the slot.
+            Err(PostgresError::WalRemoved(_)) => return Ok(()),
+            result => result?,
+        };
+        let reader = self.client.get_reader();
+        let mut wal = Vec::from(reader.read_range(spec.id, header_lsn..end_lsn).await?);
+        wal.resize(segment_bytes as usize, 0);
+        wal.extend(continuation);
+        if has_broken_link(self.client, spec, header_lsn, &wal, boundary_lsn).await? {
+            return Err(PostgresError::Diverged(boundary_lsn));
+        }
+        Ok(())
     }
 }

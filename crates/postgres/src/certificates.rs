@@ -12,6 +12,7 @@ use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, Uni
 use rustls::server::ParsedCertificate;
 use rustls::{CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
 use webpki::RawPublicKeyEntity;
+use x509_parser::asn1_rs::Tag;
 use x509_parser::oid_registry::{OID_PKCS1_SHA1WITHRSA, OID_SHA1_WITH_RSA};
 use x509_parser::prelude::{GeneralName, ParsedExtension, X509Certificate, X509Version};
 
@@ -19,7 +20,7 @@ const MAX_PATH_LENGTH: u32 = 8;
 
 #[derive(Debug)]
 pub(crate) struct CertificateVerifier {
-    /// Each is trusted, also if it is no root.
+    /// Each is trusted, also if it is no root. One whose issuer is among them is subject to that issuer.
     pub(crate) authorities: Vec<CertificateDer<'static>>,
     pub(crate) algorithms: WebPkiSupportedAlgorithms,
 }
@@ -34,6 +35,7 @@ impl ServerCertVerifier for CertificateVerifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let leaf = parse_certificate(end_entity)?;
+        check_key_usage(&leaf)?;
         let authorities = parse_certificates(&self.authorities)?;
         let issuers = parse_certificates(intermediates)?;
         let path = find_path(&leaf, &issuers, &authorities, now)?;
@@ -51,7 +53,7 @@ impl ServerCertVerifier for CertificateVerifier {
             verify_server_cert_signed_by_trust_anchor(
                 &leaf,
                 &roots,
-                intermediates,
+                &[intermediates, &self.authorities].concat(),
                 now,
                 algorithms,
             )?;
@@ -129,7 +131,9 @@ fn find_path<'a, 'der>(
         check_validity(subject, now)?;
         check_extensions(subject)?;
         path.push(subject);
-        if authorities.contains(subject) {
+        let has_trusted_issuer = !is_self_issued(subject)
+            && authorities.iter().any(|issuer| has_signed(issuer, subject));
+        if authorities.contains(subject) && !has_trusted_issuer {
             return Ok(path);
         }
         let anchors = authorities.iter().filter(|issuer| is_anchor(issuer, depth));
@@ -141,7 +145,10 @@ fn find_path<'a, 'der>(
                     .filter(|issuer| may_issue(issuer, depth)),
             )
             .filter(|issuer| has_signed(issuer, subject))
-            .min_by_key(|issuer| check_validity(issuer, now).is_err())
+            .min_by_key(|issuer| {
+                let is_trusted_root = authorities.contains(issuer) && is_self_issued(issuer);
+                (check_validity(issuer, now).is_err(), !is_trusted_root)
+            })
             .ok_or(CertificateError::UnknownIssuer)?;
     }
     Err(CertificateError::UnknownIssuer)
@@ -149,8 +156,11 @@ fn find_path<'a, 'der>(
 
 /// Like [`may_issue`], for a trusted `issuer`. A root of version 1 cannot state that it is an authority.
 fn is_anchor(issuer: &X509Certificate<'_>, depth: u32) -> bool {
-    may_issue(issuer, depth)
-        || (issuer.version() == X509Version::V1 && issuer.subject() == issuer.issuer())
+    may_issue(issuer, depth) || (issuer.version() == X509Version::V1 && is_self_issued(issuer))
+}
+
+fn is_self_issued(certificate: &X509Certificate<'_>) -> bool {
+    certificate.subject() == certificate.issuer()
 }
 
 /// Returns whether `issuer` is an authority that may have `depth` other authorities below it.
@@ -168,7 +178,40 @@ fn may_issue(issuer: &X509Certificate<'_>, depth: u32) -> bool {
 fn has_signed(issuer: &X509Certificate<'_>, subject: &X509Certificate<'_>) -> bool {
     issuer.subject().as_raw() == subject.issuer().as_raw()
         && ![OID_PKCS1_SHA1WITHRSA, OID_SHA1_WITH_RSA].contains(subject.signature_algorithm.oid())
-        && subject.verify_signature(Some(issuer.public_key())).is_ok()
+        && (subject.verify_signature(Some(issuer.public_key())).is_ok()
+            || has_provider_signature(issuer, subject))
+}
+
+/// Verifies with the algorithms of TLS. `x509-parser` lacks some, such as ECDSA with SHA-512.
+fn has_provider_signature(issuer: &X509Certificate<'_>, subject: &X509Certificate<'_>) -> bool {
+    let key = SubjectPublicKeyInfoDer::from(issuer.public_key().raw);
+    let (message, signature) = (
+        subject.tbs_certificate.as_ref(),
+        &subject.signature_value.data,
+    );
+    // An algorithm's id starts with the DER encoding of its object identifier.
+    let oid = subject.signature_algorithm.oid().as_bytes();
+    let id_prefix = [&[Tag::Oid.0 as u8, oid.len() as u8], oid].concat();
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    RawPublicKeyEntity::try_from(&key).is_ok_and(|key| {
+        (provider.signature_verification_algorithms.all.iter())
+            .filter(|algorithm| algorithm.signature_alg_id().starts_with(&id_prefix))
+            .any(|&algorithm| key.verify_signature(algorithm, message, signature).is_ok())
+    })
+}
+
+/// Like OpenSSL, this accepts each key usage that some cipher suite needs.
+fn check_key_usage(leaf: &X509Certificate<'_>) -> Result<(), CertificateError> {
+    let extension = leaf
+        .key_usage()
+        .map_err(|_| CertificateError::BadEncoding)?;
+    let is_allowed = extension.is_none_or(|extension| {
+        let usage = extension.value;
+        usage.digital_signature() || usage.key_encipherment() || usage.key_agreement()
+    });
+    is_allowed
+        .then_some(())
+        .ok_or(CertificateError::InvalidPurpose)
 }
 
 fn check_validity(
@@ -289,8 +332,15 @@ mod tests {
     }
 
     fn is_accepted(authority: &Certified, chain: &[&Certified], host: &str) -> bool {
+        is_accepted_by(&[authority], chain, host)
+    }
+
+    fn is_accepted_by(authorities: &[&Certified], chain: &[&Certified], host: &str) -> bool {
         let verifier = CertificateVerifier {
-            authorities: vec![authority.der().clone()],
+            authorities: authorities
+                .iter()
+                .map(|member| member.der().clone())
+                .collect(),
             algorithms: rustls::crypto::aws_lc_rs::default_provider()
                 .signature_verification_algorithms,
         };
@@ -307,13 +357,16 @@ mod tests {
         const INTERMEDIATE: usize = 1;
         const LEAF: usize = 2;
         let expire: Change = |parameters| parameters.not_after = date_time_ymd(2001, 1, 1);
-        let cases: [(usize, Change); 13] = [
+        let cases: [(usize, Change); 14] = [
             (ROOT, |_| {}),
             (ROOT, expire),
             (INTERMEDIATE, expire),
             (LEAF, expire),
             (LEAF, |parameters| {
                 parameters.not_before = date_time_ymd(3001, 1, 1)
+            }),
+            (LEAF, |parameters| {
+                parameters.key_usages = vec![KeyUsagePurpose::ContentCommitment]
             }),
             (ROOT, constrain_names),
             (INTERMEDIATE, constrain_names),
@@ -352,6 +405,11 @@ mod tests {
                 is_accepted(&root, &chain, "db.invalid"),
                 case_index == 0,
                 "case {case_index}"
+            );
+            assert_eq!(
+                is_accepted_by(&[&intermediate, &root], &chain, "db.invalid"),
+                case_index == 0,
+                "case {case_index}, with a trusted intermediate"
             );
             let same_name = create_certificate("root", None, |_| {});
             assert!(!is_accepted(&same_name, &chain, "db.invalid"));

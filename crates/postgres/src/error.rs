@@ -88,7 +88,7 @@ pub enum PostgresError {
     },
     #[error("cannot fail over to this standby: {0}")]
     UnfitStandby(&'static str),
-    #[error("the timeline is sealed at LSN {}, but the standby's replay stands at LSN {}, so it was not promoted: check its log and restore_command, and repeat the failover", format_lsn(*end_lsn), format_lsn(*replay_lsn))]
+    #[error("the timeline is sealed at LSN {}, but the standby's replay stands at LSN {}, so it was not promoted: check its log and restore_command, which it does not run while it streams from primary_conninfo, and repeat the failover", format_lsn(*end_lsn), format_lsn(*replay_lsn))]
     ReplayStalled { replay_lsn: Lsn, end_lsn: Lsn },
     #[error("the standby is still in recovery {0:?} after pg_promote: repeat the failover")]
     PromotionPending(Duration),
@@ -106,7 +106,7 @@ pub enum PostgresError {
         cause: Box<PostgresError>,
     },
     #[error(
-        "{cause}; timeline {timeline} may be sealed, and the server's slot {} retains its WAL until you repeat the command: drop that slot if another server takes over", SlotName::Failover(*timeline)
+        "{cause}; timeline {timeline} may be sealed, and the server's slot {} retains its WAL until you repeat the command: if you do not, drop that slot", SlotName::Failover(*timeline)
     )]
     FailoverPending {
         timeline: TimelineId,
@@ -131,8 +131,12 @@ pub enum PostgresError {
         "the server already has timeline {0}, with another --tenant or --consumer: repeat its settings, or set --independent for a second timeline"
     )]
     DifferentSettings(TimelineId),
-    #[error("the standby's replay stands at LSN {}, before the confirmed LSN {}, so this command has sealed nothing: check its log and restore_command, and repeat the failover", format_lsn(*replay_lsn), format_lsn(*end_lsn))]
+    #[error("the standby's replay stands at LSN {}, before the confirmed LSN {}, so this command has sealed nothing: check its log and restore_command, which it does not run while it streams from primary_conninfo, and repeat the failover", format_lsn(*replay_lsn), format_lsn(*end_lsn))]
     StandbyBehind { replay_lsn: Lsn, end_lsn: Lsn },
+    #[error(
+        "the log nodes have timeline {0}, which the catalog in --store lacks: if that bucket is a copy or was restored, use --nodes"
+    )]
+    OutdatedStore(TimelineId),
     #[error("invalid WAL file name {0:?}")]
     InvalidFileName(String),
     #[error("WAL file {name} precedes the timeline's start at LSN {}: take the base backup after `walbroker postgres init`", format_lsn(*start_lsn))]
@@ -180,6 +184,8 @@ impl PostgresError {
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Connection(_) | Self::StreamEnded | Self::Stalled(_) => true,
+            // The timeline may have been created between the two lookups.
+            Self::OutdatedStore(_) => true,
             // Connection exception, insufficient resources, operator intervention, stopping WAL
             // sender, slot in use, I/O error, internal error.
             Self::Server { code, .. } => ["08", "53", "57", "55000", "55006", "58030", "XX000"]
@@ -194,5 +200,19 @@ impl PostgresError {
 impl From<io::Error> for PostgresError {
     fn from(error: io::Error) -> Self {
         Self::Connection(error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stopping_wal_sender_is_transient() {
+        let error = PostgresError::Server {
+            code: "55000".into(),
+            message: "the WAL sender is stopping".into(),
+        };
+        assert!(error.is_transient() && !error.is_final());
     }
 }

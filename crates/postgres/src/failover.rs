@@ -9,9 +9,9 @@ use walbroker_proto::Identity;
 
 use crate::ancestry::Ancestry;
 use crate::connection::Connection;
-use crate::lineage::Lineage;
+use crate::lineage::{Lineage, require_newest};
 use crate::names::{SlotName, parse_lsn};
-use crate::promotion::Successor;
+use crate::promotion::{Successor, has_seal_promise};
 use crate::replication::SlotState;
 use crate::server::Server;
 use crate::setup::require_administrator;
@@ -118,7 +118,7 @@ async fn seal_and_promote(
     let standby = slots.settings;
     check_standby(client, standby, session, spec, timeout).await?;
     // Only replay shows that restore_command works.
-    match wait_for_replay(client, session, spec, timeout).await {
+    match wait_for_replay(client, standby, session, spec, timeout).await {
         Err(PostgresError::ReplayStalled {
             replay_lsn,
             end_lsn,
@@ -140,7 +140,7 @@ async fn seal_and_promote(
         result => result,
     }?;
     client.seal_timeline(spec.id).await?;
-    wait_for_replay(client, session, spec, timeout).await?;
+    wait_for_replay(client, standby, session, spec, timeout).await?;
     // A standby can replay a clone's WAL as far, which only its content shows.
     check_standby(client, standby, session, spec, timeout).await?;
     promote_standby(session).await
@@ -154,14 +154,7 @@ async fn check_standby(
     spec: &TimelineSpec,
     timeout: Duration,
 ) -> Result<(), PostgresError> {
-    let mut lineage = Lineage::default();
-    lineage.load_later(client, spec.id).await?;
-    if let Some(newest) = lineage.iter_specs().next_back() {
-        return Err(PostgresError::Superseded {
-            timeline: spec.id,
-            newest: newest.id,
-        });
-    }
+    require_newest(client, spec.id).await?;
     compare_standby_wal(client, standby, session, spec, timeout).await?;
     // The slots of an earlier or overlapping attempt are among the two.
     let slot_condition = format!(
@@ -213,28 +206,12 @@ async fn compare_standby_wal(
     spec: &TimelineSpec,
     timeout: Duration,
 ) -> Result<Lsn, PostgresError> {
-    let mut lineage = Lineage::default();
-    lineage.load_ancestors(client, spec.id).await?;
     let start_time = Instant::now();
     loop {
         // Read first, so that it belongs to the server's timeline or to an earlier one.
         let replay_lsn = get_replay_lsn(session).await?;
         let mut server = Server::connect(standby).await?;
-        let current = spec
-            .id
-            .with_postgres_timeline(server.source.postgres_timeline);
-        let fork_lsn = lineage.find_shared_lsn(spec.id, current);
-        let expected = fork_lsn.map_or(spec.id, |_| current);
-        server.source.check_timeline(expected)?;
-        let fork_lsn = fork_lsn.unwrap_or_default();
-        if replay_lsn > fork_lsn {
-            return Err(PostgresError::UnfitStandby(
-                "it has replayed an earlier timeline beyond the promotion, so it cannot follow this one",
-            ));
-        }
-        // A standby on an ancestor restores the segment of the promotion from the later timeline,
-        // but can send only the ancestor's file, which may be outdated.
-        let lsn = server.flush_lsn.min(spec.segment_size.round_down(fork_lsn));
+        let lsn = find_comparable_lsn(client, &server, spec, replay_lsn).await?;
         let ancestry = Ancestry::load_from(client, spec.id, lsn).await?;
         match ancestry.verify_server(&mut server, lsn).await {
             Err(PostgresError::WalRemoved(lsn)) if start_time.elapsed() >= timeout => {
@@ -245,6 +222,42 @@ async fn compare_standby_wal(
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Checks the standby's PostgreSQL timeline, and returns the LSN up to which it can send the WAL
+/// that leads to `spec`.
+async fn find_comparable_lsn(
+    client: &Client,
+    server: &Server,
+    spec: &TimelineSpec,
+    replay_lsn: Lsn,
+) -> Result<Lsn, PostgresError> {
+    let current = spec
+        .id
+        .with_postgres_timeline(server.source.postgres_timeline);
+    // It may have streamed from a standby that an earlier attempt promoted, but did not link.
+    if let Some(fork_lsn) = server
+        .history
+        .find_fork_lsn(spec.id.get_postgres_timeline())
+        && has_seal_promise(client, spec).await
+    {
+        return server.source.check_timeline(current).map(|()| fork_lsn);
+    }
+    let mut lineage = Lineage::default();
+    lineage.load_ancestors(client, spec.id).await?;
+    let fork_lsn = lineage.find_shared_lsn(spec.id, current);
+    server
+        .source
+        .check_timeline(fork_lsn.map_or(spec.id, |_| current))?;
+    let fork_lsn = fork_lsn.unwrap_or_default();
+    if replay_lsn > fork_lsn {
+        return Err(PostgresError::UnfitStandby(
+            "it has replayed an earlier timeline beyond the promotion, so it cannot follow this one",
+        ));
+    }
+    // A standby on an ancestor restores the segment of the promotion from the later timeline, but
+    // can send only the ancestor's file, which may be outdated.
+    Ok(server.flush_lsn.min(spec.segment_size.round_down(fork_lsn)))
 }
 
 /// A seal needs no object store, but the successor of `spec` does. One commit that creates and
@@ -290,14 +303,20 @@ async fn get_replay_lsn(session: &mut Connection) -> Result<Lsn, PostgresError> 
 /// Waits until the standby has replayed every record that is committed at the time of the call.
 async fn wait_for_replay(
     client: &Client,
+    standby: &PrimarySettings,
     session: &mut Connection,
     spec: &TimelineSpec,
     timeout: Duration,
 ) -> Result<(), PostgresError> {
-    let ancestry = Ancestry::load_from(client, spec.id, get_replay_lsn(session).await?).await?;
+    // What a standby replays on a later PostgreSQL timeline is not this timeline's WAL.
+    let history = Server::connect(standby).await?.history;
+    let fork_lsn = history.find_fork_lsn(spec.id.get_postgres_timeline());
+    let max_lsn = fork_lsn.unwrap_or(Lsn(u64::MAX));
+    let first_lsn = get_replay_lsn(session).await?.min(max_lsn);
+    let ancestry = Ancestry::load_from(client, spec.id, first_lsn).await?;
     let (mut replay_lsn, mut progress_time) = (Lsn(0), Instant::now());
     loop {
-        let lsn = get_replay_lsn(session).await?;
+        let lsn = get_replay_lsn(session).await?.min(max_lsn);
         if lsn > replay_lsn {
             (replay_lsn, progress_time) = (lsn, Instant::now());
             if !ancestry.has_record_after(lsn).await? {
@@ -322,7 +341,7 @@ async fn wait_for_target_timeline(
 ) -> Result<(), PostgresError> {
     let (number, start_time) = (spec.id.get_postgres_timeline(), Instant::now());
     let mut server = Server::connect(standby).await?;
-    while server.source.postgres_timeline != number
+    while server.source.postgres_timeline < number
         && server.connection.read_history(number).await?.0.is_empty()
     {
         if start_time.elapsed() > timeout.saturating_add(REPLAY_SLACK) {

@@ -9,6 +9,7 @@ use walbroker_core::{Lsn, TimelineId};
 
 use crate::connection::{Connection, MessageReader, MessageWriter};
 use crate::digests::WalDigests;
+use crate::lineage::require_newest;
 use crate::names::SlotName;
 use crate::replication::{SlotState, SlotUse};
 use crate::server::Server;
@@ -33,11 +34,12 @@ pub async fn ingest_wal(
     primary: PrimarySettings,
     timeline: TimelineId,
 ) -> Result<Infallible, PostgresError> {
-    client.find_timeline(timeline).await?;
+    let start_lsn = client.find_timeline(timeline).await?.start_lsn;
     let mut ingester = Ingester {
         client,
         primary,
         timeline,
+        start_lsn,
         writer: None,
         digests: WalDigests::default(),
     };
@@ -56,6 +58,7 @@ struct Ingester {
     client: Client,
     primary: PrimarySettings,
     timeline: TimelineId,
+    start_lsn: Lsn,
     /// Opened once: opening it again would fence the process that has replaced this one.
     writer: Option<TimelineWriter>,
     digests: WalDigests,
@@ -67,6 +70,16 @@ impl Ingester {
         if self.writer.is_none() {
             // A trial comes first, so that the wrong primary fences no healthy writer.
             let end_lsn = self.client.get_reader().get_commit_lsn(timeline).await?;
+            // A link creates a skipped timeline together with its successor, and seals it only
+            // afterwards. The catalog therefore needs the store only to confirm an absence.
+            let catalog = self.client.get_catalog_client().get_catalog();
+            if end_lsn == self.start_lsn
+                && catalog.get_link(timeline).is_some()
+                && let Err(error) = require_newest(&self.client, timeline).await
+                && !matches!(error, PostgresError::Client(_))
+            {
+                return Err(error);
+            }
             self.start_stream(end_lsn, SlotUse::Skip).await?;
             self.writer = Some(self.client.open_writer(timeline).await?);
         }

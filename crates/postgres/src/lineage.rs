@@ -7,6 +7,7 @@ use walbroker_client::{Client, ClientError};
 use walbroker_core::catalog::{CatalogError, TimelineLink, TimelineSpec};
 use walbroker_core::{Lsn, TimelineId};
 
+use crate::PostgresError;
 use crate::history::History;
 
 /// What the catalog knows of an id.
@@ -26,6 +27,19 @@ pub(crate) async fn look_up_timeline(
         Err(ClientError::Catalog(CatalogError::UnknownTimeline(_))) => Ok(Entry::Unknown),
         Err(error) => Err(error),
     }
+}
+
+/// Fails if the lineage has a live timeline after `timeline`.
+pub(crate) async fn require_newest(
+    client: &Client,
+    timeline: TimelineId,
+) -> Result<(), PostgresError> {
+    let mut lineage = Lineage::default();
+    lineage.load_later(client, timeline).await?;
+    let newest = lineage.iter_specs().next_back().map(|spec| spec.id);
+    newest.map_or(Ok(()), |newest| {
+        Err(PostgresError::Superseded { timeline, newest })
+    })
 }
 
 /// Live timelines of one lineage, each with its link.
@@ -48,20 +62,22 @@ impl Lineage {
         Ok(())
     }
 
-    /// Adds every live timeline after `timeline`. A lineage has no unknown number between two others.
+    /// Adds every live timeline after `timeline`, and returns the id of the next. A lineage has no
+    /// unknown number between two others.
     pub(crate) async fn load_later(
         &mut self,
         client: &Client,
-        timeline: TimelineId,
-    ) -> Result<(), ClientError> {
-        for number in (timeline.get_postgres_timeline()..u32::MAX).map(|number| number + 1) {
-            match look_up_timeline(client, timeline.with_postgres_timeline(number)).await? {
+        mut timeline: TimelineId,
+    ) -> Result<TimelineId, ClientError> {
+        while let Some(number) = timeline.get_postgres_timeline().checked_add(1) {
+            timeline = timeline.with_postgres_timeline(number);
+            match look_up_timeline(client, timeline).await? {
                 Entry::Live(spec) => _ = self.add_member(client, spec),
                 Entry::Deleted => {}
                 Entry::Unknown => break,
             }
         }
-        Ok(())
+        Ok(timeline)
     }
 
     /// Adds the ancestors of `timeline`, and every live timeline after the oldest of them.
@@ -69,10 +85,14 @@ impl Lineage {
         &mut self,
         client: &Client,
         timeline: TimelineId,
-    ) -> Result<(), ClientError> {
+    ) -> Result<TimelineId, ClientError> {
         self.load_ancestors(client, timeline).await?;
         let oldest = self.0.keys().next().copied();
-        self.load_later(client, oldest.unwrap_or(timeline)).await
+        match self.load_later(client, oldest.unwrap_or(timeline)).await? {
+            // A consumer's certificate hides the timelines of other consumers.
+            next if next < timeline => self.load_later(client, timeline).await,
+            next => Ok(next),
+        }
     }
 
     fn add_member(&mut self, client: &Client, spec: TimelineSpec) -> Option<TimelineLink> {

@@ -87,13 +87,23 @@ fn find_switch_lsn(server: &Server, catalog: &Catalog, spec: &TimelineSpec) -> O
     fork_lsn.filter(|&lsn| has_link || lsn >= spec.start_lsn)
 }
 
-/// Returns whether any replica has promised a sealed term. The seal may be incomplete.
+/// Returns whether a replica has promised a sealed term. The seal may be incomplete. A complete one
+/// is in every quorum, so this waits for no further replica.
 pub(crate) async fn has_seal_promise(client: &Client, spec: &TimelineSpec) -> bool {
-    let get_state = |node| client.get_reader().get_replica_state(node, spec.id);
-    let answers: FuturesUnordered<_> = spec.membership.iter_nodes().map(get_state).collect();
-    answers
-        .any(async |answer| answer.is_ok_and(|state| state.promise.term.is_sealed()))
-        .await
+    let reader = client.get_reader();
+    let get_state = async |node| (node, reader.get_replica_state(node, spec.id).await);
+    let mut answers: FuturesUnordered<_> = spec.membership.iter_nodes().map(get_state).collect();
+    let mut unsealed_nodes = Vec::new();
+    while !(spec.membership).has_quorum(|node| unsealed_nodes.contains(&node))
+        && let Some((node, answer)) = answers.next().await
+    {
+        match answer {
+            Ok(state) if state.promise.term.is_sealed() => return true,
+            Ok(state) if state.progress.is_verified => unsealed_nodes.push(node),
+            _ => {}
+        }
+    }
+    false
 }
 
 /// The timeline that a promoted server is to receive.
@@ -119,18 +129,34 @@ impl Successor<'_> {
     ) -> Result<TimelineSpec, PostgresError> {
         let timeline =
             (self.predecessor.id).with_postgres_timeline(server.source.postgres_timeline);
+        if self.may_seal && server.source == timeline.into() && timeline == self.predecessor.id {
+            return Err(PostgresError::UnfitStandby(
+                "it is a primary on the old PostgreSQL timeline; if it crashed during its promotion, restart it with standby.signal",
+            ));
+        }
         let entry = look_up_timeline(self.client, timeline).await?;
         let was_unknown = matches!(entry, Entry::Unknown);
-        let result = self.try_link_server(&mut server, timeline, entry).await;
+        let mut result = self.try_link_server(&mut server, timeline, entry).await;
         // An overlapping command, or a commit whose answer was lost, may have created the timeline.
         if result.is_err()
             && was_unknown
             && let Ok(entry @ Entry::Live(_)) = look_up_timeline(self.client, timeline).await
         {
             server = Server::connect(self.slots.settings).await?;
-            return self.try_link_server(&mut server, timeline, entry).await;
+            result = self.try_link_server(&mut server, timeline, entry).await;
         }
-        result
+        let spec = result?;
+        // The link also creates the ancestors that were never ingested, whose servers may return.
+        let mut lineage = Lineage::default();
+        lineage.load_ancestors(self.client, timeline).await?;
+        for ancestor in lineage.iter_specs() {
+            if (self.predecessor.id..timeline).contains(&ancestor.id)
+                && !has_seal_promise(self.client, ancestor).await
+            {
+                self.client.seal_timeline(ancestor.id).await?;
+            }
+        }
+        Ok(spec)
     }
 
     /// `entry` is that of the server's `timeline`. It must not be newer than the lineage that this
@@ -253,14 +279,23 @@ impl Successor<'_> {
             .await?;
         let end_lsn = self.client.get_reader().get_commit_lsn(spec.id).await?;
         (_, server.flush_lsn) = server.connection.identify_system().await?;
-        match server
-            .verify_last_segment(self.client, spec.id, end_lsn)
-            .await
-        {
+        let has_slot = matches!(state, SlotState::Reserved(restart_lsn) if restart_lsn <= end_lsn);
+        let verification = async {
+            // The comparison skips a complete segment that the server has removed. Without a slot,
+            // nothing else shows that this server wrote it.
+            if !has_slot && end_lsn > spec.start_lsn {
+                let lsn = spec.segment_size.round_down(Lsn(end_lsn.0 - 1));
+                server.require_wal(lsn).await?;
+            }
+            server
+                .verify_last_segment(self.client, spec.id, end_lsn)
+                .await
+        };
+        match verification.await {
             Err(PostgresError::Diverged(_)) => return Err(PostgresError::NumberInUse(spec.id)),
             result => result?,
         }
-        if !matches!(state, SlotState::Reserved(restart_lsn) if restart_lsn <= end_lsn) {
+        if !has_slot {
             self.create_slot(server, spec.id, spec.segment_size.round_down(end_lsn))
                 .await?;
         }

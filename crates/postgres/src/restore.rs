@@ -13,7 +13,8 @@ use walbroker_remote_store::StoreError;
 
 use crate::lineage::{Entry, Lineage, look_up_timeline};
 use crate::names::{parse_history_name, parse_timeline_number};
-use crate::records::{build_segment_header, has_page_address};
+use crate::promotion::has_seal_promise;
+use crate::records::{build_segment_header, find_divergence, has_page_address};
 use crate::{PostgresError, PrefetchDirectory, WalFileName, WalSource};
 
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -75,6 +76,13 @@ pub async fn read_wal_file(
             Entry::Live(spec) => break spec,
             // A standby that streams from a promoted server learns of the promotion first.
             Entry::Unknown if owner > timeline && start_time.elapsed() < timeout => {
+                // The link may never come, and a waiting command would block this standby's own
+                // promotion. An unlinked timeline has no acknowledged WAL, and a standby retries.
+                if data_directory.join("standby.signal").exists()
+                    && is_link_pending(client, timeline).await?
+                {
+                    return Ok(None);
+                }
                 tokio::time::sleep(LINK_POLL_INTERVAL).await
             }
             _ => {
@@ -94,7 +102,19 @@ pub async fn read_wal_file(
     }
     let directory = PrefetchDirectory::find(data_directory, timeline);
     let local_path = data_directory.join("pg_wal").join(name);
-    read_segment(client, &spec, range, directory, local_path).await
+    read_segment(client, &spec, range, directory, local_path, timeout).await
+}
+
+/// Returns whether the newest timeline in the lineage of `timeline` is sealed.
+async fn is_link_pending(client: &Client, timeline: TimelineId) -> Result<bool, PostgresError> {
+    let mut lineage = Lineage::default();
+    lineage.load_relatives(client, timeline).await?;
+    Ok(find_sealed_end(client, &lineage).await.is_some())
+}
+
+async fn find_sealed_end(client: &Client, lineage: &Lineage) -> Option<TimelineSpec> {
+    let newest = lineage.iter_specs().next_back()?;
+    has_seal_promise(client, newest).await.then_some(*newest)
 }
 
 /// PostgreSQL replaces its own file at `local_path` with the result, and may have replayed more of it
@@ -105,6 +125,7 @@ async fn read_segment(
     range: Range<Lsn>,
     directory: Option<PrefetchDirectory>,
     local_path: PathBuf,
+    timeout: Duration,
 ) -> Result<Option<WalFile>, PostgresError> {
     let segment_bytes = (range.end - range.start) as usize;
     let local = read_optional_file(&local_path)?.unwrap_or_default();
@@ -117,6 +138,13 @@ async fn read_segment(
     if !known.is_empty() {
         prefix = [known, &prefix].concat().into();
     }
+    // Two promoted servers can take the same timeline number. A standby that has streamed from one
+    // would continue with the other's WAL wherever their record boundaries coincide.
+    if prefix.len() > known.len()
+        && let Some(lsn) = find_divergence(client, spec, range.start, &local, &prefix).await?
+    {
+        return Err(PostgresError::Diverged(lsn));
+    }
     if prefix.len() == segment_bytes {
         return Ok(Some(WalFile::Complete(
             prefix,
@@ -127,7 +155,14 @@ async fn read_segment(
         directory.record_committed_prefix(spec.id, range.start, &prefix);
     }
     let mut lineage = Lineage::default();
-    lineage.load_relatives(client, spec.id).await?;
+    let next = lineage.load_relatives(client, spec.id).await?;
+    // A successor needs a seal, so only then can an outdated store hide one.
+    if client.get_catalog_client().find_store().is_some()
+        && let Some(newest) = find_sealed_end(client, &lineage).await
+        && client.is_known_to_replicas(&newest, next, timeout).await?
+    {
+        return Err(PostgresError::OutdatedStore(next));
+    }
     let mut prefix = extend_from_relatives(client, &lineage, spec, range.clone(), prefix).await?;
     let switch_lsn = lineage.find_switch_lsn(spec.id);
     match switch_lsn.filter(|lsn| range.contains(lsn)) {

@@ -97,15 +97,33 @@ impl Server {
 
     /// Fails if the server has removed its WAL at `lsn`.
     pub(crate) async fn require_wal(&mut self, lsn: Lsn) -> Result<(), PostgresError> {
-        if lsn >= self.flush_lsn {
-            return Ok(());
+        self.read_range(lsn..lsn + 1).await.map(drop)
+    }
+
+    /// Returns the flushed prefix of `range`, which lies in one segment.
+    pub(crate) async fn read_range(&mut self, range: Range<Lsn>) -> Result<Vec<u8>, PostgresError> {
+        let (end_lsn, mut data) = (range.end.min(self.flush_lsn), Vec::new());
+        if range.start >= end_lsn {
+            return Ok(data);
         }
-        self.start_stream(lsn, SlotUse::Skip).await?;
-        match self.connection.reader.read_wal(lsn).await {
-            Ok(_) => self.connection.end_copy().await,
-            Err(error) if error.is_missing_file() => Err(PostgresError::WalRemoved(lsn)),
-            Err(error) => Err(error),
+        let byte_count = (end_lsn - range.start) as usize;
+        self.start_stream(range.start, SlotUse::Skip).await?;
+        while data.len() < byte_count {
+            match self
+                .connection
+                .reader
+                .read_wal(range.start + data.len() as u64)
+                .await
+            {
+                Err(error) if error.is_missing_file() => break,
+                result => data.extend_from_slice(&result?),
+            }
         }
+        self.connection.end_copy().await?;
+        data.truncate(byte_count);
+        (data.len() == byte_count)
+            .then_some(data)
+            .ok_or(PostgresError::WalRemoved(range.start))
     }
 
     /// Verifies that the server's WAL equals `timeline` in the segment that holds the byte before

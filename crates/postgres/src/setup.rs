@@ -157,8 +157,16 @@ async fn find_own_timeline(
         if has_slot && !has_successor && !has_seal_promise(client, newest).await {
             return Ok(Some(*newest));
         }
-        // The operator may have dropped the slot of a replaced primary.
-        if has_slot || (has_successor && newest.tenant == tenant) {
+        // The operator may have dropped the slot of a replaced primary. A standby that crashes
+        // during its promotion can restart as a primary on the sealed timeline.
+        if has_slot
+            || (has_successor && newest.tenant == tenant)
+            || server
+                .connection
+                .read_slot(SlotName::Failover(timeline))
+                .await?
+                != SlotState::Missing
+        {
             fenced_timeline = Some(timeline);
         }
     }

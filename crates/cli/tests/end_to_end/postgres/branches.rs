@@ -1,12 +1,16 @@
 //! Servers that leave a lineage before its newest timeline, or before that timeline has a record.
 
+use walbroker_client::Client;
+use walbroker_core::catalog::CatalogScope;
 use walbroker_harness::cluster::Signal;
-use walbroker_postgres::format_lsn;
+use walbroker_harness::postgres::read_output;
+use walbroker_postgres::{PostgresError, format_lsn, read_wal_file};
+use walbroker_remote_store::{CatalogClient, RemoteStore};
 
 use super::fixture::*;
 use super::operations::*;
 use super::promotions::recover_rows;
-use crate::support::expect_failure;
+use crate::support::{TIMEOUT, expect_failure};
 
 /// Recovers to a point that precedes `row_count` rows and a failover whose timeline stays empty.
 async fn branch_before_promotion(row_count: u32) {
@@ -130,5 +134,48 @@ async fn segment_of_a_deleted_timeline_is_not_the_end_of_the_log() {
         let mut command = tokio::process::Command::from(cluster.build_command(&arguments));
         let output = command.current_dir(directory).output().await.unwrap();
         assert_eq!(output.status.code(), Some(expected_code), "{output:?}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn store_from_before_a_failover_does_not_end_the_log() {
+    let mut fixture = Fixture::start().await;
+    let standby = fixture.start_standby("standby", "").await;
+    fixture.insert_rows(1).await;
+    let copy_path = fixture.cluster.get_directory().join("copy");
+    let catalog_path = fixture
+        .cluster
+        .get_settings()
+        .directory
+        .join("store/catalog");
+    std::fs::create_dir(&copy_path).unwrap();
+    let mut command = std::process::Command::new("cp");
+    command.arg("-a").args([&catalog_path, &copy_path]);
+    read_output(&mut command).await.unwrap();
+    let predecessor = fixture.spec.id;
+    fixture.run_failover(&standby).await;
+
+    // Like every client but an administrator, this one receives no batch from the nodes.
+    let mut settings = fixture.cluster.get_store_settings();
+    settings.store = Some(copy_path.display().to_string());
+    let store = RemoteStore::open_existing(&settings).unwrap();
+    let catalog = CatalogClient::open(store, CatalogScope::All, None)
+        .await
+        .unwrap();
+    let client = Client::new(fixture.client.get_transport().clone(), catalog, TIMEOUT);
+    let end_lsn = client
+        .get_reader()
+        .get_commit_lsn(predecessor)
+        .await
+        .unwrap();
+    for index in [0, 1] {
+        let name = format_file_name(end_lsn.0 / SEGMENT_BYTES + index);
+        let result = read_wal_file(&client, predecessor, &name, &copy_path, TIMEOUT).await;
+        let error = result.err();
+        assert!(
+            matches!(error, Some(PostgresError::OutdatedStore(_))),
+            "{error:?}"
+        );
     }
 }

@@ -7,8 +7,8 @@ use super::fixture::*;
 use crate::support::expect_failure;
 
 /// The manual's options for a self-signed certificate, for one that a root signs, and for one below an
-/// intermediate authority. None has a subject alternative name.
-const OPENSSL_COMMANDS: [&str; 9] = [
+/// intermediate authority. The last three use ECDSA with SHA-512. None has a subject alternative name.
+const OPENSSL_COMMANDS: [&str; 12] = [
     "req -new -x509 -days 365 -nodes -text -out self.crt -keyout self.key -subj /CN=localhost",
     "req -new -nodes -text -out root.csr -keyout root.key -subj /CN=root.invalid",
     "x509 -req -in root.csr -text -days 3650 -extfile /etc/ssl/openssl.cnf -extensions v3_ca -signkey root.key -out root.crt",
@@ -18,6 +18,9 @@ const OPENSSL_COMMANDS: [&str; 9] = [
     "x509 -req -in middle.csr -text -days 1825 -extfile /etc/ssl/openssl.cnf -extensions v3_ca -CA root.crt -CAkey root.key -CAcreateserial -out middle.crt",
     "req -new -nodes -text -out chain.csr -keyout chain.key -subj /CN=localhost",
     "x509 -req -in chain.csr -text -days 365 -CA middle.crt -CAkey middle.key -CAcreateserial -out chain.crt",
+    "req -new -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-384 -nodes -out ecdsa.crt -keyout ecdsa.key -subj /CN=ecdsa.invalid",
+    "req -new -nodes -out sha512.csr -keyout sha512.key -subj /CN=localhost",
+    "x509 -req -in sha512.csr -sha512 -CA ecdsa.crt -CAkey ecdsa.key -CAcreateserial -out sha512.crt",
 ];
 
 #[tokio::test]
@@ -37,6 +40,7 @@ async fn ingest_verifies_the_certificate_of_the_primary() {
         ("self", "self.crt", "root.crt", "TLSv1.3"),
         ("signed", "root.crt", "self.crt", "TLSv1.3"),
         ("chain", "root.crt", "self.crt", "TLSv1.2"),
+        ("sha512", "ecdsa.crt", "root.crt", "TLSv1.3"),
     ] {
         fixture.ingest.kill_process().unwrap();
         let settings = format!(

@@ -1,12 +1,14 @@
 //! Expected failures: each test passes only while its known issue shows.
 
+use std::time::{Duration, Instant};
+
 use walbroker_harness::cluster::Signal;
 
 use super::fixture::*;
 use super::ingestion::hide_trimmed_segment;
 use super::operations::*;
 use super::promotions::{count_rows, recover_rows};
-use crate::support::wait_until;
+use crate::support::{TIMEOUT, wait_until};
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
@@ -78,5 +80,30 @@ async fn known_issue_new_ingest_needs_the_store_after_a_crash_of_the_primary() {
     assert!(
         shows,
         "known issue no longer shows: a new ingest streams without reading trimmed WAL; remove it from the README and invert this test"
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn known_issue_standby_with_archive_mode_always_archives_a_padded_segment() {
+    let mut fixture = Fixture::start().await;
+    let directory = fixture.primary.directory.join("archive");
+    fixture.primary.create_directory(&directory).unwrap();
+    let settings = "archive_mode = always\n\
+                    archive_command = 'cp %p ../staged && ln ../staged ../archive/%f; rm ../staged'";
+    let mut standby = fixture.start_standby("standby", settings).await;
+    fixture.insert_rows(1).await;
+    wait_for_rows(&mut standby, 1).await;
+    let lsn = query_lsn(&fixture.primary, "pg_current_wal_flush_lsn()").await;
+    let path = directory.join(format_file_name(lsn.0 / SEGMENT_BYTES));
+
+    let start_time = Instant::now();
+    while !path.exists() && start_time.elapsed() < TIMEOUT {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    let shows = path.exists();
+    assert!(
+        shows,
+        "known issue no longer shows: the standby does not archive the incomplete segment; remove it from the README and invert this test"
     );
 }

@@ -14,6 +14,7 @@ mod promotions;
 mod records;
 mod slots;
 mod standbys;
+mod unlinked;
 
 use std::fs;
 

@@ -5,11 +5,20 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use walbroker_core::Lsn;
-use walbroker_harness::cluster::Signal;
+use walbroker_harness::cluster::{ChildProcess, Signal};
 use walbroker_harness::postgres::{LocalPostgres, read_output};
 
 use super::fixture::*;
 use crate::support::wait_until;
+
+/// The setting that [`Fixture::interrupt_failover`] needs.
+pub(super) const PAUSED_PROMOTION: &str =
+    "recovery_end_command = 'touch pause; while test -e pause; do sleep 0.1; done'";
+
+pub(super) fn format_upstream_setting(upstream: &LocalPostgres) -> String {
+    let port = upstream.port;
+    format!("primary_conninfo = 'host=127.0.0.1 port={port} user=postgres'")
+}
 
 pub(super) async fn query_lsn(server: &LocalPostgres, expression: &str) -> Lsn {
     let sql = format!("SET synchronous_commit = local; SELECT {expression} - '0/0'");
@@ -69,6 +78,19 @@ impl Fixture {
         timeline
     }
 
+    /// Kills a failover after it has promoted `standby`, and before it links the timeline.
+    pub(super) async fn interrupt_failover(&self, standby: &mut LocalPostgres) {
+        let log_path = self.cluster.get_directory().join("failover.log");
+        let command = self.build_failover_command(standby);
+        let mut failover = ChildProcess::spawn(command, &log_path).unwrap();
+        let pause_path = standby.data_directory.join("pause");
+        wait_until("the promotion has begun", async || pause_path.exists()).await;
+        failover.kill_process().unwrap();
+        fs::remove_file(pause_path).unwrap();
+        let condition = "NOT pg_is_in_recovery()";
+        standby.wait_for_condition(condition).await.unwrap();
+    }
+
     pub(super) async fn fence_timeline(&self) {
         self.client.seal_timeline(self.spec.id).await.unwrap();
     }
@@ -78,8 +100,7 @@ impl Fixture {
     }
 
     pub(super) async fn start_streaming_standby(&mut self, name: &str) -> LocalPostgres {
-        let port = self.primary.port;
-        let settings = format!("primary_conninfo = 'host=127.0.0.1 port={port} user=postgres'");
+        let settings = format_upstream_setting(&self.primary);
         self.start_standby(name, &settings).await
     }
 

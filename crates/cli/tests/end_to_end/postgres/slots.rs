@@ -4,29 +4,20 @@ use std::fs;
 
 use walbroker_core::NodeId;
 use walbroker_core::catalog::NodeState;
-use walbroker_harness::cluster::{ChildProcess, Signal};
+use walbroker_harness::cluster::Signal;
 use walbroker_harness::postgres::{LocalPostgres, read_output};
 
 use super::fixture::*;
 use super::operations::*;
-use crate::support::{expect_failure, wait_until};
+use crate::support::expect_failure;
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn failover_that_is_killed_during_the_promotion_can_be_repeated() {
     let mut fixture = Fixture::start().await;
-    let settings = "recovery_end_command = 'touch pause; while test -e pause; do sleep 0.1; done'";
-    let mut standby = fixture.start_standby("standby", settings).await;
+    let mut standby = fixture.start_standby("standby", PAUSED_PROMOTION).await;
     fixture.insert_rows(1).await;
-    let log_path = fixture.cluster.get_directory().join("failover.log");
-    let command = fixture.build_failover_command(&standby);
-    let mut failover = ChildProcess::spawn(command, &log_path).unwrap();
-    let pause_path = standby.data_directory.join("pause");
-    wait_until("the promotion has begun", async || pause_path.exists()).await;
-    failover.kill_process().unwrap();
-    fs::remove_file(pause_path).unwrap();
-    let condition = "NOT pg_is_in_recovery()";
-    standby.wait_for_condition(condition).await.unwrap();
+    fixture.interrupt_failover(&mut standby).await;
     insert_local_rows(&standby, 50_000).await;
     crash_and_restart(&mut standby).await;
 

@@ -115,3 +115,28 @@ async fn promotion_of_the_consumer_releases_the_predecessor() {
     fixture.run_failover(&consumer).await;
     wait_for_trimming(&fixture, predecessor).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn second_failover_in_one_segment_needs_no_partial_file() {
+    let mut fixture = Fixture::start().await;
+    // A promotion then renames the old timeline's last segment to `.partial`.
+    let settings = "archive_mode = on\narchive_command = 'true'\nwal_keep_size = '64MB'";
+    fixture.primary.append_settings(settings).unwrap();
+    let mut first = fixture.start_streaming_standby("first").await;
+    let settings = format_upstream_setting(&first);
+    let mut second = fixture.start_standby("second", &settings).await;
+    fixture.insert_rows(1).await;
+    fixture.ingest.kill_process().unwrap();
+    insert_local_rows(&fixture.primary, 20_000).await;
+    wait_for_rows(&mut second, 20_001).await;
+    fixture.primary.stop_server(Signal::QUIT).await.unwrap();
+    fixture.run_failover(&first).await;
+    insert_local_rows(&first, 1).await;
+    wait_for_rows(&mut second, 20_002).await;
+    first.stop_server(Signal::QUIT).await.unwrap();
+
+    let timeline = fixture.run_failover(&second).await;
+    fixture.attach_primary(second, &timeline).await;
+    fixture.insert_rows(1).await;
+}

@@ -1,10 +1,15 @@
 //! Finds where a WAL record ends, from its length and the page headers that interrupt it.
 
+mod segments;
+
 use bytes::Bytes;
 use walbroker_client::Client;
 use walbroker_core::catalog::TimelineSpec;
 use walbroker_core::{Lsn, SegmentSize};
 
+pub(crate) use self::segments::{
+    build_segment_header, find_divergence, has_broken_link, has_page_address,
+};
 use crate::PostgresError;
 
 /// The header of a segment's first page. Its last field is the page size.
@@ -132,36 +137,62 @@ impl<'a> RecordReader<'a> {
         }))
     }
 
-    /// Finds the first record that a server replays after `lsn`, where another record ends.
+    /// Returns the layout of the segment at `header_lsn`, and the end of the record that it continues.
+    async fn skip_continuation(
+        &mut self,
+        header_lsn: Lsn,
+    ) -> Result<Option<(PageLayout, Lsn)>, PostgresError> {
+        let byte_count = self.read_length(header_lsn + PAGE_REMAINDER_OFFSET).await?;
+        let Some((layout, byte_count)) = self.read_layout(header_lsn).await?.zip(byte_count) else {
+            return Ok(None);
+        };
+        let end_lsn = layout.find_record_end(header_lsn, byte_count);
+        let abort_lsn = self
+            .find_abort_lsn(layout, layout.skip_header(header_lsn), end_lsn)
+            .await?;
+        Ok(Some((layout, abort_lsn.unwrap_or(end_lsn))))
+    }
+
+    /// Returns the first page that does not continue the record between the two LSNs.
     ///
     /// A primary that crashes inside a record aborts it, and writes new records from the first
     /// missing page on. Only that page's header shows this: `xl_tot_len` still covers them.
+    async fn find_abort_lsn(
+        &mut self,
+        layout: PageLayout,
+        start_lsn: Lsn,
+        end_lsn: Lsn,
+    ) -> Result<Option<Lsn>, PostgresError> {
+        let mut lsn = Lsn(start_lsn.0.next_multiple_of(layout.page_bytes));
+        while lsn < end_lsn
+            && let Some(flags) = self.read_field(lsn + PAGE_FLAGS_OFFSET).await?
+        {
+            if u16::from_ne_bytes(flags) & CONTINUATION_FLAG == 0 {
+                return Ok(Some(lsn));
+            }
+            lsn = lsn + layout.page_bytes;
+        }
+        Ok(None)
+    }
+
+    /// Finds the first record that a server replays after `lsn`, where another record ends.
     async fn find_next_record(
         &mut self,
         layout: PageLayout,
         mut lsn: Lsn,
     ) -> Result<NextRecord, PostgresError> {
-        'record: loop {
-            let start_lsn = layout.skip_header(lsn);
+        loop {
+            let start_lsn = layout.skip_header(Lsn(lsn.0.next_multiple_of(RECORD_ALIGNMENT)));
             let end_lsn = match self.read_length(start_lsn).await? {
                 None => return Ok(NextRecord::Incomplete),
                 Some(0) => return Ok(NextRecord::Padding),
                 Some(byte_count) => layout.find_record_end(start_lsn, byte_count),
             };
-            lsn = Lsn(start_lsn.0.next_multiple_of(layout.page_bytes));
-            while lsn < end_lsn
-                && let Some(flags) = self.read_field(lsn + PAGE_FLAGS_OFFSET).await?
-            {
-                if u16::from_ne_bytes(flags) & CONTINUATION_FLAG == 0 {
-                    continue 'record;
-                }
-                lsn = lsn + layout.page_bytes;
+            match self.find_abort_lsn(layout, start_lsn, end_lsn).await? {
+                Some(abort_lsn) => lsn = abort_lsn,
+                None if end_lsn > self.end_lsn => return Ok(NextRecord::Incomplete),
+                None => return Ok(NextRecord::Complete { start_lsn, end_lsn }),
             }
-            return Ok(if end_lsn <= self.end_lsn {
-                NextRecord::Complete { start_lsn, end_lsn }
-            } else {
-                NextRecord::Incomplete
-            });
         }
     }
 }
@@ -194,18 +225,11 @@ pub async fn ends_in_switch_padding(
 ) -> Result<bool, PostgresError> {
     let mut reader = RecordReader::new(client, spec, end_lsn);
     let header_lsn = spec.segment_size.round_down(end_lsn);
-    let (Some(continued_bytes), Some(layout)) = (
-        reader
-            .read_length(header_lsn + PAGE_REMAINDER_OFFSET)
-            .await?,
-        reader.read_layout(header_lsn).await?,
-    ) else {
+    let Some((layout, mut lsn)) = reader.skip_continuation(header_lsn).await? else {
         return Ok(false);
     };
-    let mut lsn = layout.find_record_end(header_lsn, continued_bytes);
     loop {
-        let aligned_lsn = Lsn(lsn.0.next_multiple_of(RECORD_ALIGNMENT));
-        match reader.find_next_record(layout, aligned_lsn).await? {
+        match reader.find_next_record(layout, lsn).await? {
             NextRecord::Padding => return Ok(true),
             NextRecord::Incomplete => return Ok(false),
             NextRecord::Complete { start_lsn, end_lsn } => {
@@ -217,26 +241,6 @@ pub async fn ends_in_switch_padding(
             }
         }
     }
-}
-
-/// Returns whether `file` starts with the page at `lsn`, unlike a recycled or zero-filled file.
-pub(crate) fn has_page_address(file: &[u8], lsn: Lsn) -> bool {
-    file.len() >= SEGMENT_HEADER_BYTES as usize
-        && file[PAGE_ADDRESS_OFFSET as usize..].starts_with(&lsn.0.to_ne_bytes())
-}
-
-/// Returns the header of a segment at `lsn` that continues no record. `template` is another segment
-/// of the same server, for which [`has_page_address`] holds.
-pub(crate) fn build_segment_header(template: &[u8], lsn: Lsn) -> Vec<u8> {
-    let mut header = template[..SEGMENT_HEADER_BYTES as usize].to_vec();
-    for (offset, value) in [
-        (PAGE_FLAGS_OFFSET, &SEGMENT_HEADER_FLAG.to_ne_bytes()[..]),
-        (PAGE_ADDRESS_OFFSET, &lsn.0.to_ne_bytes()),
-        (PAGE_REMAINDER_OFFSET, &0u32.to_ne_bytes()),
-    ] {
-        header[offset as usize..][..value.len()].copy_from_slice(value);
-    }
-    header
 }
 
 #[cfg(test)]

@@ -1,0 +1,118 @@
+//! Servers that a failover has promoted but not linked, and the standbys that stream from them.
+
+use walbroker_harness::cluster::Signal;
+use walbroker_harness::postgres::LocalPostgres;
+
+use super::fixture::*;
+use super::operations::*;
+use super::promotions::recover_rows;
+use crate::support::expect_failure;
+
+/// Returns an unlinked primary, and its standby, which has replayed one of its commits.
+async fn start_unlinked_servers(fixture: &mut Fixture) -> [LocalPostgres; 2] {
+    let mut unlinked = fixture.start_standby("unlinked", PAUSED_PROMOTION).await;
+    let settings = format_upstream_setting(&unlinked);
+    let mut cascading = fixture.start_standby("cascading", &settings).await;
+    fixture.insert_rows(100).await;
+    fixture.destroy_primary().await;
+    fixture.interrupt_failover(&mut unlinked).await;
+    insert_local_rows(&unlinked, 1).await;
+    wait_for_rows(&mut cascading, 101).await;
+    [unlinked, cascading]
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_to_the_standby_of_an_unlinked_server_fences_that_server() {
+    let mut fixture = Fixture::start().await;
+    let backup = fixture.create_backup("recovery.signal").await;
+    let [unlinked, cascading] = start_unlinked_servers(&mut fixture).await;
+    let timeline = fixture.run_failover(&cascading).await;
+    fixture.attach_primary(cascading, &timeline).await;
+    fixture.insert_rows(1).await;
+
+    let skipped = fixture.spec.id.with_postgres_timeline(2);
+    let error = fixture.client.open_writer(skipped).await.err().unwrap();
+    assert!(error.to_string().contains("is sealed"), "{error}");
+    let arguments = ["ingest", &skipped.to_string()];
+    let command = build_primary_command(&fixture.cluster, &unlinked, &arguments);
+    expect_failure(command, "was succeeded by").await;
+    assert_eq!(recover_rows(backup, "").await, "102");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn standby_does_not_mix_two_servers_with_one_timeline_number() {
+    let mut fixture = Fixture::start().await;
+    let second = fixture.start_standby("second", "").await;
+    let [mut unlinked, cascading] = start_unlinked_servers(&mut fixture).await;
+    unlinked.stop_server(Signal::QUIT).await.unwrap();
+    let timeline = fixture.run_failover(&second).await;
+    fixture.attach_primary(second, &timeline).await;
+    fixture.insert_rows(1).await;
+    wait_for_log_message(&cascading, "has diverged from the timeline").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn server_does_not_adopt_a_timeline_that_it_cannot_be_compared_with() {
+    let mut fixture = Fixture::start().await;
+    let mut first = fixture.create_backup("recovery.signal").await;
+    let second = fixture.start_standby("second", "").await;
+    fixture.insert_rows(100).await;
+    fixture.fence_timeline().await;
+    complete_recovery(&mut first).await;
+    let command = fixture.build_failover_command(&first);
+    fixture.run_failover(&second).await;
+    insert_local_rows(&second, 1000).await;
+    // The timeline ends with the second server's first segment, which the first one has removed.
+    let sql = "SELECT pg_walfile_name(pg_switch_wal())";
+    let name = second.run_query(sql).await.unwrap();
+    let segment = std::fs::read(second.data_directory.join("pg_wal").join(name)).unwrap();
+    let writer = fixture.client.open_writer(fixture.spec.id).await.unwrap();
+    writer.append(segment).await.unwrap();
+    first
+        .run_query("SELECT pg_switch_wal(); CHECKPOINT")
+        .await
+        .unwrap();
+
+    expect_failure(command, "has removed its WAL").await;
+    assert_eq!(list_slots(&first).await, "");
+
+    // As a standby, it is no candidate for the next failover either.
+    let settings = "restore_command = 'false'\nsynchronous_standby_names = 'walbroker'";
+    first.append_settings(settings).unwrap();
+    first.stop_server(Signal::INT).await.unwrap();
+    first.write_file("backup/standby.signal", b"").unwrap();
+    first.start_server().await.unwrap();
+    expect_failure(fixture.build_failover_command(&first), "has diverged").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn standby_that_crashes_during_its_promotion_can_be_promoted_again() {
+    let mut fixture = Fixture::start().await;
+    let mut standby = fixture.start_standby("standby", "").await;
+    fixture.insert_rows(1).await;
+    let end_lsn = fixture.write_unconfirmed_record(1).await;
+    fixture.crash_primary_at(end_lsn).await;
+    fixture.fence_timeline().await;
+    let condition = format!("pg_last_wal_replay_lsn() - '0/0' = {}", end_lsn.0);
+    standby.wait_for_condition(&condition).await.unwrap();
+    // A promotion removes standby.signal before it writes the new timeline's first record.
+    let slot = format!("walbroker_failover_{}", fixture.spec.id);
+    let sql = format!("SELECT pg_create_physical_replication_slot('{slot}', true)");
+    standby.run_query(&sql).await.unwrap();
+    std::fs::remove_file(standby.data_directory.join("standby.signal")).unwrap();
+    crash_and_restart(&mut standby).await;
+
+    expect_failure(fixture.build_init_command(&standby, &[]), "which is sealed").await;
+    let command = fixture.build_failover_command(&standby);
+    expect_failure(command, "restart it with standby.signal").await;
+    standby.write_file("standby/standby.signal", b"").unwrap();
+    crash_and_restart(&mut standby).await;
+    let timeline = fixture.run_failover(&standby).await;
+    fixture.attach_primary(standby, &timeline).await;
+    fixture.insert_rows(1).await;
+    wait_for_rows(&mut fixture.primary, 2).await;
+}

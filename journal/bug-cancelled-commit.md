@@ -1,0 +1,12 @@
+# PostgreSQL reports a cancelled commit as a success (open)
+
+**Found by.** A model that listed the known bugs from the documents.
+
+**Symptom.** The client gets a warning and a success, and a recovery lacks the transaction.
+
+**Cause.** PostgreSQL commits locally before it waits for a synchronous standby, and cannot roll back afterwards.
+
+**Why no fix is possible.** The test shows it while no `ingest` runs. walbroker receives and sends nothing in that run, whether or
+not the commit happens, so none of its behaviour can change the answer.
+
+**Test.** `postgres::known_issues::known_issue_cancelled_commit_succeeds_and_is_lost`.
