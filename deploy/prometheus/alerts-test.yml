@@ -69,3 +69,21 @@ tests:
         exp_alerts:
           - exp_labels: { node: "3", state: unknown, cause: not_reporting, summary: S, remedy: R, severity: warning }
             exp_annotations: { summary: "node 3: S", remedy: R }
+  - name: of one cluster's brokers, only the one that hears the most nodes raises its findings
+    interval: 1m
+    input_series:
+      - { series: 'walbroker_fleet_disconnected_nodes{instance="1", clusters="a"}', values: 0x20 }
+      - { series: 'walbroker_fleet_disconnected_nodes{instance="2", clusters="a"}', values: 3x20 }
+      - { series: 'walbroker_fleet_disconnected_nodes{instance="3", clusters="b"}', values: 3x20 }
+      - { series: 'walbroker_problem{instance="2", state="critical", cause="no_quorum", summary="S", remedy="R"}', values: 1x20 }
+      - { series: 'walbroker_problem{instance="3", state="critical", cause="no_page_server", summary="S", remedy="R"}', values: 1x20 }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: WalbrokerCritical
+        exp_alerts:
+          - exp_labels: { state: critical, cause: no_page_server, summary: S, remedy: R, severity: critical }
+            exp_annotations: { summary: "S", remedy: R }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="WalbrokerBrokerCutOff", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{ labels: '{instance="2"}', value: 1 }]

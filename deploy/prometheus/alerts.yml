@@ -2,21 +2,30 @@ groups:
   # The diagnosis that `walbroker status` prints. Nodes and brokers both export a node's findings.
   - name: walbroker-diagnosis
     rules:
+      # A broker that hears fewer nodes than another one mistakes them for dead.
+      - record: walbroker:broker_cut_off
+        expr: walbroker_fleet_disconnected_nodes > on (clusters) group_left min by (clusters) (walbroker_fleet_disconnected_nodes)
+      - alert: WalbrokerBrokerCutOff
+        expr: walbroker_fleet_disconnected_nodes and walbroker:broker_cut_off
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: Some nodes reach another broker, but not this one. Check the route and their broker setting.
       - alert: WalbrokerCritical
-        expr: max by (node, state, cause, summary, remedy) (walbroker_problem{state="critical"})
+        expr: max by (node, state, cause, summary, remedy) (walbroker_problem{state="critical"} unless on (instance) walbroker:broker_cut_off)
         for: 10s
         labels: { severity: critical }
         annotations: &diagnosis
           summary: "{{ if $labels.node }}node {{ $labels.node }}: {{ end }}{{ $labels.summary }}"
           remedy: "{{ $labels.remedy }}"
       - alert: WalbrokerDegraded
-        expr: max by (node, state, cause, summary, remedy) (walbroker_problem{state="degraded", cause!~"unverified|excluded"})
+        expr: max by (node, state, cause, summary, remedy) (walbroker_problem{state="degraded", cause!~"unverified|excluded"} unless on (instance) walbroker:broker_cut_off)
         for: 2m
         labels: { severity: warning }
         annotations: *diagnosis
       # Both are routine after a reboot.
       - alert: WalbrokerRecoverySlow
-        expr: max by (node, state, cause, summary, remedy) (walbroker_problem{cause=~"unverified|excluded"})
+        expr: max by (node, state, cause, summary, remedy) (walbroker_problem{cause=~"unverified|excluded"} unless on (instance) walbroker:broker_cut_off)
         for: 10m
         labels: { severity: warning }
         annotations: *diagnosis

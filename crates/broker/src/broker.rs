@@ -12,6 +12,7 @@ use walbroker_core::broker::{
 use walbroker_core::{Instant, TenantId};
 use walbroker_proto::v1::PublishResponse;
 
+use crate::pauses::PauseDetector;
 use crate::routing::{Input, Output, RoutingTask};
 
 /// The limit on one session's messages in the input queue, by flow control cost. Only a client that
@@ -31,6 +32,7 @@ pub struct Broker {
     /// Random, so that session ids differ after a restart.
     session_id_mask: u64,
     pub(crate) scan_permits: Arc<Semaphore>,
+    pub(crate) pauses: Arc<Mutex<PauseDetector>>,
 }
 
 impl Broker {
@@ -42,6 +44,7 @@ impl Broker {
             clock: Clock::start(),
             session_id_mask: rand::random(),
             scan_permits: Arc::new(Semaphore::new(crate::queries::MAX_CONCURRENT_SCANS)),
+            pauses: Arc::default(),
         };
         (broker.clone(), RoutingTask::new(broker, receiver))
     }

@@ -37,6 +37,7 @@ pub(crate) struct FleetMetrics {
     scrape_flag: ScrapeFlag,
     state: Gauge,
     nodes: Family<[(&'static str, String); 1], Gauge>,
+    disconnected_nodes: Family<[(&'static str, String); 1], Gauge>,
     timelines_without_quorum: Gauge,
     /// Empty until the first scan, because the values are unknown.
     lag_bytes: Family<[(&'static str, &'static str); 1], Gauge>,
@@ -53,6 +54,7 @@ impl FleetMetrics {
             scrape_flag,
             state: add_metric(registry, "state", "0 ok, 1 unknown, 2 degraded, 3 critical"),
             nodes: add_metric(registry, "nodes", "Nodes by health state"),
+            disconnected_nodes: add_metric(registry, "disconnected_nodes", "Nodes without a live session with this broker"),
             timelines_without_quorum: add_metric(registry, "timelines_without_quorum", "Timelines that cannot commit"),
             lag_bytes: add_metric(registry, "lag_bytes", "Log bytes that await delivery, upload or trimming, over all reported timelines"),
             max_lag_bytes: add_metric(registry, "max_lag_bytes", "The same for the worst timeline"),
@@ -62,6 +64,7 @@ impl FleetMetrics {
     }
 
     pub(crate) async fn run_updates(self, service: HealthService, context: ServiceContext) {
+        let mut cluster_labels = None;
         loop {
             tokio::time::sleep(UPDATE_INTERVAL).await;
             let mut clusters = service.list_clusters();
@@ -79,6 +82,16 @@ impl FleetMetrics {
             context.health.set_findings(diagnosis.findings);
             let no_quorum_count: u64 = results.iter().map(|it| it.no_quorum_count).sum();
             self.timelines_without_quorum.set(no_quorum_count as i64);
+            // The alert rules compare only brokers that serve the same clusters.
+            let names = Vec::from_iter(clusters.iter().map(ToString::to_string));
+            let labels = [("clusters", names.join(","))];
+            let count: usize = results.iter().map(|it| it.count_disconnected_nodes()).sum();
+            (self.disconnected_nodes.get_or_create(&labels)).set(count as i64);
+            if let Some(previous) = cluster_labels.replace(labels.clone())
+                && previous != labels
+            {
+                self.disconnected_nodes.remove(&previous);
+            }
             for state in STATES {
                 let nodes = results.iter().flat_map(|health| &health.nodes);
                 let count = nodes.filter(|node| node.diagnosis.state == state).count();
@@ -86,7 +99,6 @@ impl FleetMetrics {
                 self.nodes.get_or_create(&labels).set(count as i64);
             }
             if self.scrape_flag.0.swap(false, Relaxed) {
-                let names = clusters.iter().map(ToString::to_string).collect();
                 // A refused scan leaves the previous values.
                 _ = self.update_lag(&service, names).await;
             }

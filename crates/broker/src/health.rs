@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tonic::{Request, Response, Status};
 use walbroker_core::broker::{LagScan, TimelineView};
 use walbroker_core::health::{
-    FleetHealth, FleetObservation, HealthBoard, NodeReport, Roster, TimelineHealth,
+    Cause, Finding, FleetHealth, FleetObservation, HealthBoard, NodeReport, Roster, TimelineHealth,
     TimelineObservation, diagnose_certificate, diagnose_fleet, diagnose_timeline,
 };
 use walbroker_core::{ClusterId, Instant};
@@ -88,6 +88,10 @@ impl HealthService {
                 is_complete: !self.broker.is_rebuilding(),
             })
         });
+        let refusals = (self.broker).access_router(|router, _| router.list_refusals(cluster));
+        let create_finding =
+            |(node, error)| Finding::new(Cause::BrokerRefused, error).with_node(node);
+        health.add_node_findings(refusals.into_iter().map(create_finding).collect());
         if let Some(census) = health.start_census() {
             let mut scan = LagScan::new(cluster, 0);
             scan.census = Some(census);

@@ -6,6 +6,7 @@ mod dashboard;
 mod fleet_metrics;
 mod health;
 mod metrics;
+mod pauses;
 mod queries;
 mod routing;
 mod service;
@@ -95,6 +96,7 @@ async fn serve_endpoints(
     let ServiceContext {
         transport,
         shutdown,
+        liveness,
         ..
     } = context;
     let serving = async move {
@@ -104,6 +106,6 @@ async fn serve_endpoints(
     };
     tokio::select! {
         result = AbortOnDropHandle::new(io_handle.spawn(serving)) => Ok(result??),
-        never = routing_task.route_messages() => match never {},
+        never = routing_task.route_messages(liveness) => match never {},
     }
 }

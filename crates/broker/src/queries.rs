@@ -131,7 +131,8 @@ impl Broker {
     }
 
     pub(crate) fn is_rebuilding(&self) -> bool {
-        self.clock.now() < Instant::ZERO + REBUILD_PERIOD
+        let now = self.clock.now();
+        now < self.pauses.lock().get_resume_time(now) + REBUILD_PERIOD
     }
 
     fn build_ranking(

@@ -10,6 +10,7 @@ use tokio::time::timeout_at;
 use tonic::Status;
 use walbroker_core::Instant;
 use walbroker_core::broker::{BrokerMessage, ClientMessage, SessionError, SessionId};
+use walbroker_service::Liveness;
 
 use crate::Broker;
 use crate::broker::convert_error;
@@ -49,10 +50,12 @@ impl RoutingTask {
         }
     }
 
-    pub(crate) async fn route_messages(mut self) -> Infallible {
+    pub(crate) async fn route_messages(mut self, liveness: Liveness) -> Infallible {
         let clock = self.broker.clock;
         let mut next_expiry_time = clock.now();
         loop {
+            liveness.record_tick();
+            self.broker.pauses.lock().record_tick(clock.now());
             if next_expiry_time <= clock.now() {
                 next_expiry_time = self.broker.access_router(|router, now| {
                     now + router

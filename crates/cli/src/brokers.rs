@@ -12,7 +12,7 @@ use walbroker_proto::{Identity, Transport};
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) const REBUILDING_WARNING: &str =
-    "the broker has just started, so its view may be incomplete";
+    "the broker has just started or resumed, so its view may be incomplete";
 
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct BrokerAddresses {
@@ -37,15 +37,17 @@ impl BrokerAddresses {
         is_complete: impl Fn(&T) -> bool,
     ) -> anyhow::Result<T> {
         let query = async |channel| Ok(query(BrokerClient::new(channel)).await?.into_inner());
-        self.query_channels(transport, query, is_complete).await
+        self.query_channels(transport, query, |answer| !is_complete(answer))
+            .await
     }
 
-    /// Like [`Self::query_brokers`], for any service of a broker.
-    pub(crate) async fn query_channels<T>(
+    /// Like [`Self::query_brokers`], for any service of a broker. Returns the first answer for which
+    /// `count_missing` gives the default value, or else the last one with the lowest value.
+    pub(crate) async fn query_channels<T, Count: Ord + Default>(
         &self,
         transport: &Transport,
         query: impl AsyncFn(Channel) -> tonic::Result<T>,
-        is_complete: impl Fn(&T) -> bool,
+        count_missing: impl Fn(&T) -> Count,
     ) -> anyhow::Result<T> {
         let query_broker = async |address: &String| {
             let exchange = async {
@@ -61,15 +63,19 @@ impl BrokerAddresses {
                 })?
         };
         let mut queries: FuturesUnordered<_> = self.brokers.iter().map(query_broker).collect();
-        let (mut incomplete_answer, mut errors) = (None, Vec::new());
+        let (mut incomplete_answers, mut errors) = (Vec::new(), Vec::new());
         while let Some(result) = queries.next().await {
             match result {
-                Ok(answer) if is_complete(&answer) => return Ok(answer),
-                Ok(answer) => incomplete_answer = Some(answer),
+                Ok(answer) if count_missing(&answer) == Count::default() => return Ok(answer),
+                Ok(answer) => incomplete_answers.push(answer),
                 Err(error) => errors.push(walbroker_proto::format_error_chain(error.as_ref())),
             }
         }
-        incomplete_answer.with_context(|| errors.join("; "))
+        (incomplete_answers
+            .into_iter()
+            .rev()
+            .min_by_key(count_missing))
+        .with_context(|| errors.join("; "))
     }
 }
 

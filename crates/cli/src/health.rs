@@ -1,17 +1,23 @@
 //! Fetches and prints diagnoses.
 
+use std::time::Duration;
+
 use anyhow::ensure;
+use futures::future::join_all;
+use tokio::time::timeout;
 use walbroker_client::Client;
 use walbroker_core::health::{
     Cause, Finding, FleetHealth, HealthState, Roster, diagnose_certificate,
 };
 use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
 use walbroker_proto::v1::{GetFleetHealthRequest, HealthDocument};
+use walbroker_service::probe_node;
 
 use crate::brokers::BrokerAddresses;
 
 /// The text form lists this many findings of one cause.
 const MAX_PRINTED_FINDING_COUNT: usize = 5;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, clap::Args)]
 pub(crate) struct CheckArguments {
@@ -41,23 +47,48 @@ impl CheckArguments {
     }
 }
 
-/// Returns a broker's diagnosis of the nodes in the client's catalog.
+/// Returns the diagnosis of the nodes in the client's catalog, from the broker that hears the most.
 pub(crate) async fn query_fleet_health(
     client: &Client,
     brokers: &BrokerAddresses,
 ) -> anyhow::Result<FleetHealth> {
+    let mut roster = Roster::new(&client.get_catalog_client().get_catalog());
+    let health = query_best_broker(client, brokers, &roster).await?;
+    if health.count_disconnected_nodes() < health.nodes.len() {
+        return Ok(health);
+    }
+    // A broker that hears no node cannot tell whether they are down, or it is cut off.
+    let probes = roster.nodes.iter().map(async |entry| {
+        let probe = probe_node(client.get_transport(), &entry.spec, None);
+        matches!(timeout(PROBE_TIMEOUT, probe).await, Ok(Ok(_))).then_some(entry.spec.id)
+    });
+    roster.answering_nodes = join_all(probes).await.into_iter().flatten().collect();
+    match roster.answering_nodes.is_empty() {
+        true => Ok(health),
+        false => query_best_broker(client, brokers, &roster).await,
+    }
+}
+
+async fn query_best_broker(
+    client: &Client,
+    brokers: &BrokerAddresses,
+    roster: &Roster,
+) -> anyhow::Result<FleetHealth> {
     let catalog = client.get_catalog_client().get_catalog();
     let request = GetFleetHealthRequest {
         cluster: catalog.get_cluster_id().to_string(),
-        roster: Some(HealthDocument::from_value(&Roster::new(&catalog))),
+        roster: Some(HealthDocument::from_value(roster)),
     };
     let query = async |channel| {
         let response = (FleetHealthClient::new(channel).get_fleet_health(request.clone())).await?;
         response.get_ref().parse_value()
     };
-    let is_complete =
-        |health: &FleetHealth| health.diagnosis.find_cause(Cause::NotReporting).is_none();
-    (brokers.query_channels(client.get_transport(), query, is_complete)).await
+    let count_missing = |health: &FleetHealth| {
+        let findings = health.diagnosis.findings.iter();
+        let missing_reports = findings.filter(|it| it.has_cause(Cause::NotReporting));
+        (health.count_disconnected_nodes(), missing_reports.count())
+    };
+    (brokers.query_channels(client.get_transport(), query, count_missing)).await
 }
 
 /// An expired client certificate would otherwise look like a fleet that is down.

@@ -232,6 +232,7 @@ impl EventLoop {
     }
 
     fn handle_tick(&mut self) {
+        self.context.liveness.record_tick();
         self.node
             .set_store_suspended(self.storage.is_store_suspended());
         for session in self.sessions.close_stalled_sessions() {

@@ -94,6 +94,7 @@ impl HealthHooks {
         query: Inspection,
     ) {
         node.handle_findings(&query.findings);
+        node.update_observations(now);
         let (metrics, counts) = (&self.metrics, node.get_refusal_counts());
         let exported = std::mem::replace(&mut self.exported_refusals, counts);
         (metrics.refused_appends).inc_by(counts.retention_count - exported.retention_count);

@@ -64,6 +64,7 @@ pub async fn run_log_node(
     loop {
         let result = run_incarnation(&settings, &context, &metrics).await;
         context.readiness.set_ready(false);
+        context.liveness.record_exit();
         match result {
             Err(error) if matches!(error.downcast_ref(), Some(StoreError::Corrupt(_))) => {
                 metrics.corruptions.inc();

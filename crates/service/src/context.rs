@@ -41,6 +41,8 @@ pub struct ServiceContext {
     pub metrics: Arc<Mutex<Registry>>,
     /// The node sets it once it is registered and listening.
     pub readiness: Readiness,
+    /// The event loop records its ticks in it.
+    pub liveness: crate::Liveness,
     /// Cancelled by SIGTERM or Ctrl-C. The node then drains and returns.
     pub shutdown: CancellationToken,
     /// Cancelled by Ctrl-C. The node's drain then waits for no other node.
@@ -59,6 +61,7 @@ impl ServiceContext {
             health: crate::ProcessHealth::new(&mut registry),
             metrics: Arc::new(Mutex::new(registry)),
             readiness: Readiness::default(),
+            liveness: crate::Liveness::default(),
             shutdown: CancellationToken::new(),
             interrupt: CancellationToken::new(),
             event_log: EventLog::default(),

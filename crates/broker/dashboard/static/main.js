@@ -132,7 +132,7 @@ async function refreshPage() {
     renderFleet(fleet);
     [latestFleet, latestRankings] = [fleet, rankings];
     for (const plot of plots) plot.addSample(rankings, fleet.health.timeline_count !== 0);
-    const warning = fleet.is_rebuilding ? "The broker has just started, so its view may be incomplete." : "";
+    const warning = fleet.is_rebuilding ? "The broker has just started or resumed, so its view may be incomplete." : "";
     renderStates("live", fleet.health.state, warning);
     await renderTimelines();
   } catch (error) {

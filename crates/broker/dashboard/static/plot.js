@@ -2,7 +2,7 @@
 
 import { createElement, formatBytes, getElement } from "./format.js";
 import { patchChildren } from "./patch.js";
-import { isCurrentReplica } from "./views.js";
+import { formatLag, isCurrentReplica } from "./views.js";
 
 const MIN_SPAN_MS = 30_000;
 const MAX_SPAN_MS = 600_000;
@@ -33,9 +33,10 @@ export class LagPlot {
     const peakBytes = Math.max(1024, ...this.#samples.map(({ bytes }) => bytes));
     const scaleBytes = 2 ** Math.ceil(Math.log2(peakBytes));
     const worstBytes = timelines[0]?.[`${this.#metric}_bytes`] ?? 0;
+    const worstLag = formatLag(this.#metric, worstBytes, timelines.slice(0, 1));
     patchChildren(this.#container, [
-      createElement("strong", {}, isKnown ? formatBytes(total_bytes) : "unknown"),
-      createLabels(`worst timeline: ${isKnown ? formatBytes(worstBytes) : "unknown"}`, formatBytes(scaleBytes)),
+      createElement("strong", {}, isKnown ? formatLag(this.#metric, total_bytes, timelines) : "unknown"),
+      createLabels(`worst timeline: ${isKnown ? worstLag : "unknown"}`, formatBytes(scaleBytes)),
       this.#createGraph(now, spanMs, scaleBytes),
       createLabels(`${Math.round(spanMs / 1000)} s ago`, "now"),
     ]);

@@ -19,6 +19,15 @@ export function isCurrentReplica({ role, is_stale }) {
   return role === LOG_NODE && !is_stale;
 }
 
+/**
+ * Without its consumer's current report, a timeline's delivery lag is measured from an older position.
+ * @type {(metric: Metric, bytes: Uint64, entries: { reports: Report[] }[]) => string}
+ */
+export function formatLag(metric, bytes, entries) {
+  const isExact = entries.every(({ reports }) => reports.some(({ role, is_stale }) => role !== LOG_NODE && !is_stale));
+  return `${metric === "delivery_lag" && bytes > 0 && !isExact ? "≤ " : ""}${formatBytes(bytes)}`;
+}
+
 /** @type {(nodes: NodeHealth[]) => Element[]} */
 export function createRacks(nodes) {
   if (nodes.length === 0) {
@@ -128,7 +137,9 @@ export function createRanking(rankings, ranked) {
     rankings[ranked].timelines.map((entry) => {
       const { state, findings } = rankings.health[entry.timeline];
       const isKnown = entry.reports.some(isCurrentReplica);
-      const values = metrics.map((metric) => (isKnown ? formatBytes(entry[`${metric}_bytes`]) : "unknown"));
+      const values = metrics.map((metric) =>
+        isKnown ? formatLag(metric, entry[`${metric}_bytes`], [entry]) : "unknown",
+      );
       // A lesser cause, such as `down`, is a node's and would be mistaken for the timeline's.
       const badge = createBadge(state, state === "critical" ? findings[0].cause : null);
       return [entry.timeline, createTimelineLink(entry.timeline), ...values, badge];

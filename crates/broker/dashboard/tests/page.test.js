@@ -215,3 +215,14 @@ test("shows a missing quorum, and no lag as known with every node down", async (
   for (const name of names) signalNode(name, "SIGCONT");
   await page.locator('#health[data-state="ok"]').waitFor();
 });
+
+test("shows no stream and no exact delivery lag while the page servers are silent", async () => {
+  const names = cluster.nodes.map(({ name }) => name).filter((name) => name.startsWith("page-server"));
+  for (const name of names) signalNode(name, "SIGSTOP");
+  runCommand("timeline", "append", largeTimeline, "x");
+  await page.locator('.facts dt:text-is("Streaming") + dd', { hasText: "did not answer" }).waitFor();
+  await page.locator("#ranking tr", { hasText: largeTimeline }).getByText("≤").waitFor();
+  await page.locator("#plot-delivery_lag strong", { hasText: "≤" }).waitFor();
+  for (const name of names) signalNode(name, "SIGCONT");
+  await page.locator('#health[data-state="ok"]').waitFor();
+});

@@ -1,5 +1,8 @@
 //! `status`, `timeline status`, the live page's queries and the alerted metric agree on each fault.
 
+mod blocked_work;
+mod silent_broker;
+
 use std::io::Write;
 use std::time::Duration;
 

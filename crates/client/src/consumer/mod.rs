@@ -177,6 +177,12 @@ impl LogConsumer {
         self.consumer.iter_backlog()
     }
 
+    /// Iterates over the streams that wait for a source or for bytes: see
+    /// [`Consumer::iter_waiting_streams`].
+    pub fn iter_waiting_streams(&self) -> impl Iterator<Item = (TimelineId, Lsn)> {
+        self.consumer.iter_waiting_streams()
+    }
+
     /// Returns how many timelines lack a source: see [`Consumer::get_missing_sources`].
     pub fn get_missing_sources(&self) -> MissingSources {
         self.consumer.get_missing_sources()

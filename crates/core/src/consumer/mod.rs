@@ -284,6 +284,15 @@ impl Consumer {
         })
     }
 
+    /// Iterates over the owned timelines of [`Self::iter_backlog`] that are neither paused nor fenced,
+    /// with the end of their delivered bytes.
+    pub fn iter_waiting_streams(&self) -> impl Iterator<Item = (TimelineId, Lsn)> {
+        self.iter_backlog()
+            .filter_map(|(timeline, _)| self.streams.get_stream(timeline))
+            .filter(|stream| stream.state == StreamState::Active && !stream.is_follower())
+            .map(|stream| (stream.timeline, stream.lsn))
+    }
+
     /// Returns how many timelines lack a source, at most two report intervals ago.
     pub fn get_missing_sources(&self) -> MissingSources {
         self.missing_sources

@@ -97,7 +97,10 @@ impl<'a> Activities<'a> {
                     .unwrap_or_else(|| self.describe_trimming(spec))
             })),
             upload: qualify(describe(&|spec| self.describe_upload(spec, alarm.clone()))),
-            streaming: qualify(describe(&|spec| self.describe_streaming(spec))),
+            streaming: match diagnosis.find_cause(Cause::StreamStalled) {
+                Some(finding) => finding.to_string(),
+                None => qualify(describe(&|spec| self.describe_streaming(spec))),
+            },
         }
     }
 

@@ -41,6 +41,9 @@ define_causes! {
     TailMissing, "tail_missing", Critical,
     "offloaded log bytes are missing from the object store, and no peer has supplied them",
     "Check the store, start the log nodes that are down, and restore whatever was deleted under tails/. Appends still commit.";
+    ReadsFailing, "reads_failing", Critical,
+    "reads of committed log bytes keep failing",
+    "`walbroker timeline status` shows the error. Check the object store, and run `walbroker store verify`, which lists missing objects.";
     AppendsRefused, "appends_refused", Critical,
     "appends are refused, because the log cannot be trimmed",
     "Resolve the node's other findings, or the blocker that `walbroker timeline status` names.";
@@ -50,6 +53,12 @@ define_causes! {
     DiskStalled, "disk_stalled", Critical,
     "a disk write does not complete",
     "Check the device and its free space, or replace the machine.";
+    DiskSlow, "disk_slow", Critical,
+    "a recent disk write took longer than disk_stall_timeout",
+    "Check the device and its other users, or replace the machine.";
+    EventLoopStalled, "event_loop_stalled", Critical,
+    "the node's event loop is blocked, so it serves nothing",
+    "Check the machine's processors, memory and file systems, and restart the process.";
     StoreFailing, "store_failing", Critical,
     "requests to the object store fail",
     "Check the store, the route to it and the node's credentials. Uploads and trimming then resume by themselves.";
@@ -77,6 +86,9 @@ define_causes! {
     NoSource, "no_source", Critical,
     "the page server reaches no log node",
     "Check the log nodes, and the network between them and the page server.";
+    StreamStalled, "stream_stalled", Critical,
+    "no replica delivers a timeline's next bytes to its page server, so reads and trimming wait",
+    "Resolve the findings that `walbroker timeline status` shows on the replicas. `walbroker store verify` lists missing segments.";
     NoPageServer, "no_page_server", Critical,
     "every page server is down, so reads and trimming are stopped",
     "Start a page server.";
@@ -86,6 +98,15 @@ define_causes! {
     NodeDown, "down", Degraded,
     "the node is down or cut off",
     "Start it, and read its log if it exits. To retire it, run `walbroker node remove`.";
+    PeerUnreachable, "peer_unreachable", Degraded,
+    "the node does not reach other nodes that run",
+    "Check the firewall and the route between these nodes.";
+    BrokerRefused, "broker_refused", Degraded,
+    "a broker refuses the node's session or some of its timelines, which it then cannot help to trim",
+    "Raise the quota on the broker, or delete timelines.";
+    ConsumerAbsent, "consumer_absent", Degraded,
+    "an external consumer neither streams nor reports, so complete segments are not trimmed",
+    "Start the consumer, or retire it with `walbroker timeline set-consumer`.";
     Excluded, "excluded", Degraded,
     "the node is excluded from quorums, because it was silent",
     "It counts again by itself once its peers reach it. Otherwise its replicas are replaced after replacement_timeout.";

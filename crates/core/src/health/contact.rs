@@ -14,7 +14,7 @@ pub enum NodeContact {
     Silent(String),
 }
 
-/// Returns the findings on `node`. `fleet` adds whether other nodes reach it.
+/// Returns the findings on `node`. `fleet` adds what only a broker can tell.
 pub fn diagnose_contact(
     catalog: &Catalog,
     node: NodeId,
@@ -36,6 +36,8 @@ pub fn diagnose_contact(
         (NodeContact::Answered, _) => vec![Finding::new(Cause::NotReporting, "")],
         (NodeContact::Reported(report), _) => report.findings.clone(),
     };
+    let broker_causes = [Cause::PeerUnreachable, Cause::BrokerRefused].into_iter();
+    findings.extend(broker_causes.filter_map(|cause| known?.diagnosis.find_cause(cause).cloned()));
     if catalog.get_exclusion_unix_seconds(node).is_some() {
         findings.push(Finding::new(Cause::Excluded, ""));
     }

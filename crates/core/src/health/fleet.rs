@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::correlation::{diagnose_links, find_unconsumed_timelines};
 use super::process::diagnose_verification;
-use super::timeline::find_quorum_cause;
+use super::timeline::{count_unknown_replicas, find_quorum_cause};
 use super::{Cause, Diagnosis, Finding, HealthBoard, Probe, Roster, RosterEntry};
 use crate::broker::{NodeView, TimelineView};
 use crate::progress::{NodeLoad, NodeRole};
-use crate::{Instant, NodeId, RackKey, TimelineId};
+use crate::{Instant, Membership, NodeId, RackKey, TimelineId};
 
 const REPLICA_COUNT: usize = 3;
 /// These keep a node from starting, so they stand until it reports again.
@@ -47,9 +48,14 @@ impl NodeHealth {
 }
 
 pub(super) fn stops_node(finding: &Finding) -> bool {
-    [Cause::NodeDown, Cause::Unreachable, Cause::DiskStalled]
-        .into_iter()
-        .any(|cause| finding.has_cause(cause))
+    [
+        Cause::NodeDown,
+        Cause::Unreachable,
+        Cause::DiskStalled,
+        Cause::EventLoopStalled,
+    ]
+    .into_iter()
+    .any(|cause| finding.has_cause(cause))
 }
 
 /// The diagnosis of a cluster.
@@ -66,6 +72,11 @@ pub struct FleetHealth {
     pub problem_timelines: Vec<TimelineId>,
     /// Ordered by id.
     pub nodes: Vec<NodeHealth>,
+    /// From the nodes' reports, for the broker's census.
+    #[serde(skip)]
+    moves: BTreeMap<TimelineId, Membership>,
+    #[serde(skip)]
+    excluded_nodes: BTreeSet<NodeId>,
 }
 
 /// Diagnoses each node. The caller completes the result with [`FleetHealth::start_census`].
@@ -117,6 +128,15 @@ pub fn diagnose_fleet(observation: FleetObservation) -> FleetHealth {
         let detail = "no node has sent the list of nodes since the broker started";
         findings.push(Finding::new(Cause::IncompleteView, detail));
     }
+    if !nodes.is_empty() && nodes.iter().all(|node| node.load.is_none()) {
+        let detail = "no node reaches this broker, which may itself be cut off";
+        findings.push(Finding::new(Cause::IncompleteView, detail));
+    }
+    let unconsumed_timelines = find_unconsumed_timelines(now, board);
+    if let Some(first) = unconsumed_timelines.first() {
+        let detail = format!("such as timeline {first}");
+        findings.push(Finding::new(Cause::ConsumerAbsent, detail));
+    }
     let is_down = |id| (nodes.iter()).any(|node| node.id == id && node.is_unavailable());
     let page_servers = (roster.nodes.iter()).filter(|it| it.spec.role == NodeRole::PageServer);
     if page_servers.clone().next().is_some()
@@ -128,15 +148,29 @@ pub fn diagnose_fleet(observation: FleetObservation) -> FleetHealth {
     let problem_timelines: BTreeSet<_> = (board.iter_current_reports(now))
         .flat_map(|report| report.timeline_findings.iter().map(|it| it.timeline))
         .collect();
-    FleetHealth {
+    let unconsumed_timelines = &BTreeSet::from_iter(unconsumed_timelines) - &problem_timelines;
+    let mut moves = Vec::from_iter(
+        board
+            .iter_current_reports(now)
+            .flat_map(|it| it.moves.clone()),
+    );
+    // The last entry of a timeline wins.
+    moves.sort_by_key(|(_, membership)| membership.version);
+    let mut health = FleetHealth {
         diagnosis: findings.into_iter().collect(),
         timeline_count: observation.roster.map(|it| board.count_timelines(it)),
         no_quorum_count: 0,
-        problem_timelines: (problem_timelines.into_iter())
+        problem_timelines: (problem_timelines.into_iter().chain(unconsumed_timelines))
             .take(MAX_LISTED_TIMELINE_COUNT)
             .collect(),
         nodes,
-    }
+        moves: moves.into_iter().collect(),
+        excluded_nodes: (board.iter_current_reports(now))
+            .filter_map(|report| report.is_excluded.then_some(report.node))
+            .collect(),
+    };
+    health.add_node_findings(diagnose_links(now, board, &health.nodes));
+    health
 }
 
 fn diagnose_member(
@@ -150,13 +184,18 @@ fn diagnose_member(
     // A minority of failures is more likely the probers' own fault.
     let probe_error =
         (2 * errors.len() > probes.len()).then(|| format!("{}: {}", entry.spec.address, errors[0]));
-    let is_probed_successfully = !probes.is_empty() && probe_error.is_none();
+    let is_probed_successfully = match probes {
+        [] => (observation.roster).is_some_and(|roster| roster.answering_nodes.contains(&id)),
+        _ => probe_error.is_none(),
+    };
     let mut findings = match (session, board.get_current_report(observation.now, id)) {
         (Some(_), Some(report)) => report.findings.clone(),
         (Some(view), None) => diagnose_load(view.load),
-        (None, _) if is_probed_successfully || !observation.is_complete => {
+        (None, report) if is_probed_successfully || !observation.is_complete => {
             let detail = "it has no session with the broker";
-            vec![Finding::new(Cause::NotReporting, detail)]
+            (report.into_iter().flat_map(|it| it.findings.clone()))
+                .chain([Finding::new(Cause::NotReporting, detail)])
+                .collect()
         }
         (None, _) => {
             let last_findings = (board.get_last_report(id).into_iter()).flat_map(|it| &it.findings);
@@ -195,6 +234,7 @@ fn diagnose_load(load: Option<NodeLoad>) -> Vec<Finding> {
 pub struct QuorumCensus {
     unavailable_nodes: BTreeSet<NodeId>,
     unavailable_rack_count: usize,
+    moves: BTreeMap<TimelineId, Membership>,
     reported_count: u64,
     counts: BTreeMap<Cause, u64>,
     sample: Vec<TimelineId>,
@@ -210,13 +250,23 @@ impl QuorumCensus {
             return;
         }
         self.reported_count += 1;
-        // A report may also be missing because its timeline is new, or its node cannot send it.
-        let unknown_count = (REPLICA_COUNT.saturating_sub(report_count))
-            .saturating_sub(self.unavailable_rack_count);
+        let unknown_count = count_unknown_replicas(report_count, self.unavailable_rack_count);
         let available = replicas.filter(|report| !self.unavailable_nodes.contains(&report.node));
         let has_quorum = |count: usize| count + unknown_count > REPLICA_COUNT / 2;
         let verified = available.clone().filter(|it| it.progress.is_verified);
-        let cause = find_quorum_cause(has_quorum(available.count()), has_quorum(verified.count()));
+        let cause = match self.moves.get(&view.timeline) {
+            None => find_quorum_cause(has_quorum(available.count()), has_quorum(verified.count())),
+            Some(membership) => {
+                let is_available = |node| !self.unavailable_nodes.contains(&node);
+                let is_unverified = |node| {
+                    (available.clone()).any(|it| it.node == node && !it.progress.is_verified)
+                };
+                find_quorum_cause(
+                    membership.has_quorum(is_available),
+                    membership.has_quorum(|node| is_available(node) && !is_unverified(node)),
+                )
+            }
+        };
         if let Some(cause) = cause {
             *self.counts.entry(cause).or_default() += 1;
             if self.sample.len() < MAX_LISTED_TIMELINE_COUNT {
@@ -235,6 +285,8 @@ impl FleetHealth {
             no_quorum_count: 0,
             problem_timelines: Vec::new(),
             nodes: Vec::new(),
+            moves: BTreeMap::new(),
+            excluded_nodes: BTreeSet::new(),
         }
     }
 
@@ -244,22 +296,47 @@ impl FleetHealth {
         Some(&self.nodes[index])
     }
 
+    /// Returns the findings on `node`, which may be an external consumer without a session.
+    pub fn list_node_findings(&self, node: NodeId) -> Vec<Finding> {
+        let findings = self.diagnosis.findings.iter();
+        findings
+            .filter(|it| it.node == Some(node))
+            .cloned()
+            .collect()
+    }
+
+    /// Counts the nodes without a live session. Of two brokers, the one with fewer has the better view.
+    pub fn count_disconnected_nodes(&self) -> usize {
+        self.nodes.iter().filter(|node| node.load.is_none()).count()
+    }
+
+    fn iter_log_nodes(&self) -> impl Iterator<Item = &NodeHealth> {
+        (self.nodes.iter()).filter(|node| node.role == NodeRole::LogNode)
+    }
+
+    fn count_racks(&self, is_included: impl Fn(&&NodeHealth) -> bool) -> usize {
+        let nodes = self.iter_log_nodes().filter(is_included);
+        BTreeSet::from_iter(nodes.map(|node| RackKey::new(&node.rack))).len()
+    }
+
+    pub(super) fn count_unavailable_racks(&self) -> usize {
+        self.count_racks(|node| node.is_unavailable())
+    }
+
     /// Returns a census for the caller to feed and pass to [`Self::finish_census`]. A timeline has
-    /// one replica per rack, so none is needed while at most one rack is impaired.
+    /// one replica per rack in each of its sets, so none is needed while at most one rack is impaired.
     pub fn start_census(&self) -> Option<QuorumCensus> {
-        let log_nodes = (self.nodes.iter()).filter(|node| node.role == NodeRole::LogNode);
-        let count_racks = |is_included: fn(&&NodeHealth) -> bool| {
-            let nodes = log_nodes.clone().filter(is_included);
-            BTreeSet::from_iter(nodes.map(|node| RackKey::new(&node.rack))).len()
-        };
-        let impaired_rack_count = count_racks(|node| {
-            node.is_unavailable() || node.diagnosis.find_cause(Cause::Unverified).is_some()
+        let is_unavailable =
+            |node: &&NodeHealth| node.is_unavailable() || self.excluded_nodes.contains(&node.id);
+        let impaired_rack_count = self.count_racks(|node| {
+            is_unavailable(node) || node.diagnosis.find_cause(Cause::Unverified).is_some()
         });
         (impaired_rack_count > 1).then(|| QuorumCensus {
-            unavailable_nodes: (log_nodes.clone().filter(|node| node.is_unavailable()))
+            unavailable_nodes: (self.iter_log_nodes().filter(is_unavailable))
                 .map(|node| node.id)
                 .collect(),
-            unavailable_rack_count: count_racks(|node| node.is_unavailable()),
+            unavailable_rack_count: self.count_unavailable_racks(),
+            moves: self.moves.clone(),
             ..QuorumCensus::default()
         })
     }
@@ -281,6 +358,16 @@ impl FleetHealth {
             let suffix = if count == 1 { "" } else { "s" };
             Finding::new(cause, format!("{count} timeline{suffix}"))
         }));
+    }
+
+    /// Adds each finding to the fleet and, if the fleet lists it, to the finding's node.
+    pub fn add_node_findings(&mut self, findings: Vec<Finding>) {
+        for node in &mut self.nodes {
+            let own_findings = findings.iter().filter(|it| it.node == Some(node.id));
+            let earlier_findings = std::mem::take(&mut node.diagnosis.findings).into_iter();
+            node.diagnosis = earlier_findings.chain(own_findings.cloned()).collect();
+        }
+        self.add_findings(findings);
     }
 
     /// Adds findings on the whole fleet, which precede the nodes' findings of the same state.

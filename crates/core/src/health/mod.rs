@@ -9,9 +9,11 @@ mod activities;
 mod board;
 mod cause;
 mod contact;
+mod correlation;
 mod fleet;
 mod process;
 mod report;
+mod stalls;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -32,6 +34,7 @@ pub use self::process::{
 pub use self::report::{
     NodeReport, Probe, ReplicaDetail, Roster, RosterEntry, TailReference, TimelineFinding,
 };
+pub use self::stalls::StallTracker;
 pub use self::timeline::{
     ReplicaHealth, ReplicaObservation, TimelineHealth, TimelineObservation, diagnose_timeline,
 };

@@ -1,5 +1,6 @@
 //! What a node concludes about itself.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -9,7 +10,7 @@ use super::{Cause, Finding, ReplicaDetail, TimelineFinding};
 use crate::page::has_compaction_backlog;
 use crate::progress::NodeLoad;
 use crate::timeouts::{STREAMING_PROMISE, UPLOAD_PROMISE};
-use crate::{TenantId, TimelineId};
+use crate::{Membership, NodeId, TenantId, TimelineId};
 
 const MAX_CHECKPOINT_DURATION: Duration = Duration::from_secs(60);
 /// A retry usually overcomes a shorter series of failures.
@@ -32,6 +33,10 @@ pub struct ProcessFacts {
     pub page_server: Option<PageServerFacts>,
     /// Conditions that a task of the node has recognized by itself, with their details.
     pub conditions: Vec<(Cause, String)>,
+    /// Every timeline that a page server cannot stream, with the detail.
+    pub stream_problems: Vec<(TimelineId, Cause, String)>,
+    /// The timelines whose findings the report must have.
+    pub requested_timelines: Vec<TimelineId>,
 }
 
 /// An unbroken series of failed requests of one kind.
@@ -49,15 +54,23 @@ pub struct LogNodeFacts {
     /// The budget without other files: the setting, or the size of the file system.
     pub configured_budget_bytes: u64,
     pub stalled_write_duration: Option<Duration>,
+    /// Of a recently completed write that exceeded `disk_stall_timeout`.
+    pub slow_write_duration: Option<Duration>,
     pub max_upload_wait: Duration,
     pub is_upload_limited: bool,
-    /// Every replica that has an alarm or would refuse an append, with the detail.
+    /// Every replica that has an alarm, fails reads or would refuse an append, with the detail.
     pub replica_problems: Vec<(TimelineId, Cause, String)>,
     /// The tenants that are at their rate limits, with the detail.
     pub limited_tenants: FxHashMap<TenantId, String>,
     /// Those of the requested timelines.
     pub replicas: Vec<ReplicaDetail>,
     pub tails: Option<Vec<super::TailReference>>,
+    /// See [`super::NodeReport`] for these four.
+    pub is_excluded: bool,
+    pub silent_peers: Vec<NodeId>,
+    pub moves: BTreeMap<TimelineId, Membership>,
+    /// All of them, not a sample.
+    pub unconsumed_timelines: BTreeMap<TimelineId, [NodeId; 3]>,
 }
 
 /// For how long each problem of a page server has lasted.
@@ -81,27 +94,27 @@ pub fn diagnose_process(facts: &ProcessFacts) -> (Vec<Finding>, Vec<TimelineFind
     findings.extend(facts.store_failure.as_ref().and_then(diagnose_store));
     findings.extend((facts.conditions.iter()).map(|(cause, detail)| Finding::new(*cause, detail)));
     findings.extend(facts.page_server.iter().flat_map(diagnose_page_server));
+    findings.extend(facts.log_node.iter().flat_map(diagnose_log_node));
+    let replica_problems = facts.log_node.iter().flat_map(|it| &it.replica_problems);
+    let all_problems = replica_problems.chain(&facts.stream_problems);
     let mut timeline_findings = Vec::new();
-    if let Some(node) = &facts.log_node {
-        findings.extend(diagnose_log_node(node));
-        for cause in Cause::ALL {
-            let problems = (node.replica_problems.iter()).filter(|problem| problem.1 == *cause);
-            if let Some((first, ..)) = problems.clone().next() {
-                let detail = match problems.clone().count() {
-                    1 => format!("timeline {first}"),
-                    count => format!("{count} timelines, such as {first}"),
-                };
-                findings.push(Finding::new(*cause, detail));
-            }
-            let is_requested = |timeline| node.replicas.iter().any(|it| it.spec.id == timeline);
-            let sample = problems.enumerate().filter_map(|(index, problem)| {
-                (index < MAX_TIMELINE_FINDING_COUNT || is_requested(problem.0)).then_some(problem)
-            });
-            timeline_findings.extend(sample.map(|(timeline, cause, detail)| TimelineFinding {
-                timeline: *timeline,
-                finding: Finding::new(*cause, detail),
-            }));
+    for cause in Cause::ALL {
+        let problems = all_problems.clone().filter(|problem| problem.1 == *cause);
+        if let Some((first, ..)) = problems.clone().next() {
+            let detail = match problems.clone().count() {
+                1 => format!("timeline {first}"),
+                count => format!("{count} timelines, such as {first}"),
+            };
+            findings.push(Finding::new(*cause, detail));
         }
+        let sample = problems.enumerate().filter_map(|(index, problem)| {
+            let is_requested = facts.requested_timelines.contains(&problem.0);
+            (index < MAX_TIMELINE_FINDING_COUNT || is_requested).then_some(problem)
+        });
+        timeline_findings.extend(sample.map(|(timeline, cause, detail)| TimelineFinding {
+            timeline: *timeline,
+            finding: Finding::new(*cause, detail),
+        }));
     }
     (findings, timeline_findings)
 }
@@ -146,6 +159,10 @@ fn diagnose_log_node(facts: &LogNodeFacts) -> Vec<Finding> {
     }
     if let Some(duration) = facts.stalled_write_duration {
         findings.push(create_timed_finding(Cause::DiskStalled, duration));
+    }
+    if let Some(duration) = facts.slow_write_duration {
+        let detail = format!("{} ms", duration.as_millis());
+        findings.push(Finding::new(Cause::DiskSlow, detail));
     }
     if facts.max_upload_wait > UPLOAD_PROMISE {
         let duration = facts.max_upload_wait;

@@ -1,6 +1,6 @@
 //! What a node tells the brokers about its health, about once a second.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -8,9 +8,13 @@ use super::Finding;
 use crate::catalog::{Catalog, CatalogScope, NodeSpec, NodeState, TimelineSpec};
 use crate::progress::NodeRole;
 use crate::storage::TailId;
-use crate::{BatchId, CatalogVersion, ClusterId, NodeId, RackKey, StreamEpoch, TimelineId};
+use crate::{
+    BatchId, CatalogVersion, ClusterId, Membership, NodeId, RackKey, StreamEpoch, TimelineId,
+};
 
 const PROBED_NODE_COUNT: usize = 3;
+/// Requests are billed, so their rate must not grow with the fleet.
+const STORE_PROBER_COUNT: usize = 2;
 
 /// It travels as JSON, so a later field needs `#[serde(default)]`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,10 +35,20 @@ pub struct NodeReport {
     pub probes: Vec<Probe>,
     /// Present if the broker has asked for it.
     pub roster: Option<Roster>,
-    /// The node's replicas of the timelines that the broker has asked about.
+    /// The node's replicas of the timelines that the broker has asked about. A page server describes
+    /// all of these timelines, from its catalog.
     pub replicas: Vec<ReplicaDetail>,
     /// Present if the caller has asked a log node for them.
     pub tails: Option<Vec<TailReference>>,
+    /// Whether a log node knows that it counts toward no quorum.
+    pub is_excluded: bool,
+    /// The log nodes that share a timeline with this one, and whose sessions with it are silent.
+    pub silent_peers: Vec<NodeId>,
+    /// A bounded number of the node's replica moves that include a peer which does not respond.
+    pub moves: BTreeMap<TimelineId, Membership>,
+    /// The members of the timelines whose replica here waits for an external consumer: the requested
+    /// ones, and those with the lowest ids, so that the members' samples overlap.
+    pub unconsumed_timelines: BTreeMap<TimelineId, [NodeId; 3]>,
 }
 
 /// A tail object that holds bytes of a log node's replicas.
@@ -105,6 +119,9 @@ pub struct Roster {
     pub nodes: Vec<RosterEntry>,
     /// Their processes may still run.
     pub removed_nodes: Vec<NodeId>,
+    /// The nodes that have just answered the client which sends the roster.
+    #[serde(default)]
+    pub answering_nodes: BTreeSet<NodeId>,
 }
 
 /// A node of the catalog that is not removed.
@@ -129,7 +146,16 @@ impl Roster {
             timeline_count: count_timelines(catalog),
             nodes: nodes.into_iter().map(create_entry).collect(),
             removed_nodes: removed.iter().map(|spec| spec.id).collect(),
+            answering_nodes: BTreeSet::new(),
         }
+    }
+
+    /// Returns whether `node` is one of the log nodes that test the store's writes every few seconds.
+    pub fn is_store_prober(&self, node: NodeId) -> bool {
+        (self.nodes.iter())
+            .filter(|entry| entry.spec.role == NodeRole::LogNode && !entry.is_excluded)
+            .take(STORE_PROBER_COUNT)
+            .any(|entry| entry.spec.id == node)
     }
 
     /// Returns the nodes whose addresses `prober` tests. They are spread over a ring that is ordered

@@ -1,5 +1,7 @@
 //! Cases that a running cluster reaches only by chance. `end_to_end::health` covers each fault.
 
+mod partial_views;
+
 use std::time::Duration;
 
 use super::*;
@@ -36,7 +38,7 @@ fn create_roster(version: u64) -> Roster {
         version: CatalogVersion(version),
         timeline_count: Some(1),
         nodes: MEMBERS.map(create_entry).into(),
-        removed_nodes: Vec::new(),
+        ..Roster::default()
     }
 }
 
@@ -303,7 +305,7 @@ fn create_observation(uploaded_lsn: u64, durable_lsn: u64, start_lsn: u64) -> Ti
         }),
         replicas: MEMBERS.map(|node| (node, replica.clone())).into(),
         applied_lsn: Some(Lsn(3000)),
-        consumer_findings: Vec::new(),
+        ..TimelineObservation::default()
     }
 }
 

@@ -6,22 +6,30 @@ use serde::{Deserialize, Serialize};
 
 use super::activities::Activities;
 use super::fleet::stops_node;
-use super::{Blockers, Cause, Diagnosis, Finding, FleetHealth, HealthBoard, HealthState};
-use crate::broker::TimelineView;
-use crate::catalog::{ConsumerSpec, TimelineSpec};
+use super::{
+    Blockers, Cause, Diagnosis, Finding, FleetHealth, HealthBoard, HealthState, NodeReport,
+};
+use crate::broker::{ReportView, TimelineView};
+use crate::catalog::TimelineSpec;
 use crate::progress::{LeasePromise, NodeRole, Progress};
-use crate::{Instant, Lsn, NodeId, StreamEpoch, Term};
+use crate::{Instant, Lsn, NodeId, StreamEpoch, Term, TimelineId};
 
 const REPLICA_COUNT: usize = 3;
 
-/// The causes that a node's report sums over its replicas. Each replica has its own finding.
-const REPLICA_CAUSES: [Cause; 5] = [
+/// The causes that a node's report sums over its timelines. Each timeline has its own finding.
+const REPLICA_CAUSES: [Cause; 7] = [
+    Cause::ReadsFailing,
+    Cause::StreamStalled,
     Cause::SegmentMismatch,
     Cause::LogLost,
     Cause::AppendsRefused,
     Cause::Unverified,
     Cause::RateLimited,
 ];
+
+fn is_summed(finding: &Finding) -> bool {
+    REPLICA_CAUSES.iter().any(|&cause| finding.has_cause(cause))
+}
 
 /// What is known about one replica.
 #[derive(Clone, Debug, Default)]
@@ -35,6 +43,8 @@ pub struct ReplicaObservation {
     pub node_findings: Vec<Finding>,
     /// The node's findings on this timeline.
     pub own_findings: Vec<Finding>,
+    /// Whether the replica waits for an absent external consumer. `None` without its node's report.
+    pub is_unconsumed: Option<bool>,
 }
 
 /// What is known about one timeline, from its nodes or from a broker.
@@ -47,6 +57,10 @@ pub struct TimelineObservation {
     pub applied_lsn: Option<Lsn>,
     /// The findings on the timeline's page server.
     pub consumer_findings: Vec<Finding>,
+    /// The page server's findings on this timeline.
+    pub stream_findings: Vec<Finding>,
+    /// The racks with an unavailable log node. Without `spec`, they explain missing replicas.
+    pub unavailable_rack_count: usize,
 }
 
 /// The state of one replica.
@@ -83,6 +97,12 @@ pub(super) fn find_quorum_cause(are_available: bool, are_verified: bool) -> Opti
     }
 }
 
+/// Counts the replicas without a report that may still vote, because the timeline is new or their
+/// node cannot send one. Each unavailable rack accounts for one missing report.
+pub(super) fn count_unknown_replicas(report_count: usize, unavailable_rack_count: usize) -> usize {
+    REPLICA_COUNT.saturating_sub(report_count + unavailable_rack_count)
+}
+
 /// Diagnoses a timeline. It inherits the findings of its nodes, which explain its own.
 pub fn diagnose_timeline(observation: &TimelineObservation) -> TimelineHealth {
     let quorum_finding = diagnose_quorum(observation);
@@ -97,9 +117,17 @@ pub fn diagnose_timeline(observation: &TimelineObservation) -> TimelineHealth {
         });
         findings.extend(diagnosis.findings);
     }
-    findings.extend(observation.consumer_findings.iter().cloned());
+    let inherited = (observation.consumer_findings.iter()).filter(|it| !is_summed(it));
+    findings.extend(inherited.chain(&observation.stream_findings).cloned());
+    let answers = (observation.replicas.values()).filter_map(|it| it.is_unconsumed);
+    if answers.reduce(|first, second| first && second) == Some(true) {
+        findings.push(Finding::new(Cause::ConsumerAbsent, ""));
+    }
     if replicas.len() < REPLICA_COUNT {
         let detail = format!("{} of {REPLICA_COUNT} replicas report", replicas.len());
+        findings.push(Finding::new(Cause::IncompleteView, detail));
+    } else if observation.spec.is_none() && observation.applied_lsn.is_none() {
+        let detail = "no consumer reports, and no node has described the timeline yet";
         findings.push(Finding::new(Cause::IncompleteView, detail));
     }
     let activities = Activities::new(observation);
@@ -129,7 +157,8 @@ fn diagnose_quorum(observation: &TimelineObservation) -> Option<Finding> {
     let has_quorum = |is_included: fn(&ReplicaObservation) -> bool| match observation.spec {
         Some(spec) => (spec.membership).has_quorum(|it| replicas.get(&it).is_none_or(is_included)),
         None => {
-            let unknown_count = REPLICA_COUNT.saturating_sub(replicas.len());
+            let unknown_count =
+                count_unknown_replicas(replicas.len(), observation.unavailable_rack_count);
             count_replicas(is_included) + unknown_count > REPLICA_COUNT / 2
         }
     };
@@ -142,6 +171,13 @@ fn diagnose_quorum(observation: &TimelineObservation) -> Option<Finding> {
 }
 
 impl ReplicaObservation {
+    /// Adds what the `report` of the replica's node says about `timeline`.
+    pub fn add_report(&mut self, report: &NodeReport, timeline: TimelineId) {
+        self.own_findings = report.list_timeline_findings(timeline);
+        self.is_unconsumed = Some(report.unconsumed_timelines.contains_key(&timeline));
+        self.is_excluded |= report.is_excluded;
+    }
+
     pub(super) fn is_unavailable(&self) -> bool {
         self.is_excluded || self.node_findings.iter().any(stops_node)
     }
@@ -155,7 +191,6 @@ impl ReplicaObservation {
     }
 
     fn list_findings(&self, node: NodeId) -> impl Iterator<Item = Finding> {
-        let is_summed = |it: &&Finding| REPLICA_CAUSES.iter().any(|&cause| it.has_cause(cause));
         let mut findings: Vec<_> = (self.node_findings.iter().filter(|it| !is_summed(it)))
             .chain(&self.own_findings)
             .cloned()
@@ -186,32 +221,40 @@ impl TimelineObservation {
         fleet: &FleetHealth,
         view: &TimelineView,
     ) -> Self {
-        let mut observation = Self::default();
-        let mut consumer_node = None;
-        for report in view.reports.iter().map(|view| view.report) {
+        let mut observation = Self {
+            unavailable_rack_count: fleet.count_unavailable_racks(),
+            ..Self::default()
+        };
+        let mut consumer = None;
+        for &ReportView {
+            report, is_stale, ..
+        } in &view.reports
+        {
             if report.role == NodeRole::LogNode {
                 let replica = observation.replicas.entry(report.node).or_default();
                 replica.progress = Some(report.progress);
-            } else if Some(report.progress.commit_lsn) >= observation.applied_lsn {
-                observation.applied_lsn = Some(report.progress.commit_lsn);
-                consumer_node = Some(report.node);
+            } else {
+                consumer = consumer.max(Some((!is_stale, report.progress.commit_lsn, report.node)));
             }
         }
-        for (&node, replica) in &mut observation.replicas {
-            let Some(report) = board.get_current_report(now, node) else {
-                continue;
-            };
-            replica.own_findings = report.list_timeline_findings(view.timeline);
-            if let Some(detail) = report
+        observation.applied_lsn =
+            consumer.and_then(|(is_current, lsn, _)| is_current.then_some(lsn));
+        let mut consumer_node = consumer.map(|(.., node)| node);
+        // A page server describes the timeline too, so its members are known while all are down.
+        for report in board.iter_current_reports(now) {
+            let detail = report
                 .replicas
                 .iter()
-                .find(|it| it.spec.id == view.timeline)
+                .find(|it| it.spec.id == view.timeline);
+            if let Some(replica) = observation.replicas.get_mut(&report.node) {
+                replica.add_report(report, view.timeline);
+                replica.stream = detail.map(|it| (it.stream_epoch, it.is_streaming));
+            }
+            let known_version = observation.spec.map(|spec| spec.membership.version);
+            if let Some(detail) = detail
+                && known_version < Some(detail.spec.membership.version)
             {
-                replica.stream = Some((detail.stream_epoch, detail.is_streaming));
-                let known_version = observation.spec.map(|spec| spec.membership.version);
-                if known_version < Some(detail.spec.membership.version) {
-                    (observation.spec, consumer_node) = (Some(detail.spec), detail.consumer_node);
-                }
+                (observation.spec, consumer_node) = (Some(detail.spec), detail.consumer_node);
             }
         }
         if let Some(spec) = observation.spec {
@@ -219,13 +262,22 @@ impl TimelineObservation {
             for node in spec.membership.iter_nodes() {
                 observation.replicas.entry(node).or_default();
             }
-            consumer_node.take_if(|_| matches!(spec.consumer, ConsumerSpec::External(_)));
         }
-        let get_findings = |node| Some(fleet.get_node(node)?.diagnosis.findings.clone());
         for (&node, replica) in &mut observation.replicas {
-            replica.node_findings = get_findings(node).unwrap_or_default();
+            replica.node_findings = fleet.list_node_findings(node);
         }
-        observation.consumer_findings = consumer_node.and_then(get_findings).unwrap_or_default();
+        if let Some(node) = consumer_node {
+            observation.consumer_findings = fleet.list_node_findings(node);
+            if let Some(report) = board.get_current_report(now, node) {
+                observation.add_consumer_report(report, view.timeline);
+            }
+        }
         observation
+    }
+
+    /// Adds what the `report` of the timeline's page server says about `timeline`.
+    pub fn add_consumer_report(&mut self, report: &NodeReport, timeline: TimelineId) {
+        let findings = report.list_timeline_findings(timeline).into_iter();
+        self.stream_findings = findings.map(|it| it.with_node(report.node)).collect();
     }
 }

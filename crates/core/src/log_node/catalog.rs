@@ -164,6 +164,7 @@ impl LogNode {
         let spec = catalog
             .get_timeline(timeline)
             .filter(|spec| spec.membership.contains(context.node));
+        (context.observations).track_timeline(context.now, timeline, spec);
         if let (Some(spec), Some(replica)) = (spec, self.replicas.get_replica(timeline))
             && replica.spec.consumer != spec.consumer
         {

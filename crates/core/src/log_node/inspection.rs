@@ -5,8 +5,12 @@ use std::collections::BTreeMap;
 use super::LogNode;
 use super::replica::Replica;
 use crate::health::{Cause, Finding, LogNodeFacts, TailReference};
+use crate::peer_table::PeerState;
 use crate::protocol::Refusal;
-use crate::{Instant, TimelineId};
+use crate::{Instant, Membership, NodeId, TimelineId};
+
+/// Limits a report to about 150 KB.
+const MAX_REPORTED_MOVE_COUNT: usize = 1024;
 
 /// The findings that explain a refusal better than the replica's positions do.
 const ROOT_CAUSES: [Cause; 4] = [
@@ -17,6 +21,16 @@ const ROOT_CAUSES: [Cause; 4] = [
 ];
 
 impl LogNode {
+    /// Samples the conditions whose duration matters. The driver calls it before each
+    /// [`Self::inspect_health`].
+    pub fn update_observations(&mut self, now: Instant) {
+        let observations = &mut self.context.observations;
+        observations.expire_failures(now, self.context.disk.get_write_start());
+        observations.sample_consumers(now, |timeline| {
+            (self.replicas.get_replica(timeline)).is_some_and(Replica::is_awaiting_consumer)
+        });
+    }
+
     /// Finds the replicas with a problem, and describes those of `timelines`. The caller fills in
     /// `configured_budget_bytes`.
     pub fn inspect_health(&self, now: Instant, timelines: &[TimelineId]) -> LogNodeFacts {
@@ -38,6 +52,10 @@ impl LogNode {
         for timeline in self.list_timelines_with_missing_tail() {
             replica_problems.push((timeline, Cause::TailMissing, String::new()));
         }
+        let observations = &context.observations;
+        for (timeline, detail) in observations.iter_read_failures() {
+            replica_problems.push((timeline, Cause::ReadsFailing, detail));
+        }
         replica_problems.extend(timelines.iter().filter_map(|&timeline| {
             let refusal = self
                 .replicas
@@ -49,6 +67,7 @@ impl LogNode {
             load: statistics.load,
             configured_budget_bytes: statistics.load.disk_budget_bytes,
             stalled_write_duration: stall_start.map(|start| now - start),
+            slow_write_duration: observations.slow_write.map(|(_, duration)| duration),
             max_upload_wait: statistics.max_upload_wait,
             is_upload_limited: context.uploads.is_limit_exceeded(),
             replica_problems,
@@ -57,7 +76,32 @@ impl LogNode {
                 .filter_map(|timeline| Some(self.replicas.get_replica(*timeline)?.build_detail()))
                 .collect(),
             tails: None,
+            is_excluded: context.is_excluded(),
+            silent_peers: self.list_silent_peers(now),
+            moves: (observations.moving_timelines.iter())
+                .filter_map(|&timeline| Some((timeline, self.get_membership(timeline)?)))
+                .filter(|(_, it)| {
+                    !it.iter_peers(context.node)
+                        .all(|peer| context.is_peer_alive(peer))
+                })
+                .take(MAX_REPORTED_MOVE_COUNT)
+                .collect(),
+            unconsumed_timelines: (observations.iter_unconsumed(now))
+                .filter_map(|timeline| Some((timeline, self.get_membership(timeline)?.members)))
+                .collect(),
         }
+    }
+
+    fn get_membership(&self, timeline: TimelineId) -> Option<Membership> {
+        Some(self.replicas.get_replica(timeline)?.spec.membership)
+    }
+
+    fn list_silent_peers(&self, now: Instant) -> Vec<NodeId> {
+        let context = &self.context;
+        (context.peers.iter_peers().map(|(peer, _)| peer))
+            .filter(|&peer| peer != context.node && context.writer.get_links().is_requested(peer))
+            .filter(|&peer| context.peers.get_state(now, peer) == PeerState::Dead)
+            .collect()
     }
 
     /// Lists the tail objects that the replicas refer to. It visits every replica.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use walbroker_core::Instant;
-use walbroker_core::health::{PageServerFacts, ProcessFacts};
+use walbroker_core::health::{PageServerFacts, ProcessFacts, StallTracker};
 
 use super::Server;
 
@@ -13,6 +13,7 @@ pub(super) struct ProblemTimes {
     paused: Option<Instant>,
     unclaimed: Option<Instant>,
     isolated: Option<Instant>,
+    streams: StallTracker,
 }
 
 impl Server {
@@ -35,6 +36,7 @@ impl Server {
         };
         ProcessFacts {
             page_server: Some(facts),
+            stream_problems: (times.streams).find_stalls(now, self.consumer.iter_waiting_streams()),
             ..ProcessFacts::default()
         }
     }

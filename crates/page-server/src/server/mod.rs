@@ -253,6 +253,7 @@ impl Server {
     }
 
     fn handle_tick(&mut self) {
+        self.shared.context.liveness.record_tick();
         self.applied_log.flush_ranges();
         self.expire_reads();
         (self.shards).handle_tick(self.clock.now(), self.consumer.get_checkpoint_requesters());

@@ -2,6 +2,7 @@
 
 mod metrics;
 mod monitor;
+mod probes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use walbroker_core::health::{Cause, Finding, ProcessFacts};
 
 use self::metrics::ProblemCollector;
 pub use self::monitor::HealthMonitor;
+pub use self::probes::probe_node;
 
 /// A request to the node's event loop, about once a second for each broker.
 pub struct Inspection {

@@ -1,6 +1,7 @@
 //! The tasks of a health monitor, and the `NodeHealth` service, which works without a broker.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -11,21 +12,20 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
 use tonic::{Request, Response, Status};
-use walbroker_core::catalog::NodeSpec;
 use walbroker_core::health::{
-    Cause, Finding, NodeReport, Probe, REPORT_INTERVAL, ReportReceipt, Roster, TimelineFinding,
-    diagnose_process,
+    Cause, Finding, NodeReport, Probe, ProcessFacts, REPORT_INTERVAL, ReplicaDetail, ReportReceipt,
+    Roster, TimelineFinding, diagnose_process,
 };
 use walbroker_core::{NodeId, TenantId, TimelineId};
 use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
-use walbroker_proto::v1::node_client::NodeClient;
 use walbroker_proto::v1::node_health_server::{NodeHealth, NodeHealthServer};
-use walbroker_proto::v1::{GetNodeHealthRequest, HealthDocument, IdentifyProcessRequest};
+use walbroker_proto::v1::{GetNodeHealthRequest, HealthDocument};
 use walbroker_proto::{Identity, Transport, format_error_chain};
 use walbroker_remote_store::CatalogClient;
 
+use super::probes::{probe_node, probe_store};
 use super::{Inspection, ProcessHealth};
-use crate::{FleetSettings, ServiceContext};
+use crate::{FleetSettings, Liveness, ServiceContext};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -34,6 +34,8 @@ const PROBE_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Old connections survive a firewall rule or an expired certificate, but new ones for every probe
 /// cost a busy node several percent of its processor time.
 const PROBE_CONNECTION_LIFETIME: Duration = Duration::from_secs(10);
+/// How many timelines without a consumer a report names, beside the requested ones.
+const MAX_UNCONSUMED_COUNT: usize = 64;
 
 /// The connections of the last successful probes, by node and address.
 type Channels = FxHashMap<(NodeId, String), Channel>;
@@ -45,11 +47,14 @@ pub struct HealthMonitor {
     node: NodeId,
     process: u64,
     health: ProcessHealth,
+    liveness: Liveness,
+    /// Whether the last inspection has timed out.
+    has_timed_out: Arc<AtomicBool>,
     catalog: CatalogClient,
     inspections: mpsc::Sender<Inspection>,
     probes: Arc<Mutex<Vec<Probe>>>,
-    /// As of the last inspection.
-    limited_tenants: Arc<Mutex<FxHashMap<TenantId, String>>>,
+    /// The result of the last inspection.
+    facts: Arc<Mutex<ProcessFacts>>,
 }
 
 impl HealthMonitor {
@@ -70,16 +75,19 @@ impl HealthMonitor {
             node: settings.id,
             process: rand::random(),
             health: context.health.clone(),
+            liveness: context.liveness.clone(),
+            has_timed_out: Arc::default(),
             catalog,
             inspections,
             probes: Arc::default(),
-            limited_tenants: Arc::default(),
+            facts: Arc::default(),
         };
         let mut tasks = JoinSet::new();
         for address in &settings.brokers {
             tasks.spawn(monitor.clone().send_reports(address.clone()));
         }
         tasks.spawn(monitor.clone().probe_nodes());
+        tasks.spawn(probe_store(monitor.node, monitor.catalog.clone()));
         (NodeHealthServer::new(monitor), receiver, tasks)
     }
 
@@ -92,15 +100,74 @@ impl HealthMonitor {
         }
     }
 
-    /// Diagnoses the node. Returns `None` if its event loop does not answer.
+    /// Returns the report for a client of `tenant`. It costs the event loop nothing, and names no
+    /// other tenant's timeline.
+    fn build_tenant_report(&self, tenant: TenantId, timeline: Option<TimelineId>) -> NodeReport {
+        let mut report = self.get_last_report();
+        (report.timeline_count, report.replica_count) = (None, 0);
+        (report.findings.iter_mut()).for_each(|finding| finding.detail.clear());
+        let Some(timeline) = timeline else {
+            return report;
+        };
+        let (catalog, facts) = (self.catalog.get_catalog(), self.facts.lock());
+        let log_node = facts.log_node.as_ref();
+        let limit = log_node.and_then(|it| it.limited_tenants.get(&tenant));
+        let mut findings = Vec::from_iter(limit.map(|it| Finding::new(Cause::RateLimited, it)));
+        if (catalog.get_timeline(timeline)).is_some_and(|spec| spec.tenant == tenant) {
+            let problems = (log_node.iter().flat_map(|it| &it.replica_problems))
+                .chain(&facts.stream_problems)
+                .filter(|(id, cause, _)| *id == timeline && *cause != Cause::RateLimited);
+            findings.extend(problems.map(|(_, cause, _)| Finding::new(*cause, "")));
+            let members = log_node.and_then(|it| it.unconsumed_timelines.get(&timeline));
+            (report.unconsumed_timelines).extend(members.map(|it| (timeline, *it)));
+        }
+        report.timeline_findings = (findings.into_iter())
+            .map(|finding| TimelineFinding { timeline, finding })
+            .collect();
+        report
+    }
+
+    /// Returns a report if the event loop is blocked. A pause of the whole process also leaves an
+    /// old tick, so an inspection must have timed out too.
+    fn build_stall_report(&self) -> Option<NodeReport> {
+        let duration = self.liveness.get_stall_duration();
+        (self.has_timed_out.load(Relaxed) && duration >= REQUEST_TIMEOUT).then(|| {
+            let detail = format!("for {} s", duration.as_secs());
+            let finding = Finding::new(Cause::EventLoopStalled, detail).with_node(self.node);
+            self.health.set_findings(vec![finding]);
+            NodeReport {
+                probes: self.probes.lock().clone(),
+                ..self.get_last_report()
+            }
+        })
+    }
+
+    /// Describes `timelines` from the catalog, for a node that has no replicas.
+    fn describe_timelines(&self, timelines: &[TimelineId]) -> Vec<ReplicaDetail> {
+        let catalog = self.catalog.get_catalog();
+        (timelines.iter().filter_map(|id| catalog.get_timeline(*id)))
+            .map(|spec| ReplicaDetail {
+                spec: *spec,
+                consumer_node: catalog.get_consumer_node(spec.consumer),
+                stream_epoch: Default::default(),
+                is_streaming: false,
+            })
+            .collect()
+    }
+
+    /// Diagnoses the node. Returns `None` if its event loop does not answer, and is not yet known
+    /// to be blocked.
     async fn build_report(
         &self,
         timelines: Vec<TimelineId>,
         needs_tails: bool,
     ) -> Option<NodeReport> {
+        if !needs_tails && let Some(report) = self.build_stall_report() {
+            return Some(report);
+        }
         let (reply, answer) = oneshot::channel();
         let inspection = Inspection {
-            timelines,
+            timelines: timelines.clone(),
             needs_tails,
             findings: self.health.get_findings(),
             reply,
@@ -109,7 +176,10 @@ impl HealthMonitor {
             self.inspections.send(inspection).await.ok()?;
             answer.await.ok()
         };
-        let mut facts = timeout(REQUEST_TIMEOUT, exchange).await.ok()??;
+        let result = timeout(REQUEST_TIMEOUT, exchange).await;
+        self.has_timed_out.store(result.is_err(), Relaxed);
+        let mut facts = result.ok()??;
+        facts.requested_timelines = timelines;
         let store = self.catalog.get_store();
         facts.certificate_seconds = self.transport.get_certificate_seconds();
         facts.store_failure = store.find_failure();
@@ -123,15 +193,26 @@ impl HealthMonitor {
         let (findings, timeline_findings) = diagnose_process(&facts);
         let findings = findings.into_iter().map(|it| it.with_node(self.node));
         self.health.set_findings(findings.collect());
-        let log_node = facts.log_node.unwrap_or_default();
-        *self.limited_tenants.lock() = log_node.limited_tenants;
-        Some(NodeReport {
+        let mut report = NodeReport {
             timeline_findings,
             probes: self.probes.lock().clone(),
-            replicas: log_node.replicas,
-            tails: log_node.tails,
             ..self.get_last_report()
-        })
+        };
+        if let Some(node) = &mut facts.log_node {
+            (report.tails, report.is_excluded) = (node.tails.take(), node.is_excluded);
+            report.replicas = std::mem::take(&mut node.replicas);
+            report.silent_peers = std::mem::take(&mut node.silent_peers);
+            report.moves = std::mem::take(&mut node.moves);
+            let unconsumed = &node.unconsumed_timelines;
+            let requested =
+                (facts.requested_timelines.iter()).filter_map(|it| unconsumed.get_key_value(it));
+            let sample = unconsumed.iter().take(MAX_UNCONSUMED_COUNT);
+            report.unconsumed_timelines.extend(sample.chain(requested));
+        } else {
+            report.replicas = self.describe_timelines(&facts.requested_timelines);
+        }
+        *self.facts.lock() = facts;
+        Some(report)
     }
 
     async fn send_reports(self, address: String) {
@@ -176,7 +257,7 @@ impl HealthMonitor {
             let specs = roster.list_probed_nodes(self.node);
             let results = join_all(specs.into_iter().map(async |spec| {
                 let key = (spec.id, spec.address.clone());
-                let probe = self.probe_node(spec, channels.get(&key).cloned());
+                let probe = probe_node(&self.transport, spec, channels.get(&key).cloned());
                 let result = match timeout(REQUEST_TIMEOUT, probe).await {
                     Ok(result) => result.map_err(|error| format_error_chain(error.as_ref())),
                     Err(_) => Err(format!("no answer within {REQUEST_TIMEOUT:?}")),
@@ -200,30 +281,6 @@ impl HealthMonitor {
             sleep(interval).await;
         }
     }
-
-    /// Returns `channel`, or a new one if there is none.
-    async fn probe_node(
-        &self,
-        spec: &NodeSpec,
-        channel: Option<Channel>,
-    ) -> anyhow::Result<Channel> {
-        let (transport, identity) = (&self.transport, Identity::from_node(spec.role, spec.id));
-        let channel = match channel {
-            Some(channel) => channel,
-            None => {
-                if let Identity::LogNode(node) = identity {
-                    transport.probe_session_port(&spec.address, node).await?;
-                }
-                transport.connect_channel(&spec.address, identity).await?
-            }
-        };
-        let mut client = NodeClient::new(channel.clone());
-        match client.identify_process(IdentifyProcessRequest {}).await {
-            Ok(answer) if answer.get_ref().node == spec.id.0 => Ok(channel),
-            Ok(answer) => anyhow::bail!("node {} answers there", answer.get_ref().node),
-            Err(status) => anyhow::bail!("{}", status.message()),
-        }
-    }
 }
 
 #[tonic::async_trait]
@@ -235,16 +292,7 @@ impl NodeHealth for HealthMonitor {
         let identity = self.transport.get_identity(&request)?;
         let timeline = request.get_ref().timeline.parse().ok();
         let report = if let Identity::Writer(tenant) | Identity::Consumer(_, tenant) = identity {
-            // It costs the event loop nothing, and names no other tenant's timeline.
-            let mut report = self.get_last_report();
-            (report.timeline_count, report.replica_count) = (None, 0);
-            (report.findings.iter_mut()).for_each(|finding| finding.detail.clear());
-            if let Some((timeline, detail)) = timeline.zip(self.limited_tenants.lock().get(&tenant))
-            {
-                let finding = Finding::new(Cause::RateLimited, detail);
-                report.timeline_findings = vec![TimelineFinding { timeline, finding }];
-            }
-            report
+            self.build_tenant_report(tenant, timeline)
         } else {
             (self
                 .build_report(Vec::from_iter(timeline), request.get_ref().needs_tails)
@@ -252,5 +300,53 @@ impl NodeHealth for HealthMonitor {
                 .ok_or_else(|| Status::unavailable("the node's event loop does not answer"))?
         };
         Ok(Response::new(HealthDocument::from_value(&report)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use walbroker_core::catalog::CatalogScope;
+    use walbroker_remote_store::{RemoteStore, StoreSettings, initialize_cluster};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn blocked_event_loop_is_reported_until_it_ticks() {
+        let directory = tempfile::tempdir().unwrap();
+        let settings = StoreSettings {
+            store: Some(directory.path().display().to_string()),
+            ..StoreSettings::default()
+        };
+        let store = RemoteStore::open(&settings).unwrap();
+        initialize_cluster(&store).await.unwrap();
+        let (inspections, mut receiver) = mpsc::channel(8);
+        let monitor = HealthMonitor {
+            transport: Transport::default(),
+            node: NodeId(1),
+            process: 0,
+            health: ProcessHealth::default(),
+            liveness: Liveness::default(),
+            has_timed_out: Arc::default(),
+            catalog: CatalogClient::open(store, CatalogScope::All, None)
+                .await
+                .unwrap(),
+            inspections,
+            probes: Arc::default(),
+            facts: Arc::default(),
+        };
+        monitor.liveness.record_tick();
+        assert_eq!(monitor.build_report(Vec::new(), false).await, None);
+        let report = monitor.build_report(Vec::new(), false).await.unwrap();
+        assert!(report.findings[0].has_cause(Cause::EventLoopStalled));
+
+        tokio::time::pause();
+        monitor.liveness.record_tick();
+        tokio::spawn(async move {
+            while let Some(inspection) = receiver.recv().await {
+                _ = inspection.reply.send(ProcessFacts::default());
+            }
+        });
+        let report = monitor.build_report(Vec::new(), false).await.unwrap();
+        assert_eq!(report.findings, []);
     }
 }

@@ -81,26 +81,31 @@ pub(super) async fn inspect_timeline(
             Ok(Err(error)) => (None, Some(error.to_string())),
             Err(_) => (None, Some(format!("no answer within {node_timeout:?}"))),
         };
-        let mut own_findings = match &contact {
-            NodeContact::Reported(report) => report.list_timeline_findings(spec.id),
-            _ => Vec::new(),
-        };
-        // A tenant's report has no timelines.
-        let alarm = (state.as_ref().and_then(|state| state.alarm)).map(Cause::from);
-        let alarm = alarm.filter(|&cause| !own_findings.iter().any(|it| it.has_cause(cause)));
-        own_findings.extend(alarm.map(|cause| Finding::new(cause, "")));
-        let replica = ReplicaObservation {
+        let mut replica = ReplicaObservation {
             progress: state.as_ref().map(|state| state.progress),
             stream: state.as_ref().map(|it| (it.stream_epoch, it.is_streaming)),
             is_excluded,
             node_findings: diagnose_node(node, &contact),
-            own_findings,
+            ..ReplicaObservation::default()
         };
+        if let NodeContact::Reported(report) = &contact {
+            replica.add_report(report, spec.id);
+        }
+        // A tenant's report from a node of version 0.4.0 has no alarms.
+        let own_findings = &mut replica.own_findings;
+        let alarm = (state.as_ref().and_then(|state| state.alarm)).map(Cause::from);
+        let alarm = alarm.filter(|&cause| !own_findings.iter().any(|it| it.has_cause(cause)));
+        own_findings.extend(alarm.map(|cause| Finding::new(cause, "")));
         observation.replicas.insert(node, replica);
         replicas.push(ReplicaStatus { node, state, error });
     }
     if let Some((node, contact)) = page_server.zip(contacts.next()) {
         observation.consumer_findings = diagnose_node(node, &contact);
+        if let NodeContact::Reported(report) = &contact {
+            observation.add_consumer_report(report, spec.id);
+        }
+    } else if let (ConsumerSpec::External(node), Some(fleet)) = (spec.consumer, &fleet) {
+        observation.consumer_findings = fleet.list_node_findings(node);
     }
     (observation.consumer_findings).extend(diagnose_own_certificate(client));
     let mut health = diagnose_timeline(&observation);

@@ -2,6 +2,7 @@
 
 mod outbox;
 mod quotas;
+mod refusals;
 mod session;
 mod table;
 mod unary;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use slab::Slab;
 
 use self::quotas::{Quota, SessionClass};
+use self::refusals::RecentRefusals;
 use self::session::{Cluster, Session};
 pub use self::session::{SessionError, SessionId};
 use self::table::RoutingTable;
@@ -85,6 +87,7 @@ pub struct Router {
     table: RoutingTable,
     session_quota: Quota,
     handle_quota: Quota,
+    refusals: RecentRefusals,
     counters: RouterStatistics,
 }
 
@@ -104,6 +107,7 @@ impl Router {
             table: RoutingTable::default(),
             session_quota: Quota::new("max_sessions", settings.max_sessions.into()),
             handle_quota: Quota::new("max_registrations", settings.max_registrations),
+            refusals: RecentRefusals::default(),
             counters: RouterStatistics::default(),
         }
     }
@@ -121,7 +125,10 @@ impl Router {
         self.close_predecessor(&participant, tenant)?;
         (self.session_quota)
             .acquire_units(SessionClass::new(&participant, tenant), 1)
-            .inspect_err(|_| self.counters.refusal_count += 1)?;
+            .inspect_err(|&error| {
+                self.counters.refusal_count += 1;
+                self.refusals.record_refusal(now, &participant, error);
+            })?;
         self.counters.opened_session_count += 1;
         let id = SessionId {
             index: self.sessions.vacant_key() as u16,
@@ -156,6 +163,7 @@ impl Router {
     /// Closes one session that has been silent for [`CLIENT_SILENCE_TIMEOUT`], and returns it.
     /// Closing takes milliseconds, so the driver can route between calls.
     pub fn expire_session(&mut self, now: Instant) -> Option<SessionId> {
+        self.refusals.expire_refusals(now);
         let (_, session) = (self.sessions.iter())
             .find(|(_, session)| now - session.last_message_time >= CLIENT_SILENCE_TIMEOUT)?;
         let id = session.id;
@@ -283,7 +291,7 @@ impl Router {
                 return Err(ProtocolError::MissingReporter);
             }
             if let Err(error) = self.add_registration(index, registration) {
-                self.counters.refusal_count += 1;
+                self.record_refused_registration(now, index, error);
                 self.sessions[index.into()].refusal = Some(error);
             }
         }

@@ -47,7 +47,7 @@ impl Router {
                 Ok(handle) if self.table.get_sequence(id.index, handle) >= Some(sequence) => {}
                 Ok(handle) => writer.write_publication(handle, &Version { sequence, progress }),
                 Err(error) => {
-                    self.counters.refusal_count += 1;
+                    self.record_refused_registration(now, id.index, error);
                     result = Err(error);
                 }
             }

@@ -200,3 +200,19 @@ fn refused_timelines_are_registered_once_their_node_is_below_the_quota() {
     network.run_millis(25_000);
     assert_eq!(network.routers[0].get_statistics().registration_count, 20);
 }
+
+#[test]
+fn refused_session_is_listed_until_the_refusals_stop() {
+    let mut router = Router::new(RouterSettings {
+        max_sessions: 1,
+        ..RouterSettings::default()
+    });
+    let [_, result] =
+        [1, 2].map(|id| router.open_session(Instant::ZERO, create_participant(id, 0), None));
+    assert_eq!(
+        router.list_refusals(CLUSTER),
+        [(crate::NodeId(2), result.unwrap_err())]
+    );
+    router.expire_session(Instant::ZERO + CLIENT_SILENCE_TIMEOUT);
+    assert_eq!(router.list_refusals(CLUSTER), []);
+}

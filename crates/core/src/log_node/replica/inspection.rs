@@ -36,6 +36,12 @@ impl Replica {
         alarm.into_iter().chain(refusal)
     }
 
+    /// Returns whether a complete segment waits for a consumer that has no stream here.
+    pub(in crate::log_node) fn is_awaiting_consumer(&self) -> bool {
+        let complete_lsn = self.spec.segment_size.round_down(self.acceptor.commit_lsn);
+        self.get_released_lsn().max(self.spec.start_lsn) < complete_lsn && !self.streams.is_leased()
+    }
+
     pub(in crate::log_node) fn build_detail(&self) -> ReplicaDetail {
         ReplicaDetail {
             spec: self.spec,

@@ -73,6 +73,7 @@ impl Replica {
         progress: &Progress,
     ) {
         self.page_durable_lsn = self.page_durable_lsn.max(progress.page_durable_lsn);
+        (context.observations).record_consumer_report(context.now, self.spec.id);
         // An external consumer may have obtained its data elsewhere, such as from a base backup.
         if matches!(self.spec.consumer, ConsumerSpec::Shard(_)) {
             self.witnessed.lsn = self

@@ -115,6 +115,7 @@ impl Replica {
                     plan.get_byte_count(),
                     "the driver returned a partial read"
                 );
+                (context.observations).record_read_success(read.timeline, &read.range);
                 self.deliver_read(context, read, data);
                 self.advance_streams(context);
             }
@@ -236,6 +237,10 @@ impl Replica {
     }
 
     fn fail_read(&mut self, context: &mut Context, read: &PendingRead, error: String) {
+        let lsn = read.range.start;
+        if lsn < self.get_readable_lsn() {
+            (context.observations).record_read_failure(context.now, read.timeline, lsn, &error);
+        }
         if let ReadPurpose::Stream(epoch) = read.purpose {
             self.handle_unsubscribe(context, read.session, epoch);
         }

@@ -5,6 +5,7 @@ mod elections;
 mod exclusion;
 mod fixture;
 mod silent_writer;
+mod slow_writes;
 mod states;
 mod tail_extents;
 mod tenants;

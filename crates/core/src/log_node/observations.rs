@@ -1,0 +1,129 @@
+//! What a log node remembers between two health inspections. No decision depends on it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::catalog::{ConsumerSpec, TimelineSpec};
+use crate::{Instant, Lsn, TimelineId};
+
+/// Below the 10 s after which a critical alert fires, so that one slow write raises none.
+const SLOW_WRITE_LIFETIME: Duration = Duration::from_secs(8);
+/// A retry usually overcomes a shorter series of failures.
+const MIN_READ_FAILURE_DURATION: Duration = Duration::from_secs(2);
+const READ_FAILURE_LIFETIME: Duration = Duration::from_secs(15);
+const MAX_READ_FAILURE_COUNT: usize = 1024;
+const CONSUMER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A series of failed reads of one timeline.
+#[derive(Debug)]
+struct ReadFailure {
+    first_time: Instant,
+    last_time: Instant,
+    /// The start of the last failed read.
+    lsn: Lsn,
+    error: String,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Observations {
+    pub(super) moving_timelines: BTreeSet<TimelineId>,
+    /// For each timeline with an external consumer, when that last streamed, reported or had no work.
+    consumer_times: BTreeMap<TimelineId, Instant>,
+    read_failures: BTreeMap<TimelineId, ReadFailure>,
+    /// The end time and the duration of the last write that exceeded `disk_stall_timeout`.
+    pub(super) slow_write: Option<(Instant, Duration)>,
+}
+
+impl Observations {
+    /// Follows the catalog. `spec` is `None` if the node has no replica of `timeline`.
+    pub(super) fn track_timeline(
+        &mut self,
+        now: Instant,
+        timeline: TimelineId,
+        spec: Option<&TimelineSpec>,
+    ) {
+        match spec.and_then(|spec| spec.membership.replacement) {
+            Some(_) => self.moving_timelines.insert(timeline),
+            None => self.moving_timelines.remove(&timeline),
+        };
+        match spec.map(|spec| spec.consumer) {
+            None | Some(ConsumerSpec::NONE | ConsumerSpec::Shard(_)) => {
+                self.consumer_times.remove(&timeline);
+            }
+            Some(ConsumerSpec::External(_)) => {
+                self.consumer_times.entry(timeline).or_insert(now);
+            }
+        }
+        if spec.is_none() {
+            self.read_failures.remove(&timeline);
+        }
+    }
+
+    pub(super) fn record_consumer_report(&mut self, now: Instant, timeline: TimelineId) {
+        if let Some(time) = self.consumer_times.get_mut(&timeline) {
+            *time = now;
+        }
+    }
+
+    /// Restarts the timeout of each timeline that fails `is_waiting`.
+    pub(super) fn sample_consumers(
+        &mut self,
+        now: Instant,
+        is_waiting: impl Fn(TimelineId) -> bool,
+    ) {
+        for (&timeline, time) in &mut self.consumer_times {
+            if !is_waiting(timeline) {
+                *time = now;
+            }
+        }
+    }
+
+    /// Iterates, by id, over the timelines that have waited for [`CONSUMER_TIMEOUT`].
+    pub(super) fn iter_unconsumed(&self, now: Instant) -> impl Iterator<Item = TimelineId> {
+        (self.consumer_times.iter())
+            .filter(move |(_, time)| now - **time >= CONSUMER_TIMEOUT)
+            .map(|(timeline, _)| *timeline)
+    }
+
+    pub(super) fn record_read_failure(
+        &mut self,
+        now: Instant,
+        timeline: TimelineId,
+        lsn: Lsn,
+        error: &str,
+    ) {
+        let previous = self.read_failures.remove(&timeline);
+        if self.read_failures.len() < MAX_READ_FAILURE_COUNT {
+            let failure = ReadFailure {
+                first_time: previous.map_or(now, |it| it.first_time),
+                last_time: now,
+                lsn,
+                error: error.to_owned(),
+            };
+            self.read_failures.insert(timeline, failure);
+        }
+    }
+
+    /// A read of another range says nothing about the failing one.
+    pub(super) fn record_read_success(&mut self, timeline: TimelineId, range: &Range<Lsn>) {
+        if (self.read_failures.get(&timeline)).is_some_and(|it| range.contains(&it.lsn)) {
+            self.read_failures.remove(&timeline);
+        }
+    }
+
+    /// Iterates over the timelines whose reads keep failing, with the detail.
+    pub(super) fn iter_read_failures(&self) -> impl Iterator<Item = (TimelineId, String)> {
+        (self.read_failures.iter())
+            .filter(|(_, it)| it.last_time - it.first_time >= MIN_READ_FAILURE_DURATION)
+            .map(|(timeline, it)| (*timeline, format!("at LSN {}: {}", it.lsn, it.error)))
+    }
+
+    /// Forgets the failures that have not recurred. `write_start_time` is that of the write in
+    /// progress, which may be the next slow one.
+    pub(super) fn expire_failures(&mut self, now: Instant, write_start_time: Option<Instant>) {
+        (self.read_failures).retain(|_, it| now - it.last_time < READ_FAILURE_LIFETIME);
+        let time = write_start_time.unwrap_or(now);
+        (self.slow_write).take_if(|(end_time, _)| time - *end_time >= SLOW_WRITE_LIFETIME);
+    }
+}

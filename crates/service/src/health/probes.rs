@@ -1,0 +1,56 @@
+//! Tests of other nodes and of the object store.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tonic::transport::Channel;
+use walbroker_core::NodeId;
+use walbroker_core::catalog::NodeSpec;
+use walbroker_core::health::Roster;
+use walbroker_proto::v1::IdentifyProcessRequest;
+use walbroker_proto::v1::node_client::NodeClient;
+use walbroker_proto::{Identity, Transport};
+use walbroker_remote_store::CatalogClient;
+
+const STORE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+const STORE_PROBE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Checks that the node of `spec` answers at its address. Returns `channel`, or a new one if there
+/// is none.
+pub async fn probe_node(
+    transport: &Transport,
+    spec: &NodeSpec,
+    channel: Option<Channel>,
+) -> anyhow::Result<Channel> {
+    let identity = Identity::from_node(spec.role, spec.id);
+    let channel = match channel {
+        Some(channel) => channel,
+        None => {
+            if let Identity::LogNode(node) = identity {
+                transport.probe_session_port(&spec.address, node).await?;
+            }
+            transport.connect_channel(&spec.address, identity).await?
+        }
+    };
+    let mut client = NodeClient::new(channel.clone());
+    match client.identify_process(IdentifyProcessRequest {}).await {
+        Ok(answer) if answer.get_ref().node == spec.id.0 => Ok(channel),
+        Ok(answer) => anyhow::bail!("node {} answers there", answer.get_ref().node),
+        Err(status) => anyhow::bail!("{}", status.message()),
+    }
+}
+
+/// Writes to the store while [`Roster::is_store_prober`], so that an idle fleet notices failing
+/// writes. The store's client records the results, and sends nothing while it is suspended.
+pub(super) async fn probe_store(node: NodeId, catalog: CatalogClient) {
+    let mut interval = STORE_PROBE_INTERVAL;
+    loop {
+        sleep(interval).await;
+        let has_failed = Roster::new(&catalog.get_catalog()).is_store_prober(node)
+            && catalog.get_store().probe_write(node).await.is_err();
+        interval = match has_failed {
+            true => STORE_PROBE_RETRY_INTERVAL,
+            false => STORE_PROBE_INTERVAL,
+        };
+    }
+}
