@@ -5,11 +5,11 @@
   went on.
 - **Cause:** The backup had every node's last write counter, which advances once a minute.
 - **Fix:** Each node samples the segments that it uploads or cross-checks, one for each second, and looks for them after it has
-  written its next counter. A missing one suspends it, and is recorded in `store-history`, so that it refuses to start until the
-  recovery.
-- **Cost:** Up to 60 one-byte GETs a minute for each log node. The deletion of a sampled segment looks like a restore.
+  written its next counter. A missing one suspends it. `store-history` holds that segment, or else the newest sample, so the node
+  refuses to start until the recovery, also after a crash.
+- **Cost:** Up to 60 one-byte GETs a minute, and one small synced write a second, for each log node. The deletion of a sampled
+  segment looks like a restore.
 - **Test:** `restore_that_keeps_every_write_counter_suspends_a_node_and_prevents_its_start`.
 
 Advancing the counter before each trim was rejected on paper: it adds store latencies to every upload, and would reuse a counter's
-slot within the delay of a late PUT. The samples are in memory, so a node that crashes before its next check forgets them. Bytes
-that were trimmed before the restore are lost in any design.
+slot within the delay of a late PUT. Bytes that were trimmed before the restore are lost in any design.

@@ -100,6 +100,9 @@ pub struct StoredState {
 /// How long after it was sent a PUT can take effect. S3 refuses a request whose signature is older.
 pub const MAX_PUT_DELAY: Duration = Duration::from_secs(15 * 60);
 
+/// The payload of one block of a tail object.
+pub const TAIL_BLOCK_BYTES: u64 = 4096;
+
 /// Names an object in which one log node has offloaded incomplete segments of many timelines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TailId {
@@ -122,4 +125,14 @@ pub struct TailListing {
     pub tails: Vec<TailId>,
     /// The payload size of each of `tails`, unless it is known to be corrupt.
     pub payload_sizes: BTreeMap<TailId, u64>,
+}
+
+impl TailListing {
+    /// Returns whether `tail` is large enough for `payload_bytes`. An object that ends in an index
+    /// has only complete blocks before it.
+    pub fn has_payload(&self, tail: TailId, payload_bytes: u64) -> bool {
+        (self.payload_sizes.get(&tail)).is_some_and(|&size| {
+            size == payload_bytes || size >= payload_bytes.next_multiple_of(TAIL_BLOCK_BYTES)
+        })
+    }
 }

@@ -16,7 +16,9 @@ use walbroker_core::log_node::{
 use walbroker_log_store::{
     LogStore, LogStoreSettings, OsFileSystem, Recovery, Verification, read_identity,
 };
-use walbroker_remote_store::{CatalogClient, HistoryFile, RemoteStore, retry_transient};
+use walbroker_remote_store::{
+    CatalogClient, HistoryFile, RemoteStore, read_tail_substitution, retry_transient,
+};
 use walbroker_service::{NodeServer, StoreGuard};
 
 use crate::LogNodeSettings;
@@ -110,9 +112,15 @@ pub(crate) async fn recover_node(
             "the file system has less space than disk_budget, and limits the log instead"
         );
     }
+    let mut stored = recovery.state;
+    if inputs.is_store_recovered {
+        read_tail_substitution(&get_cache_directory(settings))
+            .context("repeat --recover-store on this node")?
+            .replace_extents(&mut stored)?;
+    }
     let startup = Startup {
         identity,
-        stored: recovery.state,
+        stored,
         verification,
         disk_usage,
     };

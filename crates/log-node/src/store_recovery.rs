@@ -1,5 +1,7 @@
 //! Gives a store that was restored from a backup everything that one stopped node's disk holds.
 
+mod tails;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -13,10 +15,10 @@ use walbroker_core::log_node::{StoredReplica, list_stored_replicas, read_catalog
 use walbroker_core::storage::{StoredState, TailId};
 use walbroker_core::{CatalogVersion, Lsn, NodeId, SegmentIndex, TimelineId};
 use walbroker_log_store::LogReader;
-use walbroker_remote_store::keys::{format_segment_prefix, format_tail_prefix};
+use walbroker_remote_store::keys::format_segment_prefix;
 use walbroker_remote_store::{
     HistoryFile, RemoteStore, StoreError, StoredObject, read_cached_catalog, retry_transient,
-    write_cached_catalog,
+    write_cached_catalog, write_tail_substitution,
 };
 
 use crate::LogNodeSettings;
@@ -60,10 +62,13 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
     {
         disk.store.mark_damaged()?;
     }
+    let (substitution, tails) = tails::inspect_tails(&store, node, &disk.recovery.state).await?;
+    substitution.replace_extents(&mut disk.recovery.state)?;
+    write_tail_substitution(&cache_directory, &substitution)?;
     let replicas = exchange_summaries(&store, node, &catalog, &disk.recovery.state).await?;
     let uploader = Uploader {
         node,
-        tails: find_stored_tails(&store, node, &replicas).await?,
+        tails,
         store,
         reader: disk.store.create_reader(),
         upload_permits: Semaphore::new(MAX_PARALLEL_UPLOADS),
@@ -125,30 +130,6 @@ async fn exchange_summaries(
         }
     }
     Ok(replicas.into_values().collect())
-}
-
-/// Returns the tail objects of `replicas` that the store has. The running node repairs the others.
-async fn find_stored_tails(
-    store: &RemoteStore,
-    node: NodeId,
-    replicas: &[StoredReplica],
-) -> Result<BTreeSet<TailId>, StoreError> {
-    let mut end_offsets = BTreeMap::<_, u64>::new();
-    for (range, tail, offset) in replicas.iter().flat_map(|replica| &replica.extents) {
-        let end_offset = end_offsets.entry(*tail).or_default();
-        *end_offset = (offset + (range.end - range.start)).max(*end_offset);
-    }
-    let prefix = format_tail_prefix(node);
-    let listing = retry_transient(|| store.list_objects(&prefix)).await?;
-    stream::iter(end_offsets)
-        .map(async |(tail, end_offset)| {
-            let check = async || store.check_tail(node, tail, end_offset).await;
-            let is_stored = has_intact_object(store, &listing, check).await?;
-            Ok(BTreeSet::from_iter(is_stored.then_some(tail)))
-        })
-        .buffered(MAX_PARALLEL_REQUESTS)
-        .try_concat()
-        .await
 }
 
 /// Returns whether an object passes `check`. `false` rests on at least two answers of the store, of

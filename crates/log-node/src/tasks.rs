@@ -138,8 +138,16 @@ impl Storage {
     pub(crate) async fn offload_tails(self, tail: TailId, plans: Vec<ReadPlan>) -> Completion {
         let mut unreadable_indexes = Vec::new();
         let offload = async {
+            let mut index = Vec::from_iter(
+                plans
+                    .iter()
+                    .map(|plan| (Some(plan.timeline), plan.range.clone())),
+            );
             let data = self.read_extents(plans, &mut unreadable_indexes).await?;
-            let object = self.remote.put_tail(self.node, tail, data).await?;
+            for &plan_index in &unreadable_indexes {
+                index[plan_index].0 = None;
+            }
+            let object = self.remote.put_tail(self.node, tail, data, index).await?;
             anyhow::Ok(self.verifier.wait_for_verification(&object).await?)
         };
         let is_stored = (offload.await)

@@ -34,13 +34,13 @@ struct Record {
     recovered_position: Option<CatalogPosition>,
     /// Stored after the other fields, where version 0.4.0 ignores it.
     #[serde(skip)]
-    missing_segment: Option<(TimelineId, SegmentIndex)>,
+    expected_segment: Option<(TimelineId, SegmentIndex)>,
 }
 
 fn decode_record(content: &[u8]) -> Result<Record, StoreError> {
     let (record, rest) = ENVELOPE.decode_prefix(FILE_NAME, content)?;
     Ok(Record {
-        missing_segment: postcard::from_bytes(rest).unwrap_or_default(),
+        expected_segment: postcard::from_bytes(rest).unwrap_or_default(),
         ..record
     })
 }
@@ -107,18 +107,18 @@ impl HistoryFile {
         self.record.recovered_position
     }
 
-    /// Returns a cross-checked segment that the store denied at the node's last check.
-    pub fn get_missing_segment(&self) -> Option<(TimelineId, SegmentIndex)> {
-        self.record.missing_segment
+    /// Returns a cross-checked segment that no write counter covers yet.
+    pub fn get_expected_segment(&self) -> Option<(TimelineId, SegmentIndex)> {
+        self.record.expected_segment
     }
 
-    /// Sets [`Self::get_missing_segment`]. A power loss may leave an earlier value.
-    pub async fn save_missing_segment(
+    /// Sets [`Self::get_expected_segment`]. A power loss may leave an earlier value.
+    pub async fn save_expected_segment(
         &mut self,
-        missing_segment: Option<(TimelineId, SegmentIndex)>,
+        expected_segment: Option<(TimelineId, SegmentIndex)>,
     ) -> Result<(), StoreError> {
         self.save_record(Record {
-            missing_segment,
+            expected_segment,
             ..self.record
         })
         .await
@@ -149,7 +149,7 @@ impl HistoryFile {
             write_counter: 0,
             settings_hash: Some(self.settings_hash),
             recovered_position: Some(position),
-            missing_segment: None,
+            expected_segment: None,
         })
         .await?;
         self.sync_directory().await
@@ -170,7 +170,7 @@ impl HistoryFile {
             run_blocking(move || {
                 replace_file(
                     &path,
-                    &ENVELOPE.encode_value(&(record, record.missing_segment)),
+                    &ENVELOPE.encode_value(&(record, record.expected_segment)),
                 )
                 .map_err(|cause| StoreError::Io { path, cause })
             })

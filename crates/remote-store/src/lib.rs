@@ -46,6 +46,7 @@ mod settings;
 mod store;
 mod suspension;
 mod tail_deletion;
+mod tail_index;
 mod tails;
 mod write_counter;
 
@@ -64,4 +65,5 @@ pub use segments::compute_segment_digest;
 pub use settings::{StoreCredentials, StoreSettings};
 pub use store::{CreateOutcome, RemoteStore, StoredObject};
 pub use suspension::Suspension;
+pub use tail_index::{read_tail_substitution, write_tail_substitution};
 pub use walbroker_core::catalog::CatalogScope;

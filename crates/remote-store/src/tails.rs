@@ -7,30 +7,57 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use walbroker_core::NodeId;
+use walbroker_core::log_node::TailIndex;
 use walbroker_core::storage::TailId;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::blocking::run_blocking;
 use crate::keys::format_tail_key;
 use crate::retry::retry_corrupt_read;
+use crate::tail_index::append_index;
 use crate::{ObjectReference, RemoteStore, StoreError};
 
-const PAYLOAD_BYTES: u64 = 4096;
-const BLOCK_BYTES: u64 = PAYLOAD_BYTES + size_of::<u64>() as u64;
+const PAYLOAD_BYTES: u64 = walbroker_core::storage::TAIL_BLOCK_BYTES;
+pub(crate) const BLOCK_BYTES: u64 = PAYLOAD_BYTES + size_of::<u64>() as u64;
 
 /// The seed binds a block to its key and index, so that a misplaced block is detected.
 fn compute_checksum(key: &str, block_index: u64, payload: &[u8]) -> [u8; 8] {
     xxh3_64_with_seed(payload, xxh3_64(key.as_bytes()) ^ block_index).to_le_bytes()
 }
 
-fn encode_blocks(key: &str, data: &[u8]) -> Bytes {
+/// With an `index`, zeros complete the last block, so that a read of it does not reach the index.
+fn encode_blocks(key: &str, data: &[u8], index: &TailIndex) -> Bytes {
+    let block_count = data.len().div_ceil(PAYLOAD_BYTES as usize);
     let mut encoded =
-        Vec::with_capacity(data.len().div_ceil(PAYLOAD_BYTES as usize) * BLOCK_BYTES as usize);
+        Vec::with_capacity((block_count + 1) * BLOCK_BYTES as usize + 2 * size_of_val(&index[..]));
+    let has_index = !index.is_empty() && !data.is_empty();
     for (block_index, payload) in (0..).zip(data.chunks(PAYLOAD_BYTES as usize)) {
+        let start = encoded.len();
         encoded.extend_from_slice(payload);
-        encoded.extend(compute_checksum(key, block_index, payload));
+        if has_index {
+            encoded.resize(start + PAYLOAD_BYTES as usize, 0);
+        }
+        encoded.extend(compute_checksum(key, block_index, &encoded[start..]));
+    }
+    if has_index {
+        append_index(&mut encoded, index);
     }
     encoded.into()
+}
+
+/// Returns the payload of `block`.
+pub(crate) fn decode_block<'a>(
+    key: &str,
+    block_index: u64,
+    block: &'a [u8],
+) -> Result<&'a [u8], StoreError> {
+    let (payload, _) = block
+        .split_last_chunk()
+        .filter(|(payload, checksum)| compute_checksum(key, block_index, payload) == **checksum)
+        .ok_or_else(|| {
+            StoreError::from_corruption(key, format!("checksum mismatch in block {block_index}"))
+        })?;
+    Ok(payload)
 }
 
 /// Returns the size of an object with `payload_bytes`.
@@ -59,16 +86,7 @@ fn decode_blocks(key: &str, encoded: &[u8], range: Range<u64>) -> Result<Bytes, 
     let first_block = range.start / PAYLOAD_BYTES;
     let mut data = Vec::with_capacity(encoded.len());
     for (block_index, block) in (first_block..).zip(encoded.chunks(BLOCK_BYTES as usize)) {
-        let (payload, _) = block
-            .split_last_chunk()
-            .filter(|(payload, checksum)| compute_checksum(key, block_index, payload) == **checksum)
-            .ok_or_else(|| {
-                StoreError::from_corruption(
-                    key,
-                    format!("checksum mismatch in block {block_index}"),
-                )
-            })?;
-        data.extend_from_slice(payload);
+        data.extend_from_slice(decode_block(key, block_index, block)?);
     }
     let first_offset = first_block * PAYLOAD_BYTES;
     if range.end - first_offset > data.len() as u64 {
@@ -82,14 +100,16 @@ fn decode_blocks(key: &str, encoded: &[u8], range: Range<u64>) -> Result<Bytes, 
 }
 
 impl RemoteStore {
-    /// Stores a tail object. After an error, the call may be repeated with the same `data`.
+    /// Stores a tail object. After an error, the call may be repeated with the same arguments.
     pub async fn put_tail(
         &self,
         node: NodeId,
         id: TailId,
         data: Bytes,
+        index: TailIndex,
     ) -> Result<ObjectReference, StoreError> {
-        let encoded = run_blocking(move || encode_blocks(&format_tail_key(node, id), &data)).await;
+        let encoded =
+            run_blocking(move || encode_blocks(&format_tail_key(node, id), &data, &index)).await;
         let object = ObjectReference::from_trailer(format_tail_key(node, id), &encoded);
         self.create_object(&object.key, encoded).await?;
         Ok(object)
@@ -137,7 +157,7 @@ mod tests {
             let start = indexes[0].index(data.len());
             let end = start + 1 + indexes[1].index(data.len() - start);
             let range = start as u64..end as u64;
-            let object = encode_blocks("key", &data);
+            let object = encode_blocks("key", &data, &Vec::new());
             let blocks = get_encoded_range(&range);
             let mut encoded = object[blocks.start as usize..object.len().min(blocks.end as usize)].to_vec();
             prop_assert_eq!(decode_blocks("key", &encoded, range.clone())?, &data[start..end]);

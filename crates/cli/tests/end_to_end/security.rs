@@ -614,7 +614,11 @@ async fn certs_create_adds_identities_under_the_same_authority() {
     create_certificates(&["--log-nodes=3", "--renew"]).await;
     assert_ne!(read_file("log-node-3/cert.pem"), certificate);
     assert_eq!(implicit_names.map(read_file), implicit_certificates);
+    // Any certificate can stand for the second authority of a rotation.
+    let authorities = read_file("admin/ca.pem") + &certificate;
+    fs::write(directory.path().join("tls/admin/ca.pem"), &authorities).unwrap();
     create_certificates(&["--renew"]).await;
+    assert_eq!(read_file("admin/ca.pem"), authorities);
     for (name, certificate) in implicit_names.into_iter().zip(implicit_certificates) {
         assert_ne!(read_file(name), certificate);
     }

@@ -28,6 +28,7 @@ mod settings;
 mod stored_history;
 mod streams;
 mod sweep;
+mod tail_substitution;
 mod tail_table;
 #[cfg(test)]
 mod tests;
@@ -58,6 +59,7 @@ pub use self::stored_history::{
     ReplicaSummary, StoredReplica, list_stored_replicas, read_catalog_position,
 };
 use self::sweep::Sweep;
+pub use self::tail_substitution::{TailIndex, TailSubstitution};
 use crate::catalog::{Catalog, ConsumerSpec};
 use crate::flow::MemoryBudget;
 use crate::links::Links;

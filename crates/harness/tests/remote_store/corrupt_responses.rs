@@ -29,7 +29,10 @@ async fn one_corrupt_response_fails_no_read_and_no_repeated_upload() {
         .unwrap();
     let upload_segment = || store.upload_segment(TIMELINE, SegmentIndex(0), data.clone());
     upload_segment().await.unwrap();
-    store.put_tail(node, tail, data.clone()).await.unwrap();
+    store
+        .put_tail(node, tail, data.clone(), Vec::new())
+        .await
+        .unwrap();
     store.write_counter(node, 7).await.unwrap();
     let reset_fault = || {
         fixture.service.clear_faults();

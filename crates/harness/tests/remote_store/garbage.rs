@@ -65,7 +65,7 @@ async fn full_sweep_deletes_late_uploads_and_nothing_else() {
         upload_segments(&store, 0..4).await;
         for node in [1, 11, 111] {
             store
-                .put_tail(NodeId(node), TAIL, generate_bytes(1, 10))
+                .put_tail(NodeId(node), TAIL, generate_bytes(1, 10), Vec::new())
                 .await
                 .unwrap();
         }
@@ -145,7 +145,7 @@ async fn only_the_current_generation_deletes_a_tail_object() {
         assert_eq!(register_generation().await.unwrap(), INTENT.generation);
         let stale_client = open_client(&store, CatalogScope::Node(node)).await;
         store
-            .put_tail(node, TAIL, generate_bytes(1, 10))
+            .put_tail(node, TAIL, generate_bytes(1, 10), Vec::new())
             .await
             .unwrap();
         let generation = register_generation().await.unwrap();
@@ -245,7 +245,7 @@ async fn node_with_the_store_of_another_cluster_neither_deletes_nor_reads_its_lo
     create_cluster(&other_store).await;
     upload_segments(&other_store, 0..1).await;
     other_store
-        .put_tail(node, TAIL, data.clone())
+        .put_tail(node, TAIL, data.clone(), Vec::new())
         .await
         .unwrap();
 

@@ -125,7 +125,7 @@ async fn tails_are_read_listed_and_deleted_per_node() {
     for store in fixture.open_all_stores() {
         for (node, id) in [(1, ids[0]), (1, ids[1]), (1, ids[1]), (11, ids[0])] {
             store
-                .put_tail(NodeId(node), id, data.clone())
+                .put_tail(NodeId(node), id, data.clone(), Vec::new())
                 .await
                 .unwrap();
         }

@@ -110,7 +110,14 @@ impl CertificateAuthority {
         ];
         let certificate =
             files.check_result(parameters.signed_by(&files.load_or_create_key()?, &self.issuer))?;
-        files.write_file(AUTHORITY_FILE, &self.certificate)?;
+        // During a rotation, the file lists a second authority.
+        if !files.contains(AUTHORITY_FILE)
+            || !files
+                .read_file(AUTHORITY_FILE)?
+                .contains(self.certificate.trim())
+        {
+            files.write_file(AUTHORITY_FILE, &self.certificate)?;
+        }
         files.write_file(CERTIFICATE_FILE, &certificate.pem())?;
         Ok(files.0)
     }

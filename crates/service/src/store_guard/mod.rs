@@ -5,6 +5,7 @@ mod service;
 mod verifier;
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -39,7 +40,8 @@ const STARTUP_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a node at a new address waits for a verifier. It may be a clone on a copied store, whose
 /// new generation would displace the original as soon as it opened a session.
 const NEW_ADDRESS_TIMEOUT: Duration = Duration::from_secs(5);
-const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
+const SEGMENT_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Checks one node's store: that it holds the node's catalog, write counter and recent segments,
 /// and that another log node sees the next counter.
@@ -53,8 +55,8 @@ pub struct StoreGuard {
     verified_counter: Option<u64>,
     /// Each attempt writes the same value, so that none which lands late can lower it.
     pending_counter: Option<u64>,
-    /// A recent segment that the store has denied.
-    missing_segment: Option<SegmentId>,
+    /// The newest of the recent segments, or one that the store has denied.
+    expected_segment: Option<SegmentId>,
     /// Set while the last check has passed.
     checked_position: Option<CatalogPosition>,
 }
@@ -73,7 +75,7 @@ impl StoreGuard {
             store: catalog.get_store().clone(),
             verifier: Arc::new(ObjectVerifier::new(node, transport, catalog, is_trusted)),
             verified_counter: file.as_ref().and_then(HistoryFile::get_write_counter),
-            missing_segment: file.as_ref().and_then(HistoryFile::get_missing_segment),
+            expected_segment: file.as_ref().and_then(HistoryFile::get_expected_segment),
             file,
             monitor: StoreMonitor::new(clock.now()),
             clock,
@@ -134,7 +136,10 @@ impl StoreGuard {
         let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         loop {
             if let Some(position) = self.checked_position {
-                self.wait_for_next_check(position).await;
+                let mut wait = pin!(Self::wait_for_next_check(self.get_verifier(), position));
+                while timeout(SEGMENT_SAVE_INTERVAL, &mut wait).await.is_err() {
+                    self.save_newest_segment().await;
+                }
             }
             let (result, state) = self.run_check(ROUND_TIMEOUT).await;
             let Err(error) = result else {
@@ -167,6 +172,7 @@ impl StoreGuard {
     /// Advances the counter after the node's last write, so that the node refuses a copy that was
     /// made before it stopped. It asks no verifier, because a whole fleet may be stopping.
     pub async fn write_final_counter(&mut self) {
+        self.save_newest_segment().await;
         if !self.verifier.is_trusted() || self.store.get_suspension().is_active() {
             return;
         }
@@ -179,18 +185,30 @@ impl StoreGuard {
             }
             self.check_recent_segments().await
         };
-        _ = timeout(FINAL_WRITE_TIMEOUT, writes).await;
+        let error = match timeout(FINAL_WRITE_TIMEOUT, writes).await {
+            Ok(Ok(())) => return,
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => format!("no answer within {FINAL_WRITE_TIMEOUT:?}"),
+        };
+        tracing::warn!(
+            error,
+            "the final check of the object store and its write counter has failed"
+        );
     }
 
     /// Returns after [`CHECK_INTERVAL`], or earlier on a sign that the store is wrong.
-    async fn wait_for_next_check(&self, mut checked_position: CatalogPosition) {
+    async fn wait_for_next_check(
+        verifier: Arc<ObjectVerifier>,
+        mut checked_position: CatalogPosition,
+    ) {
+        let store = verifier.catalog.get_store();
         let poll_store = async {
             loop {
                 sleep(POLL_INTERVAL).await;
-                let position = self.verifier.catalog.get_catalog().get_position();
-                if self.store.get_suspension().take_check_request()
+                let position = verifier.catalog.get_catalog().get_position();
+                if store.get_suspension().take_check_request()
                     || (position != std::mem::replace(&mut checked_position, position)
-                        && self.store.check_catalog_position(position).await.is_err())
+                        && store.check_catalog_position(position).await.is_err())
                 {
                     return;
                 }
@@ -199,7 +217,7 @@ impl StoreGuard {
         let wait_for_failure = async {
             // One object may keep failing while every check passes.
             sleep(MAX_RETRY_DELAY).await;
-            let mut failure_time = self.verifier.failure_time.subscribe();
+            let mut failure_time = verifier.failure_time.subscribe();
             _ = failure_time.wait_for(Option::is_some).await;
         };
         tokio::select! {

@@ -54,7 +54,7 @@ impl StoreGuard {
             |catalog: &Catalog, segment: SegmentId| catalog.get_timeline(segment.0).is_some();
         let catalog = verifier.catalog.get_catalog();
         let segments: Vec<_> = (self
-            .missing_segment
+            .expected_segment
             .into_iter()
             .chain(samples.values().copied()))
         .filter(|&segment| is_live(&catalog, segment))
@@ -66,7 +66,7 @@ impl StoreGuard {
                 continue;
             }
             // Before the confirmation, for which a stopping node has no time.
-            self.save_missing_segment(Some(segment)).await;
+            self.save_expected_segment(Some(segment)).await;
             if store.confirm_absence(&key).await?
                 && is_live(&*verifier.catalog.refresh_catalog().await?, segment)
             {
@@ -74,18 +74,35 @@ impl StoreGuard {
                 return Err(StoreError::LostWrites { store, node });
             }
         }
-        self.save_missing_segment(None).await;
+        self.save_expected_segment(None).await;
         (verifier.recent_segments.samples.lock())
             .retain(|second, segment| samples.get(second) != Some(segment));
         Ok(())
     }
 
-    async fn save_missing_segment(&mut self, segment: Option<SegmentId>) {
-        self.missing_segment = segment;
-        if let Some(file) = &mut self.file
-            && let Err(error) = file.save_missing_segment(segment).await
+    /// Records the newest sample on the disk, so that a start after a crash checks it. After a failed
+    /// check, the disk keeps the segment that may have caused it.
+    pub(super) async fn save_newest_segment(&mut self) {
+        let newest = self
+            .verifier
+            .recent_segments
+            .samples
+            .lock()
+            .values()
+            .next_back()
+            .copied();
+        if newest.is_some() && (self.checked_position.is_some() || self.expected_segment.is_none())
         {
-            tracing::warn!(%error, "cannot record the store's missing segment");
+            self.save_expected_segment(newest).await;
+        }
+    }
+
+    async fn save_expected_segment(&mut self, segment: Option<SegmentId>) {
+        self.expected_segment = segment;
+        if let Some(file) = &mut self.file
+            && let Err(error) = file.save_expected_segment(segment).await
+        {
+            tracing::warn!(%error, "cannot record the store's last segment");
         }
     }
 }

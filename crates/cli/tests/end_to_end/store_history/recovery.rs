@@ -297,3 +297,55 @@ async fn page_server_does_not_register_on_a_copy_that_the_log_nodes_refuse() {
     cluster.stop_nodes().await.unwrap();
     assert_eq!(count_batches(), batch_count);
 }
+
+#[tokio::test]
+async fn bytes_that_a_rewrite_has_moved_are_recovered_from_the_tail_objects_of_the_backup() {
+    let (mut cluster, client, store) = start_log_nodes(&LOG_NODES).await;
+    let (mut logs, mut writers) = (Vec::new(), Vec::new());
+    for _ in 0..100 {
+        let log = create_log(&client, ConsumerSpec::NONE, 16 << 20).await;
+        writers.push(client.open_writer(log.timeline).await.unwrap());
+        logs.push(log);
+    }
+    for (log, writer) in logs.iter_mut().zip(writers) {
+        log.content = Vec::from_iter((0..340_000).map(|_| rand::random::<u8>()));
+        writer.append(log.content.clone()).await.unwrap();
+        wait_for_commit(&client, log, &LOG_NODES).await;
+    }
+    // With larger disks, no offload follows the backup.
+    cluster.stop_nodes().await.unwrap();
+    let backup = copy_store(&cluster, &store, "backup").await;
+    for name in LOG_NODES {
+        *cluster.get_node_mut(name).arguments.last_mut().unwrap() = "--disk-budget=64MiB".into();
+    }
+    cluster.start_nodes().await.unwrap();
+    let deleted = logs.iter().enumerate().filter(|(index, _)| index % 10 != 0);
+    let deleted = Vec::from_iter(deleted.map(|(_, log)| log.timeline));
+    client
+        .get_catalog_client()
+        .delete_timelines(&deleted)
+        .await
+        .unwrap();
+    let list_tails = async |path: &Path, node| {
+        let store = RemoteStore::open(&StoreSettings::from_directory(path)).unwrap();
+        store.list_tails(node).await.unwrap().tails
+    };
+    for node in LOG_NODES.map(|name| name.get_node_id().unwrap()) {
+        wait_until("the node has rewritten a tail object", async || {
+            list_tails(&store, node).await.last() > list_tails(&backup, node).await.last()
+        })
+        .await;
+    }
+    drop(client);
+    cluster.stop_nodes().await.unwrap();
+    restore_directory(&backup, &store).unwrap();
+
+    for report in recover_twice(&cluster, &LOG_NODES).await {
+        assert!(report.contains("no committed byte"), "{report}");
+    }
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    for log in logs.iter().step_by(10) {
+        log.verify_content(&client, 0).await;
+    }
+}

@@ -34,3 +34,28 @@ async fn log_node_without_a_verifier_records_the_format_version_before_it_serves
     let content = std::fs::read(node.data_directory.join("store-history")).unwrap();
     assert!(content.starts_with(b"WBSH\x02\0\0\0"));
 }
+
+#[tokio::test]
+async fn node_that_could_not_write_its_final_counter_refuses_a_copy_without_its_last_segment() {
+    let (mut cluster, client, store) = start_log_nodes(&[]).await;
+    let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
+    let copy = copy_store(&cluster, &store, "copy").await;
+    log.extend_to(&client, 1).await;
+    log.wait_for_segments(&client, true).await;
+    std::fs::rename(&store, cluster.get_directory().join("unmounted")).unwrap();
+    cluster.stop_nodes().await.unwrap();
+    set_store(&mut cluster, &LOG_NODES, &copy);
+    for name in LOG_NODES {
+        cluster.get_node_mut(name).start_process().unwrap();
+    }
+    wait_until("the uploader or its verifier exits", async || {
+        let exits = cluster.poll_unplanned_exits();
+        exits
+            .iter()
+            .any(|exit| exit.log_tail.contains(RESTORED_STORE_MESSAGE))
+    })
+    .await;
+    for name in LOG_NODES {
+        _ = cluster.get_node_mut(name).kill_process();
+    }
+}

@@ -381,7 +381,7 @@ impl LogNode {
         if let Some(listing) = &listing {
             let mut usable_tails = select_usable_tails(listing);
             usable_tails.retain(|&tail| {
-                listing.payload_sizes.get(&tail).copied() == tails.get_stored_bytes(tail)
+                (tails.get_stored_bytes(tail)).is_some_and(|bytes| listing.has_payload(tail, bytes))
             });
             tails.set_suspects(now, &expected_tails - &usable_tails);
         }

@@ -1,0 +1,88 @@
+//! The index at the end of a tail object, by which a recovery finds bytes that no disk refers to.
+
+use std::io::ErrorKind;
+use std::path::Path;
+
+use walbroker_core::NodeId;
+use walbroker_core::log_node::{TailIndex, TailSubstitution};
+use walbroker_core::storage::TailId;
+
+use crate::catalog::replace_file;
+use crate::directory::sync_ancestors;
+use crate::envelope::Envelope;
+use crate::keys::format_tail_key;
+use crate::tails::{BLOCK_BYTES, decode_block};
+use crate::{RemoteStore, StoreError};
+
+const INDEX_ENVELOPE: Envelope = Envelope {
+    magic: *b"WBTI",
+    version: 1,
+};
+const SUBSTITUTION_ENVELOPE: Envelope = Envelope {
+    magic: *b"WBTS",
+    version: 1,
+};
+const SUBSTITUTION_FILE_NAME: &str = "tail-substitution";
+const CHECKSUM_BYTES: usize = size_of::<u64>();
+/// The offset of the index, and a checksum.
+const FOOTER_BYTES: u64 = 16;
+
+/// Appends `index` and the footer to the complete blocks in `encoded`.
+pub(crate) fn append_index(encoded: &mut Vec<u8>, index: &TailIndex) {
+    let offset = encoded.len();
+    INDEX_ENVELOPE.append_value(index, encoded);
+    encoded.extend((offset as u64).to_le_bytes());
+    // A cross-check compares the object's last bytes, so they must depend on the payload.
+    encoded.extend_from_within(offset - CHECKSUM_BYTES..offset);
+}
+
+impl RemoteStore {
+    /// Returns `None` for an object of version 0.4.0 or earlier, which has no index.
+    pub async fn read_tail_index(
+        &self,
+        node: NodeId,
+        tail: TailId,
+    ) -> Result<Option<TailIndex>, StoreError> {
+        let key = &format_tail_key(node, tail);
+        let build_error =
+            || StoreError::from_corruption(key, "it ends in neither a block nor an index");
+        let byte_count = self.read_object_size(key).await?;
+        let read_range =
+            async |range| Ok::<_, StoreError>(self.read_part(key, Some(range)).await?.data);
+        // This comes first, because a writer's bytes could imitate an index.
+        let block_index = byte_count.checked_sub(1).ok_or_else(build_error)? / BLOCK_BYTES;
+        let last_block = read_range(block_index * BLOCK_BYTES..byte_count).await?;
+        if decode_block(key, block_index, &last_block).is_ok() {
+            return Ok(None);
+        }
+        let end_offset = byte_count.saturating_sub(FOOTER_BYTES);
+        let footer = read_range(end_offset..byte_count).await?;
+        let offset = (footer.first_chunk().copied().map(u64::from_le_bytes))
+            .filter(|&offset| offset < end_offset)
+            .ok_or_else(build_error)?;
+        INDEX_ENVELOPE
+            .decode_value(key, &read_range(offset..end_offset).await?)
+            .map(Some)
+    }
+}
+
+/// Durably stores what the first start after a recovery applies to the disk's extents. It blocks.
+pub fn write_tail_substitution(
+    directory: &Path,
+    substitution: &TailSubstitution,
+) -> Result<(), StoreError> {
+    let path = directory.join(SUBSTITUTION_FILE_NAME);
+    replace_file(&path, &SUBSTITUTION_ENVELOPE.encode_value(substitution))
+        .and_then(|_| sync_ancestors(directory))
+        .map_err(|cause| StoreError::Io { path, cause })
+}
+
+/// Inverts [`write_tail_substitution`]. A recovery by version 0.4.0 has written none.
+pub fn read_tail_substitution(directory: &Path) -> Result<TailSubstitution, StoreError> {
+    let path = directory.join(SUBSTITUTION_FILE_NAME);
+    match std::fs::read(&path) {
+        Ok(content) => SUBSTITUTION_ENVELOPE.decode_value(SUBSTITUTION_FILE_NAME, &content),
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(TailSubstitution::default()),
+        Err(cause) => Err(StoreError::Io { path, cause }),
+    }
+}
