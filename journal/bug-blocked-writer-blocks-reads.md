@@ -6,7 +6,7 @@
 and `restore-wal`: 7 of 8, 22 of 30 and 13 of 20 reads.
 
 **Cause.** The search kept the bound of the first quorum that answered. If that included the one replica with a longer tail, it waited for a
-commit that the other two refused. The writer's retries kept tail recovery away.
+commit that the other two refused. The writer's retries kept tail recovery away. A third tester met the same wait for the tail of a replica that had died.
 
 **Fix.** Every quorum intersects every commit's quorum, so the search succeeds once the bound of any quorum is covered. Its timeout also
 restarts while the commit LSN advances toward a bound, which serves a slowed writer beside a dead replica.

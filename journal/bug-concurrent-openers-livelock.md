@@ -11,7 +11,7 @@ recovery 1 s after it had voted for a peer's, however long that election needed.
 
 **Fix.** Before every second retry, an opener or sealer waits for three times its last vote's duration, plus a random delay that grows to 640 ms.
 The other retries stay immediate, because an election after a delay only learns the current term. A replica gives a peer's recovery the time of six
-of its own writes, and its own recovery's timeouts grow likewise.
+of its own writes, and the timeouts of its own recovery and of confirmations grow likewise.
 
 **Cost.** A contested opening waits for up to 4 s between attempts, on the slowest disks. Recovery is unchanged below 167 ms per sync.
 With syncs of 920 ms and a dead replica, the simulated tail still needs 10.1 s from its append to its delivery.

@@ -93,6 +93,26 @@ impl TermHistory {
             .min(end_lsn)
     }
 
+    /// Lowers `commit_lsn`, which was called committed in `term` or earlier, to the start of the
+    /// next term. That term has adopted every real commit.
+    pub fn limit_commit(&self, term: Term, commit_lsn: Lsn) -> Lsn {
+        let next = self.0.iter().find(|entry| entry.term > term);
+        next.map_or(commit_lsn, |entry| entry.lsn.min(commit_lsn))
+    }
+
+    /// Returns whether `other` shows that its byte before `end_lsn` is from another term.
+    pub fn is_contradicted(&self, end_lsn: Lsn, other: &Self) -> bool {
+        let find_term = |history: &Self| {
+            let entry = history.0.iter().rfind(|entry| entry.lsn < end_lsn);
+            entry.map(|entry| entry.term)
+        };
+        match (find_term(self), find_term(other)) {
+            (_, None) => false,
+            (Some(own_term), Some(term)) => own_term != term,
+            (None, Some(term)) => self.0.first().is_some_and(|first| first.term <= term),
+        }
+    }
+
     /// Removes the entries before the term that wrote the last committed byte.
     ///
     /// A quorum holds that term's entry. A replica that has no term in common with the result is
@@ -147,6 +167,22 @@ mod tests {
             own.find_match_lsn(Lsn(10), Lsn(120), &build_history(&[(5, 200)])),
             Lsn(10)
         );
+    }
+
+    #[test]
+    fn only_another_term_at_the_same_lsn_is_a_contradiction() {
+        let own = build_history(&[(2, 50), (3, 100)]);
+        for (end_lsn, other, expected) in [
+            (120, &[(3, 100), (4, 120)][..], false),
+            (121, &[(3, 100), (4, 120)], true),
+            (101, &[(2, 50), (4, 120)], true),
+            (120, &[(4, 120)], false),
+            (50, &[(1, 0), (4, 50)], false),
+            (50, &[(1, 0), (4, 49)], true),
+        ] {
+            let result = own.is_contradicted(Lsn(end_lsn), &build_history(other));
+            assert_eq!(result, expected, "{end_lsn} {other:?}");
+        }
     }
 
     #[test]

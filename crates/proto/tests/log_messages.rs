@@ -92,6 +92,11 @@ impl Samples {
                 generation: Generation(counter),
                 partner: NodeId(node as u32),
             }),
+            checksums: Vec::from_iter(self.get_flag(1).then_some(TermChecksum {
+                term,
+                end_lsn: flush_lsn,
+                checksum: counter as u32,
+            })),
             alarm: [Some(Alarm::LogLost), Some(Alarm::SegmentMismatch), None][(node % 3) as usize],
         }
     }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use walbroker_core::catalog::{Change, ConsumerSpec, NodeRegistration, TimelineSpec};
 use walbroker_core::log_node::list_stored_replicas;
 use walbroker_core::progress::{NodeRole, Progress};
-use walbroker_core::protocol::RequestBody;
+use walbroker_core::protocol::{Alarm, RequestBody};
 use walbroker_core::{
     Generation, Lsn, Membership, NodeId, SegmentIndex, ShardId, TenantId, TimelineId,
 };
@@ -117,7 +117,40 @@ impl Simulation {
     /// Makes [`FAULTY_WRITER`] send `body` to every replica, instead of random requests.
     pub fn send_faulty_request(&mut self, timeline: TimelineId, body: RequestBody) {
         self.start_node(FAULTY_WRITER);
-        self.send_input(FAULTY_WRITER, Input::Request(timeline, body));
+        self.send_input(FAULTY_WRITER, Input::Request(timeline, None, body));
+    }
+
+    /// Like [`Self::send_faulty_request`], for the replica on `node` alone.
+    pub fn send_faulty_request_to(
+        &mut self,
+        node: NodeId,
+        timeline: TimelineId,
+        body: RequestBody,
+    ) {
+        self.start_node(FAULTY_WRITER);
+        self.send_input(FAULTY_WRITER, Input::Request(timeline, Some(node), body));
+    }
+
+    /// Makes [`FAULTY_WRITER`] append in the terms of other writers, instead of random requests.
+    pub fn start_impersonation(&mut self) {
+        self.start_node(FAULTY_WRITER);
+        self.send_input(FAULTY_WRITER, Input::Impersonate);
+    }
+
+    /// While `is_expected`, only acknowledgements to correct writers define the committed log.
+    pub fn expect_false_commits(&mut self, is_expected: bool) {
+        self.world.history.has_false_commits = is_expected;
+    }
+
+    /// Permits the log nodes to raise `alarm`.
+    pub fn expect_alarm(&mut self, alarm: Alarm) {
+        self.world.history.expected_alarm = Some(alarm);
+    }
+
+    /// Returns whether the disk of `node` has the committed value of each byte that it holds.
+    pub fn has_committed_content(&self, node: NodeId, timeline: TimelineId) -> bool {
+        let log = &self.world.disks[&node].logs[&timeline];
+        self.world.is_committed(timeline, log.start_lsn, &log.data)
     }
 
     /// Stores wrong content under the key of a segment.

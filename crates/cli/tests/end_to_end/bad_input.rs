@@ -168,14 +168,14 @@ async fn invalid_requests_are_refused_and_change_nothing() {
         .get_replica_state(NODE, TIMELINE)
         .await
         .unwrap();
-    let (term, end_lsn) = (state.promise.term, state.progress.flush_lsn);
+    let (term, end_lsn) = (state.promise.term.next(), state.progress.flush_lsn);
     let membership_version = MembershipVersion(1);
-    let writer = state.promise.writer.unwrap_or_default();
+    // The replica collects the promises for this term from its peers.
     let elected = RequestBody::Elected(Box::new(Elected {
         membership_version,
-        writer,
+        writer: walbroker_core::WriterId(1),
         candidacy: Candidacy::Open,
-        history: state.history,
+        history: state.history.start_term(term, end_lsn),
     }));
     let send_append = async |term, lsn, byte_count| {
         let append = Append {

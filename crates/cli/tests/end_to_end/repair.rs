@@ -8,7 +8,7 @@ use walbroker_core::protocol::{
     Alarm, Append, Candidacy, Elected, Hello, ReplyBody, Request, RequestBody, Response,
     SessionRole,
 };
-use walbroker_core::{Lsn, NodeId, TimelineId};
+use walbroker_core::{Lsn, NodeId, TimelineId, WriterId};
 use walbroker_harness::cluster::NodeName;
 use walbroker_proto::Identity;
 use walbroker_proto::log::open_session;
@@ -143,11 +143,6 @@ async fn loss_of_an_announced_commit_stops_the_timeline_until_it_is_repaired() {
     let (mut cluster, client) = start_with_content(b"record").await;
     let reader = client.get_reader();
     let state = reader.get_replica_state(NODE, TIMELINE).await.unwrap();
-    let lost_nodes = [2, 3].map(|id| NodeName::LogNode(NodeId(id)));
-    for name in lost_nodes {
-        cluster.get_node_mut(name).kill_process().unwrap();
-        cluster.get_node_mut(name).wipe_disk().unwrap();
-    }
     let address = cluster
         .get_node(NodeName::LogNode(NODE))
         .address
@@ -161,37 +156,40 @@ async fn loss_of_an_announced_commit_stops_the_timeline_until_it_is_repaired() {
         permits_idling: false,
     };
     let (requests, mut responses) = open_session(channel.unwrap(), hello).await.unwrap();
-    let bodies = [
-        RequestBody::Elected(Box::new(Elected {
-            membership_version: state.membership_version,
-            writer: state.promise.writer.unwrap(),
-            candidacy: Candidacy::Open,
-            history: state.history.clone(),
-        })),
-        RequestBody::Append(Append {
-            membership_version: state.membership_version,
-            term: state.progress.term,
-            lsn: Lsn(100),
-            commit_lsn: Lsn(100),
-            data: Default::default(),
-        }),
-        RequestBody::GetState,
-    ];
-    let batch = bodies.map(|body| Request {
-        timeline: TIMELINE,
-        body,
-    });
-    requests.send_batch(batch.into()).unwrap();
-    let is_state = |it: &Response| {
-        matches!(
-            it,
-            Response::Reply {
-                body: ReplyBody::State(_),
-                ..
-            }
-        )
+    let mut exchange_requests = async |bodies: Vec<_>, is_expected: fn(&ReplyBody) -> bool| {
+        let timeline = TIMELINE;
+        let batch = bodies.into_iter().map(|body| Request { timeline, body });
+        requests.send_batch(batch.collect()).unwrap();
+        let is_reply =
+            |it: &Response| matches!(it, Response::Reply { body, .. } if is_expected(body));
+        while !responses.next_batch().await.unwrap().iter().any(is_reply) {}
     };
-    while !responses.next_batch().await.unwrap().iter().any(is_state) {}
+    let (membership_version, term) = (state.membership_version, state.promise.term.next());
+    let elected = RequestBody::Elected(Box::new(Elected {
+        membership_version,
+        writer: WriterId(1),
+        candidacy: Candidacy::Open,
+        history: state.history.start_term(term, state.progress.flush_lsn),
+    }));
+    exchange_requests(vec![elected], |body| match body {
+        ReplyBody::Flushed(_) => true,
+        _ => panic!("the election has failed: {body:?}"),
+    })
+    .await;
+    let lost_nodes = [2, 3].map(|id| NodeName::LogNode(NodeId(id)));
+    for name in lost_nodes {
+        cluster.get_node_mut(name).kill_process().unwrap();
+        cluster.get_node_mut(name).wipe_disk().unwrap();
+    }
+    let announcement = RequestBody::Append(Append {
+        membership_version,
+        term,
+        lsn: Lsn(100),
+        commit_lsn: Lsn(100),
+        data: Default::default(),
+    });
+    let bodies = vec![announcement, RequestBody::GetState];
+    exchange_requests(bodies, |body| matches!(body, ReplyBody::State(_))).await;
     for name in lost_nodes {
         cluster.start_node(name).await.unwrap();
     }

@@ -341,7 +341,7 @@ impl LogNode {
             self.replicas
                 .update_at(indexes[position], |replica| match report.role {
                     NodeRole::LogNode if replica.spec.membership.contains(report.node) => {
-                        replica.learn_peer_progress(context, &report.progress)
+                        replica.learn_peer_progress(context, report.node, &report.progress)
                     }
                     NodeRole::LogNode => {}
                     NodeRole::PageServer if replica.consumer_node == Some(report.node) => {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::replica::CommitEvidence;
 use crate::catalog::TimelineSpec;
 use crate::progress::LeasePromise;
 use crate::rules::{Acceptor, Exclusion, UnverifiedCause};
@@ -73,6 +74,9 @@ pub(super) struct ReplicaMetadata {
     pub(super) extents: Vec<TailExtent>,
     /// Version 0.2.0 ends before this field.
     pub(super) takeover: Option<Exclusion>,
+    /// Version 0.4.0 ends before these fields, and all its commits count as confirmed.
+    pub(super) confirmed_lsn: Option<Lsn>,
+    pub(super) evidence: Option<CommitEvidence>,
 }
 
 pub(super) fn encode_metadata(metadata: &impl Serialize) -> Bytes {

@@ -93,8 +93,13 @@ impl Sessions {
         self.sessions.get_mut(&id)
     }
 
-    pub(super) fn send_response(&mut self, id: SessionId, response: Response) {
+    pub(super) fn send_response(&mut self, id: SessionId, mut response: Response) {
         if let Some(session) = self.sessions.get_mut(&id) {
+            if let Response::Reply { body, .. } = &mut response
+                && !matches!(session.role, SessionRole::Peer { .. })
+            {
+                body.hide_writer_ids();
+            }
             self.outbox.push_response(id, session, response);
         }
     }

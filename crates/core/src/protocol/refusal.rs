@@ -42,7 +42,7 @@ pub enum TrimBlocker {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Error, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Alarm {
-    #[error("a stored segment differs from the committed log, so trimming is stopped")]
+    #[error("a stored segment or a peer differs from the committed log, so trimming is stopped")]
     SegmentMismatch,
     #[error("every replica ends below an LSN that was committed, so the timeline is stopped")]
     LogLost,

@@ -91,6 +91,27 @@ pub enum ReplyBody {
 }
 
 impl ReplyBody {
+    /// Replaces the ids of other writers by zero, because an id permits appending in its term.
+    pub(crate) fn hide_writer_ids(&mut self) {
+        let hide_id =
+            |promise: &mut TermPromise| promise.writer = promise.writer.and(Some(WriterId(0)));
+        match self {
+            Self::State(state) => {
+                hide_id(&mut state.promise);
+                hide_id(&mut state.writer_promise);
+            }
+            Self::Voted(state) if state.writer_promise.writer != state.promise.writer => {
+                hide_id(&mut state.writer_promise)
+            }
+            Self::Refused(refused) => {
+                if let Refusal::StaleTerm { writer_promise, .. } = &mut refused.refusal {
+                    hide_id(writer_promise);
+                }
+            }
+            _ => {}
+        }
+    }
+
     /// Returns whether this answers a `Vote`, `Elected`, `Append` or `Reserve`.
     pub fn answers_writer(&self) -> bool {
         match self {
@@ -137,6 +158,17 @@ pub struct ReplicaState {
     pub exclusion: Option<Exclusion>,
     /// The last exclusion for which the replica has taken over its partner's promises and log.
     pub takeover: Option<Exclusion>,
+    /// Version 0.4.0 sends none.
+    #[serde(skip)]
+    pub checksums: Vec<TermChecksum>,
+}
+
+/// Identifies the bytes that `term` has written, from its start to `end_lsn`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct TermChecksum {
+    pub term: Term,
+    pub end_lsn: Lsn,
+    pub checksum: u32,
 }
 
 impl ReplicaState {

@@ -29,14 +29,17 @@ impl From<StaleTerm> for Refusal {
 /// The consensus state of a replica, without the log's bytes.
 ///
 /// Invariants: the bytes below `end_lsn` are a prefix of the log that `history` describes,
-/// `commit_lsn <= end_lsn`, and `history.get_term() <= promise.term`. The caller makes every
-/// change except that of `commit_lsn` durable before it replies.
+/// `confirmed_lsn <= commit_lsn <= end_lsn`, and `history.get_term() <= promise.term`. The caller
+/// makes every change except those of the first two durable before it replies.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Acceptor {
     pub promise: TermPromise,
     pub writer_promise: TermPromise,
     pub history: TermHistory,
     pub commit_lsn: Lsn,
+    /// The part of `commit_lsn` that does not rest on a writer's word alone.
+    #[serde(skip)]
+    pub confirmed_lsn: Lsn,
     /// Recovered from the log itself, so that an append writes no metadata.
     #[serde(skip)]
     pub end_lsn: Lsn,
@@ -50,6 +53,7 @@ impl Acceptor {
             writer_promise: TermPromise::default(),
             history: TermHistory::default(),
             commit_lsn: start_lsn,
+            confirmed_lsn: start_lsn,
             end_lsn: start_lsn,
         }
     }
@@ -113,7 +117,7 @@ impl Acceptor {
     }
 
     /// Switches to the log that `history` describes, and lowers `end_lsn` to the prefix that the
-    /// two logs share.
+    /// two logs share. An unconfirmed commit may be false, and so proves no match.
     ///
     /// `history` may be below the promised term: the replica then holds a log that was really
     /// elected and acknowledges none of it, which cannot complete a commit.
@@ -121,10 +125,24 @@ impl Acceptor {
         if history.get_term() != self.history.get_term() {
             self.end_lsn = self
                 .history
-                .find_match_lsn(self.commit_lsn, self.end_lsn, history);
+                .find_match_lsn(self.confirmed_lsn, self.end_lsn, history);
+            self.commit_lsn = self.commit_lsn.min(self.end_lsn);
             self.history = history.clone();
             self.raise_promises(history.get_term(), TermPromise::default());
         }
+    }
+
+    /// Switches to the log of `donor`. If this replica has voted for the loser of that term, the
+    /// loser could otherwise announce the term here as one that is already confirmed.
+    pub fn follow_donor(&mut self, donor: &ReplicaState) {
+        let term = donor.history.get_term();
+        if term != self.history.get_term()
+            && term == self.promise.term
+            && self.promise != donor.promise
+        {
+            self.promise.writer = None;
+        }
+        self.adopt_history(&donor.history);
     }
 
     /// Takes over promises that this replica may have made and lost. It cannot know to whom it
@@ -144,9 +162,16 @@ impl Acceptor {
     /// lower term, its bytes at those LSNs may differ, and it learns nothing.
     pub fn advance_commit(&mut self, term: Term, commit_lsn: Lsn) {
         if term <= self.history.get_term() {
+            let commit_lsn = self.history.limit_commit(term, commit_lsn);
             self.commit_lsn = self.commit_lsn.max(commit_lsn.min(self.end_lsn));
-            self.history.prune_entries(self.commit_lsn);
         }
+    }
+
+    /// Learns that a second replica of this log calls `commit_lsn` committed. Every election hears
+    /// one of the two, and is not confirmed below their commits.
+    pub fn confirm_commit(&mut self, commit_lsn: Lsn) {
+        self.confirmed_lsn = self.confirmed_lsn.max(commit_lsn.min(self.commit_lsn));
+        self.history.prune_entries(self.confirmed_lsn);
     }
 
     /// Returns whether the log, or the log that its term adopted, extends past `commit_lsn`.

@@ -98,6 +98,7 @@ generate_with! { input:
     Bytes => vec![0; input.take_number(6, 512) as usize % 5000].into();
     Lsn => Self(input.take_number(6, 512));
     Vec<SegmentIndex> => (0..input.take_index(3)).map(|_| SegmentIndex(input.take_value())).collect();
+    Vec<TermChecksum> => (0..input.take_index(3)).map(|_| input.take_value()).collect();
     Term => Self(input.take_number(5, 1));
     LeaseEpoch => Self(input.take_number(4, 1));
     Generation => Self(input.take_number(2, 1).saturating_add(1));
@@ -131,8 +132,9 @@ generate_structs! {
     ReplicaState {
         progress, membership_version, history, promise, writer_promise, witnessed_lsn, stream_epoch,
         is_streaming, is_writer_active, alarm, grant_remaining_millis, exclusion, takeover,
-        external_consumer
+        external_consumer, checksums
     }
+    TermChecksum { term, end_lsn, checksum }
     Exclusion { node, generation, partner }
     Flushed { membership_version, term, flush_lsn }
     Fetched { state, lsn, data }

@@ -218,6 +218,7 @@ impl Replica {
             grant_remaining_millis: None,
             exclusion: None,
             takeover: None,
+            checksums: Vec::new(),
             alarm: None,
         }
     }
@@ -281,6 +282,7 @@ impl Replication {
                 disk.truncate_log();
                 disk.acceptor
                     .advance_commit(term, Lsn(commit.unwrap_or(0) as u64));
+                disk.acceptor.confirm_commit(disk.acceptor.commit_lsn);
                 flushes[node] = Some((disk.log.len(), replica.generations));
             }
             (Step::Append { .. }, Phase::Leading { log, flushes, .. }) => {
@@ -405,12 +407,13 @@ impl Replication {
             }
         };
         if is_accepted {
-            disk.acceptor.adopt_history(&answer.history);
+            disk.acceptor.follow_donor(&answer);
             disk.truncate_log();
             disk.copy_next_byte(&source.disk.log);
         }
         disk.acceptor
             .advance_commit(answer.history.get_term(), source.disk.acceptor.commit_lsn);
+        disk.acceptor.confirm_commit(disk.acceptor.commit_lsn);
         if replica.reconciliation.is_none() {
             disk.takeover.try_complete(&disk.acceptor);
         }
@@ -433,6 +436,7 @@ impl Replication {
         {
             disk = state.replicas[node].disk.clone();
             (disk.acceptor.end_lsn, disk.acceptor.commit_lsn) = (Lsn(0), Lsn(0));
+            disk.acceptor.confirmed_lsn = Lsn(0);
             disk.truncate_log();
         }
         disk.takeover = Takeover::new(disk.takeover.completed);

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use walbroker_core::progress::Progress;
+use walbroker_core::protocol::Alarm;
 use walbroker_core::{LeaseEpoch, Lsn, NodeId, Term, TimelineId, WriterId};
 
 pub(crate) use self::promises::UnconfirmedReads;
@@ -39,6 +40,9 @@ pub(crate) struct History {
     pub(crate) lost_replicas: BTreeSet<(TimelineId, NodeId)>,
     /// The timelines of a faulty writer, which can call bytes on a single replica committed.
     pub(crate) faulty_writer_timelines: BTreeSet<TimelineId>,
+    /// Replicas may treat bytes as committed that no quorum holds.
+    pub(crate) has_false_commits: bool,
+    pub(crate) expected_alarm: Option<Alarm>,
     /// The timelines of a faulty consumer, whose stream epochs expire.
     pub(crate) faulty_consumer_timelines: BTreeSet<TimelineId>,
     /// The timelines for which a scenario has stored a wrong segment.

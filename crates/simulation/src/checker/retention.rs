@@ -38,6 +38,9 @@ impl World {
         lsn: Lsn,
         data: &[u8],
     ) {
+        if self.history.has_false_commits && observer != ACKNOWLEDGEMENT {
+            return;
+        }
         self.check_seal(observer, timeline, lsn + data.len() as u64);
         let log = self.history.committed_logs.entry(timeline).or_default();
         let end_index = lsn.0 as usize + data.len();

@@ -81,7 +81,7 @@ impl World {
                 let is_expected = alarm == Alarm::SegmentMismatch
                     && self.history.corrupted_timelines.contains(&timeline);
                 assert!(
-                    is_expected,
+                    is_expected || self.history.expected_alarm == Some(alarm),
                     "alarm: node {node} raises {alarm:?} on {timeline}"
                 );
             }

@@ -1,7 +1,7 @@
 //! A client whose requests have false values in every field.
 //!
-//! It follows the protocol often enough to win elections. It does not forge another writer's id,
-//! and does not send two contents for one term, which no replica can detect.
+//! It follows the protocol often enough to win elections. Only in a scenario does it use another
+//! writer's id, or send two contents for one term.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,7 +33,8 @@ pub(crate) struct FaultyClientProcess {
     /// The highest term that a replica has acknowledged to it.
     won_term: Term,
     /// Present once a scenario chooses its requests. They wait until every session is open.
-    script: Option<Vec<(TimelineId, RequestBody)>>,
+    script: Option<Vec<(TimelineId, Option<NodeId>, RequestBody)>>,
+    is_impersonating: bool,
 }
 
 /// Returns `value` with probability 1/2, and otherwise a nearby, small or huge number.
@@ -68,6 +69,7 @@ impl FaultyClientProcess {
             history: TermHistory::default(),
             won_term: Term(0),
             script: None,
+            is_impersonating: false,
         }
     }
 
@@ -76,6 +78,7 @@ impl FaultyClientProcess {
         let state = states.choose(random).cloned().unwrap_or_default();
         let bodies = match self.role {
             SessionRole::Consumer { .. } => vec![draw_consumer_request(random, &state)],
+            _ if self.is_impersonating => draw_impersonation(random, &state),
             _ if random.random_ratio(1, 8) => self.draw_election(random, &state),
             _ => vec![self.draw_append(random, &state)],
         };
@@ -168,6 +171,25 @@ impl FaultyClientProcess {
     }
 }
 
+/// Appends in the term of `state`, sometimes after announcing it under the id that `state` shows.
+fn draw_impersonation(random: &mut Random, state: &ReplicaState) -> Vec<RequestBody> {
+    let elected = RequestBody::Elected(Box::new(Elected {
+        membership_version: state.membership_version,
+        writer: (state.writer_promise.writer).unwrap_or(WRITER_ID),
+        candidacy: Candidacy::TailRecovery,
+        history: state.history.clone(),
+    }));
+    let append = RequestBody::Append(Append {
+        membership_version: state.membership_version,
+        term: state.progress.term,
+        lsn: state.progress.flush_lsn,
+        commit_lsn: Lsn(0),
+        data: vec![7; 20].into(),
+    });
+    let elected = random.random_ratio(1, 10).then_some(elected);
+    elected.into_iter().chain([append]).collect()
+}
+
 fn draw_consumer_request(random: &mut Random, state: &ReplicaState) -> RequestBody {
     let epoch = StreamEpoch {
         claim: falsify_number(random, state.stream_epoch.claim),
@@ -202,8 +224,11 @@ impl Process for FaultyClientProcess {
 
     fn handle_input(&mut self, environment: &mut Environment<'_>, input: Input) {
         let (links, catalog) = (&mut self.links, environment.world.catalog.clone());
-        if let Input::Request(timeline, body) = input {
-            return self.script.get_or_insert_default().push((timeline, body));
+        if let Input::Request(timeline, recipient, body) = input {
+            return (self.script.get_or_insert_default()).push((timeline, recipient, body));
+        }
+        if matches!(input, Input::Impersonate) {
+            return self.is_impersonating = true;
         }
         let is_tick = matches!(input, Input::Tick);
         for (node, response) in self.sessions.collect_responses(environment, input, links) {
@@ -211,9 +236,10 @@ impl Process for FaultyClientProcess {
         }
         if let Some(script) = &mut self.script {
             if LOG_NODES.iter().all(|&node| self.links.is_open(node)) {
-                for (timeline, body) in script.drain(..) {
+                for (timeline, recipient, body) in script.drain(..) {
                     let spec = catalog.get_timeline(timeline).expect("the timeline exists");
-                    for node in spec.membership.iter_nodes() {
+                    let nodes = spec.membership.iter_nodes();
+                    for node in nodes.filter(|&node| recipient.is_none_or(|it| it == node)) {
                         self.links.send_request(node, timeline, body.clone());
                     }
                 }

@@ -20,7 +20,7 @@ use std::time::Duration;
 use walbroker_core::catalog::Catalog;
 use walbroker_core::log_node::{Action, Completion};
 use walbroker_core::protocol::RequestBody;
-use walbroker_core::{Instant, TimelineId};
+use walbroker_core::{Instant, NodeId, TimelineId};
 
 pub(crate) use self::broker::BrokerProcess;
 pub(crate) use self::faulty_client::FaultyClientProcess;
@@ -49,7 +49,9 @@ pub(crate) enum Input {
     /// A writer appends this many random bytes.
     Append(TimelineId, u64),
     /// A faulty client sends this to every replica, and nothing random from then on.
-    Request(TimelineId, RequestBody),
+    Request(TimelineId, Option<NodeId>, RequestBody),
+    /// The faulty writer starts to append in the terms of other writers.
+    Impersonate,
 }
 
 pub(crate) struct CatalogSnapshot(Rc<Catalog>);

@@ -116,3 +116,67 @@ fn promises_to_earlier_failed_openings_fence_no_writer() {
         simulation.check_recovery();
     }
 }
+
+/// Leaves a sealed promise on the first member alone, and the others stopped.
+fn interrupt_seal(seed: u64) -> Simulation {
+    let mut simulation = start_scenario(seed);
+    simulation.commit_bytes(100);
+    simulation.run_seconds(5);
+    for &node in &MEMBERS[1..] {
+        simulation.stop_node(node, Shutdown::Crash);
+    }
+    simulation.seal_timeline(RIVAL_WRITER, TIMELINE);
+    simulation.run_seconds(1);
+    simulation.restart_node(RIVAL_WRITER, Shutdown::Crash);
+    simulation
+}
+
+#[test]
+fn sealed_promise_of_one_replica_is_not_reported_as_a_seal() {
+    let mut simulation = interrupt_seal(0);
+    simulation.open_timeline(WRITER, TIMELINE);
+    simulation.run_seconds(2);
+    assert_eq!(simulation.get_count("writer.RefusedBySeal"), 0);
+    simulation.stop_node(MEMBERS[0], Shutdown::Crash);
+    for &node in &MEMBERS[1..] {
+        simulation.start_node(node);
+    }
+    simulation.wait_until(10, |simulation| simulation.get_count("writer.Opened") == 2);
+    simulation.commit_bytes(100);
+}
+
+#[test]
+fn replica_completes_an_interrupted_seal_beside_an_active_writer() {
+    for seed in 0..10 {
+        let mut simulation = interrupt_seal(seed);
+        simulation.heal_fleet();
+        for _ in 0..100 {
+            simulation.append_bytes(WRITER, TIMELINE, 1);
+            simulation.run_for(Duration::from_millis(100));
+        }
+        assert_eq!(simulation.get_count("writer.RefusedBySeal"), 1);
+        for node in MEMBERS {
+            assert!(
+                (simulation.get_progress(node, TIMELINE)).is_some_and(|it| it.term.is_sealed())
+            );
+        }
+        simulation.check_convergence();
+    }
+}
+
+#[test]
+fn known_issue_election_needs_a_link_between_two_replicas() {
+    let mut simulation = start_scenario(0);
+    simulation.commit_bytes(100);
+    simulation.stop_node(MEMBERS[2], Shutdown::Crash);
+    for (from, to) in [(MEMBERS[0], MEMBERS[1]), (MEMBERS[1], MEMBERS[0])] {
+        simulation.add_fault(Fault::Cut { from, to });
+    }
+    simulation.open_timeline(WRITER, TIMELINE);
+    simulation.run_seconds(30);
+    let shows = simulation.get_count("writer.Opened") == 1;
+    assert!(
+        shows,
+        "known issue no longer shows: no writer opens on two replicas that cannot reach each other; remove it from the README and invert this test"
+    );
+}

@@ -5,7 +5,7 @@ use walbroker_simulation::*;
 use crate::scenario::*;
 
 /// Opens the timeline as an application does, again after each error.
-fn write_beside_faulty_client(simulation: &mut Simulation, step_count: u32) {
+pub(crate) fn write_beside_faulty_client(simulation: &mut Simulation, step_count: u32) {
     for _ in 0..step_count {
         if !simulation.has_writer(WRITER, TIMELINE) {
             simulation.open_timeline(WRITER, TIMELINE);
@@ -15,7 +15,7 @@ fn write_beside_faulty_client(simulation: &mut Simulation, step_count: u32) {
     }
 }
 
-fn check_timeline_is_usable(simulation: &mut Simulation) {
+pub(crate) fn check_timeline_is_usable(simulation: &mut Simulation) {
     let opened_count = simulation.get_count("writer.Opened");
     simulation.open_timeline(WRITER, TIMELINE);
     simulation.wait_until(10, |simulation| {
@@ -65,10 +65,10 @@ fn no_sequence_of_consumer_requests_disables_a_timeline() {
     }
 }
 
-const FAULTY_TERM: Term = Term(9);
+pub(crate) const FAULTY_TERM: Term = Term(9);
 
 /// Lets the faulty client win [`FAULTY_TERM`] after 100 committed bytes.
-fn start_faulty_term(seed: u64, candidacy: Candidacy) -> Simulation {
+pub(crate) fn start_faulty_term(seed: u64, candidacy: Candidacy) -> Simulation {
     let mut simulation = start_scenario(seed);
     let end_lsn = simulation.commit_bytes(100);
     simulation.run_seconds(1);
@@ -88,15 +88,18 @@ fn start_faulty_term(seed: u64, candidacy: Candidacy) -> Simulation {
     simulation
 }
 
-fn send_faulty_append(simulation: &mut Simulation, lsn: u64, commit_lsn: u64, data: &'static [u8]) {
-    let append = Append {
+pub(crate) fn build_faulty_append(lsn: u64, commit_lsn: u64, data: &'static [u8]) -> RequestBody {
+    RequestBody::Append(Append {
         membership_version: MembershipVersion(1),
         term: FAULTY_TERM,
         lsn: Lsn(lsn),
         commit_lsn: Lsn(commit_lsn),
         data: data.into(),
-    };
-    simulation.send_faulty_request(TIMELINE, RequestBody::Append(append));
+    })
+}
+
+fn send_faulty_append(simulation: &mut Simulation, lsn: u64, commit_lsn: u64, data: &'static [u8]) {
+    simulation.send_faulty_request(TIMELINE, build_faulty_append(lsn, commit_lsn, data));
     simulation.run_for(std::time::Duration::from_millis(50));
 }
 

@@ -7,6 +7,7 @@ mod disk_pressure;
 mod elections;
 mod exclusion;
 mod faulty_clients;
+mod faulty_writers;
 mod reads;
 mod recovery;
 mod replacement;

@@ -59,7 +59,7 @@ impl LaggingNode {
             node.handle_link_event(NOW, peer, LinkEvent::Responses(vec![generations]));
         }
         node.replicas.update_all(|replica| {
-            replica.learn_peer_progress(&mut node.context, progress);
+            replica.learn_peer_progress(&mut node.context, NodeId(1), progress);
         });
         let mut lagging = Self {
             node,

@@ -96,7 +96,7 @@ impl Replica {
             .min(self.get_available_bytes(context));
         Fetch {
             history: self.acceptor.history.clone(),
-            commit_lsn: self.acceptor.commit_lsn,
+            commit_lsn: self.acceptor.confirmed_lsn,
             end_lsn: self.acceptor.end_lsn,
             max_bytes: max_bytes as u32,
         }
@@ -116,10 +116,11 @@ impl Replica {
         let before = (self.log.get_version(), self.acceptor.end_lsn);
         context.needs_catalog |= state.membership_version > self.spec.membership.version;
         self.peer_promised_term = self.peer_promised_term.max(state.promise.term);
-        self.learn_peer_progress(context, &state.progress);
+        self.learn_peer_progress(context, donor, &state.progress);
         self.inherit_stream_claim(&state);
         self.discard_refuted_answers(context, &state);
-        if self.accept_donor(context, donor, &state) {
+        let is_contradicted = self.check_confirmed_bytes(context, &state.history).is_err();
+        if !is_contradicted && self.accept_donor(context, donor, &state) {
             self.adopt_donor_log(context, &state);
             if lsn <= self.acceptor.end_lsn {
                 // Bytes that the disk budget refuses count as a miss, and are fetched again.
@@ -130,7 +131,9 @@ impl Replica {
                 state.progress.term,
                 state.progress.commit_lsn.max(state.history.get_base_lsn()),
             );
+            self.learn_reported_commit(context, donor, &state.progress);
         }
+        self.compare_checksums(context, &state);
         let has_advanced = before != (self.log.get_version(), self.acceptor.end_lsn);
         if has_advanced {
             self.acknowledge_log(context);
@@ -142,7 +145,7 @@ impl Replica {
         if let Some(catch_up) = self.get_fetch_from(donor) {
             catch_up.record_donor_end(state.progress.flush_lsn);
             self.finish_attempt(context, has_advanced);
-            if self.is_log_unsettled(context) {
+            if self.is_log_unsettled(context) && !is_contradicted {
                 self.start_due_tail_recovery(context, &state);
             }
         }
@@ -207,7 +210,7 @@ impl Replica {
             || acceptor.end_lsn < self.get_announced_lsn()
             || acceptor.commit_lsn < self.overdue.lsn
             || acceptor.history.get_term() < self.overdue.term
-            || (acceptor.has_uncommitted_tail() && is_abandoned())
+            || ((acceptor.has_uncommitted_tail() || self.has_incomplete_seal()) && is_abandoned())
     }
 
     /// Returns whether the replica follows the log of `donor`. An unverified replica also takes
@@ -256,7 +259,7 @@ impl Replica {
     }
 
     fn adopt_donor_log(&mut self, context: &mut Context, state: &ReplicaState) {
-        self.update_acceptor(context, |acceptor| acceptor.adopt_history(&state.history));
+        self.update_acceptor(context, |acceptor| acceptor.follow_donor(state));
         // What the donor has trimmed is committed, uploaded and checkpointed.
         let lsn = state.progress.start_lsn;
         if self.acceptor.end_lsn < lsn {

@@ -94,6 +94,7 @@ impl Replica {
     pub(super) fn clear_resolved_mismatch(&mut self) {
         if !self.uploader.has_mismatch(self.spec.segment_size)
             && self.find_mismatched_segment().is_none()
+            && self.checksums.diverged_lsn <= self.get_matched_lsn()
         {
             self.clear_alarm(Alarm::SegmentMismatch);
         }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Replica;
+use super::tail_recovery::estimate_election_writes;
 use crate::log_node::SessionId;
 use crate::log_node::context::Context;
 use crate::log_node::record_cache::ENTRY_OVERHEAD_BYTES;
@@ -88,7 +89,7 @@ impl Replica {
                 start_time: context.now,
                 answers: Vec::new(),
             }));
-            self.request_peer_states(context);
+            context.request_peer_states(&self.spec);
         }
     }
 
@@ -126,6 +127,9 @@ impl Replica {
             }
             if !is_repeated || previous.session != session {
                 context.send_refusal(previous.session, self.spec.id, tag, Refusal::NotElected);
+            } else {
+                context.gap_bytes += previous.append_bytes;
+                (pending.appends, pending.append_bytes) = (previous.appends, previous.append_bytes);
             }
         }
         // If the term is promised to another candidate, the peers can still form a quorum.
@@ -135,7 +139,7 @@ impl Replica {
         // A resumed rival vote may have started to collect answers, which now go to `pending`.
         (self.election, self.early_answers) = (Some(pending), None);
         let Some(early) = early else {
-            return self.request_peer_states(context);
+            return context.request_peer_states(&self.spec);
         };
         for (peer, state) in early.answers {
             self.record_answer(context, peer, state);
@@ -191,12 +195,6 @@ impl Replica {
         Some(pending)
     }
 
-    pub(super) fn request_peer_states(&self, context: &mut Context) {
-        for peer in self.spec.membership.iter_peers(context.node) {
-            (context.writer.links_mut()).send_request(peer, self.spec.id, RequestBody::GetState);
-        }
-    }
-
     /// Handles a peer's answer to `GetState`, or with `None` its refusal.
     pub(in crate::log_node) fn handle_peer_state(
         &mut self,
@@ -209,7 +207,8 @@ impl Replica {
         }
         if let Some(state) = &state {
             self.peer_promised_term = self.peer_promised_term.max(state.promise.term);
-            self.learn_peer_progress(context, &state.progress);
+            self.learn_peer_progress(context, peer, &state.progress);
+            self.compare_checksums(context, state);
             self.learn_proven_commit(context, peer, state);
         }
         if let Some(early) = &mut self.early_answers {
@@ -257,7 +256,7 @@ impl Replica {
         self.review_election(context);
         if let Some(pending) = &mut self.election {
             (pending.answers).retain(|(_, answer)| !matches!(answer, Answer::AwaitingPromise));
-            self.request_peer_states(context);
+            context.request_peer_states(&self.spec);
         }
     }
 
@@ -288,7 +287,8 @@ impl Replica {
         let history = confirm_election(&membership, claimed, &states).filter(|_| may_confirm);
         let is_superseded =
             self.acceptor.promise.term > term || (may_confirm && self.peer_promised_term > term);
-        if history.is_none() && !is_superseded && age < CONFIRMATION_TIMEOUT {
+        let timeout = CONFIRMATION_TIMEOUT.max(estimate_election_writes(context));
+        if history.is_none() && !is_superseded && age < timeout {
             return;
         }
         let has_quorum = membership.has_quorum(|node| states.iter().any(|entry| entry.0 == node));

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::{Replica, SegmentComparisons, Witness};
+use super::{CommitEvidence, Replica, SegmentComparisons, Witness};
 use crate::catalog::{ConsumerSpec, TimelineSpec};
 use crate::log_node::Action;
 use crate::log_node::context::Context;
@@ -41,6 +41,8 @@ impl Replica {
             stream_claim: 0,
             extents: Vec::new(),
             takeover: None,
+            confirmed_lsn: None,
+            evidence: None,
         };
         let mut replica = Self::restore(context, index, metadata, None);
         if spec.membership.replacement.is_some() {
@@ -72,6 +74,8 @@ impl Replica {
         acceptor.commit_lsn = acceptor
             .commit_lsn
             .clamp(log.get_start_lsn(), acceptor.end_lsn);
+        acceptor.confirmed_lsn = (metadata.confirmed_lsn.unwrap_or(acceptor.commit_lsn))
+            .clamp(log.get_start_lsn(), acceptor.commit_lsn);
         context.replica_count += 1;
 
         let replica = Self {
@@ -89,9 +93,12 @@ impl Replica {
                 term: acceptor.history.get_term(),
                 lsn: metadata.witnessed_lsn,
             },
+            evidence: (metadata.evidence).unwrap_or(CommitEvidence::new(metadata.witnessed_lsn)),
+            checksums: Default::default(),
             overdue: Witness::default(),
             needs_review: true,
             acceptor,
+            elected_session: None,
             writer_session: None,
             reserved_bytes: 0,
             charged_gap_bytes: 0,
@@ -127,6 +134,8 @@ impl Replica {
             stream_claim: self.streams.get_epoch().claim,
             extents: self.log.get_extents().to_vec(),
             takeover: self.get_completed_takeover(),
+            confirmed_lsn: Some(self.acceptor.confirmed_lsn),
+            evidence: Some(self.evidence),
         })
     }
 
@@ -211,6 +220,9 @@ impl Replica {
     pub(in crate::log_node) fn reset_witness(&mut self, context: &mut Context, end_lsn: Lsn) {
         self.witnessed.lsn = (self.witnessed.lsn).min(end_lsn.max(self.acceptor.commit_lsn));
         self.overdue.lsn = self.overdue.lsn.min(self.witnessed.lsn);
+        self.evidence.discard_above(end_lsn);
+        // The replica may now follow a log that has replaced its confirmed bytes.
+        self.acceptor.confirmed_lsn = self.log.get_start_lsn();
         self.detach_writer(context);
         self.clear_alarm(Alarm::LogLost);
         self.log.save_metadata(context);

@@ -7,7 +7,7 @@ use crate::log_node::disk_queue::Output;
 use crate::log_node::{Action, NodeStatistics, SessionId};
 use crate::progress::Progress;
 use crate::protocol::{ReplicaState, ReplyBody};
-use crate::{Instant, Lsn, Term};
+use crate::{Instant, Lsn, NodeId, Term};
 
 impl Replica {
     pub(in crate::log_node) fn publish_progress(&self, context: &mut Context) {
@@ -45,6 +45,7 @@ impl Replica {
             is_streaming: self.streams.is_leased(),
             is_writer_active: self.get_writer_absence(context).is_none(),
             alarm: self.alarm,
+            checksums: self.checksums.iter_checksums().collect(),
             exclusion: context.find_exclusion(&self.spec.membership),
             takeover: self.get_extended_takeover(context),
             grant_remaining_millis: self
@@ -58,9 +59,10 @@ impl Replica {
     pub(in crate::log_node) fn learn_peer_progress(
         &mut self,
         context: &mut Context,
+        peer: NodeId,
         progress: &Progress,
     ) {
-        self.learn_commit(progress.term, progress.commit_lsn);
+        self.learn_reported_commit(context, peer, progress);
         self.update_uploader(|uploader, view| uploader.learn_lease(context, view, progress.lease));
         self.page_durable_lsn = self.page_durable_lsn.max(progress.page_durable_lsn);
         self.learn_uploaded(context, progress.uploaded_lsn);
@@ -76,11 +78,9 @@ impl Replica {
         (context.observations).record_consumer_report(context.now, self.spec.id);
         // An external consumer may have obtained its data elsewhere, such as from a base backup.
         if matches!(self.spec.consumer, ConsumerSpec::Shard(_)) {
-            self.witnessed.lsn = self
-                .witnessed
-                .lsn
-                .max(progress.commit_lsn)
-                .max(progress.page_durable_lsn);
+            let applied_lsn = progress.commit_lsn.max(progress.page_durable_lsn);
+            self.witnessed.lsn = self.witnessed.lsn.max(applied_lsn);
+            self.evidence.record_proof(applied_lsn);
         }
         self.trim_log(context);
     }

@@ -42,7 +42,11 @@ impl Replica {
         }
         self.update_acceptor(context, |acceptor| acceptor.grant_vote(vote))?;
         self.record_election_activity(context, vote.candidacy);
-        self.send_state(context, session, ReplyBody::Voted);
+        let proven_lsn = self.get_proven_lsn();
+        self.send_state(context, session, |mut state| {
+            state.witnessed_lsn = proven_lsn;
+            ReplyBody::Voted(state)
+        });
         if !is_recovery {
             self.request_early_answers(context, vote.term);
         }
@@ -84,13 +88,16 @@ impl Replica {
         elected: &Elected,
     ) -> Result<(), Refusal> {
         self.admit_election(context, elected)?;
+        if elected.history.get_term() >= self.acceptor.promise.term {
+            self.check_confirmed_bytes(context, &elected.history)?;
+        }
         self.update_acceptor(context, |acceptor| acceptor.accept_election(elected))?;
         // Either session may be one that the writer has abandoned. If the displaced one is in use,
         // this makes the writer announce the term on it again.
         if self.writer_session != Some(session) {
             self.refuse_writer(context, elected.history.get_term(), Refusal::NotElected);
         }
-        self.writer_session = Some(session);
+        (self.writer_session, self.elected_session) = (Some(session), Some(session));
         self.record_election_activity(context, elected.candidacy);
         let history = &self.acceptor.history;
         let adopted_lsn = history.get_adopted_lsn();
@@ -120,10 +127,7 @@ impl Replica {
         } = append;
         self.admit_writer(context, membership_version, term, data.is_empty())?;
         self.acceptor.check_append(term)?;
-        if self
-            .writer_session
-            .is_some_and(|announced| announced != session)
-        {
+        if self.elected_session != Some(session) {
             return Err(Refusal::NotElected);
         }
         if data.len() > MAX_CHUNK_BYTES {
@@ -275,7 +279,7 @@ impl Replica {
         context.require_admission(&self.spec.membership)?;
         let result = check_term(self.get_highest_promised_term(), term, is_recovery);
         if matches!(result, Err(Refusal::Unavailable(_))) {
-            self.request_peer_states(context);
+            context.request_peer_states(&self.spec);
         }
         result
     }

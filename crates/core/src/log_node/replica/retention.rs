@@ -52,6 +52,7 @@ impl Replica {
 
     /// Frees the bytes of `extent`, which [`Self::find_replaceable_lsn`] has allowed.
     pub(in crate::log_node) fn add_extent(&mut self, context: &mut Context, extent: TailExtent) {
+        self.acceptor.confirm_commit(extent.range.end);
         self.log.add_extent(context, extent);
     }
 
@@ -95,6 +96,8 @@ impl Replica {
         self.queue_comparison(context);
         let lsn = self.get_trimmable_lsn();
         if lsn > self.log.get_start_lsn() && self.alarm.is_none() && !context.store.is_suspended {
+            // Only the bytes on the disk can be truncated.
+            self.acceptor.confirm_commit(lsn);
             self.log.discard_prefix(context, lsn);
             self.log.record_when_durable(
                 context,
@@ -111,5 +114,6 @@ impl Replica {
         self.log.discard_all(context, lsn);
         (self.acceptor.commit_lsn, self.acceptor.end_lsn) = (lsn, lsn);
         self.restart_comparisons(context);
+        self.acceptor.confirm_commit(lsn);
     }
 }

@@ -18,7 +18,21 @@ const MAX_ELECTION_COUNT: usize = 256;
 /// The vote, the announcement and the copy of the tail each wait for the write in flight and their own.
 const WRITES_PER_ELECTION: u32 = 6;
 
+/// Returns for how long an election waits for disks that are as slow as this node's.
+pub(super) fn estimate_election_writes(context: &Context) -> Duration {
+    // A longer write was a stall, which has ended.
+    Some(context.disk.last_write_duration)
+        .filter(|&duration| duration <= context.settings.disk_stall_timeout)
+        .map_or(Duration::ZERO, |duration| duration * WRITES_PER_ELECTION)
+}
+
 impl Replica {
+    /// Returns whether the replica has voted for a seal that it has not seen elected. It refuses
+    /// writers permanently, so it completes that seal.
+    pub(super) fn has_incomplete_seal(&self) -> bool {
+        self.acceptor.promise.term.is_sealed() && !self.acceptor.history.get_term().is_sealed()
+    }
+
     pub(in crate::log_node) fn handle_recover(&mut self, context: &mut Context, term: Term) {
         // A quorum has promised every elected term. The fetch updates what is known of the peers.
         let term = term.min(self.get_highest_promised_term());
@@ -64,16 +78,14 @@ impl Replica {
             .unwrap_or_default() as u32;
         let stagger = context.settings.tail_recovery_timeout * rank / 3;
         let absence = self.get_writer_absence(context);
-        // A longer write was a stall, which has ended.
-        let disk_delay = Some(context.disk.last_write_duration)
-            .filter(|&duration| duration <= context.settings.disk_stall_timeout)
-            .map_or(Duration::ZERO, |duration| duration * WRITES_PER_ELECTION);
+        let disk_delay = estimate_election_writes(context);
         // On slow disks, a peer's recovery outlasts the writer's timeout, and must not be outbid.
         let rival_delay = match self.acceptor.promise.term > self.acceptor.writer_promise.term {
             true => disk_delay.saturating_sub(context.settings.tail_recovery_timeout),
             false => Duration::ZERO,
         };
-        let is_abandoned = !peer.is_writer_active && absence >= Some(stagger + rival_delay);
+        let is_abandoned = (!peer.is_writer_active || self.has_incomplete_seal())
+            && absence >= Some(stagger + rival_delay);
         if is_abandoned
             && self.is_verified()
             && peer.progress.is_verified

@@ -157,6 +157,7 @@ impl Replica {
         let mut view = ReplicaView {
             readable_lsn: self.get_readable_lsn(),
             commit_lsn: self.acceptor.commit_lsn,
+            confirmed_lsn: self.acceptor.confirmed_lsn,
             witnessed_lsn: self.witnessed.lsn,
             spec: &self.spec,
             reconciliation: self.reconciliation.as_deref(),

@@ -75,3 +75,21 @@ fn refused_writer_learns_when_the_replica_is_verified() {
         [Refusal::Unverified, Refusal::NotElected]
     );
 }
+
+#[test]
+fn repeated_announcement_keeps_the_appends_that_wait_behind_the_first() {
+    let mut cluster = Cluster::start();
+    let session = cluster.open_client(NODES[0]);
+    cluster.held_syncs.extend(&NODES[1..]);
+    let announcement = build_announcement(1, 0);
+    for body in [announcement.clone(), build_append(), announcement] {
+        cluster.send_request(session, body);
+    }
+    cluster.held_syncs.clear();
+    cluster.run_millis(250);
+    let reply = cluster.take_replies(session).pop();
+    assert!(
+        matches!(reply, Some(ReplyBody::Flushed(flushed)) if flushed.flush_lsn == Lsn(100)),
+        "{reply:?}"
+    );
+}

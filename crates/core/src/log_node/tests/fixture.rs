@@ -195,7 +195,7 @@ impl Cluster {
         self.deliver_messages();
     }
 
-    fn send_link_event(&mut self, (client, server): (NodeId, NodeId), event: LinkEvent) {
+    pub(super) fn send_link_event(&mut self, (client, server): (NodeId, NodeId), event: LinkEvent) {
         self.nodes[client.0 as usize].handle_link_event(self.now, server, event);
     }
 

@@ -1,9 +1,11 @@
 //! Scripted schedules for orders of events that the simulation reaches rarely or never.
 
 mod catalog;
+mod confirmed_commits;
 mod elections;
 mod exclusion;
 mod fixture;
+mod impersonation;
 mod silent_writer;
 mod slow_writes;
 mod states;

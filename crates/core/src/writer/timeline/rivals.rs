@@ -45,7 +45,7 @@ impl Contention {
 }
 
 impl Replica {
-    /// Returns the promised term of a replica that has refused because of another opening.
+    /// Returns the promised term of a replica that has refused because of another opening or a seal.
     fn find_fencing_term(&self) -> Option<Term> {
         match self.refusal.as_deref()? {
             Refusal::StaleTerm { promised_term, .. } => Some(*promised_term),
@@ -66,34 +66,39 @@ impl TimelineWriter {
         if promised_term <= self.term && matches!(self.phase, Phase::Leading { .. }) {
             return Ok(());
         }
-        match self.candidacy {
+        let error = match self.candidacy {
             Candidacy::TailRecovery if !self.is_sealer => {
                 let term = promised_term;
                 return Err(WriterError::Fenced { term });
             }
             Candidacy::Open | Candidacy::Reopen(_) if promised_term.is_sealed() => {
-                return Err(WriterError::Sealed);
+                WriterError::Sealed
             }
-            // One promise may be left from an opening that failed. A successor has a quorum's.
             Candidacy::Reopen(open_term) if writer_promise.term > open_term => {
-                self.replicas[index].is_suspended = true;
-                self.replicas[index].refusal = Some(Box::new(Refusal::StaleTerm {
-                    promised_term,
-                    writer_promise,
-                }));
-                if !self.get_quorum_value(|replica| replica.find_fencing_term().is_none()) {
-                    let term = writer_promise.term;
-                    return Err(WriterError::Fenced { term });
+                WriterError::Fenced {
+                    term: writer_promise.term,
                 }
-                self.set_timer(context, context.settings.max_retry_delay);
             }
-            _ => self.repeat_election(context, promised_term),
+            _ => {
+                self.repeat_election(context, promised_term);
+                return Ok(());
+            }
+        };
+        // One promise may be left from an opening or a seal that failed. A winner has a quorum's.
+        self.replicas[index].is_suspended = true;
+        self.replicas[index].refusal = Some(Box::new(Refusal::StaleTerm {
+            promised_term,
+            writer_promise,
+        }));
+        if !self.get_quorum_value(|replica| replica.find_fencing_term().is_none()) {
+            return Err(error);
         }
+        self.set_timer(context, context.settings.max_retry_delay);
         Ok(())
     }
 
     /// Lets the other replicas decide whether a minority's promise to another opening fences this
-    /// writer: they either vote for it, or show such a promise too. Returns false if there is none.
+    /// writer: they either vote for it, or show such a promise too. Returns whether it asks them.
     pub(super) fn resolve_fence(&mut self, context: &mut Context) -> bool {
         let terms = self.replicas.iter().filter_map(Replica::find_fencing_term);
         let Some(promised_term) = terms.max() else {
@@ -103,7 +108,12 @@ impl TimelineWriter {
             && !self.get_quorum_value(|replica| replica.has_voted)
         {
             // A higher term for each retry would keep interrupting a successor.
-            self.reset_replicas(context);
+            for node in self.membership.iter_nodes() {
+                self.synchronize_replica(context, node);
+            }
+            self.set_timer(context, context.settings.max_retry_delay);
+        } else if promised_term.is_sealed() {
+            return false;
         } else {
             self.start_election(context, promised_term);
         }

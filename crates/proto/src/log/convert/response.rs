@@ -4,7 +4,7 @@ use walbroker_core::catalog::ConsumerSpec;
 use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{
     Alarm, AppendCredit, Fetched, Flushed, Heartbeat, LeaseReply, PeerStatus, ReadReply,
-    ReplicaState, ReplyBody, Reserved, Response, StreamData, UploadLimit,
+    ReplicaState, ReplyBody, Reserved, Response, StreamData, TermChecksum, UploadLimit,
 };
 use walbroker_core::rules::Exclusion;
 
@@ -30,8 +30,9 @@ convert_structs! {
     ReplicaState => v1::LogReplicaState {
         progress, membership_version, history, promise, writer_promise, witnessed_lsn,
         stream_epoch, is_streaming, is_writer_active, alarm, grant_remaining_millis, exclusion,
-        takeover, external_consumer
+        takeover, external_consumer, checksums
     }
+    TermChecksum => v1::LogTermChecksum { term, end_lsn, checksum }
 }
 
 convert_variants! {

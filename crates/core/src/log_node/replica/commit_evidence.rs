@@ -1,0 +1,114 @@
+//! Which commits are more than a faulty writer's word.
+//!
+//! A replica believes its writer's announcement at once, because a check would add a round trip to
+//! every delivery. Until a second node shares that belief, a later election can refute it.
+
+use serde::{Deserialize, Serialize};
+
+use super::Replica;
+use crate::log_node::context::Context;
+use crate::progress::Progress;
+use crate::protocol::{Alarm, Refusal};
+use crate::{Lsn, NodeId, Term, TermHistory};
+
+/// The grounds of a replica's witnessed LSN.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(in crate::log_node) struct CommitEvidence {
+    /// Two peers have reported this commit, or a page server has applied it.
+    proven_lsn: Lsn,
+    /// The highest commit that a peer has reported, with that peer and its term.
+    reported_lsn: Lsn,
+    reported_term: Term,
+    reporter: NodeId,
+}
+
+impl CommitEvidence {
+    pub(super) fn new(proven_lsn: Lsn) -> Self {
+        Self {
+            proven_lsn,
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn record_proof(&mut self, lsn: Lsn) {
+        self.proven_lsn = self.proven_lsn.max(lsn);
+    }
+
+    pub(super) fn discard_above(&mut self, lsn: Lsn) {
+        self.proven_lsn = self.proven_lsn.min(lsn);
+        self.reported_lsn = self.reported_lsn.min(lsn);
+    }
+
+    fn record_report(&mut self, peer: NodeId, term: Term, lsn: Lsn) {
+        if peer != self.reporter && term == self.reported_term {
+            self.record_proof(lsn.min(self.reported_lsn));
+        }
+        if lsn > self.reported_lsn || term > self.reported_term {
+            (self.reporter, self.reported_term, self.reported_lsn) = (peer, term, lsn);
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn learn_reported_commit(
+        &mut self,
+        context: &Context,
+        peer: NodeId,
+        progress: &Progress,
+    ) {
+        let (term, history) = (progress.term, &self.acceptor.history);
+        let commit_lsn = history.limit_commit(term, progress.commit_lsn);
+        self.learn_commit(term, commit_lsn);
+        if peer == context.node {
+            return;
+        }
+        self.evidence.record_report(peer, term, commit_lsn);
+        if term == self.acceptor.history.get_term() {
+            self.acceptor.confirm_commit(commit_lsn);
+        }
+    }
+
+    /// Returns the part of the witnessed LSN that no election may drop. Verified voters hold every
+    /// real commit, so they overrule what a single replica calls committed.
+    pub(super) fn get_proven_lsn(&self) -> Lsn {
+        (self.evidence.proven_lsn)
+            .max(self.acceptor.confirmed_lsn)
+            .max(self.uploader.get_uploaded_lsn())
+            .min(self.witnessed.lsn)
+    }
+
+    /// Forgets the claims above the log that a newly followed term has adopted.
+    pub(super) fn discard_refuted_claims(&mut self, context: &mut Context) {
+        let (history, evidence) = (&self.acceptor.history, &mut self.evidence);
+        evidence.reported_lsn = history.limit_commit(evidence.reported_term, evidence.reported_lsn);
+        let lsn = (evidence.reported_lsn)
+            .max(history.get_adopted_lsn())
+            .max(self.get_proven_lsn());
+        if lsn < self.witnessed.lsn {
+            (self.witnessed.lsn, self.overdue.lsn) = (lsn, self.overdue.lsn.min(lsn));
+            self.restart_reconciliation(context);
+        }
+    }
+
+    /// Refuses a log that lacks confirmed bytes, of which this replica may have the last copy.
+    pub(super) fn check_confirmed_bytes(
+        &mut self,
+        context: &mut Context,
+        history: &TermHistory,
+    ) -> Result<(), Refusal> {
+        let confirmed_lsn = self.acceptor.confirmed_lsn;
+        if !self
+            .acceptor
+            .history
+            .is_contradicted(confirmed_lsn, history)
+            || history.get_term() <= self.acceptor.history.get_term()
+        {
+            return Ok(());
+        }
+        self.raise_alarm(context, Alarm::LogLost);
+        Err(Refusal::Unavailable(format!(
+            "term {} has replaced bytes that were committed up to LSN {confirmed_lsn}",
+            history.get_term()
+        )))
+    }
+}
