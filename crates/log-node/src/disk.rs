@@ -154,7 +154,10 @@ pub(crate) fn measure_usage(reader: &LogReader, budget_bytes: u64) -> DiskUsage 
 
 fn maintain_idle_store(store: &mut LogStore) -> WriteResult {
     store.check_failure()?;
-    match store.terminate_log(IDLE_POLL_INTERVAL) {
+    match store
+        .terminate_log(IDLE_POLL_INTERVAL)
+        .and_then(|()| store.pad_log())
+    {
         Err(StoreError::DiskFull { .. }) => Ok(()),
         result => result,
     }

@@ -28,7 +28,9 @@ const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const MIN_PACED_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Compactor {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
+    /// Whether this process has stored the flag of [`crate::erasure`].
+    pub(crate) has_erasure_flag: bool,
     pub(crate) boot: Boot,
     /// Whether checkpoints may leave the disk to commits. True once background threads run them.
     pub(crate) is_paced: bool,
@@ -39,6 +41,7 @@ impl Compactor {
     pub(crate) fn new(shared: Arc<Shared>, boot: Boot) -> Self {
         Self {
             shared,
+            has_erasure_flag: false,
             boot,
             is_paced: false,
             checkpoint_time: Instant::now(),
@@ -76,6 +79,7 @@ impl Compactor {
     /// manifest does not need.
     pub(crate) fn write_checkpoint(&mut self) -> Result<(), StoreError> {
         let mut snapshot = self.shared.take_snapshot();
+        self.save_erasure_flag()?;
         let is_selected = |location| matches!(location, Location::Buffer(_));
         let mut selector = Selector::new(is_selected, u64::MAX);
         _ = (snapshot.sort_timelines().into_iter())

@@ -122,7 +122,7 @@ impl Directory {
         Ok(())
     }
 
-    fn remove_path(&self, path: &Path) -> Result<(), StoreError> {
+    pub(crate) fn remove_path(&self, path: &Path) -> Result<(), StoreError> {
         match self.file_system.remove_file(path) {
             Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
                 Err(StoreError::from_io("remove", path, error))

@@ -170,6 +170,8 @@ pub(crate) struct Index {
     pub(crate) capture: Capture,
     /// How many bytes of large appends may be buffered. Negative while they dominate the log.
     pub(crate) buffer_allowance: i64,
+    /// Whether a timeline was deleted since the last pass of [`crate::erasure`] began.
+    pub(crate) has_deletion: bool,
 }
 
 fn are_appends_to_one_timeline(left: &&WriteOperation, right: &&WriteOperation) -> bool {
@@ -284,6 +286,7 @@ impl Index {
             WriteOperation::Delete { .. } => {
                 timeline.reset_range(Lsn(0), files);
                 self.timelines.remove(&id);
+                self.has_deletion = true;
                 return;
             }
             WriteOperation::SetNodeMetadata { .. } => {}

@@ -39,6 +39,7 @@ mod block;
 mod compactor;
 mod debt;
 mod directory;
+mod erasure;
 mod error;
 mod file_system;
 mod frame;

@@ -12,6 +12,7 @@ use rustc_hash::FxHashSet;
 
 use crate::block::{BLOCK_SIZE, FileId, PAYLOAD_SIZE};
 use crate::compactor::{Compactor, MIN_PACED_INTERVAL, repeat_step};
+use crate::erasure::ErasurePass;
 use crate::index::Selector;
 use crate::policy::{MergePlan, plan_merge, plan_reclamation};
 use crate::run_writer::{RunTarget, write_replacements, write_run};
@@ -21,9 +22,10 @@ use crate::timeline::{Copier, Location};
 use crate::{DamagedRange, StoreError};
 
 pub(crate) struct Merger {
-    shared: Arc<Shared>,
-    compactor: Arc<Mutex<Compactor>>,
-    is_paced: bool,
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) compactor: Arc<Mutex<Compactor>>,
+    pub(crate) is_paced: bool,
+    pub(crate) erasure: ErasurePass,
     reclamation_time: Instant,
     /// The merges in progress and their output runs. A lower tier preempts a higher one.
     merges: Vec<(MergePlan, u64)>,
@@ -39,6 +41,7 @@ impl Merger {
             shared,
             compactor,
             is_paced,
+            erasure: ErasurePass::default(),
             reclamation_time: Instant::now(),
             merges: Vec::new(),
         }
@@ -100,6 +103,7 @@ impl Merger {
             let is_paced = self.is_paced && self.reclamation_time.elapsed() >= MIN_PACED_INTERVAL;
             self.reclaim_files(files, is_paced)?;
         }
+        self.advance_erasure(Instant::now())?;
         Ok(self.advance_merge()? || files.is_some())
     }
 

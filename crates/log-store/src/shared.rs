@@ -30,6 +30,7 @@ pub(crate) struct Shared {
     pub(crate) backlog_percent: AtomicU64,
     pub(crate) overdue_extent_count: AtomicU64,
     pub(crate) is_closing: AtomicBool,
+    pub(crate) needs_padding: AtomicBool,
     /// Whether the checkpoint thread has found the store [`crate::policy::Activity::Idle`].
     pub(crate) is_idle: AtomicBool,
     /// `None` while an earlier process may have left a reserve.
@@ -93,6 +94,7 @@ impl Shared {
             backlog_percent: AtomicU64::default(),
             overdue_extent_count: AtomicU64::default(),
             is_closing: AtomicBool::default(),
+            needs_padding: AtomicBool::default(),
             is_idle: AtomicBool::default(),
             has_reserve: Mutex::default(),
             appended_bytes: AtomicU64::default(),

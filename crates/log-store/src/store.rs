@@ -107,7 +107,8 @@ impl LogStore {
         let identity = Identity { cluster, node };
         let directory = Directory::open(file_system, path)?;
         let mut marker = Marker::open(&runtime_directory, identity)?;
-        let (boot, index, verification) = recover_index(&directory, identity, &marker)?;
+        let (boot, mut index, verification) = recover_index(&directory, identity, &marker)?;
+        index.has_deletion |= directory.has_erasure_flag()?;
         match verification {
             Verification::Verified => {}
             Verification::Unverified(
@@ -238,6 +239,12 @@ impl LogStore {
             Some(time) if time.elapsed() >= min_age => self.write_batch([]),
             _ => Ok(()),
         }
+    }
+
+    /// Writes one padding frame if the current log file may hold bytes of a deleted timeline, and
+    /// is due to be replaced. The caller repeats the call while it has few batches.
+    pub fn pad_log(&mut self) -> Result<(), StoreError> {
+        (self.shared.build_padding()).map_or(Ok(()), |operations| self.write_batch(operations))
     }
 
     /// Returns the error that a reader, compaction or scrubbing has found, if there is one.

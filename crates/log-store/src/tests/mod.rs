@@ -4,6 +4,7 @@ mod concurrency;
 mod corruption;
 mod crashes;
 mod decoders;
+mod erasure;
 mod fixture;
 mod memory_file_system;
 mod model;

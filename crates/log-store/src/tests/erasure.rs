@@ -1,0 +1,68 @@
+//! The bytes of a deleted timeline leave the files that it shared.
+
+use std::time::{Duration, Instant};
+
+use walbroker_core::storage::WriteOperation;
+use walbroker_core::{Lsn, TimelineId};
+
+use super::fixture::Fixture;
+
+const PAYLOAD: &[u8] = b"DELETED PAYLOAD";
+const TIMELINE: TimelineId = TimelineId { high: 1, low: 0 };
+
+fn has_payload(fixture: &Fixture) -> bool {
+    let snapshot = fixture.file_system.lock_disk().take_snapshot();
+    (snapshot.values()).any(|data| data.windows(PAYLOAD.len()).any(|window| window == PAYLOAD))
+}
+
+#[test]
+fn deleted_bytes_leave_every_file_across_restarts_and_other_bytes_stay() {
+    for seed in 0..40 {
+        let (mut fixture, timeline) = (Fixture::with_steps(seed, 10), TIMELINE);
+        let metadata = "node".into();
+        fixture.write_batch(vec![
+            WriteOperation::SetNodeMetadata { metadata },
+            WriteOperation::Reset {
+                timeline,
+                lsn: Lsn(0),
+            },
+        ]);
+        for index in 0..seed % 10 + 1 {
+            let lsn = fixture.model.timelines[&timeline].get_end_lsn();
+            let data = PAYLOAD.repeat([2, 1000][index as usize % 2]).into();
+            fixture.write_batch(vec![
+                WriteOperation::Trim { timeline, lsn },
+                WriteOperation::Append {
+                    timeline,
+                    lsn,
+                    data,
+                },
+            ]);
+            fixture.append_bytes(100..104, 3000);
+            fixture.finish_compaction(crate::policy::Activity::Busy);
+        }
+        fixture.write_batch(vec![WriteOperation::Delete { timeline }]);
+        assert!(has_payload(&fixture));
+        let is_finished = (1..200).any(|hour| {
+            if hour == seed % 20 {
+                fixture.assert_power_loss_recovery();
+                fixture.assert_verified_restart();
+            }
+            let (store, now) = (
+                fixture.get_store(),
+                Instant::now() + Duration::from_hours(hour),
+            );
+            store.merger.lock().advance_erasure(now).unwrap();
+            store.pad_log().unwrap();
+            hour > 2
+                && !store
+                    .create_reader()
+                    .shared
+                    .directory
+                    .has_erasure_flag()
+                    .unwrap()
+        });
+        assert!(is_finished && !has_payload(&fixture), "seed {seed}");
+        fixture.assert_verified_restart();
+    }
+}
