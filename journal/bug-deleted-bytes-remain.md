@@ -1,0 +1,20 @@
+# A deleted timeline's bytes stayed on the disks
+
+Found by a model tester in an earlier check of the log nodes.
+
+**Symptom.** 90 s after a small timeline was deleted beside a larger one, its bytes were still in a log file of each node.
+
+**Cause.** Reclamation waits for enough garbage and never takes the current log file. Recycled files keep their old content too.
+
+**Fix.** After a deletion, an erasure pass replaces every file that exists at its start, because the index does not know where
+trimmed bytes were. Those files are not recycled. Frames without effect fill the current log file. The file `erasure` carries the
+request across restarts.
+
+**Cost.** A pass copies all live bytes once, at one file and one checkpoint per 10 s: at most 1.7 MB/s, or 11 minutes per GiB. It
+also fills new log files in place of the recycled ones. Passes are 10 minutes apart, and a restart begins one again. A replica
+move causes one too.
+
+**What remains.** A deletion under an earlier release is covered only by the next pass. Freed blocks of the device are not
+overwritten.
+
+**Tests.** `deleted_bytes_leave_every_file_across_restarts_and_other_bytes_stay`.
