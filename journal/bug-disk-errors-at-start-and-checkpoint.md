@@ -12,7 +12,8 @@ no longer removed when the second failed.
 
 **Cost.** None.
 
-**Still open.** A killed writer's staging files stay in a directory store.
+**Staging files.** Those of a killed writer stayed in a directory store. The hourly sweep now walks the store and removes those
+over 15 minutes old, as `full_sweep_removes_only_old_staging_files` shows.
 
 **Tests.** `unreadable_file_counts_as_corrupt`, `checkpoint_that_fills_the_file_system_leaves_no_run_file`. EDQUOT and
 `store-history` have no test.

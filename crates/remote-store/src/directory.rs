@@ -6,9 +6,13 @@ use std::io::ErrorKind::{NotFound, PermissionDenied};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use walbroker_core::storage::MAX_PUT_DELAY;
 use walkdir::WalkDir;
 
 use crate::blocking::run_blocking;
+use crate::keys::{
+    CATALOG_PREFIX, CHECKPOINTS_PREFIX, PROBES_PREFIX, SEGMENTS_PREFIX, TAILS_PREFIX,
+};
 use crate::store::StoredObject;
 use crate::{RemoteStore, StoreError};
 
@@ -36,6 +40,31 @@ impl RemoteStore {
         self.await_request(key, 0, async { Ok(sync.await) }).await?
     }
 
+    /// Removes the staging files of killed writers, and does nothing on S3. A writer that was only
+    /// paused fails, and repeats its PUT.
+    pub(crate) async fn remove_staging_files(&self) {
+        let Some(directory) = self.get_directory().map(Path::to_owned) else {
+            return;
+        };
+        run_blocking(move || {
+            let prefixes = [
+                CATALOG_PREFIX,
+                CHECKPOINTS_PREFIX,
+                PROBES_PREFIX,
+                SEGMENTS_PREFIX,
+                TAILS_PREFIX,
+            ];
+            let entries = prefixes
+                .iter()
+                .flat_map(|prefix| WalkDir::new(directory.join(prefix)));
+            for entry in entries.flatten().filter(is_abandoned_staging_file) {
+                // The next sweep repeats a failed removal.
+                _ = std::fs::remove_file(entry.path());
+            }
+        })
+        .await
+    }
+
     /// Makes the store's own directory durable, and does nothing on S3.
     pub(crate) async fn sync_store_directory(&self) -> Result<(), StoreError> {
         let Some(path) = self.get_directory().map(Path::to_owned) else {
@@ -43,6 +72,16 @@ impl RemoteStore {
         };
         run_blocking(|| sync_ancestors(&path).map_err(|cause| StoreError::Io { path, cause })).await
     }
+}
+
+fn is_abandoned_staging_file(entry: &walkdir::DirEntry) -> bool {
+    let find_age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
+    let suffix = entry
+        .file_name()
+        .to_str()
+        .and_then(|name| name.split_once('#'));
+    suffix.is_some_and(|(_, number)| number.parse::<u64>().is_ok())
+        && find_age() > Some(MAX_PUT_DELAY)
 }
 
 /// Lists the objects below `prefix` in the store at `directory`. `object_store` omits a file whose
@@ -124,6 +163,22 @@ mod tests {
         let store = RemoteStore::open(&StoreSettings::from_directory(long_path)).unwrap();
         let result = store.list_objects("tails/").await;
         assert!(matches!(result, Err(StoreError::Io { .. })), "{result:?}");
+    }
+
+    #[tokio::test]
+    async fn full_sweep_removes_only_old_staging_files() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = RemoteStore::open(&StoreSettings::from_directory(directory.path())).unwrap();
+        initialize_cluster(&store).await.unwrap();
+        let paths = [("old#1", 2), ("new#1", 0), ("object", 2)].map(|(name, age_factor)| {
+            let path = directory.path().join(CATALOG_PREFIX).join(name);
+            let time = std::time::SystemTime::now() - MAX_PUT_DELAY * age_factor;
+            File::create(&path).unwrap().set_modified(time).unwrap();
+            path
+        });
+        let client = CatalogClient::open(store, CatalogScope::All, None).await;
+        client.unwrap().collect_garbage().await.unwrap();
+        assert_eq!(paths.map(|path| path.exists()), [false, true, true]);
     }
 
     #[tokio::test]

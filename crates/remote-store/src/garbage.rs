@@ -101,6 +101,7 @@ impl CatalogClient {
     pub async fn collect_garbage(&self) -> Result<usize, StoreError> {
         let store = self.get_store();
         let mut timelines = store.list_directories(SEGMENTS_PREFIX).await?;
+        store.remove_staging_files().await;
         let mut catalog = self.get_catalog();
         // Unlike a node's own catalog, a loaded one is not verified.
         if catalog.get_scope() != CatalogScope::All {
