@@ -7,6 +7,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 use walbroker_core::Instant;
+use walbroker_core::catalog::BatchError;
 use walbroker_core::catalog::chain::{
     CatalogChain, ChainAction, ChainError, CommitOutcome, LinkId, LinkMessage, RequestNumber,
     StoredBatch,
@@ -138,6 +139,9 @@ impl ChainDriver {
                         let had_failed = driver.read_error.take().is_some();
                         let result = result.map_err(|error| driver.read_error = Some(error)).ok();
                         let result = driver.chain.handle_read(driver.now(), result);
+                        if let Err(ChainError::Batch(BatchError::Fork(_))) = result {
+                            driver.follower.fork_notification.notify_one();
+                        }
                         match result.map_err(|error| {
                             driver
                                 .read_error

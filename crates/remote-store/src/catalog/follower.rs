@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use walbroker_core::catalog::chain::{
     CatalogChain, ChainHealth, LinkId, LinkMessage, LinkPeer, RequestNumber,
@@ -55,6 +55,8 @@ pub struct CatalogFollower {
     /// Unset for a client.
     node: OnceLock<NodeId>,
     pub(super) archiver: Archiver,
+    /// Signals that the store's next batch does not follow the head.
+    pub(super) fork_notification: Notify,
     pub(super) committers: OnceLock<Box<dyn CatalogCommitters>>,
     version_source: OnceLock<Box<dyn CatalogVersionSource>>,
 }
@@ -109,6 +111,7 @@ impl CatalogFollower {
             new_deletions: Mutex::default(),
             node: OnceLock::new(),
             archiver: Archiver::default(),
+            fork_notification: Notify::new(),
             committers: OnceLock::new(),
             version_source: OnceLock::new(),
         });
@@ -122,6 +125,7 @@ impl CatalogFollower {
                 () = background.wait_until_unused() => {}
                 () = driver.run_chain(input_receiver) => {}
                 () = background.publish_heads() => {}
+                () = background.follow_recoveries() => {}
             }
         });
         Ok((follower, receiver))

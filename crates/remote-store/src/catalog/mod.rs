@@ -13,6 +13,7 @@ mod follower;
 mod format;
 mod operations;
 mod recovery;
+mod reload;
 mod remote;
 mod sweep_queue;
 

@@ -163,7 +163,7 @@ impl ChainLog {
             return Ok(());
         }
         self.stored_time = now;
-        if self.node.or(self.restarted_node).is_none() {
+        if self.is_client() {
             return self.apply_batch(now, stored);
         }
         let last = self
@@ -218,6 +218,17 @@ impl ChainLog {
             self.apply_batch(time, stored)
                 .expect("the first pending batch follows the head");
         }
+    }
+
+    pub(super) fn replace_head(&mut self, head: Arc<Catalog>) {
+        if self.is_client() && head.get_version() > self.head.get_version() {
+            self.recent.clear();
+            (self.head, self.recent_byte_count) = (head, 0);
+        }
+    }
+
+    fn is_client(&self) -> bool {
+        self.node.or(self.restarted_node).is_none()
     }
 
     pub(super) fn discard_pending_batches(&mut self) {
