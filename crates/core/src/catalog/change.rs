@@ -323,6 +323,11 @@ impl Catalog {
             return Err(CatalogError::ConsumerIdInUse(node));
         }
         let consumer = node.map_or(ConsumerSpec::NONE, ConsumerSpec::External);
+        if consumer != spec.consumer {
+            self.extension
+                .consumer_versions
+                .insert(timeline, self.version);
+        }
         self.put_timeline(TimelineSpec { consumer, ..spec });
         Ok(())
     }

@@ -10,8 +10,8 @@ use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 
-use super::{Admission, TimelineLink};
-use crate::{Generation, NodeId, TimelineId};
+use super::{Admission, Catalog, TimelineLink};
+use crate::{CatalogVersion, Generation, NodeId, TimelineId};
 
 /// The new value of each changed key, or `None` for a removed key.
 pub type MapChanges<K, V> = Vec<(K, Option<V>)>;
@@ -24,6 +24,8 @@ pub(super) struct ExtensionState {
     pub(super) lineage_gaps: OrdMap<TimelineId, ()>,
     pub(super) admissions: OrdMap<NodeId, Admission>,
     pub(super) lost_disks: OrdMap<NodeId, Generation>,
+    /// The version of the last change of a timeline's consumer, if it has had one.
+    pub(super) consumer_versions: OrdMap<TimelineId, CatalogVersion>,
 }
 
 /// The difference between two versions of the maps.
@@ -33,6 +35,29 @@ pub struct ExtensionChanges {
     pub lineage_gaps: MapChanges<TimelineId, ()>,
     pub admissions: MapChanges<NodeId, Admission>,
     pub lost_disks: MapChanges<NodeId, Generation>,
+    /// Stored in a section of its own, which version 0.4.0 ignores.
+    #[serde(skip)]
+    pub consumer_versions: MapChanges<TimelineId, CatalogVersion>,
+}
+
+impl Catalog {
+    /// Returns the timelines whose consumer has changed after `version`, even if it has changed back.
+    /// It omits the changes that `previous` has.
+    pub(crate) fn list_consumer_changes(
+        &self,
+        previous: &Self,
+        version: CatalogVersion,
+    ) -> Vec<TimelineId> {
+        compute_map_changes(
+            &previous.extension.consumer_versions,
+            &self.extension.consumer_versions,
+        )
+        .into_iter()
+        .filter_map(|(timeline, change_version)| {
+            (change_version > Some(version)).then_some(timeline)
+        })
+        .collect()
+    }
 }
 
 impl ExtensionState {
@@ -42,6 +67,10 @@ impl ExtensionState {
             lineage_gaps: compute_map_changes(&previous.lineage_gaps, &self.lineage_gaps),
             admissions: compute_map_changes(&previous.admissions, &self.admissions),
             lost_disks: compute_map_changes(&previous.lost_disks, &self.lost_disks),
+            consumer_versions: compute_map_changes(
+                &previous.consumer_versions,
+                &self.consumer_versions,
+            ),
         }
     }
 
@@ -50,11 +79,13 @@ impl ExtensionState {
         apply_map_changes(&mut self.lineage_gaps, &changes.lineage_gaps);
         apply_map_changes(&mut self.admissions, &changes.admissions);
         apply_map_changes(&mut self.lost_disks, &changes.lost_disks);
+        apply_map_changes(&mut self.consumer_versions, &changes.consumer_versions);
     }
 
     /// Removes the entries of a deleted timeline.
     pub(super) fn remove_timeline(&mut self, timeline: TimelineId) {
         self.links.remove(&timeline);
+        self.consumer_versions.remove(&timeline);
     }
 
     /// Copies the maps that any tenant may see.
@@ -65,6 +96,7 @@ impl ExtensionState {
             lineage_gaps: OrdMap::new(),
             admissions: source.admissions.clone(),
             lost_disks: source.lost_disks.clone(),
+            consumer_versions: OrdMap::new(),
         };
     }
 

@@ -54,6 +54,7 @@ impl LogNode {
         // A cached catalog can be older than the disk.
         if catalog.get_version() >= self.catalog_version {
             self.outdated.has_recovery = catalog.get_recovery_version() > self.catalog_version;
+            self.reset_returned_consumers(catalog, previous.as_ref());
             self.catalog_version = catalog.get_version();
             self.catalog_batch_id = catalog.get_batch_id();
             self.applied_catalog = Some(catalog.clone());
@@ -76,6 +77,26 @@ impl LogNode {
             .collect();
         self.route_reports(&reports);
         self.release_early_requests();
+    }
+
+    /// Applies the changes to another consumer and back, which leave the spec equal. They must share
+    /// a write with the new `catalog_version`, or a restart would miss or repeat them.
+    fn reset_returned_consumers(&mut self, catalog: &Catalog, previous: Option<&Catalog>) {
+        let empty = Catalog::default();
+        for timeline in
+            catalog.list_consumer_changes(previous.unwrap_or(&empty), self.catalog_version)
+        {
+            if let (Some(spec), Some(replica)) = (
+                catalog.get_timeline(timeline),
+                self.replicas.get_replica(timeline),
+            ) && replica.spec.consumer == spec.consumer
+            {
+                let node = catalog.get_consumer_node(spec.consumer);
+                self.replicas.update_replica(timeline, |replica| {
+                    replica.change_consumer(&mut self.context, spec.consumer, node)
+                });
+            }
+        }
     }
 
     fn apply_consumers(&mut self, catalog: &Catalog) {

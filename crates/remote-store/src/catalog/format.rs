@@ -26,7 +26,15 @@ pub fn encode_batch(batch: &Batch) -> Bytes {
         (SECTION_VERSION, &batch.extension),
         (SECTION_VERSION, &batch.trailer),
     );
+    let consumer_versions = &batch.extension.changes.consumer_versions;
     match batch.recovery_version {
+        version if !consumer_versions.is_empty() => {
+            let later_sections = (
+                (SECTION_VERSION, version),
+                (SECTION_VERSION, consumer_versions),
+            );
+            BATCH_ENVELOPE.encode_value(&(id, batch, sections, later_sections))
+        }
         None => BATCH_ENVELOPE.encode_value(&(id, batch, sections)),
         version => BATCH_ENVELOPE.encode_value(&(id, batch, sections, (SECTION_VERSION, version))),
     }
@@ -40,6 +48,7 @@ pub fn decode_batch(key: &str, encoded: &[u8]) -> Result<Batch, StoreError> {
     batch.extension = take_section(key, &mut rest)?;
     batch.trailer = take_section(key, &mut rest)?;
     batch.recovery_version = take_section(key, &mut rest)?;
+    batch.extension.changes.consumer_versions = take_section(key, &mut rest)?;
     Ok(batch)
 }
 
@@ -90,6 +99,13 @@ mod tests {
     use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
+
+    #[test]
+    fn consumer_versions_are_stored() {
+        let mut batch = Batch::default();
+        batch.extension.changes.consumer_versions = vec![(1.into(), Some(CatalogVersion(7)))];
+        assert_eq!(decode_batch("key", &encode_batch(&batch)).unwrap(), batch);
+    }
 
     fn build_snapshot(ids: &[u128]) -> Batch {
         let mut catalog = Catalog::new(1.into());

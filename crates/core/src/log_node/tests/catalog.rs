@@ -69,26 +69,30 @@ fn replica_that_is_created_late_inherits_no_exclusion_that_followed_its_timeline
     assert_ne!(cluster.fetch_state(NODE, request.id).takeover, None);
 }
 
+fn start_subscribed_cluster(timeline: TimelineId, node: NodeId, claim: u64) -> Cluster {
+    let mut cluster = Cluster::start();
+    let request = TimelineRequest {
+        consumer: Some(ConsumerSpec::External(node)),
+        ..TimelineRequest::new(timeline)
+    };
+    create_timelines(&mut cluster.catalog, &[request]).unwrap();
+    cluster.deliver_catalog(&NODES);
+    let session = cluster.open_session(NODES[1], SessionRole::Consumer { node, tenant: None });
+    let subscribe = Subscribe {
+        epoch: StreamEpoch { claim, counter: 1 },
+        lsn: Lsn(0),
+        term: Term(0),
+        max_copy_rate: None,
+    };
+    cluster.send_timeline_request(session, timeline, RequestBody::Subscribe(subscribe));
+    cluster
+}
+
 #[test]
 fn replaced_disk_inherits_only_the_claim_of_its_own_consumer() {
     let (timeline, node, claim) = (TimelineId::from(2), NodeId(100), 7);
     for (next_consumer, expected_claim) in [(node, claim), (NodeId(101), 0)] {
-        let mut cluster = Cluster::start();
-        let request = TimelineRequest {
-            consumer: Some(ConsumerSpec::External(node)),
-            ..TimelineRequest::new(timeline)
-        };
-        create_timelines(&mut cluster.catalog, &[request]).unwrap();
-        cluster.deliver_catalog(&NODES);
-        let session = cluster.open_session(NODES[1], SessionRole::Consumer { node, tenant: None });
-        let subscribe = Subscribe {
-            epoch: StreamEpoch { claim, counter: 1 },
-            lsn: Lsn(0),
-            term: Term(0),
-            max_copy_rate: None,
-        };
-        cluster.send_timeline_request(session, timeline, RequestBody::Subscribe(subscribe));
-
+        let mut cluster = start_subscribed_cluster(timeline, node, claim);
         let change = Change::SetConsumer {
             timeline,
             node: Some(next_consumer),
@@ -101,4 +105,28 @@ fn replaced_disk_inherits_only_the_claim_of_its_own_consumer() {
         assert!(state.progress.is_verified);
         assert_eq!(state.stream_epoch.claim, expected_claim);
     }
+}
+
+#[test]
+fn replica_that_skips_a_consumer_change_and_its_reversal_resets_the_claim_once() {
+    let (timeline, node) = (TimelineId::from(2), NodeId(100));
+    let mut cluster = start_subscribed_cluster(timeline, node, 7);
+    for node in [None, Some(node)] {
+        cluster
+            .catalog
+            .apply_changes([Change::SetConsumer { timeline, node }])
+            .unwrap();
+    }
+    cluster.deliver_catalog(&NODES);
+    assert_eq!(
+        cluster.fetch_state(NODES[1], timeline).stream_epoch.claim,
+        0
+    );
+    let version = cluster.catalog.get_version();
+    assert_eq!(
+        cluster
+            .catalog
+            .list_consumer_changes(&Default::default(), version),
+        []
+    );
 }
