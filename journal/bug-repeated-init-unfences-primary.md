@@ -7,11 +7,9 @@
 **Cause.** On a server without a predecessor, `init` always generated a new lineage.
 
 **Fix.** `init` first looks for the slots of the catalog's timelines for this server. It prints an unsealed timeline again, and
-refuses a sealed one. It also refuses without a slot if a lineage of this database and tenant has a later timeline.
+refuses a sealed one. It also refuses without a slot if a lineage of this database and tenant has sealed that timeline.
 
 **Cost.** `--independent` is now required for a second timeline of one primary, and for a clone on an old PostgreSQL timeline of a
 database that has failed over. `init` makes up to two queries for each lineage with its system identifier.
 
 **Test.** `postgres::initialization::repeated_init_gives_a_fenced_primary_no_timeline`.
-
-**Rejected or open.** A fenced primary whose slot was dropped by hand, before any successor exists, is taken for a clone.

@@ -153,14 +153,15 @@ async fn find_own_timeline(
             .connection
             .read_slot(SlotName::Ingest(timeline))
             .await?;
-        let (has_slot, has_successor) = (state != SlotState::Missing, newest.id != timeline);
-        if has_slot && !has_successor && !has_seal_promise(client, newest).await {
+        let has_slot = state != SlotState::Missing;
+        let is_sealed = async || newest.id != timeline || has_seal_promise(client, newest).await;
+        if has_slot && !is_sealed().await {
             return Ok(Some(*newest));
         }
         // The operator may have dropped the slot of a replaced primary. A standby that crashes
         // during its promotion can restart as a primary on the sealed timeline.
         if has_slot
-            || (has_successor && newest.tenant == tenant)
+            || (newest.tenant == tenant && is_sealed().await)
             || server
                 .connection
                 .read_slot(SlotName::Failover(timeline))

@@ -24,12 +24,13 @@ async fn repeated_init_gives_a_fenced_primary_no_timeline() {
     };
     fixture.fence_timeline().await;
     expect_refusal(&fixture).await;
-    fixture.run_failover(&standby).await;
-    expect_refusal(&fixture).await;
     fixture.ingest.kill_process().unwrap();
     crash_and_restart(&mut fixture.primary).await;
     let sql = format!("SELECT pg_drop_replication_slot('walbroker_{timeline}')");
     fixture.primary.run_query(&sql).await.unwrap();
+    expect_refusal(&fixture).await;
+    fixture.run_failover(&standby).await;
+    expect_refusal(&fixture).await;
     let deletion = ["timeline", "delete", &timeline, "--discard-predecessor"];
     fixture.cluster.run_command(&deletion).await;
     expect_refusal(&fixture).await;
