@@ -15,6 +15,8 @@ use crate::{Instant, Lsn, MembershipVersion, NodeId, TimelineId};
 pub const ROUND_INTERVAL: Duration = Duration::from_millis(200);
 /// While a joining node is down, its timelines tolerate no failure of a staying member.
 const JOINING_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// While a staying member cannot vote, the joint quorum waits for the whole copy.
+const STAYING_FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Ends a move whose joining node answers but copies nothing, for example with a full disk.
 const COPY_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// After this long, the load of a joining node includes the bytes of a move.
@@ -40,11 +42,32 @@ type Answers = FxHashMap<Probe, ProbeAnswer>;
 struct ActiveMove {
     version: MembershipVersion,
     joining: NodeId,
+    leaving: NodeId,
+    members: [NodeId; 3],
     answer_time: Instant,
+    /// The last round in which [`Self::find_failed_member`] found none.
+    quorum_time: Instant,
     advance_time: Instant,
     flush_lsn: Lsn,
     retained_bytes: u64,
     barrier: UploadBarrier,
+}
+
+impl ActiveMove {
+    /// Returns the staying member that cannot vote, if the other two members of `timeline` can.
+    fn find_failed_member(
+        &self,
+        timeline: TimelineId,
+        catalog: &Catalog,
+        answers: &Answers,
+    ) -> Option<NodeId> {
+        let mut failed = self.members.into_iter().filter(|&node| {
+            let answer = answers.get(&(node, timeline));
+            is_excluded(catalog, node)
+                || !matches!(answer, Some(ProbeAnswer::State(_, progress)) if progress.is_verified)
+        });
+        (failed.next()).filter(|&node| node != self.leaving && failed.next().is_none())
+    }
 }
 
 /// Drives one [`FleetGoal`], and ends every move in the catalog, whoever began it.
@@ -135,15 +158,15 @@ impl Coordinator {
                 .collect();
         }
         let liveness = iter_log_nodes(catalog).map(|node| (node.id, LIVENESS_TIMELINE));
-        let joining = self
-            .active_moves
-            .iter()
-            .map(|(timeline, active)| (active.joining, *timeline));
+        let moving = self.active_moves.iter().flat_map(|(&timeline, active)| {
+            let nodes = active.members.into_iter().chain([active.joining]);
+            nodes.map(move |node| (node, timeline))
+        });
         let staying = self
             .probed_moves
             .iter()
             .flat_map(|planned| planned.staying.map(|node| (node, planned.timeline)));
-        liveness.chain(joining).chain(staying).collect()
+        liveness.chain(moving).chain(staying).collect()
     }
 
     /// Returns the changes that follow from the answers to this round's probes.
@@ -212,7 +235,10 @@ impl Coordinator {
                 self.active_moves.entry(spec.id).or_insert(ActiveMove {
                     version: spec.membership.version,
                     joining: replacement.joining,
+                    leaving: replacement.leaving,
+                    members: spec.membership.members,
                     answer_time: now,
+                    quorum_time: now,
                     advance_time: now,
                     flush_lsn: spec.start_lsn,
                     retained_bytes: 0,
@@ -227,6 +253,15 @@ impl Coordinator {
         let mut changes = Vec::new();
         for (&timeline, active) in &mut self.active_moves {
             let version = active.version;
+            match active.find_failed_member(timeline, catalog, answers) {
+                None => active.quorum_time = now,
+                // Finishing would delete the takeover on which a reboot of the other member relies.
+                Some(node) if is_excluded(catalog, node) => {
+                    changes.push(Change::AbortMove { timeline, version });
+                    continue;
+                }
+                Some(_) => {}
+            }
             // An excluded node may answer and copy, but cannot replace a member in quorums.
             let answer = answers
                 .get(&(active.joining, timeline))
@@ -250,6 +285,7 @@ impl Coordinator {
                 }
             }
             if now - active.answer_time > JOINING_SILENCE_TIMEOUT
+                || now - active.quorum_time > STAYING_FAILURE_TIMEOUT
                 || now - active.advance_time > COPY_STALL_TIMEOUT
                 || catalog
                     .get_node(active.joining)

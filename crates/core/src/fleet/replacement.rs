@@ -12,7 +12,8 @@ use serde::Serialize;
 use super::{Coordinator, FleetGoal, MoveLimits, Probe, ProbeAnswer, iter_log_nodes};
 use crate::catalog::{Catalog, Change};
 use crate::progress::NodeLoad;
-use crate::{CatalogVersion, Instant, NodeId, RackKey, Replacement, TimelineId};
+use crate::timeouts::EXCLUSION_TIMEOUT;
+use crate::{CatalogVersion, Instant, Membership, NodeId, RackKey, Replacement, TimelineId};
 
 const MIN_TAKEOVER_DELAY: Duration = Duration::from_secs(2);
 /// Longer than the pause that the default byte rate puts after the largest replica.
@@ -164,6 +165,11 @@ pub struct Replacer {
     /// When an operator's command or another node last began a move.
     foreign_move_time: Option<Instant>,
     turn: Option<Turn>,
+    /// The membership of each of `moves`, and when this node first saw it.
+    joint_memberships: BTreeMap<TimelineId, (Membership, Instant)>,
+    /// Ends moves outside a turn while a joining or staying node is excluded, because their own
+    /// coordinator may be dead too. It begins none.
+    backup_coordinator: Option<Coordinator>,
     status: ReplacementStatus,
 }
 
@@ -178,6 +184,8 @@ impl Replacer {
             moves: BTreeMap::new(),
             foreign_move_time: None,
             turn: None,
+            joint_memberships: BTreeMap::new(),
+            backup_coordinator: None,
             status: ReplacementStatus::default(),
         }
     }
@@ -187,8 +195,8 @@ impl Replacer {
         &self.status
     }
 
-    /// Returns the probes of a round, or none unless it is this node's turn. `catalog` holds every
-    /// timeline.
+    /// Returns the probes of a round, or none unless it is this node's turn or a move depends on an
+    /// excluded node. `catalog` holds every timeline.
     pub fn begin_round(&mut self, now: Instant, catalog: &Catalog) -> Vec<Probe> {
         self.follow_exclusions(now, catalog);
         let rank = self.find_rank(catalog);
@@ -203,8 +211,9 @@ impl Replacer {
         };
         if !has_turn {
             (self.turn, self.status) = Default::default();
-            return Vec::new();
+            return self.begin_backup_round(now, catalog, rank);
         }
+        self.backup_coordinator = None;
         self.status.dead_nodes = dead_nodes;
         let limits = MoveLimits {
             stall_timeout: Duration::MAX,
@@ -229,7 +238,9 @@ impl Replacer {
         loads: &BTreeMap<NodeId, NodeLoad>,
     ) -> Vec<Change> {
         let Some(turn) = &mut self.turn else {
-            return Vec::new();
+            return (self.backup_coordinator.as_mut())
+                .and_then(|coordinator| coordinator.finish_round(now, catalog, answers).ok())
+                .unwrap_or_default();
         };
         let mut nodes = self.status.dead_nodes.clone();
         if is_too_much_missing(catalog, loads) {
@@ -263,6 +274,28 @@ impl Replacer {
         changes
     }
 
+    fn begin_backup_round(
+        &mut self,
+        now: Instant,
+        catalog: &Catalog,
+        rank: Option<u32>,
+    ) -> Vec<Probe> {
+        let delay = rank.map_or(Duration::MAX, |rank| MIN_TAKEOVER_DELAY * rank);
+        let is_absent =
+            |node| (self.exclusions.get(&node)).is_some_and(|entry| now - entry.1 >= delay);
+        // A more recent move began after the node's failure, so its coordinator has survived that.
+        let is_due = self.joint_memberships.values().any(|(membership, time)| {
+            now - *time >= EXCLUSION_TIMEOUT
+                && membership.get_target_members().into_iter().any(is_absent)
+        });
+        if !is_due {
+            self.backup_coordinator = None;
+            return Vec::new();
+        }
+        let create = || Coordinator::new(now, FleetGoal::Replace(Vec::new()), self.settings.limits);
+        (self.backup_coordinator.get_or_insert_with(create)).begin_round(now, catalog)
+    }
+
     fn follow_exclusions(&mut self, now: Instant, catalog: &Catalog) {
         let excluded = iter_log_nodes(catalog).filter(|node| is_excluded(catalog, node.id));
         let entries = excluded.map(|node| {
@@ -286,6 +319,13 @@ impl Replacer {
         let moves = (catalog.iter_timelines())
             .filter_map(|spec| Some((spec.id, spec.membership.replacement?)));
         let known_moves = std::mem::replace(&mut self.moves, moves.collect());
+        let memberships = self.moves.keys().filter_map(|&timeline| {
+            let membership = catalog.get_timeline(timeline)?.membership;
+            let known =
+                (self.joint_memberships.get(&timeline)).filter(|entry| entry.0 == membership);
+            Some((timeline, known.copied().unwrap_or((membership, now))))
+        });
+        self.joint_memberships = memberships.collect();
         for (timeline, replacement) in &self.moves {
             let proposal = (self.turn.as_mut()).and_then(|turn| turn.proposals.remove(timeline));
             if ![proposal.as_ref(), known_moves.get(timeline)].contains(&Some(replacement)) {

@@ -1,3 +1,4 @@
+mod member_failures;
 mod replacement;
 
 use std::collections::BTreeSet;
