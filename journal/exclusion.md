@@ -29,6 +29,7 @@ because each names the generation for which it was made: no replica has to drop 
 
 The first design let A be verified by a verified C, or by an unverified C if both hold a takeover. One rule
 covers both, as the model confirms: A needs C's takeover, whatever C's state. At most one disk is lost. If it is C's, A lacks nothing.
+Since 0.5.0, [A's own takeover](bug-takeover-waits-for-catch-up.md) counts too.
 
 A takeover names its partner and survives membership changes. During a move A needs every answer but B's, and only the
 quorum {A, B} rests on the takeover.
@@ -59,7 +60,8 @@ The epoch and the disk generation now rise independently, and tables merge them 
 replaced disk would outrank the new disk. A takeover extends to every disk generation of its epoch, because none of them has joined
 a quorum. It therefore also verifies B itself, provided that it extends to B's current disk.
 
-B returns when every peer reports it alive. If a peer has failed, one report suffices, because a quorum then needs B.
+B returns when every peer reports it alive. If a peer has failed, one report suffices, because a quorum then needs B. It also
+suffices [after 4 s](bug-excluded-node-beside-partial-cut.md).
 
 That has a price if a peer dies just as B comes back: at first B waited until the peer was dead, which takes 3 s. In `return-without-store`,
 commit p99 in the faults rose from 0.5 to 0.7 s in 0.3.0 to 2.5 to 3.1 s, over three runs each on a busy machine, and once to 4.2 s.

@@ -109,7 +109,7 @@ define_causes! {
     "Start the consumer, or retire it with `walbroker timeline set-consumer`.";
     Excluded, "excluded", Degraded,
     "the node is excluded from quorums, because it was silent",
-    "It counts again by itself once its peers reach it. Otherwise its replicas are replaced after replacement_timeout.";
+    "It counts again by itself once it has sessions with all its peers, or with one and the object store. Otherwise its replicas are replaced after replacement_timeout.";
     Unverified, "unverified", Degraded,
     "replicas are unverified, and neither vote nor serve until they have reconciled",
     "Wait, and keep their peers running. Do not restart another rack meanwhile.";

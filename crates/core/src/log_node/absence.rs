@@ -13,14 +13,17 @@ use crate::{Backoff, Generation, Instant, NodeId, RackKey};
 
 const MAX_STAGGER_COUNT: usize = 3;
 const MINORITY_RETURN_BACKOFF: Backoff = Backoff::new(EXCLUSION_TIMEOUT, Duration::from_secs(512));
+/// How long a node that can form quorums waits for its other peers, which reconnect within 3 s.
+const PARTIAL_RETURN_DELAY: Duration = EXCLUSION_TIMEOUT;
 
-/// A log node with which this one shares a timeline.
+/// A log node with which this process shares or has shared a timeline.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Peer<'a> {
     pub(super) node: NodeId,
     pub(super) rack: &'a RackKey,
     pub(super) generation: Generation,
     pub(super) state: PeerState,
+    pub(super) shares_timeline: bool,
 }
 
 /// What `node` in `rack` knows about its peers at `now`.
@@ -43,25 +46,39 @@ impl PeerView<'_> {
     }
 
     /// Returns whether the node reaches at least half of the racks that have a peer which still counts.
-    fn has_half_of_racks(&self) -> bool {
-        let count_racks = |is_included: fn(&&Peer<'_>) -> bool| {
+    /// A silent peer that shares no timeline counts only with `includes_former_peers`.
+    fn has_half_of_racks(&self, includes_former_peers: bool) -> bool {
+        let count_racks = |is_included: &dyn Fn(&&Peer<'_>) -> bool| {
             let racks = self.peers.iter().filter(is_included).map(|peer| peer.rack);
             racks.chain([self.rack]).collect::<BTreeSet<_>>().len()
         };
-        2 * count_racks(|peer| peer.state == PeerState::Alive)
-            >= count_racks(|peer| peer.state == PeerState::Alive || !peer.generation.is_excluded())
+        let is_expected = |peer: &Peer<'_>| {
+            (peer.shares_timeline || includes_former_peers) && !peer.generation.is_excluded()
+        };
+        2 * count_racks(&|peer| peer.state == PeerState::Alive)
+            >= count_racks(&|peer| peer.state == PeerState::Alive || is_expected(peer))
     }
 
-    /// Returns whether every peer has sessions with the node in both directions. One such peer
-    /// suffices if another is excluded or alive for no node, because a quorum then needs this one.
-    fn is_serving(&self) -> bool {
-        let is_connected =
-            |peer: &Peer<'_>| self.table.is_reported_alive(self.now, peer.node, self.node);
+    fn iter_current_peers(&self) -> impl Iterator<Item = &Peer<'_>> {
+        self.peers.iter().filter(|peer| peer.shares_timeline)
+    }
+
+    /// Returns whether `peer` has sessions with the node in both directions.
+    fn is_connected(&self, peer: &Peer<'_>) -> bool {
+        self.table.is_reported_alive(self.now, peer.node, self.node)
+    }
+
+    /// Returns whether every peer is connected. One suffices if another is excluded or alive for no
+    /// node, because a quorum then needs this one. It also suffices [`PARTIAL_RETURN_DELAY`] after
+    /// `connection_time`, because a writer may not reach the other peers either.
+    fn is_serving(&self, connection_time: Option<Instant>) -> bool {
         let has_failed = |peer: &Peer<'_>| {
             peer.generation.is_excluded() || self.table.is_suspicion_confirmed(self.now, peer.node)
         };
-        self.peers.iter().all(is_connected)
-            || (self.peers.iter().any(is_connected) && self.peers.iter().any(has_failed))
+        (self.iter_current_peers()).all(|peer| self.is_connected(peer))
+            || connection_time.is_some_and(|time| {
+                self.now - time >= PARTIAL_RETURN_DELAY || self.iter_current_peers().any(has_failed)
+            })
     }
 }
 
@@ -72,6 +89,8 @@ pub(super) struct ExclusionPolicy {
     /// This node's consecutive returns in the smaller part of a partition.
     minority_return_count: u32,
     next_minority_return_time: Instant,
+    /// Since when the excluded node has had a connected peer without interruption.
+    connection_time: Option<Instant>,
 }
 
 impl ExclusionPolicy {
@@ -82,12 +101,10 @@ impl ExclusionPolicy {
             if !self.has_recently_returned(view.now, peer)
                 && !peer.generation.is_excluded()
                 && view.is_absent(peer)
+                && view.has_half_of_racks(!peer.shares_timeline)
             {
                 absent.push((peer.node, peer.generation));
             }
-        }
-        if !absent.is_empty() && !view.has_half_of_racks() {
-            absent.clear();
         }
         absent
     }
@@ -95,10 +112,13 @@ impl ExclusionPolicy {
     /// Returns whether the excluded node returns now. In the smaller part of a partition it would be
     /// excluded again, so it waits twice as long each time.
     pub(super) fn try_return(&mut self, view: &PeerView<'_>) -> bool {
-        if !view.is_serving() {
+        let is_connected = (view.iter_current_peers()).any(|peer| view.is_connected(peer));
+        self.connection_time = is_connected.then(|| self.connection_time.unwrap_or(view.now));
+        if !view.is_serving(self.connection_time) {
             return false;
         }
-        if view.has_half_of_racks() {
+        // Only its former peers show whether a node without timelines is isolated.
+        if view.has_half_of_racks(view.iter_current_peers().next().is_none()) {
             self.minority_return_count = 0;
         } else if view.now < self.next_minority_return_time {
             return false;
@@ -107,6 +127,7 @@ impl ExclusionPolicy {
         }
         self.next_minority_return_time =
             view.now + MINORITY_RETURN_BACKOFF.get_delay(self.minority_return_count);
+        self.connection_time = None;
         true
     }
 
@@ -153,6 +174,7 @@ mod tests {
                 rack: &racks[id as usize],
                 generation: generations[id as usize],
                 state: table.get_state(now, NodeId(id)),
+                shares_timeline: true,
             });
             let view = PeerView {
                 now,
@@ -186,7 +208,7 @@ mod tests {
     }
 
     #[test]
-    fn return_needs_every_live_peer_and_backs_off_in_a_minority() {
+    fn return_waits_4_seconds_for_a_live_peer_and_backs_off_in_a_minority() {
         let list_returns = |reporter_count, report| {
             list_seconds(reporter_count, report, |policy, view, _| {
                 policy.try_return(view)
@@ -195,6 +217,10 @@ mod tests {
         assert_eq!(list_returns(2, [&[NODE], &[SILENT_PEER]]).len(), 40);
         assert_eq!(list_returns(1, [&[NODE], &[SILENT_PEER]]), [0, 8, 24]);
         assert_eq!(list_returns(4, [&[], &[SILENT_PEER]]), [0; 0]);
-        assert_eq!(list_returns(4, [&[NODE, SILENT_PEER], &[]]), [0; 0]);
+        let expected_seconds = [4, 9, 14, 19, 24, 29, 34, 39];
+        assert_eq!(
+            list_returns(4, [&[NODE, SILENT_PEER], &[]]),
+            expected_seconds
+        );
     }
 }

@@ -172,9 +172,24 @@ impl LogNode {
         if self.outdated.timelines.is_empty()
             && let Some(catalog) = &self.applied_catalog
         {
+            let exclusions = self.context.exclusion.list_applied_exclusions();
             self.context.apply_catalog_nodes(catalog);
             self.outdated.timelines.shrink_to_fit();
+            if exclusions != self.context.exclusion.list_applied_exclusions() {
+                self.store_applied_exclusions();
+            }
         }
+    }
+
+    /// Stores the exclusions in one batch with the replicas that may predate them.
+    fn store_applied_exclusions(&mut self) {
+        let context = &mut self.context;
+        let unstored = (self.replicas.iter_replicas())
+            .filter(|replica| replica.is_unstored_during_exclusion(context));
+        for timeline in Vec::from_iter(unstored.map(|replica| replica.spec.id)) {
+            (self.replicas).update_replica(timeline, |replica| replica.store_replica(context));
+        }
+        context.save_metadata();
     }
 
     /// Makes the replica of `timeline` match `applied_catalog`. It is idempotent.

@@ -34,6 +34,9 @@ pub(super) struct NodeMetadata {
     pub(super) catalog_batch_id: Option<BatchId>,
     /// See [`crate::rules::Readmission::catalog_epoch`].
     pub(super) catalog_epoch: u32,
+    /// The exclusions of the last catalog that was applied in full. The disk holds every replica that
+    /// this catalog shares with those nodes. Version 0.4.0 ends before this field.
+    pub(super) applied_exclusions: Vec<(NodeId, Generation)>,
 }
 
 impl NodeMetadata {

@@ -117,6 +117,7 @@ impl LogNode {
                 generations,
                 catalog_batch_id: self.catalog_batch_id,
                 catalog_epoch: context.exclusion.get_catalog_epoch(),
+                applied_exclusions: context.exclusion.list_applied_exclusions(),
             });
             context
                 .disk

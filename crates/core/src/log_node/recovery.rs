@@ -104,6 +104,10 @@ impl LogNode {
             });
         }
         node.outdated.is_store_recovered = is_store_recovered;
+        // A damaged disk may have lost replicas, which would then pass for new timelines.
+        if verification != DiskVerification::Damaged {
+            (node.context).restore_applied_exclusions(catalog, &metadata.applied_exclusions);
+        }
         node.handle_catalog(now, catalog);
         node.context.restore_admission(metadata.catalog_epoch);
         // A node's first disk has no predecessor whose promises it could lack.

@@ -78,6 +78,26 @@ impl Reconciliation {
         }
     }
 
+    /// Does without the excluded member if this undamaged disk has completed its `own_takeover`.
+    /// `exclusion` comes from generations that include those of `peer` at its answer `state`.
+    ///
+    /// Even an old copy then postdates the replica's last quorum with that member, so it lacks only
+    /// what the partner has. If the partner's disk is lost instead, this one lacks nothing.
+    pub fn record_own_takeover(
+        &mut self,
+        exclusion: Exclusion,
+        own_takeover: Option<Exclusion>,
+        peer: NodeId,
+        state: &ReplicaState,
+    ) {
+        if self.cause == UnverifiedCause::Rebooted
+            && peer == exclusion.partner
+            && own_takeover == Some(exclusion)
+        {
+            self.skip_member(exclusion.node, peer, state);
+        }
+    }
+
     /// Does without the partner of `peer` if this replica was the excluded one, and the takeover in
     /// `state` extends to its `disk_generation`. No earlier disk has then returned, so `peer` has
     /// everything that they did with that partner.

@@ -49,6 +49,9 @@ enum Defect {
     CountStateAfterPromise,
     TrustTakeoverOfEarlierDisk,
     ExtendTakeoverAcrossEpochs,
+    SkipOwnTakeover,
+    TrustOwnTakeoverOnDamagedDisk,
+    TrustOwnTakeoverAfterReturn,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -426,6 +429,9 @@ impl Replication {
     fn lose_disk(&self, state: &mut State, node: usize) {
         state.loss_count += 1;
         self.advance_generation(state, node);
+        let is_undetected = node == 0
+            && state.snapshot.is_some()
+            && (self.exclusion).is_some_and(|settings| settings.has_undetected_restore);
         let mut disk = state
             .snapshot
             .take_if(|_| node == 0)
@@ -450,7 +456,8 @@ impl Replication {
         };
         self.read_catalog(state, node);
         if self.defect != Some(Defect::TrustLostDisk) {
-            state.replicas[node].start_reconciliation(node, UnverifiedCause::DiskUnverified);
+            let cause = Reconciliation::select_boot_cause(None, !is_undetected);
+            state.replicas[node].start_reconciliation(node, cause);
         }
     }
 

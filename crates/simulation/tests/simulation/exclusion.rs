@@ -1,5 +1,10 @@
 //! Reboots and disk losses beside an absent member, its return, and its removal.
 
+mod known_issues;
+mod moves;
+mod reboots;
+mod returns;
+
 use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
@@ -411,29 +416,6 @@ fn excluded_member_commits_within_5_seconds_of_booting_beside_a_dead_peer() {
 #[test]
 fn takeover_does_not_verify_a_member_whose_lost_disk_had_returned() {
     check_seeds(10, run_disk_loss_after_a_return_without_the_store);
-}
-
-#[test]
-fn member_that_misses_a_live_peer_returns_only_once_a_quorum_needs_it() {
-    let mut run = AbsenceRun::start(0);
-    let (node, [unreachable, _]) = (run.absent, run.peers);
-    run.simulation.stop_node(node, Shutdown::PowerLoss);
-    run.simulation.run_seconds(ABSENCE_SECONDS);
-    run.simulation.add_fault(Fault::Cut {
-        from: unreachable,
-        to: node,
-    });
-    run.simulation.start_node(node);
-    run.simulation.run_seconds(30);
-    assert_eq!(
-        run.simulation
-            .get_quorum_generation(node)
-            .get_exclusion_epoch(),
-        1
-    );
-    run.simulation.stop_node(unreachable, Shutdown::PowerLoss);
-    run.commit_everywhere(Duration::from_secs(10));
-    run.simulation.check_recovery();
 }
 
 #[test]

@@ -216,6 +216,7 @@ impl Replica {
     /// Returns whether the replica follows the log of `donor`. An unverified replica also takes
     /// over the donor's promises.
     fn accept_donor(&mut self, context: &mut Context, donor: NodeId, state: &ReplicaState) -> bool {
+        let own_takeover = self.get_extended_takeover(context);
         let Some(reconciliation) = &mut self.reconciliation else {
             return self.acceptor.accepts_donor(state);
         };
@@ -227,7 +228,15 @@ impl Replica {
                 ..state.clone()
             },
         );
-        excuse_absent_member(reconciliation, context, self.spec.membership, donor, state);
+        let membership = self.spec.membership;
+        excuse_absent_member(
+            reconciliation,
+            context,
+            membership,
+            own_takeover,
+            donor,
+            state,
+        );
         if let Some(catch_up) = &mut self.catch_up {
             if **reconciliation != previous {
                 catch_up.reset_answer_counts();

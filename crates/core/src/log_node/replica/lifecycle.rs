@@ -77,6 +77,7 @@ impl Replica {
         acceptor.confirmed_lsn = (metadata.confirmed_lsn.unwrap_or(acceptor.commit_lsn))
             .clamp(log.get_start_lsn(), acceptor.commit_lsn);
         context.replica_count += 1;
+        context.exclusion.count_shared_timeline(&spec.membership, 1);
 
         let replica = Self {
             spec,
@@ -157,6 +158,8 @@ impl Replica {
         context: &mut Context,
         membership: Membership,
     ) {
+        (context.exclusion).count_shared_timeline(&self.spec.membership, -1);
+        context.exclusion.count_shared_timeline(&membership, 1);
         self.spec.membership = membership;
         self.request_review();
         self.log.save_metadata(context);
@@ -208,6 +211,7 @@ impl Replica {
         self.detach_writer(context);
         self.take_election(context);
         context.replica_count -= 1;
+        (context.exclusion).count_shared_timeline(&self.spec.membership, -1);
         self.stop_catch_up(context);
 
         self.log.emit_when_durable(

@@ -23,6 +23,8 @@ pub(super) struct ExclusionSettings {
     pub(super) max_reboot_count: u8,
     /// A lost disk keeps its metadata and loses its log.
     pub(super) has_corruption: bool,
+    /// A restored disk passes for a rebooted one. It requires a `max_loss_count` of 1.
+    pub(super) has_undetected_restore: bool,
     /// The operator may declare the disk of `node` lost, although it works.
     pub(super) has_declaration: bool,
     /// `node` reboots too, and stays excluded when it starts. Otherwise it runs version 0.3.0.
@@ -147,7 +149,12 @@ impl Replication {
         let mut exclusion = replica.find_exclusion(node);
         let mut answer = answer.clone();
         let mut generation = replica.generations[node];
+        let mut own_takeover = self.get_extended_takeover(replica);
         match self.defect {
+            Some(Defect::SkipOwnTakeover) => own_takeover = exclusion,
+            Some(Defect::TrustOwnTakeoverAfterReturn) => {
+                (exclusion, answer.takeover) = (own_takeover, None)
+            }
             Some(Defect::TrustTakeoverOfEarlierDisk) => {
                 generation = answer.takeover.map_or(generation, |known| known.generation)
             }
@@ -163,6 +170,10 @@ impl Replication {
         };
         if let Some(exclusion) = exclusion {
             reconciliation.record_takeover(exclusion, to_id(donor), &answer);
+            if self.defect == Some(Defect::TrustOwnTakeoverOnDamagedDisk) {
+                reconciliation.cause = UnverifiedCause::Rebooted;
+            }
+            reconciliation.record_own_takeover(exclusion, own_takeover, to_id(donor), &answer);
         }
         reconciliation.record_own_exclusion(
             generation.get_disk_generation(),
@@ -290,6 +301,7 @@ const ABSENT: ExclusionSettings = ExclusionSettings {
     max_epoch: 1,
     max_reboot_count: 0,
     has_corruption: false,
+    has_undetected_restore: false,
     has_declaration: false,
     has_restarts: false,
     lost_node: 0,
@@ -422,6 +434,55 @@ fn exclusion_is_safe_with_empty_old_and_corrupt_disks() {
     }
 }
 
+fn add_undetected_restore(model: Replication) -> Replication {
+    Replication {
+        has_restore: true,
+        exclusion: model.exclusion.map(|settings| ExclusionSettings {
+            has_undetected_restore: true,
+            ..settings
+        }),
+        ..model
+    }
+}
+
+/// A return that begins after the election, which leaves time for the snapshots of a restore.
+const LATE_RETURN: Replication = build_model(
+    &[1],
+    false,
+    ExclusionSettings {
+        first_steps: ELECTION_AND_EXCLUSION,
+        ..RETURNING
+    },
+);
+
+#[test]
+fn own_takeover_is_safe_on_an_undetected_old_copy() {
+    for model in [RESTORE, LATE_RETURN] {
+        check_model(add_undetected_restore(model)).assert_properties();
+    }
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn own_takeover_is_safe_in_larger_models() {
+    for model in [LONGER_LOG, RIVALS, RESTORE_AND_REBOOT, RETURN] {
+        check_model(add_undetected_restore(model)).assert_properties();
+    }
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn own_takeover_is_safe_during_a_move() {
+    let settings = ExclusionSettings {
+        is_omitted: is_repeated_reply,
+        ..ABSENT
+    };
+    for node in [1, LEAVING] {
+        let model = add_move(build_model(&[1], false, settings), node);
+        check_model(add_undetected_restore(model)).assert_properties();
+    }
+}
+
 #[test]
 fn return_is_safe_with_and_without_the_catalog() {
     check_model(RETURN).assert_properties();
@@ -545,6 +606,12 @@ fn each_removed_rule_causes_a_violation() {
         (RETURN, Defect::ReturnAtOnce),
         (RETURN_AND_REBOOT, Defect::ReturnAfterOnePeer),
         (TWO_WIPES, Defect::KeepLostConfirmation),
+        (add_undetected_restore(RESTORE), Defect::SkipOwnTakeover),
+        (CORRUPTION, Defect::TrustOwnTakeoverOnDamagedDisk),
+        (
+            add_undetected_restore(LATE_RETURN),
+            Defect::TrustOwnTakeoverAfterReturn,
+        ),
         (DECLARATION, Defect::TrustDamagedDisk),
         (RESTART, Defect::TrustTakeoverOfEarlierDisk),
         (

@@ -1,0 +1,115 @@
+//! Reboots beside an excluded member while the partner has no takeover.
+
+use super::*;
+
+#[test]
+fn intact_disk_is_verified_beside_a_lost_one() {
+    check_seeds(30, |seed| {
+        let mut run = AbsenceRun::start(seed);
+        run.simulation.stop_node(run.absent, Shutdown::PowerLoss);
+        run.simulation.run_seconds(ABSENCE_SECONDS);
+        run.commit_everywhere(COMMIT_TIMEOUT);
+        let (node, loss) = (run.draw_item(&run.peers.clone()), run.draw_item(&LOSSES));
+        assert!(run.simulation.lose_disk(node, loss));
+        for node in run.peers {
+            run.simulation.restart_node(node, Shutdown::PowerLoss);
+        }
+        run.commit_everywhere(COMMIT_TIMEOUT);
+        run.simulation.check_recovery();
+    });
+}
+
+#[test]
+fn timeline_created_while_both_peers_are_down_inherits_the_exclusion() {
+    check_seeds(20, |seed| {
+        let mut run = AbsenceRun::start(seed);
+        run.simulation.stop_node(run.absent, Shutdown::PowerLoss);
+        run.simulation.run_seconds(ABSENCE_SECONDS);
+        for node in run.peers {
+            run.simulation.stop_node(node, Shutdown::PowerLoss);
+        }
+        (run.timelines).push(run.simulation.create_timeline(MEMBERS, Lsn(0)));
+        for node in [run.peers[0], run.peers[0], run.peers[1]] {
+            run.run_for_up_to(1000);
+            run.simulation.restart_node(node, Shutdown::PowerLoss);
+        }
+        run.commit_everywhere(COMMIT_TIMEOUT);
+        run.simulation.check_recovery();
+    });
+}
+
+/// Returns a run in which the second peer has no space for what the others have committed, and
+/// the absent member has been dead for [`ABSENCE_SECONDS`].
+pub(super) fn start_slow_catch_up(seed: u64) -> AbsenceRun {
+    let mut run = AbsenceRun::start(seed);
+    let lagging = run.peers[1];
+    let unrelated = (run.simulation).create_timeline([lagging, SPARE_NODE, LOG_NODES[4]], Lsn(0));
+    run.timelines = vec![TIMELINE, unrelated];
+    run.commit_everywhere(COMMIT_TIMEOUT);
+    (run.simulation).append_bytes(WRITER, unrelated, 40 * SEGMENT_BYTES);
+    run.simulation.run_seconds(1);
+    run.simulation.stop_node(lagging, Shutdown::Crash);
+    let end_lsn = run.simulation.commit_bytes(20 * SEGMENT_BYTES);
+    run.simulation.stop_node(WRITER, Shutdown::Crash);
+    run.simulation.set_disk_budget(52 * SEGMENT_BYTES);
+    run.simulation.start_node(lagging);
+    run.simulation.run_seconds(3);
+    run.simulation.stop_node(run.absent, Shutdown::PowerLoss);
+    run.simulation.run_seconds(ABSENCE_SECONDS);
+    assert!(run.simulation.get_disk_range(lagging, TIMELINE).end < end_lsn);
+    run
+}
+
+#[test]
+fn reboot_does_not_wait_for_the_takeover_of_a_lagging_partner() {
+    check_seeds(20, |seed| {
+        let mut run = start_slow_catch_up(seed);
+        let rebooted = run.peers[..run.rng.random_range(1..=2)].to_vec();
+        for &node in &rebooted {
+            run.simulation.stop_node(node, Shutdown::PowerLoss);
+        }
+        run.simulation.set_disk_budget(1 << 30);
+        for node in rebooted {
+            run.simulation.start_node(node);
+        }
+        run.commit_everywhere(COMMIT_TIMEOUT);
+        run.simulation.check_recovery();
+    });
+}
+
+/// The replica on `isolated` has never been written, so only its stored existence shows its age.
+#[test]
+fn timeline_created_before_an_exclusion_does_not_inherit_it_at_a_start() {
+    let (mut simulation, [absent, wiped, isolated]) = (start_scenario(0), MEMBERS);
+    simulation.stop_node(BROKER, Shutdown::Crash);
+    simulation.stop_node(PAGE_SERVER, Shutdown::Crash);
+    simulation.add_fault(Fault::Isolation(isolated));
+    let timeline = simulation.create_timeline(MEMBERS, Lsn(0));
+    simulation.open_timeline(WRITER, timeline);
+    simulation.wait_until(10, |simulation| simulation.get_count("writer.Opened") == 2);
+    simulation.append_bytes(WRITER, timeline, 100);
+    simulation.wait_until(10, |simulation| {
+        simulation.get_committed_lsn(timeline) == Lsn(100)
+    });
+    simulation.stop_node(WRITER, Shutdown::PowerLoss);
+    simulation.stop_node(absent, Shutdown::PowerLoss);
+    assert!(simulation.lose_disk(wiped, DiskLoss::Wipe));
+    let generation = simulation.get_quorum_generation(absent);
+    for change in Change::build_exclusions(vec![(absent, generation)], 1) {
+        assert!(simulation.commit_change(change));
+    }
+    simulation.run_seconds(5);
+    assert!(!simulation.get_quorum_generation(isolated).is_excluded());
+    simulation.stop_node(isolated, Shutdown::PowerLoss);
+    simulation.remove_fault(Fault::Isolation(isolated));
+    for node in [isolated, wiped] {
+        simulation.start_node(node);
+    }
+    simulation.run_seconds(15);
+    assert!(
+        !simulation
+            .get_progress(wiped, timeline)
+            .is_some_and(|it| it.is_verified)
+    );
+    simulation.check_recovery();
+}

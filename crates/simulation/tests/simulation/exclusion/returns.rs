@@ -1,0 +1,55 @@
+//! Returns of an excluded node that does not reach every node that it knows.
+
+use super::*;
+
+fn get_epoch(simulation: &Simulation, node: NodeId) -> u32 {
+    simulation.get_quorum_generation(node).get_exclusion_epoch()
+}
+
+#[test]
+fn member_that_misses_a_live_peer_returns_once_and_commits_with_the_other() {
+    check_seeds(10, |seed| {
+        let mut run = AbsenceRun::start(seed);
+        let (node, [unreachable, _]) = (run.absent, run.peers);
+        let shutdown = run.draw_item(&[Shutdown::Crash, Shutdown::PowerLoss]);
+        run.simulation.stop_node(node, shutdown);
+        run.simulation.run_seconds(ABSENCE_SECONDS);
+        for to in [node, WRITER] {
+            let from = unreachable;
+            run.simulation.add_fault(Fault::Cut { from, to });
+        }
+        run.simulation.start_node(node);
+        run.simulation.run_seconds(3);
+        assert_eq!(get_epoch(&run.simulation, node), 1);
+        run.commit_everywhere(Duration::from_secs(7));
+        run.simulation.run_seconds(30);
+        assert_eq!(get_epoch(&run.simulation, node), 2);
+        run.simulation.stop_node(unreachable, Shutdown::PowerLoss);
+        run.commit_everywhere(Duration::from_secs(10));
+        run.simulation.check_recovery();
+    });
+}
+
+#[test]
+fn return_does_not_wait_for_a_former_peer() {
+    let (mut simulation, [former, paused, restarted]) = (start_scenario(0), MEMBERS);
+    simulation.begin_move(former);
+    simulation.wait_until(10, |simulation| {
+        !simulation.get_spec(TIMELINE).membership.contains(former)
+    });
+    simulation.run_seconds(3);
+    for node in [restarted, SPARE_NODE] {
+        simulation.restart_node(node, Shutdown::Crash);
+    }
+    simulation.stop_node(former, Shutdown::Crash);
+    simulation.run_seconds(5);
+    simulation.add_fault(Fault::Pause(paused));
+    simulation.run_seconds(ABSENCE_SECONDS);
+    assert_eq!(
+        [former, paused].map(|node| get_epoch(&simulation, node)),
+        [0, 1]
+    );
+    simulation.remove_fault(Fault::Pause(paused));
+    simulation.wait_until(3, |simulation| get_epoch(simulation, paused) == 2);
+    simulation.check_recovery();
+}

@@ -1,0 +1,21 @@
+# A reboot waited for the takeover of a lagging partner
+
+- **Found by:** a model tester of replication.
+- **Symptom:** B died while C was catching up. A rebooted 12 s later, and the timeline stopped until B returned.
+- **Cause:** A needed C's takeover, which needed A's whole log, which C takes only from a verified donor.
+- **Fix:** A's own takeover also excuses B, if A's disk shows no damage (`Reconciliation::record_own_takeover`). A stored it while
+  verified and after its last quorum with B. Even an old copy that has it therefore lacks only what A did with C, whose answer A
+  still needs. That answer or the catalog also reports any return of B. The replica that is ahead completes its takeover with one
+  answer, and either replica can then use it.
+- **Cost:** None. No format or message changes.
+- **Test:** `reboot_does_not_wait_for_the_takeover_of_a_lagging_partner`, and the models `own_takeover_is_safe_*`, in which a
+  restored disk passes for a rebooted one. The models find a lost commit without the takeover, on a damaged disk, and after a
+  return.
+- **Rejected on paper:** Letting C copy from the unverified A up to its target. A restart of C forgets that target.
+
+## What remains
+
+If A loses its disk before C has caught up, it still waits for B, although the guarantees say that an empty disk needs only
+the other peer. No fix exists: what A and B committed is then on B alone. A torn last write counts as damage too, because it
+cannot be told from a corrupt, acknowledged one. `status` reports `awaiting_verification`. The test is
+`known_issue_lost_disk_waits_beside_a_lagging_partner`.
