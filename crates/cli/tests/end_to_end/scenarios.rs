@@ -6,6 +6,7 @@ use std::process::Command;
 use serde_json::Value;
 use walbroker_core::NodeId;
 use walbroker_harness::cluster::{ChildProcess, NodeName};
+use walbroker_harness::store_service::{FaultRule, StoreFault, StoreService, StoreServiceSettings};
 use walbroker_proto::Identity;
 use walbroker_remote_store::{StoreCredentials, StoreSettings};
 
@@ -204,4 +205,32 @@ async fn load_and_check_work_with_forwarded_evidence() {
         expect_clean_report(build_command(directory, &["check", "evidence", faults])).await;
     assert!(report["clock_error_ms"].as_f64() > Some(0.0));
     assert!(report["put_amplification"].as_f64() >= Some(1.0));
+}
+
+#[tokio::test]
+async fn load_repeats_a_catalog_change_that_timed_out() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = StoreService::start(StoreServiceSettings::new(directory.path())).unwrap();
+    let cluster = TestCluster::start(|settings| {
+        settings.store = Some(store.get_store_settings("cluster"));
+        settings.page_server_arguments = vec!["--checkpoint-interval=1s".into()];
+    })
+    .await;
+    let evidence = cluster.get_directory().join("evidence");
+    let load = cluster.build_command(&[
+        "load",
+        &get_scenario_path("broker-restart"),
+        "--set=duration=8s",
+        "--set=faults=[]",
+        "--set=classes={ churn = { count = 40, rate = 10, lifetime = '2s' } }",
+        "--evidence-directory",
+        evidence.to_str().unwrap(),
+    ]);
+    let interrupt_store = async {
+        wait_until("the load starts", async || evidence.join("start").exists()).await;
+        store.add_fault(FaultRule::new(StoreFault::Refusal));
+        tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+        store.clear_faults();
+    };
+    tokio::join!(expect_success(load, b""), interrupt_store);
 }

@@ -93,6 +93,7 @@ pub(super) struct TimelineEvidence {
     /// Those of one page server and claim are in the order in which they were applied. Followers
     /// have claim 0.
     pub(super) streams: Vec<Stream>,
+    pub(super) stream_leases: Vec<StreamLease>,
     /// Those of one page server are in order of time. Renewals of a source's lease are left out.
     pub(super) source_changes: Vec<SourceChange>,
     pub(super) checkpoints: Vec<Checkpoint>,
@@ -162,6 +163,16 @@ impl Stream {
     pub(super) fn iter_leases(&self) -> impl Iterator<Item = (NodeId, StreamEpoch)> + use<> {
         std::iter::once((self.source, self.epoch)).chain(self.other_lease)
     }
+}
+
+/// A streaming lease that has delivered bytes.
+#[derive(Clone, Debug)]
+pub(super) struct StreamLease {
+    /// The page server and the number of its process.
+    pub(super) process: (NodeId, u64),
+    pub(super) counter: u64,
+    /// From its first to its last delivery, as indexes of the ranges in the applied log.
+    pub(super) range_indexes: Range<u64>,
 }
 
 /// A page server's statement that `source` replaces `previous` as one of its two sources.

@@ -57,6 +57,8 @@ pub enum ViolationKind {
     IneffectiveFaults,
     /// A report value is outside the scenario's `expect` bounds.
     UnmetExpectation,
+    /// A log node's event log lacks a trim, so the rules on its later events could not fail.
+    IncompleteEventLog,
 }
 
 /// The count and the first few descriptions of each kind of violation.

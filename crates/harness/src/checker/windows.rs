@@ -10,7 +10,7 @@ use walbroker_core::NodeId;
 use super::evidence::Evidence;
 use crate::history::{Micros, RunEvent, to_micros};
 use crate::report::list_phases;
-use crate::scenario::{FaultKind, ProcessId, Role};
+use crate::scenario::{FaultKind, ProcessId, Role, Scenario};
 
 /// The number of times at which disk use is compared with the untrimmed bytes.
 pub(super) const MAX_DISK_SAMPLES: usize = 32;
@@ -20,6 +20,12 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A link with less delay in each direction works. An election and an append then take under 10 s.
 const MAX_LINK_DELAY: Duration = Duration::from_secs(1);
+
+/// A link whose cap is this multiple of the peak load works. It covers three copies of each append,
+/// their streams, and catching up.
+const BANDWIDTH_FACTOR: f64 = 10.0;
+/// The bytes per second that reports, heartbeats and reads add to that load.
+const BACKGROUND_RATE: f64 = 100e3;
 
 /// One end of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +59,8 @@ pub(super) struct FaultWindow {
     pub(super) nodes: Vec<NodeId>,
     /// If not empty, the fault affects only the links to these.
     peers: Vec<Endpoint>,
+    /// Whether the fault caps links at a rate that the load may exceed.
+    has_tight_cap: bool,
     pub(super) start: Micros,
     pub(super) heal_time: Micros,
     pub(super) serving_time: Micros,
@@ -84,6 +92,8 @@ impl FaultWindow {
         let Range { start, end } = period;
         Self {
             peers: peers.collect(),
+            has_tight_cap: matches!(kind, FaultKind::SlowLink { bandwidth: Some(cap), .. }
+                if (cap.0 as f64) < compute_sufficient_bandwidth(&evidence.plan.scenario)),
             kind,
             processes,
             nodes,
@@ -111,12 +121,10 @@ impl FaultWindow {
     }
 
     /// Returns whether the two ends cannot work together during the outage. A session needs both
-    /// directions, and a cap on bandwidth may be below the load.
+    /// directions.
     pub(super) fn blocks_link(&self, left: Endpoint, right: Endpoint) -> bool {
         let is_blocking = match self.kind {
-            FaultKind::SlowLink { delay, bandwidth } => {
-                bandwidth.is_some() || delay >= MAX_LINK_DELAY
-            }
+            FaultKind::SlowLink { delay, .. } => self.has_tight_cap || delay >= MAX_LINK_DELAY,
             _ => self.kind.is_process_fault(),
         };
         let is_affected = |target, peer| {
@@ -253,6 +261,21 @@ impl Windows {
     pub(super) fn format_time(&self, time: Micros) -> String {
         format!("{:.3} s", (time as f64 - self.load.start as f64) / 1e6)
     }
+}
+
+/// Returns the bytes per second that carry the load of `scenario` even over a single link. All
+/// timelines may append their largest record within one second.
+fn compute_sufficient_bandwidth(scenario: &Scenario) -> f64 {
+    let rates = scenario.classes.values().map(|class| {
+        let record_bytes = class.record_sizes.iter().map(|it| it.size.0).max();
+        f64::from(class.count) * class.rate.max(1.0) * record_bytes.unwrap_or(0) as f64
+    });
+    let surge_factor: f64 = scenario
+        .surges
+        .iter()
+        .map(|it| it.factor.max(1.0))
+        .product();
+    BANDWIDTH_FACTOR * (rates.sum::<f64>() * surge_factor + BACKGROUND_RATE)
 }
 
 fn build_declared_windows(evidence: &Evidence, load: Range<Micros>) -> Vec<FaultWindow> {

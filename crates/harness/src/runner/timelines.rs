@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use tokio::time::sleep;
 use walbroker_core::TenantId;
 use walbroker_core::catalog::{Catalog, ShardServers, TimelineRequest, TimelineSpec};
+use walbroker_remote_store::StoreError;
 
 use super::coordinator::Coordinator;
 use crate::history::{Placement, RunEvent, get_time};
@@ -150,17 +151,55 @@ impl Coordinator {
         }
         for (&offset, [created, deleted]) in steps.range(..self.plan.scenario.duration) {
             sleep_until(self.get_time_at(offset)).await;
-            self.create_timelines(created.iter().copied()).await?;
+            for timelines in created.chunks(walbroker_remote_store::MAX_CHANGES_PER_COMMIT) {
+                self.commit_with_retries(
+                    async || {
+                        self.create_timelines(timelines.iter().copied())
+                            .await
+                            .map(drop)
+                    },
+                    |catalog| catalog.get_timeline(timelines[0].id).is_some(),
+                )
+                .await?;
+            }
             if !deleted.is_empty() {
                 let (indexes, ids): (Vec<_>, Vec<_>) = deleted
                     .iter()
                     .map(|timeline| (timeline.index, timeline.id))
                     .unzip();
                 self.record_event(&RunEvent::TimelinesDeleted(indexes));
-                self.client
-                    .get_catalog_client()
-                    .delete_timelines(&ids)
-                    .await?;
+                self.commit_with_retries(
+                    async || {
+                        Ok(self
+                            .client
+                            .get_catalog_client()
+                            .delete_timelines(&ids)
+                            .await?)
+                    },
+                    |catalog| catalog.get_timeline(ids[0]).is_none(),
+                )
+                .await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats `commit` after a transient error, until the run's deadline. Such an attempt may still
+    /// take effect, which makes the later ones fail, so `is_applied` also ends the retries.
+    async fn commit_with_retries(
+        &self,
+        commit: impl AsyncFn() -> Result<()>,
+        is_applied: impl Fn(&Catalog) -> bool,
+    ) -> Result<()> {
+        let mut is_uncertain = false;
+        while let Err(error) = commit().await {
+            is_uncertain |= error.downcast_ref().is_some_and(StoreError::is_transient);
+            if !is_uncertain || self.get_deadline() < get_time() {
+                return Err(error);
+            }
+            sleep(POLL_INTERVAL).await;
+            if is_applied(&self.client.get_catalog_client().get_catalog()) {
+                break;
             }
         }
         Ok(())

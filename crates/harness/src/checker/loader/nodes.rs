@@ -13,7 +13,7 @@ use walbroker_remote_store::keys::{CHECKPOINTS_PREFIX, TAILS_PREFIX, parse_segme
 use super::{Loader, Source, read_json_lines};
 use crate::checker::evidence::{
     Checkpoint, Chunk, Lag, LeaseUse, ManifestCommit, SegmentPut, SourceChange, StoreEvidence,
-    Stream, TimelineEvidence, Trim,
+    Stream, StreamLease, TimelineEvidence, Trim,
 };
 use crate::history::Micros;
 use crate::store_service::{RequestMethod, RequestOutcome, RequestRecord};
@@ -142,11 +142,14 @@ impl Loader<'_> {
         let mut input = BufReader::with_capacity(1 << 20, File::open(&source.path)?);
         let mut decoder = AppliedLogDecoder::default();
         let mut process_numbers = rustc_hash::FxHashMap::default();
+        let mut range_count = 0;
         while let chunk @ [_, ..] = input.fill_buf()? {
             decoder.decode_chunk(chunk, |range| {
                 let is_same_process = process_numbers.insert(range.timeline, range.process_number)
                     == Some(range.process_number);
+                range_count += 1;
                 self.update_timeline(range.timeline, |timeline| {
+                    extend_lease(&mut timeline.stream_leases, &range, range_count - 1);
                     add_range(
                         timeline,
                         source.convert_nanos(range.monotonic_nanos),
@@ -208,6 +211,21 @@ fn parse_manifest_key(key: &str) -> Option<(ShardId, u64)> {
         .strip_prefix(CHECKPOINTS_PREFIX)?
         .split_once("/manifests/")?;
     Some((shard.parse().ok()?, number.parse().ok()?))
+}
+
+fn extend_lease(leases: &mut Vec<StreamLease>, range: &AppliedRange, index: u64) {
+    let (process, counter) = (
+        (range.node, range.process_number.into()),
+        range.epoch.counter,
+    );
+    match (leases.iter_mut()).rfind(|it| (it.process, it.counter) == (process, counter)) {
+        Some(lease) => lease.range_indexes.end = index + 1,
+        None => leases.push(StreamLease {
+            process,
+            counter,
+            range_indexes: index..index + 1,
+        }),
+    }
 }
 
 /// Extends the latest stream of the range's claim, or starts a new stream after a gap, a new

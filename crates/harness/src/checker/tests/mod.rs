@@ -1,6 +1,7 @@
 //! Shows that the checker accepts a valid run and detects each way of breaking it.
 
 mod fixture;
+mod incomplete_views;
 mod metrics;
 mod outages;
 mod restarts;

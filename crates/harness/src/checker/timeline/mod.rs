@@ -81,6 +81,7 @@ pub(super) fn check_timeline(
     let store_times = check.check_uploads();
     check.check_leases(&store_times);
     check.check_trims(&store_times);
+    check.check_recorded_trims();
     check.count_live_bytes();
 }
 

@@ -6,7 +6,7 @@ use walbroker_core::{Lsn, NodeId};
 
 use super::TimelineCheck;
 use crate::checker::ViolationKind::*;
-use crate::checker::evidence::{Acknowledgement, Stream, TimelineEvidence};
+use crate::checker::evidence::{Acknowledgement, Stream, StreamLease, TimelineEvidence};
 use crate::checker::windows::iter_uncovered;
 use crate::history::Micros;
 
@@ -42,6 +42,23 @@ impl TimelineCheck<'_> {
         }
         applied.sort();
         self.check_delivery(&applied);
+        self.check_lease_overlap();
+    }
+
+    /// A page server holds two leases, so one of three whose deliveries overlap was revoked.
+    fn check_lease_overlap(&mut self) {
+        let mut open_leases = BTreeMap::<_, Vec<&StreamLease>>::new();
+        for lease in &self.evidence.stream_leases {
+            let leases = open_leases.entry(lease.process).or_default();
+            leases.retain(|earlier| earlier.range_indexes.contains(&lease.range_indexes.start));
+            leases.push(lease);
+            if leases.len() > 2 {
+                self.add_violation(
+                    StaleEpoch,
+                    format_args!("a revoked lease delivered, among {leases:?}"),
+                );
+            }
+        }
     }
 
     /// Returns whether a follower streamed as the owner between two of its streams.

@@ -1,13 +1,13 @@
 //! Trimming: no replica discards bytes before they are both stored and checkpointed.
 
-use walbroker_core::Lsn;
+use walbroker_core::{Lsn, NodeId};
 
 use super::TimelineCheck;
 use crate::checker::ViolationKind::*;
 use crate::checker::evidence::{Checkpoint, Stream, Trim};
 use crate::checker::tally::{Count, Delay};
-use crate::history::Micros;
-use crate::scenario::Role;
+use crate::history::{Micros, RunEvent};
+use crate::scenario::{FaultKind, Role};
 
 impl TimelineCheck<'_> {
     pub(super) fn check_trims(&mut self, store_times: &[Option<Micros>]) {
@@ -35,6 +35,40 @@ impl TimelineCheck<'_> {
                 }
             }
         }
+    }
+
+    /// The last trim of each replica must be in its node's event log. A node records a trim once it is
+    /// durable, so only a crash after the checkpoint that allowed the trim can lose the record.
+    pub(super) fn check_recorded_trims(&mut self) {
+        let evidence = self.evidence;
+        for &(node, progress) in &evidence.final_replicas {
+            let lsn = progress.map_or(Lsn(0), |progress| progress.start_lsn);
+            if lsn == Lsn(0) || (evidence.trims.iter()).any(|it| it.node == node && it.lsn >= lsn) {
+                continue;
+            }
+            let checkpoint = evidence.checkpoints.iter().find(|it| it.lsn >= lsn);
+            if !checkpoint.is_some_and(|it| self.may_have_crashed_after(node, it.time)) {
+                self.add_violation(
+                    IncompleteEventLog,
+                    format_args!(
+                        "node {node} has trimmed to LSN {lsn}, which log-node-{node}.jsonl lacks"
+                    ),
+                );
+            }
+        }
+    }
+
+    fn may_have_crashed_after(&self, node: NodeId, time: Micros) -> bool {
+        let time = time.saturating_sub(self.run.clock_error);
+        self.windows.faults.iter().any(|fault| {
+            fault.nodes.contains(&node)
+                && time <= fault.recovery_time
+                && fault.kind.is_process_fault()
+                && !fault.kind.is_link_fault()
+                && !matches!(fault.kind, FaultKind::Pause {} | FaultKind::StallFsync {})
+        }) || self.run.run_events.iter().any(|(exit_time, event)| {
+            matches!(event, RunEvent::UnplannedExit { .. }) && time <= *exit_time
+        })
     }
 
     /// Returns when each segment, with all before it, was both stored and checkpointed.
