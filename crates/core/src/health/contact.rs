@@ -23,10 +23,11 @@ pub fn diagnose_contact(
 ) -> Vec<Finding> {
     let known = fleet.and_then(|fleet| fleet.get_node(node));
     let is_unreachable = |it: &NodeHealth| it.diagnosis.find_cause(Cause::Unreachable).is_some();
+    let list_known_findings = || fleet.map_or(Vec::new(), |it| it.list_node_findings(node));
     let mut findings = match (contact, known) {
-        (_, Some(known)) if is_unreachable(known) => return known.diagnosis.findings.clone(),
+        (_, Some(known)) if is_unreachable(known) => return list_known_findings(),
         (NodeContact::Silent(_), Some(known)) if known.is_unavailable() => {
-            return known.diagnosis.findings.clone();
+            return list_known_findings();
         }
         (NodeContact::Silent(error), Some(known)) if known.load.is_some() => {
             let detail = format!("it reports to the broker, but not to this client: {error}");

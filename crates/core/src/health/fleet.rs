@@ -296,13 +296,15 @@ impl FleetHealth {
         Some(&self.nodes[index])
     }
 
-    /// Returns the findings on `node`, which may be an external consumer without a session.
+    /// Returns the findings on `node`, which may be an external consumer without a session. For a
+    /// page server they include that no other one can take over.
     pub fn list_node_findings(&self, node: NodeId) -> Vec<Finding> {
-        let findings = self.diagnosis.findings.iter();
-        findings
-            .filter(|it| it.node == Some(node))
-            .cloned()
-            .collect()
+        let is_failed_page_server = (self.get_node(node))
+            .is_some_and(|it| it.role == NodeRole::PageServer && it.is_unavailable());
+        let is_relevant = |it: &&Finding| {
+            it.node == Some(node) || (is_failed_page_server && it.has_cause(Cause::NoPageServer))
+        };
+        Vec::from_iter(self.diagnosis.findings.iter().filter(is_relevant).cloned())
     }
 
     /// Counts the nodes without a live session. Of two brokers, the one with fewer has the better view.

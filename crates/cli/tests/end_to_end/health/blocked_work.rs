@@ -200,3 +200,16 @@ async fn refused_registration_is_shown_until_it_ends() {
         .await;
     fixture.wait_until_healthy().await;
 }
+
+#[tokio::test]
+async fn timeline_without_any_page_server_is_critical_in_every_view() {
+    let mut fixture = Fixture::start_with_settings(|_| {}).await;
+    fixture.wait_until_healthy().await;
+    let page_server = NodeName::PageServer(NodeId(1001));
+    fixture
+        .cluster
+        .get_node_mut(page_server)
+        .kill_process()
+        .unwrap();
+    fixture.wait_for_finding(Cause::NoPageServer, None).await;
+}

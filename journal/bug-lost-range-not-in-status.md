@@ -1,0 +1,19 @@
+# Health was ok while a lost range stopped a page server
+
+**Found by.** A model tester of the known bugs.
+
+**Symptom.** After a bucket's recovery, `page get` failed permanently, and both status commands said ok.
+
+**Cause.** A page server reported only the loss of every log node, and a replica reported no failed read.
+
+**Fix.** `stream_stalled` names each owned timeline that waits at one LSN for 10 s. It follows the position, because each subscription
+is accepted before its read fails. `reads_failing` names each timeline whose reads fail on a replica for 2 s, with the error. A tenant
+gets both for its own timelines, without the detail.
+
+**Cost.** A page server visits its streams once per report.
+
+**Test.** End-to-end `stalled_stream_is_shown_only_on_its_own_timeline` and `failing_reads_are_shown_until_the_segment_returns`.
+
+**Open.** A missing segment that nothing reads is no finding: every node sends and receives the same requests and answers with and
+without it. `store verify` finds it. The test is `known_issue_lost_segment_that_nobody_reads_is_no_finding`. The stalled page server
+also resubscribes without a backoff, about 65 times a second.
