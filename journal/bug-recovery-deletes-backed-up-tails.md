@@ -13,3 +13,7 @@
   `lost_extent_keeps_only_the_parts_that_no_source_holds`.
 
 Rebuilding the lost object was rejected on paper: if it also held newer bytes, the result would hide their loss.
+
+An object without an index cannot be used. Two runs that offload two timelines of equal length in opposite orders, with their
+contents exchanged, and then rewrite them, leave the same backup and the same disks, but need different answers:
+`known_issue_rewritten_bytes_are_not_recovered_from_tail_objects_without_an_index`.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use walbroker_core::catalog::ConsumerSpec;
+use walbroker_remote_store::keys::{TAILS_PREFIX, parse_tail_key};
 
 use super::*;
 
@@ -298,8 +299,9 @@ async fn page_server_does_not_register_on_a_copy_that_the_log_nodes_refuse() {
     assert_eq!(count_batches(), batch_count);
 }
 
-#[tokio::test]
-async fn bytes_that_a_rewrite_has_moved_are_recovered_from_the_tail_objects_of_the_backup() {
+/// Restores a backup whose tail objects were rewritten since. Returns the stopped cluster, its store,
+/// and the remaining logs, which have no write after the backup.
+async fn restore_backup_after_rewrite() -> (TestCluster, PathBuf, Vec<Log>) {
     let (mut cluster, client, store) = start_log_nodes(&LOG_NODES).await;
     let (mut logs, mut writers) = (Vec::new(), Vec::new());
     for _ in 0..100 {
@@ -339,13 +341,37 @@ async fn bytes_that_a_rewrite_has_moved_are_recovered_from_the_tail_objects_of_t
     drop(client);
     cluster.stop_nodes().await.unwrap();
     restore_directory(&backup, &store).unwrap();
+    (cluster, store, logs.into_iter().step_by(10).collect())
+}
 
+#[tokio::test]
+async fn bytes_that_a_rewrite_has_moved_are_recovered_from_the_tail_objects_of_the_backup() {
+    let (mut cluster, _, logs) = restore_backup_after_rewrite().await;
     for report in recover_twice(&cluster, &LOG_NODES).await {
         assert!(report.contains("no committed byte"), "{report}");
     }
     cluster.start_nodes().await.unwrap();
     let client = cluster.connect_client().await;
-    for log in logs.iter().step_by(10) {
+    for log in logs {
         log.verify_content(&client, 0).await;
     }
+}
+
+#[tokio::test]
+async fn known_issue_rewritten_bytes_are_not_recovered_from_tail_objects_without_an_index() {
+    let (cluster, store, _) = restore_backup_after_rewrite().await;
+    let remote = RemoteStore::open(&cluster.get_store_settings()).unwrap();
+    for object in remote.list_objects(TAILS_PREFIX).await.unwrap() {
+        if parse_tail_key(&object.key).is_some() {
+            // An object of version 0.4.0 ends where the footer says that the index begins.
+            let content = std::fs::read(store.join(&object.key)).unwrap();
+            let offset = u64::from_le_bytes(*content[content.len() - 16..].first_chunk().unwrap());
+            std::fs::write(store.join(&object.key), &content[..offset as usize]).unwrap();
+        }
+    }
+    let report = recover_store(&cluster, LOG_NODES[0]).await;
+    assert!(
+        report.contains("neither in the store nor on this disk"),
+        "known issue no longer shows: the recovery uses tail objects of 0.4.0; remove it from the README and invert this test"
+    );
 }

@@ -59,3 +59,24 @@ async fn node_that_could_not_write_its_final_counter_refuses_a_copy_without_its_
         _ = cluster.get_node_mut(name).kill_process();
     }
 }
+
+#[tokio::test]
+async fn known_issue_empty_disk_registers_on_an_outdated_copy_while_no_log_node_answers() {
+    let (mut cluster, client, store) = start_log_nodes(&[]).await;
+    let copy = copy_store(&cluster, &store, "copy").await;
+    create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
+    cluster.stop_nodes().await.unwrap();
+    let count_batches = || {
+        std::fs::read_dir(copy.join("catalog/batches"))
+            .unwrap()
+            .count()
+    };
+    let batch_count = count_batches();
+    set_store(&mut cluster, &LOG_NODES, &copy);
+    cluster.get_node_mut(LOG_NODES[0]).wipe_disk().unwrap();
+    let has_started = cluster.start_node(LOG_NODES[0]).await.is_ok();
+    assert!(
+        has_started && count_batches() > batch_count,
+        "known issue no longer shows: an empty disk does not fork an outdated copy; remove it from the README and invert this test"
+    );
+}
