@@ -5,6 +5,7 @@
 //! none, and a lost or reordered update costs only a store request.
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::task::coop::consume_budget;
@@ -15,6 +16,9 @@ use walbroker_remote_store::checkpoints::{PageContent, PageKey, ShardView};
 
 /// An estimate of an entry's slot, its share of the hash table and its allocations' headers.
 const ENTRY_OVERHEAD_BYTES: usize = 192;
+
+/// Pages keep this fraction of `cache_size`, however large the indexes are.
+const MIN_CAPACITY_DIVISOR: u64 = 8;
 
 #[derive(Clone)]
 struct PageWeighter;
@@ -41,16 +45,55 @@ impl ContentBuilder {
     }
 }
 
-pub(crate) struct PageCache(Cache<PageKey, PageContent, PageWeighter>);
+pub(crate) struct PageCache(Cache<PageKey, PageContent, PageWeighter>, Mutex<CacheSizes>);
+
+struct CacheSizes {
+    /// `cache_size`, which pages and indexes share.
+    total_bytes: u64,
+    index_bytes: u64,
+}
+
+/// The part of `cache_size` that the indexes of one shard take, until it is dropped.
+pub(crate) struct IndexReservation<'a> {
+    cache: &'a PageCache,
+    byte_count: u64,
+}
+
+impl IndexReservation<'_> {
+    pub(crate) fn set_size(&mut self, byte_count: u64) {
+        let old_bytes = std::mem::replace(&mut self.byte_count, byte_count);
+        if old_bytes != byte_count {
+            let mut sizes = self.cache.1.lock();
+            sizes.index_bytes = sizes.index_bytes - old_bytes + byte_count;
+            let page_bytes = sizes.total_bytes.saturating_sub(sizes.index_bytes);
+            (self.cache.0).set_capacity(page_bytes.max(sizes.total_bytes / MIN_CAPACITY_DIVISOR));
+        }
+    }
+}
+
+impl Drop for IndexReservation<'_> {
+    fn drop(&mut self) {
+        self.set_size(0);
+    }
+}
 
 impl PageCache {
     pub(crate) fn new(byte_count: u64) -> Self {
         let estimated_page_count = (byte_count / PAGE_SIZE as u64).clamp(1, 1 << 24) as usize;
-        Self(Cache::with_weighter(
-            estimated_page_count,
-            byte_count,
-            PageWeighter,
-        ))
+        Self(
+            Cache::with_weighter(estimated_page_count, byte_count, PageWeighter),
+            Mutex::new(CacheSizes {
+                total_bytes: byte_count,
+                index_bytes: 0,
+            }),
+        )
+    }
+
+    pub(crate) fn create_index_reservation(&self) -> IndexReservation<'_> {
+        IndexReservation {
+            cache: self,
+            byte_count: 0,
+        }
     }
 
     pub(crate) fn get_memory_bytes(&self) -> usize {
@@ -187,9 +230,7 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn entry_is_exact_after_overlapping_skipped_and_reordered_changes() {
-        let directory = tempfile::tempdir().unwrap();
+    async fn claim_shard(directory: &tempfile::TempDir) -> (ShardWriter, ShardView) {
         let store = RemoteStore::open(&StoreSettings::from_directory(directory.path())).unwrap();
         let catalog_version = CatalogVersion(1);
         let claimant = Claimant {
@@ -199,7 +240,50 @@ mod tests {
         };
         let (empty, budget) = (ShardView::new(ShardId(0)), TransferBudget::new(1 << 20));
         let claim = ShardWriter::claim_shard(store, empty, claimant, &budget, Box::new(NoCache));
-        let (writer, view) = claim.await.unwrap();
+        claim.await.unwrap()
+    }
+
+    /// Returns the memory of a full cache and of the index of 100,000 scattered one-byte updates.
+    async fn measure_memory_bytes(cache_bytes: u64) -> u64 {
+        let directory = tempfile::tempdir().unwrap();
+        let (writer, _) = claim_shard(&directory).await;
+        let (cache, mut changes) = (PageCache::new(cache_bytes), create_changes(0..1));
+        for page_number in (0..100_000_000).step_by(1000) {
+            (changes.timelines[0].pages).push_patch(page_number, 0, &[1], Lsn(1));
+            let page = PageKey {
+                timeline: TimelineId::default(),
+                page_number,
+            };
+            cache.insert_page(page, PageContent::default());
+        }
+        let commit = writer.write_checkpoint(&changes, CatalogVersion(1)).await;
+        let index_bytes = commit.unwrap().compute_excess_index_bytes();
+        let mut reservation = cache.create_index_reservation();
+        reservation.set_size(index_bytes);
+        let page_bytes = cache.get_memory_bytes() as u64;
+        drop(reservation);
+        assert!(index_bytes > 0 && cache.0.capacity() >= cache_bytes);
+        page_bytes + index_bytes
+    }
+
+    #[tokio::test]
+    async fn large_indexes_displace_cached_pages() {
+        assert!(measure_memory_bytes(1 << 20).await <= 1 << 20);
+    }
+
+    #[tokio::test]
+    async fn known_issue_indexes_larger_than_the_cache_exceed_the_stated_memory() {
+        let shows = measure_memory_bytes(256 << 10).await > 256 << 10;
+        assert!(
+            shows,
+            "known issue no longer shows: indexes stay within cache_size; remove it from the README and invert this test"
+        );
+    }
+
+    #[tokio::test]
+    async fn entry_is_exact_after_overlapping_skipped_and_reordered_changes() {
+        let (directory, catalog_version) = (tempfile::tempdir().unwrap(), CatalogVersion(1));
+        let (writer, view) = claim_shard(&directory).await;
         let mut views = vec![view];
         for lsn in 0..END_LSN {
             let changes = create_changes(lsn..lsn + 1);

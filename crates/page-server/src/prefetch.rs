@@ -34,8 +34,12 @@ pub(crate) async fn maintain_cache(
 ) {
     let empty = ShardView::new(views.borrow().get_shard());
     let (mut previous, mut prefetched) = (empty.clone(), empty.clone());
+    let mut index_memory = shared.page_cache.create_index_reservation();
     while views.has_changed().is_ok() {
         let view = views.borrow_and_update().clone();
+        if view.get_manifest_number() != previous.get_manifest_number() {
+            index_memory.set_size(view.compute_excess_index_bytes());
+        }
         remove_deleted_pages(&shared, &previous, &view);
         previous = view.clone();
         let mut release = views.clone();

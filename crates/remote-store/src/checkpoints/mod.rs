@@ -9,6 +9,7 @@ mod block;
 mod completeness;
 mod manifest;
 mod merge;
+mod page_list;
 mod part;
 mod run;
 mod run_writer;

@@ -7,6 +7,7 @@ use walbroker_core::page::{DeltaMerger, has_page_image};
 use walbroker_core::{Lsn, TimelineId};
 
 use super::block::{BLOCK_ENVELOPE, PageKey};
+use super::page_list::{MAX_CHUNK_PAGE_COUNT, PageChunk};
 use super::run::{BlockEntry, PageVersion};
 
 /// An uncached read transfers this much per run.
@@ -20,8 +21,8 @@ pub(super) const PART_BYTES: usize = 8 << 20;
 pub(super) struct PartIndex {
     pub(super) number: u32,
     pub(super) blocks: Vec<BlockEntry>,
-    /// Each page with its size.
-    pub(super) pages: Vec<(TimelineId, PageVersion, u32)>,
+    /// Each chunk with the size of its pages.
+    pub(super) pages: Vec<(TimelineId, PageChunk, u64)>,
 }
 
 pub(super) struct PartBuilder {
@@ -33,6 +34,10 @@ pub(super) struct PartBuilder {
     /// The pages of the unfinished block, each with its range in `block_deltas`.
     block_pages: Vec<(PageKey, Range<usize>)>,
     block_deltas: Vec<u8>,
+    /// The pages of the unfinished chunk, their timeline and their size.
+    chunk_pages: Vec<PageVersion>,
+    chunk_timeline: TimelineId,
+    chunk_bytes: u64,
 }
 
 impl PartBuilder {
@@ -47,6 +52,9 @@ impl PartBuilder {
             merger: Box::default(),
             block_pages: Vec::new(),
             block_deltas: Vec::new(),
+            chunk_pages: Vec::new(),
+            chunk_timeline: TimelineId::default(),
+            chunk_bytes: 0,
         }
     }
 
@@ -61,10 +69,12 @@ impl PartBuilder {
             lsn,
             is_image: has_page_image(&self.block_deltas[start..]),
         };
-        let byte_count = size_of::<PageKey>() + range.len();
-        self.index
-            .pages
-            .push((page.timeline, version, byte_count as u32));
+        if page.timeline != self.chunk_timeline || self.chunk_pages.len() == MAX_CHUNK_PAGE_COUNT {
+            self.finish_chunk();
+        }
+        self.chunk_pages.push(version);
+        self.chunk_timeline = page.timeline;
+        self.chunk_bytes += (size_of::<PageKey>() + range.len()) as u64;
         self.block_pages.push((page, range));
         if self.block_deltas.len() + self.block_pages.len() * size_of::<PageKey>() >= BLOCK_BYTES {
             self.finish_block();
@@ -73,7 +83,17 @@ impl PartBuilder {
 
     pub(super) fn finish_part(mut self) -> (PartIndex, Vec<u8>) {
         self.finish_block();
+        self.finish_chunk();
         (self.index, self.data)
+    }
+
+    fn finish_chunk(&mut self) {
+        if !self.chunk_pages.is_empty() {
+            let (chunk, byte_count) = (PageChunk::new(&self.chunk_pages), self.chunk_bytes);
+            (self.index.pages).push((self.chunk_timeline, chunk, byte_count));
+            self.chunk_pages.clear();
+            self.chunk_bytes = 0;
+        }
     }
 
     fn finish_block(&mut self) {

@@ -7,6 +7,7 @@ use walbroker_core::page::ReplayPosition;
 use walbroker_core::{Lsn, ShardId, TimelineId};
 
 use super::block::PageKey;
+use super::page_list::PageList;
 use crate::envelope::Envelope;
 use crate::keys::CHECKPOINTS_PREFIX;
 use crate::retry::retry_corrupt_read;
@@ -16,6 +17,9 @@ pub(super) const INDEX_ENVELOPE: Envelope = Envelope {
     magic: *b"WBPI",
     version: 1,
 };
+
+/// Up to this size, a run stores the lists that 0.4.0 can use, which take 26 bytes per page to encode or decode.
+pub(super) const MAX_VERSION1_PAGE_COUNT: usize = 1 << 17;
 
 /// Unique in a shard, because only one process wins each claim. Later runs have higher ids.
 /// A claim starts at a random sequence number, so a copy of the store has no other run with this id.
@@ -97,7 +101,7 @@ impl RunIndex {
 }
 
 /// What a run holds of one page.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct PageVersion {
     pub(super) page_number: u32,
     /// The page has not changed between this LSN and the run's position of its timeline.
@@ -110,8 +114,38 @@ pub(super) struct PageVersion {
 pub(super) enum PageLists {
     /// The run was written by a version up to 0.3.0.
     Absent,
-    /// The pages of each of [`RunIndex::timelines`], in ascending order.
+    /// The pages of each of [`RunIndex::timelines`], in ascending order. Never part of a [`Run`].
     Version1(Vec<Vec<PageVersion>>),
+    /// The same pages, packed. Version 0.4.0 takes it for [`Self::Absent`].
+    Version2(Vec<PageList>),
+}
+
+impl PageLists {
+    /// The lists only save requests, so those of a later format can be ignored.
+    fn from_encoded(encoded: &[u8], timeline_count: usize) -> Self {
+        let lists = match postcard::from_bytes(encoded) {
+            Ok(Self::Version1(lists)) => lists.into_iter().map(PageList::from_versions).collect(),
+            Ok(Self::Version2(lists)) => lists.iter().all(PageList::is_valid).then_some(lists),
+            _ => None,
+        };
+        (lists.filter(|lists| lists.len() == timeline_count)).map_or(Self::Absent, Self::Version2)
+    }
+
+    /// Returns `None` if the lists are too large to unpack.
+    pub(super) fn to_version1(&self) -> Option<Self> {
+        let lists = self.get_lists().iter();
+        let page_count: usize = lists.clone().map(PageList::count_pages).sum();
+        (page_count <= MAX_VERSION1_PAGE_COUNT)
+            .then(|| Self::Version1(lists.map(|list| list.iter_versions().collect()).collect()))
+    }
+
+    pub(super) fn get_lists(&self) -> &[PageList] {
+        match self {
+            Self::Absent => &[],
+            Self::Version1(_) => unreachable!("decoding packs the lists"),
+            Self::Version2(lists) => lists,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -125,7 +159,7 @@ impl Run {
     /// Returns `None` if the run has no delta of `page`.
     pub(super) fn find_version(&self, page: PageKey) -> Option<PageVersion> {
         let timeline_index = self.index.find_timeline_index(page.timeline)?;
-        let PageLists::Version1(lists) = &self.page_lists else {
+        let PageLists::Version2(lists) = &self.page_lists else {
             let timeline = &self.index.timelines[timeline_index];
             return (timeline.byte_count > 0).then_some(PageVersion {
                 page_number: page.page_number,
@@ -133,21 +167,16 @@ impl Run {
                 is_image: false,
             });
         };
-        let versions = &lists[timeline_index];
-        let index = versions.binary_search_by_key(&page.page_number, |version| version.page_number);
-        Some(versions[index.ok()?])
+        lists[timeline_index].find_version(page.page_number)
     }
 
     /// Iterates in ascending order over the pages in `page_lists`.
     pub(super) fn iter_listed_pages(&self) -> impl Iterator<Item = PageKey> + Send {
-        let lists = match &self.page_lists {
-            PageLists::Absent => &[][..],
-            PageLists::Version1(lists) => lists,
-        };
+        let lists = self.page_lists.get_lists();
         (0..lists.len()).flat_map(move |index| {
             let (timeline, versions) =
                 (self.index.timelines[index].position.timeline, &lists[index]);
-            versions.iter().copied().map(move |version| PageKey {
+            versions.iter_versions().map(move |version| PageKey {
                 timeline,
                 page_number: version.page_number,
             })
@@ -174,13 +203,7 @@ impl RemoteStore {
             .read_part(&key, Some(reference.index_range.clone()))
             .await?;
         let (index, extension) = INDEX_ENVELOPE.decode_prefix::<RunIndex>(&key, &part.data)?;
-        // The lists only save requests, so those of a later format can be ignored.
-        let page_lists = match postcard::from_bytes(extension) {
-            Ok(PageLists::Version1(lists)) if lists.len() == index.timelines.len() => {
-                PageLists::Version1(lists)
-            }
-            _ => PageLists::Absent,
-        };
+        let page_lists = PageLists::from_encoded(extension, index.timelines.len());
         Ok(Run {
             reference,
             index,

@@ -14,6 +14,7 @@ use walbroker_core::page::{Checkpoint, ReplayPosition};
 
 use super::batch::{PageBatch, PageContent};
 use super::block::PageKey;
+use super::page_list::PageList;
 use super::part::{PART_BYTES, PartBuilder, PartIndex};
 use super::run::{INDEX_ENVELOPE, PageLists, Run, RunId, RunIndex, RunReference, TimelineEntry};
 use super::transfer_window::TransferWindow;
@@ -277,7 +278,10 @@ impl RunWriter {
         let (part_number, index_start) = (part_index.number, data.len() as u64);
         self.stored_parts.push(part_index);
         let (index, page_lists) = build_index(self.stored_parts, positions);
-        INDEX_ENVELOPE.append_value(&(&index, &page_lists), &mut data);
+        let unpacked_lists = page_lists.to_version1();
+        let stored_lists = unpacked_lists.as_ref().unwrap_or(&page_lists);
+        INDEX_ENVELOPE.append_value(&(&index, stored_lists), &mut data);
+        drop(unpacked_lists);
         let reference = RunReference {
             id: self.id,
             last_part: part_number,
@@ -310,7 +314,7 @@ pub(super) fn build_index(
     mut parts: Vec<PartIndex>,
     positions: Vec<ReplayPosition>,
 ) -> (RunIndex, PageLists) {
-    let mut lists = vec![Vec::new(); positions.len()];
+    let mut lists = Vec::from_iter(positions.iter().map(|_| Vec::new()));
     let timelines = positions.into_iter().map(|position| TimelineEntry {
         position,
         byte_count: 0,
@@ -322,16 +326,14 @@ pub(super) fn build_index(
     parts.sort_unstable_by_key(|part| part.number);
     for part in parts {
         index.blocks.extend(part.blocks);
-        for pages in part.pages.chunk_by(|left, right| left.0 == right.0) {
+        for (timeline, chunk, byte_count) in part.pages {
             let timeline_index = index
-                .find_timeline_index(pages[0].0)
+                .find_timeline_index(timeline)
                 .expect("every page has a position");
-            lists[timeline_index].extend(pages.iter().map(|(_, version, _)| version));
-            index.timelines[timeline_index].byte_count += pages
-                .iter()
-                .map(|&(_, _, byte_count)| u64::from(byte_count))
-                .sum::<u64>();
+            lists[timeline_index].push(chunk);
+            index.timelines[timeline_index].byte_count += byte_count;
         }
     }
-    (index, PageLists::Version1(lists))
+    let lists = lists.into_iter().map(|chunks| PageList(chunks.into()));
+    (index, PageLists::Version2(lists.collect()))
 }

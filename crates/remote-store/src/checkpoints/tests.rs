@@ -1,4 +1,5 @@
 mod lost_objects;
+mod page_lists;
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;

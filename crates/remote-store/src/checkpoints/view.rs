@@ -10,6 +10,7 @@ use walbroker_core::{CatalogVersion, Lsn, ShardId, TimelineId};
 
 use super::block::PageKey;
 use super::manifest::{StoredManifest, format_manifest_key};
+use super::page_list::PageList;
 use super::run::{Run, RunId};
 use crate::{ObjectReference, RemoteStore, StoreError};
 
@@ -172,6 +173,16 @@ impl ShardView {
     /// Returns the number of runs.
     pub fn get_run_count(&self) -> usize {
         self.runs.len()
+    }
+
+    /// Returns the memory that the page lists take beyond the 0.5% of the stored size that a server
+    /// allows for indexes. They count twice, because a merge holds those of its inputs and its output.
+    pub fn compute_excess_index_bytes(&self) -> u64 {
+        let lists = self.runs.iter().flat_map(|run| run.page_lists.get_lists());
+        let list_bytes: usize = lists.map(PageList::compute_memory_bytes).sum();
+        let entries = self.runs.iter().flat_map(|run| &run.index.timelines);
+        let stored_bytes: u64 = entries.map(|entry| entry.byte_count).sum();
+        (2 * list_bytes as u64).saturating_sub(stored_bytes / 200)
     }
 
     /// Returns an LSN from which `page` is unchanged up to this view's position, or 0 if no run has it.
