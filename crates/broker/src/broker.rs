@@ -106,6 +106,11 @@ pub(crate) struct Session {
 }
 
 impl Session {
+    /// See [`Router::set_handle_weight`].
+    pub(crate) fn set_handle_weight(&self, weight: usize) {
+        self.broker.router.lock().set_handle_weight(self.id, weight);
+    }
+
     /// Queues `message` for the router. An error arrives through [`Self::next_message`].
     pub(crate) async fn submit_message(&self, message: ClientMessage) {
         let cost = (size_of::<Input>() + message.get_cost()).min(MAX_QUEUED_INPUT_COST) as u32;

@@ -14,7 +14,7 @@ use walbroker_proto::v1::{
     GetTimelineRequest, ListWorstTimelinesRequest, ListWorstTimelinesResponse, PublishRequest,
     PublishResponse, TimelineProgress, WatchRequest, WatchResponse,
 };
-use walbroker_proto::{Routes, Transport};
+use walbroker_proto::{Routes, SessionRequests, Transport};
 
 use crate::Broker;
 use crate::access::{authorize_fleet_view, authorize_reporter};
@@ -48,7 +48,7 @@ impl broker_server::Broker for Service {
         request: Request<Streaming<BrokerSessionRequest>>,
     ) -> Result<Response<Self::SessionStream>, Status> {
         let identity = self.transport.get_identity(&request)?;
-        let mut requests = request.into_inner();
+        let mut requests = SessionRequests::new(request, MAX_REQUEST_BYTES);
         let hello = tokio::time::timeout(BROKER_SILENCE_TIMEOUT, requests.message())
             .await
             .map_err(|_| Status::deadline_exceeded("the session's hello did not arrive"))??;

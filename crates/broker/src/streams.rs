@@ -8,9 +8,10 @@ use futures::StreamExt;
 use futures::stream::{BoxStream, try_unfold};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
-use tonic::{Status, Streaming};
+use tonic::Status;
 use walbroker_core::TimelineId;
 use walbroker_core::broker::ClientState;
+use walbroker_proto::SessionRequests;
 use walbroker_proto::v1::{BrokerSessionRequest, BrokerSessionResponse, WatchResponse};
 
 use crate::broker::Session;
@@ -18,12 +19,15 @@ use crate::broker::Session;
 /// Keeps a response near 100 KiB, because its values age while it is sent.
 const MAX_RESPONSE_REPORT_COUNT: usize = 1024;
 
+/// A watch holds a client's state beside the router's, so a timeline costs this many registrations.
+const WATCH_HANDLE_WEIGHT: usize = 5;
+
 pub(crate) type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
 
 /// Applies `requests` to `session`, and yields the session's messages.
 pub(crate) fn create_session_stream(
     session: Session,
-    requests: Streaming<BrokerSessionRequest>,
+    requests: SessionRequests<BrokerSessionRequest>,
 ) -> ResponseStream<BrokerSessionResponse> {
     try_unfold((session, requests), async |(mut session, mut requests)| {
         loop {
@@ -46,6 +50,7 @@ pub(crate) fn create_watch_stream(
     session: Session,
     timelines: &[TimelineId],
 ) -> ResponseStream<WatchResponse> {
+    session.set_handle_weight(WATCH_HANDLE_WEIGHT);
     let mut client = ClientState::new(1, 0);
     for &timeline in timelines {
         client.subscribe_timeline(timeline);

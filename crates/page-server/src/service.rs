@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 use tonic::{Request, Response, Status};
+use walbroker_core::flow::Account;
 use walbroker_core::{Lsn, ShardId};
 use walbroker_proto::v1::pages_server::Pages;
 use walbroker_proto::{Identity, v1};
@@ -73,7 +74,9 @@ impl PageService {
         &self,
         request: Request<v1::GetPageRequest>,
     ) -> Result<v1::GetPageResponse, Status> {
-        let tenant = match self.shared.context.transport.get_identity(&request)? {
+        let transport = &self.shared.context.transport;
+        let identity = transport.get_identity(&request)?;
+        let tenant = match identity {
             Identity::Unrestricted | Identity::Admin => None,
             Identity::Writer(tenant) => Some(tenant),
             identity => {
@@ -137,6 +140,13 @@ impl PageService {
                     .map_err(|error| self.convert_store_error(snapshot.view.get_shard(), &error))?
             }
         };
+        // The listener charges the response as soon as this function returns it.
+        let admission = transport.reserve_memory(Account::Responses(identity.into()), 0);
+        timeout_at(deadline, admission).await.map_err(|_| {
+            Status::resource_exhausted(format!(
+                "the client's unread responses have filled its share of the node's memory beyond the timeout of {timeout:?}"
+            ))
+        })?;
         let (data, lsn) = snapshot.build_page(&base);
         Ok(v1::GetPageResponse {
             data,

@@ -250,3 +250,29 @@ async fn watch_outlasts_a_reader_that_is_slower_than_the_session_timeout() {
         latest_count += lsns.filter(|&lsn| lsn == last_lsn).count();
     }
 }
+
+#[tokio::test]
+async fn watched_timeline_counts_as_five_registrations_until_its_watch_ends() {
+    let settings = walbroker_broker::RouterSettings {
+        max_registrations: 9,
+        ..Default::default()
+    };
+    let broker = TestBroker::start(Transport::default(), settings);
+    let open_watch = async || {
+        let (cluster, timelines) = (CLUSTER.to_string(), vec![TIMELINE.to_string()]);
+        let mut stub = broker.create_stub(&Transport::default());
+        let response = stub.watch(WatchRequest { cluster, timelines }).await;
+        response.unwrap().into_inner()
+    };
+    for _ in 0..2 {
+        broker.wait_for_metric("registrations", 0).await;
+        let _first_watch = open_watch().await;
+        broker.wait_for_metric("registrations", 1).await;
+        let responses = open_watch().await.take(10).try_collect::<Vec<_>>();
+        assert_refused(
+            responses.await,
+            Code::ResourceExhausted,
+            "max_registrations",
+        );
+    }
+}

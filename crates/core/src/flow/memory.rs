@@ -1,5 +1,6 @@
 //! The memory that a process spends on the requests and responses of others.
 
+use std::hash::Hash;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rustc_hash::FxHashMap;
@@ -37,26 +38,38 @@ pub enum Account {
     Responses(MemoryOwner),
     /// The catalog service, whose watches hold memory for as long as they are open.
     Catalog(MemoryOwner),
+    /// gRPC input that no handler has read, and the calls that no service counts.
+    Connections(MemoryOwner),
     /// Stored bytes that sequential readers have yet to ask for.
     ReadAhead,
+    /// Second copies of such bytes. They use what clients leave free, because `ReadAhead` is full while a block is late.
+    Hedges,
 }
 
 impl Account {
     /// Returns whether the account belongs to the fleet's own nodes, and so is outside the shared part.
     pub fn is_reserved(self) -> bool {
-        match self {
-            Self::Requests(owner) | Self::Responses(owner) | Self::Catalog(owner) => {
-                matches!(owner, MemoryOwner::LogNodes | MemoryOwner::PageServers)
-            }
-            Self::ReadAhead => true,
-        }
+        self.get_client().is_none()
+    }
+
+    fn get_client(self) -> Option<MemoryOwner> {
+        let (Self::Requests(owner)
+        | Self::Responses(owner)
+        | Self::Catalog(owner)
+        | Self::Connections(owner)) = self
+        else {
+            return (self == Self::Hedges).then_some(MemoryOwner::LogNodes);
+        };
+        matches!(owner, MemoryOwner::Operator | MemoryOwner::Tenant(_)).then_some(owner)
     }
 }
 
 #[derive(Debug)]
 struct Ledger {
     shared_bytes: u64,
+    /// Without the clients' [excess](Self::get_excess_bytes).
     used_shared_bytes: u64,
+    client_bytes: FxHashMap<MemoryOwner, u64>,
     used_bytes: FxHashMap<Account, u64>,
 }
 
@@ -66,11 +79,19 @@ impl Ledger {
     }
 
     fn get_limit(&self, account: Account) -> u64 {
-        match account {
-            Account::ReadAhead => self.shared_bytes,
-            _ if account.is_reserved() => self.shared_bytes / 2,
-            _ => self.shared_bytes.saturating_sub(self.used_shared_bytes),
+        match account.get_client() {
+            None if account == Account::ReadAhead => self.shared_bytes,
+            None => self.shared_bytes / 2,
+            Some(client) => (self.shared_bytes)
+                .saturating_sub(self.used_shared_bytes + self.get_excess_bytes(client)),
         }
+    }
+
+    /// Returns what all accounts of `client` use beyond 3/4 of the shared part. That counts only
+    /// against itself, so that one client cannot stop the others.
+    fn get_excess_bytes(&self, client: MemoryOwner) -> u64 {
+        let used_bytes = self.client_bytes.get(&client).copied().unwrap_or(0);
+        used_bytes.saturating_sub(self.shared_bytes / 4 * 3)
     }
 
     fn has_capacity(&self, account: Account) -> bool {
@@ -78,13 +99,24 @@ impl Ledger {
     }
 
     fn replace_bytes(&mut self, account: Account, old_bytes: u64, new_bytes: u64) {
-        let total_bytes = self.used_bytes.remove(&account).unwrap_or(0) - old_bytes + new_bytes;
-        if total_bytes > 0 {
-            self.used_bytes.insert(account, total_bytes);
+        replace_entry_bytes(&mut self.used_bytes, account, old_bytes, new_bytes);
+        if let Some(client) = account.get_client() {
+            self.used_shared_bytes += self.get_excess_bytes(client) + new_bytes;
+            replace_entry_bytes(&mut self.client_bytes, client, old_bytes, new_bytes);
+            self.used_shared_bytes -= self.get_excess_bytes(client) + old_bytes;
         }
-        if !account.is_reserved() {
-            self.used_shared_bytes = self.used_shared_bytes - old_bytes + new_bytes;
-        }
+    }
+}
+
+fn replace_entry_bytes<K: Eq + Hash>(
+    entries: &mut FxHashMap<K, u64>,
+    key: K,
+    old_bytes: u64,
+    new_bytes: u64,
+) {
+    let total_bytes = entries.remove(&key).unwrap_or(0) - old_bytes + new_bytes;
+    if total_bytes > 0 {
+        entries.insert(key, total_bytes);
     }
 }
 
@@ -108,6 +140,7 @@ impl MemoryBudget {
         Self(Arc::new(Mutex::new(Ledger {
             shared_bytes,
             used_shared_bytes: 0,
+            client_bytes: FxHashMap::default(),
             used_bytes: FxHashMap::default(),
         })))
     }
@@ -134,8 +167,40 @@ impl MemoryBudget {
     /// Reserves `byte_count` if `account` has any capacity. The caller limits `byte_count` to a small
     /// part of the budget, because the account can exceed its share by that much.
     pub fn try_reserve(&self, account: Account, byte_count: u64) -> Option<Reservation> {
+        self.reserve_if(account, byte_count, |ledger| ledger.has_capacity(account))
+    }
+
+    /// Like [`Self::try_reserve`], but an account may always hold 1/256 of the shared part, so that
+    /// other clients cannot stop its small requests.
+    pub fn try_reserve_with_minimum(
+        &self,
+        account: Account,
+        byte_count: u64,
+    ) -> Option<Reservation> {
+        self.reserve_if(account, byte_count, |ledger| {
+            ledger.has_capacity(account)
+                || ledger.get_used_bytes(account) + byte_count <= ledger.shared_bytes / 256
+        })
+    }
+
+    /// Reserves `byte_count` for a client's work that cannot wait. Its *burst limit* is three times
+    /// what then remains free, and at least 1/64 of the shared part.
+    pub fn try_reserve_burst(&self, account: Account, byte_count: u64) -> Option<Reservation> {
+        self.reserve_if(account, byte_count, |ledger| {
+            let free_bytes = ledger.get_limit(account).saturating_sub(byte_count);
+            let limit = (3 * free_bytes).max(ledger.shared_bytes / 64);
+            ledger.get_used_bytes(account) + byte_count <= limit
+        })
+    }
+
+    fn reserve_if(
+        &self,
+        account: Account,
+        byte_count: u64,
+        is_admitted: impl FnOnce(&Ledger) -> bool,
+    ) -> Option<Reservation> {
         let mut ledger = self.lock_ledger();
-        ledger.has_capacity(account).then(|| {
+        is_admitted(&ledger).then(|| {
             ledger.replace_bytes(account, 0, byte_count);
             Reservation {
                 budget: self.clone(),
@@ -208,6 +273,29 @@ mod tests {
         assert_eq!(reservations.each_ref().map(Vec::len), [400, 200, 100]);
         drop(reservations);
         assert_eq!(fill_tenant(3).len(), 400);
+    }
+
+    #[test]
+    fn all_accounts_of_one_tenant_leave_memory_for_another() {
+        let (budget, owner) = (MemoryBudget::new(800), MemoryOwner::Tenant(TenantId(1)));
+        assert!(
+            budget
+                .try_reserve_burst(Account::Connections(owner), 601)
+                .is_none()
+        );
+        let _reservations = [
+            budget
+                .try_reserve_burst(Account::Connections(owner), 600)
+                .unwrap(),
+            budget.try_reserve(Account::Requests(owner), 200).unwrap(),
+        ];
+        assert!(fill_account(&budget, owner).is_empty());
+        assert!(
+            budget
+                .try_reserve_with_minimum(Account::Responses(owner), 3)
+                .is_some()
+        );
+        assert_eq!(fill_account(&budget, MemoryOwner::Operator).len(), 100);
     }
 
     #[test]

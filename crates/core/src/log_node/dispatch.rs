@@ -363,8 +363,10 @@ impl LogNode {
             return;
         };
         match (byte_count, session.role) {
-            (_, SessionRole::Client { .. }) => return self.context.admission.enable_credit(id),
-            (0, SessionRole::Consumer { node, .. }) => {
+            (_, SessionRole::Client { tenant }) => {
+                return self.context.admission.enable_credit(id, tenant);
+            }
+            (0, SessionRole::Consumer { node, tenant }) => {
                 let shards = self.applied_catalog.iter().flat_map(Catalog::iter_shards);
                 let specs = shards
                     .filter(|shard| shard.owner == node)
@@ -374,6 +376,7 @@ impl LogNode {
                 return context.admission.record_consumer_backlog(
                     context.now,
                     node,
+                    tenant,
                     specs.collect(),
                 );
             }

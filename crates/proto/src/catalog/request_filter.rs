@@ -4,9 +4,8 @@ use std::convert::Infallible;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
 use futures::future::{BoxFuture, Either};
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt};
 use http_body::Frame;
 use http_body_util::{BodyDataStream, StreamBody};
 use prost::encoding::{DecodeContext, decode_key, skip_field};
@@ -19,9 +18,8 @@ use tonic::server::NamedService;
 use walbroker_core::flow::Reservation;
 
 use super::MAX_REQUEST_BYTES;
+use crate::transport::message_stream::{PREFIX_BYTES, split_messages};
 
-/// The compression flag and the length of a gRPC message.
-const PREFIX_BYTES: usize = 5;
 /// The limits on open calls bound what smaller reservations add up to.
 const MAX_UNCONDITIONAL_BYTES: u64 = 1 << 10;
 /// No valid id, change or creation is shorter. An empty one would grow 50 times in decoding.
@@ -90,68 +88,14 @@ async fn refuse_call(body: Body, status: Status) -> Result<Response<Body>, Infal
     Ok(status.into_http())
 }
 
-fn filter_body(body: Body, reservation: Reservation) -> Body {
-    let reader = MessageReader {
-        chunks: BodyDataStream::new(body),
-        chunk: Bytes::new(),
-        reservation,
-    };
-    let frames = stream::try_unfold(reader, |mut reader| async {
-        let message = reader.read_message().await?;
-        Ok::<_, Status>(message.map(|message| (Frame::data(message), reader)))
+/// The decoder keeps a buffer for the largest message of its call, so `reservation` only grows.
+fn filter_body(body: Body, mut reservation: Reservation) -> Body {
+    let admit_size = move |byte_count| grow_reservation(&mut reservation, byte_count);
+    let frames = split_messages(body, MAX_REQUEST_BYTES, admit_size).map(|message| {
+        let message = message?;
+        check_field_count(&message[PREFIX_BYTES..]).map(|()| Frame::data(message))
     });
     Body::new(StreamBody::new(frames))
-}
-
-struct MessageReader {
-    chunks: BodyDataStream<Body>,
-    /// The unread part of the last chunk.
-    chunk: Bytes,
-    /// The decoder keeps a buffer for the largest message of its call.
-    reservation: Reservation,
-}
-
-impl MessageReader {
-    /// Returns the next message with its prefix. The decoder reports a truncated one.
-    async fn read_message(&mut self) -> Result<Option<Bytes>, Status> {
-        let mut message = Vec::new();
-        if self.fill_buffer(&mut message, PREFIX_BYTES).await? {
-            let byte_count = (&message[1..]).get_u32() as usize;
-            if byte_count > MAX_REQUEST_BYTES {
-                return Err(Status::out_of_range(format!(
-                    "the request has {byte_count} bytes, above the limit of {MAX_REQUEST_BYTES}"
-                )));
-            }
-            grow_reservation(&mut self.reservation, byte_count)?;
-            self.fill_buffer(&mut message, PREFIX_BYTES + byte_count)
-                .await?;
-            check_field_count(&message[PREFIX_BYTES..])?;
-        }
-        Ok((!message.is_empty()).then(|| message.into()))
-    }
-
-    /// Returns false if the body ends before `buffer` has `byte_count` bytes.
-    async fn fill_buffer(
-        &mut self,
-        buffer: &mut Vec<u8>,
-        byte_count: usize,
-    ) -> Result<bool, Status> {
-        buffer.reserve_exact(byte_count - buffer.len());
-        loop {
-            buffer.extend_from_slice(
-                &self
-                    .chunk
-                    .split_to(self.chunk.len().min(byte_count - buffer.len())),
-            );
-            if buffer.len() == byte_count {
-                return Ok(true);
-            }
-            match self.chunks.next().await {
-                Some(chunk) => self.chunk = chunk?,
-                None => return Ok(false),
-            }
-        }
-    }
 }
 
 /// Leaves any other error to the decoder, which stops at the same field.

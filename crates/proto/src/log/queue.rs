@@ -148,6 +148,9 @@ impl<T: BatchItem> Queue<T> {
             self.waker = Some(context.waker().clone());
             return Poll::Pending;
         };
+        // A gRPC listener charges the encoded batch to the same account.
+        self.items.taken_bytes = 0;
+        self.items.update_reservation();
         Poll::Ready(Some(Ok(batch)))
     }
 }

@@ -14,7 +14,7 @@ use super::queue::create_queue;
 use super::{BatchItem, BatchSender, Convert, MAX_MESSAGE_BYTES};
 use crate::v1::log_server::{Log, LogServer};
 use crate::v1::{LogRequestBatch, LogResponseBatch};
-use crate::{Routes, Transport};
+use crate::{Routes, SessionRequests, Transport, create_stream_response};
 
 pub(super) const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -157,9 +157,8 @@ pub fn create_log_service(transport: Transport) -> LogService {
         nodes,
         next_session: next_session.clone(),
     };
-    let server = LogServer::new(acceptor).max_decoding_message_size(MAX_MESSAGE_BYTES);
     LogService {
-        routes: Routes::new(server),
+        routes: Routes::new(LogServer::new(acceptor)),
         client_events,
         node_events,
         next_session,
@@ -182,7 +181,7 @@ impl Log for SessionAcceptor {
         request: tonic::Request<Streaming<LogRequestBatch>>,
     ) -> Result<tonic::Response<Self::SessionStream>, Status> {
         let identity = self.transport.get_identity(&request)?;
-        let mut batches = request.into_inner();
+        let mut batches = SessionRequests::new(request, MAX_MESSAGE_BYTES);
         let mut first_batch = tokio::time::timeout(HELLO_TIMEOUT, batches.message())
             .await
             .map_err(|_| Status::deadline_exceeded(format!("no hello within {HELLO_TIMEOUT:?}")))??
@@ -201,13 +200,13 @@ impl Log for SessionAcceptor {
             events,
         };
         tokio::spawn(reader.run_session(hello, first_batch, queue.sender, queue.closed));
-        Ok(tonic::Response::new(queue.batches.boxed()))
+        Ok(create_stream_response(queue.batches.boxed()))
     }
 }
 
 struct SessionReader {
     session: u64,
-    batches: Streaming<LogRequestBatch>,
+    batches: SessionRequests<LogRequestBatch>,
     events: EventSender,
 }
 

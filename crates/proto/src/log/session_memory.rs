@@ -8,10 +8,10 @@ use std::time::Duration;
 use walbroker_core::flow::{Account, MemoryBudget, MemoryOwner, Reservation};
 
 /// What a session may hold in each direction outside the budget, like the buffers of its TLS layer.
-pub(super) const UNCHARGED_BYTES: usize = 16 << 10;
+pub(crate) const UNCHARGED_BYTES: usize = 16 << 10;
 
 /// While an account is full, its sessions end if they hold memory without progress for this long.
-pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One direction of a session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,6 +42,7 @@ pub(super) struct SessionMemory {
     frame: Option<(BufferUsage, Reservation)>,
     /// At the last call of [`Self::check_stall`].
     checked_usage: SessionUsage,
+    checked_missing_bytes: usize,
 }
 
 impl SessionMemory {
@@ -51,6 +52,7 @@ impl SessionMemory {
             owner,
             frame: None,
             checked_usage: SessionUsage::default(),
+            checked_missing_bytes: 0,
         }
     }
 
@@ -93,16 +95,41 @@ impl SessionMemory {
     }
 
     /// Called every [`STALL_TIMEOUT`]. Returns why the session must end, if it must.
-    pub(super) fn check_stall(&mut self, mut usage: SessionUsage) -> Option<&'static str> {
+    pub(super) fn check_stall(
+        &mut self,
+        mut usage: SessionUsage,
+        missing_bytes: usize,
+    ) -> Option<&'static str> {
         if self.frame.is_none() {
             usage.input = BufferUsage::default();
         }
         let previous = std::mem::replace(&mut self.checked_usage, usage);
+        let has_input =
+            std::mem::replace(&mut self.checked_missing_bytes, missing_bytes) != missing_bytes;
         let is_full = |account| !self.budget.has_capacity(account);
-        if usage.input.is_stalled_since(previous.input) && is_full(Account::Requests(self.owner)) {
+        if !has_input
+            && usage.input.is_stalled_since(previous.input)
+            && is_full(Account::Requests(self.owner))
+        {
             return Some("has not completed its frame");
         }
         (usage.output.is_stalled_since(previous.output) && is_full(Account::Responses(self.owner)))
             .then_some("has not read its responses")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bytes_of_an_incomplete_frame_are_progress() {
+        let mut memory = SessionMemory::new(&MemoryBudget::new(100), MemoryOwner::Operator);
+        let mut usage = SessionUsage::default();
+        usage.input.byte_count = 100;
+        memory.reserve_frame(usage.input);
+        let stalls = [90, 80, 70, 70]
+            .map(|missing_bytes| memory.check_stall(usage, missing_bytes).is_some());
+        assert_eq!(stalls, [false, false, false, true]);
     }
 }

@@ -191,17 +191,20 @@ impl SessionServer {
         self.stall_check_time = Instant::now();
         let mut stalls = Vec::new();
         for (&session, state) in &mut self.sessions {
-            let usage = match &state.grpc_responses {
-                Some(sender) => SessionUsage {
-                    output: sender.get_usage(),
-                    ..SessionUsage::default()
-                },
-                None => self.sockets.get_usage(session).0,
+            let (usage, missing_bytes) = match &state.grpc_responses {
+                Some(sender) => (
+                    SessionUsage {
+                        output: sender.get_usage(),
+                        ..SessionUsage::default()
+                    },
+                    0,
+                ),
+                None => self.sockets.get_usage(session),
             };
             stalls.extend(
                 state
                     .memory
-                    .check_stall(usage)
+                    .check_stall(usage, missing_bytes)
                     .map(|cause| (session, cause)),
             );
         }

@@ -4,12 +4,17 @@
 mod accept;
 #[cfg(feature = "server")]
 mod authority;
+#[cfg(feature = "server")]
+mod call_memory;
 mod connector;
 mod credentials;
 mod handshake;
 #[cfg(feature = "server")]
 mod handshake_queue;
 mod identity;
+mod memory_queue;
+#[cfg(feature = "server")]
+pub(crate) mod message_stream;
 #[cfg(feature = "server")]
 mod routes;
 #[cfg(feature = "server")]
@@ -37,6 +42,8 @@ use credentials::Credentials;
 pub use handshake::FramedAcceptor;
 pub(crate) use handshake::{Handshake, finish_handshake};
 pub use identity::{Identity, ParseIdentityError};
+#[cfg(feature = "server")]
+pub use message_stream::{SessionRequests, create_stream_response};
 #[cfg(feature = "server")]
 pub use routes::{DeferredRoutes, GrpcService, Routes};
 pub use socket::Socket;
@@ -122,6 +129,7 @@ pub struct Transport {
     credentials: Option<Arc<Credentials>>,
     allow_insecure: bool,
     memory: MemoryBudget,
+    memory_queues: Arc<memory_queue::MemoryQueues>,
 }
 
 impl From<Identity> for MemoryOwner {
@@ -146,7 +154,7 @@ impl Transport {
         Ok(Self {
             credentials: credentials.map(Arc::new),
             allow_insecure: settings.allow_insecure,
-            memory: MemoryBudget::default(),
+            ..Self::default()
         })
     }
 

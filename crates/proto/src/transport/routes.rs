@@ -16,6 +16,9 @@ use super::FramedAcceptor;
 
 const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
+/// A request names one symbol or file. Its call keeps a buffer of that size, and echoes it.
+const MAX_REFLECTION_REQUEST_BYTES: usize = 4 << 10;
+
 /// Some walbroker services, with health checks and reflection.
 #[derive(Clone, Debug, Default)]
 pub struct Routes {
@@ -146,8 +149,18 @@ impl Routes {
         let (_, health) = tonic_health::server::health_reporter();
         self.services
             .add_service(health)
-            .add_service(configure_reflection().build_v1().expect(INVARIANT))
+            .add_service(
+                configure_reflection()
+                    .build_v1()
+                    .expect(INVARIANT)
+                    .max_decoding_message_size(MAX_REFLECTION_REQUEST_BYTES),
+            )
             // Python's grpcio-reflection speaks only this version.
-            .add_service(configure_reflection().build_v1alpha().expect(INVARIANT))
+            .add_service(
+                configure_reflection()
+                    .build_v1alpha()
+                    .expect(INVARIANT)
+                    .max_decoding_message_size(MAX_REFLECTION_REQUEST_BYTES),
+            )
     }
 }

@@ -3,19 +3,24 @@
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::{StreamExt, future, stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
+use tokio::time::{Sleep, sleep};
+use tokio_util::sync::{CancellationToken, DropGuard, WaitForCancellationFutureOwned};
 use tonic::transport::Server;
-use tonic::transport::server::{Connected, TcpConnectInfo};
-use tonic::{Request, Status};
+use tonic::transport::server::{Connected, TlsConnectInfo};
+use tonic::{Extensions, Request, Status};
+use walbroker_core::Backoff;
 
+use super::call_memory::{ConnectionMemory, serve_call};
 use super::handshake::PREFACE_START;
 use super::handshake_queue::{HandshakePool, HandshakeQueue};
+use super::memory_queue::MEMORY_POLL_INTERVAL;
 use super::{
     CONNECTION_WINDOW_BYTES, Identity, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_FRAME_BYTES,
     Routes, STREAM_WINDOW_BYTES, Transport, TransportError, accept_connection,
@@ -29,6 +34,9 @@ const LISTEN_BACKLOG: u32 = 4096;
 
 /// How long requests in flight may continue after the shutdown signal.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// The delays of a connection that waits for memory.
+const READ_BACKOFF: Backoff = Backoff::new(MEMORY_POLL_INTERVAL, Duration::from_millis(20));
 
 impl Transport {
     /// Listens on `address`. Refuses a non-loopback address without TLS or `allow_insecure`.
@@ -74,13 +82,13 @@ impl Transport {
             .map(|stream| route_connection(stream, framed.as_ref(), &queue))
             .buffer_unordered(usize::MAX)
             .filter_map(future::ready)
-            .map(|stream| {
-                let closed = Box::pin(closed.child_token().cancelled_owned());
-                io::Result::Ok(Connection { stream, closed })
-            });
-        let serving = server
-            .add_routes(routes.into_services())
-            .serve_with_incoming_shutdown(connections, draining.cancelled());
+            .map(|stream| io::Result::Ok(Connection::new(stream, self, closed.child_token())));
+        let (transport, services) = (self.clone(), routes.into_services().prepare());
+        let service = tower::service_fn(move |request| {
+            serve_call(transport.clone(), services.clone(), request)
+        });
+        let serving =
+            server.serve_with_incoming_shutdown(service, connections, draining.cancelled());
         let timeout = async {
             shutdown.await;
             draining.cancel();
@@ -94,10 +102,16 @@ impl Transport {
 
     /// Returns the authenticated sender of a request that [`Self::serve_routes`] received.
     pub fn get_identity<T>(&self, request: &Request<T>) -> Result<Identity, Status> {
+        self.identify_sender(request.extensions())
+    }
+
+    pub(super) fn identify_sender(&self, extensions: &Extensions) -> Result<Identity, Status> {
         if self.credentials.is_none() {
             return Ok(Identity::Unrestricted);
         }
-        Identity::from_peer_chain(request.peer_certs().as_deref().map(Vec::as_slice))
+        let connection = extensions.get::<TlsConnectInfo<Arc<ConnectionMemory>>>();
+        let chain = connection.and_then(TlsConnectInfo::peer_certs);
+        Identity::from_peer_chain(chain.as_deref().map(Vec::as_slice))
     }
 }
 
@@ -135,13 +149,68 @@ fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {
 struct Connection {
     stream: TcpStream,
     closed: Pin<Box<WaitForCancellationFutureOwned>>,
+    _close_on_drop: DropGuard,
+    memory: Arc<ConnectionMemory>,
+    /// Present while reads wait for memory.
+    read_delay: Option<Pin<Box<Sleep>>>,
+    read_backoff: Backoff,
+}
+
+impl Connection {
+    fn new(stream: TcpStream, transport: &Transport, closed: CancellationToken) -> Self {
+        Self {
+            stream,
+            memory: Arc::new(ConnectionMemory::new(
+                transport.memory.clone(),
+                closed.clone(),
+            )),
+            _close_on_drop: closed.clone().drop_guard(),
+            closed: Box::pin(closed.cancelled_owned()),
+            read_delay: None,
+            read_backoff: READ_BACKOFF,
+        }
+    }
+
+    fn check_open(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        match self.closed.as_mut().poll(context) {
+            Poll::Ready(()) => Err(io::ErrorKind::ConnectionAborted.into()),
+            Poll::Pending => Ok(()),
+        }
+    }
+
+    fn poll_read_admission(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        loop {
+            if let Some(delay) = &mut self.read_delay {
+                ready!(delay.as_mut().poll(context));
+            }
+            if self.memory.admit_read(self.read_delay.take().is_some()) {
+                self.read_backoff = READ_BACKOFF;
+                return Poll::Ready(());
+            }
+            self.read_delay = Some(Box::pin(sleep(self.read_backoff.next_delay())));
+        }
+    }
+
+    /// A blocked write also ends with the connection, because `h2` may not read meanwhile.
+    fn finish_write(
+        &mut self,
+        context: &mut Context<'_>,
+        result: Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        match result {
+            Poll::Ready(Ok(byte_count)) => self.memory.record_write(byte_count),
+            Poll::Ready(Err(_)) => {}
+            Poll::Pending => self.check_open(context)?,
+        }
+        result
+    }
 }
 
 impl Connected for Connection {
-    type ConnectInfo = TcpConnectInfo;
+    type ConnectInfo = Arc<ConnectionMemory>;
 
-    fn connect_info(&self) -> TcpConnectInfo {
-        self.stream.connect_info()
+    fn connect_info(&self) -> Self::ConnectInfo {
+        self.memory.clone()
     }
 }
 
@@ -151,10 +220,14 @@ impl AsyncRead for Connection {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.closed.as_mut().poll(context).is_ready() {
-            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
-        }
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        self.check_open(context)?;
+        ready!(self.poll_read_admission(context));
+        let initial_bytes = buffer.filled().len();
+        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        result.map_ok(|()| {
+            self.memory
+                .record_read(buffer.filled().len() - initial_bytes)
+        })
     }
 }
 
@@ -164,7 +237,8 @@ impl AsyncWrite for Connection {
         context: &mut Context<'_>,
         data: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, data)
+        let result = Pin::new(&mut self.stream).poll_write(context, data);
+        self.finish_write(context, result)
     }
 
     fn poll_write_vectored(
@@ -172,7 +246,8 @@ impl AsyncWrite for Connection {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        let result = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+        self.finish_write(context, result)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -24,7 +24,7 @@ use walbroker_proto::v1::{
     CatalogUpdate, ChainUpdate, ChangeCatalogRequest, ChangeCatalogResponse, ProposeChangeRequest,
     WatchCatalogRequest,
 };
-use walbroker_proto::{Identity, Routes, Transport};
+use walbroker_proto::{Identity, Routes, Transport, create_stream_response};
 use walbroker_remote_store::{CatalogClient, CatalogFollower, StoreSettings};
 
 use self::changes::{ChangeRoute, MAX_PROPOSAL_COUNT};
@@ -135,7 +135,7 @@ impl Catalog for CatalogService {
     ) -> Result<Response<Self::WatchCatalogStream>, Status> {
         let identity = self.transport.get_identity(&request)?;
         self.start_watch(identity, request.into_inner())
-            .map(Response::new)
+            .map(create_stream_response)
     }
 
     async fn change_catalog(

@@ -141,6 +141,15 @@ impl Router {
         Ok(id)
     }
 
+    /// Makes each timeline of a session count `weight` times towards `max_registrations`, because
+    /// the driver holds more memory for it. The session must not have had a message.
+    pub fn set_handle_weight(&mut self, id: SessionId, weight: usize) {
+        if self.get_session(id).is_ok() {
+            assert_eq!(self.table.get_handle_count(id.index), 0);
+            self.sessions[id.index.into()].handle_weight = weight;
+        }
+    }
+
     /// Removes a session with its reports and subscriptions, unless it is closed already.
     pub fn close_session(&mut self, id: SessionId) {
         if self.get_session(id).is_err() {
@@ -150,7 +159,7 @@ impl Router {
         let handle_count = self.table.get_handle_count(id.index);
         self.session_quota.release_units(session.get_class(), 1);
         self.handle_quota
-            .release_units(session.get_class(), handle_count);
+            .release_units(session.get_class(), handle_count * session.handle_weight);
         self.table.remove_session(id.index);
         let Participant { cluster, reporter } = session.participant;
         if let Some(state) = self.clusters.get_mut(&cluster)
@@ -317,8 +326,9 @@ impl Router {
                 let quota = "max_session_timelines";
                 return Err(SessionError::QuotaExceeded { quota, limit });
             }
-            let class = self.sessions[index.into()].get_class();
-            self.handle_quota.acquire_units(class, added_count)?;
+            let session = &self.sessions[index.into()];
+            self.handle_quota
+                .acquire_units(session.get_class(), added_count * session.handle_weight)?;
             self.table.grow_handles(index, handle_count);
         }
         self.table.add_registration(index, registration)

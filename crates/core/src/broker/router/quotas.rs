@@ -3,6 +3,7 @@
 use super::SessionError;
 use crate::TenantId;
 use crate::broker::Participant;
+use crate::flow::TenantUsage;
 
 /// Each class of tenants' sessions gets this fraction of a quota, so that tenants cannot lock the
 /// fleet's nodes out.
@@ -12,17 +13,26 @@ const TENANT_QUOTA_DIVISOR: usize = 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum SessionClass {
     Fleet,
-    Writer,
+    Writer(TenantId),
     /// Separate from [`Self::Writer`], because a consumer that cannot report stops trimming.
-    Consumer,
+    Consumer(TenantId),
 }
 
 impl SessionClass {
     pub(super) fn new(participant: &Participant, tenant: Option<TenantId>) -> Self {
         match (tenant, &participant.reporter) {
             (None, _) => Self::Fleet,
-            (Some(_), None) => Self::Writer,
-            (Some(_), Some(_)) => Self::Consumer,
+            (Some(tenant), None) => Self::Writer(tenant),
+            (Some(tenant), Some(_)) => Self::Consumer(tenant),
+        }
+    }
+
+    /// Returns the index of the class, and the session's tenant.
+    fn into_parts(self) -> (usize, Option<TenantId>) {
+        match self {
+            Self::Fleet => (0, None),
+            Self::Writer(tenant) => (1, Some(tenant)),
+            Self::Consumer(tenant) => (2, Some(tenant)),
         }
     }
 }
@@ -34,6 +44,7 @@ pub(super) struct Quota {
     limit: usize,
     /// Indexed by [`SessionClass`].
     used_counts: [usize; 3],
+    tenant_usages: [TenantUsage; 3],
 }
 
 impl Quota {
@@ -42,6 +53,7 @@ impl Quota {
             name,
             limit,
             used_counts: [0; _],
+            tenant_usages: Default::default(),
         }
     }
 
@@ -54,16 +66,24 @@ impl Quota {
         if self.used_counts.iter().sum::<usize>() + count > limit {
             return Err(SessionError::QuotaExceeded { quota, limit });
         }
-        let used_count = &mut self.used_counts[class as usize];
-        let limit = limit.div_ceil(TENANT_QUOTA_DIVISOR);
-        if class != SessionClass::Fleet && *used_count + count > limit {
-            return Err(SessionError::TenantQuotaExceeded { quota, limit });
+        let (index, tenant) = class.into_parts();
+        if let Some(tenant) = tenant {
+            let usage = &mut self.tenant_usages[index];
+            let limit = limit.div_ceil(TENANT_QUOTA_DIVISOR);
+            if count as u64 > usage.get_available_units(tenant, limit as u64) {
+                return Err(SessionError::TenantQuotaExceeded { quota, limit });
+            }
+            usage.add_units(tenant, count as u64);
         }
-        *used_count += count;
+        self.used_counts[index] += count;
         Ok(())
     }
 
     pub(super) fn release_units(&mut self, class: SessionClass, count: usize) {
-        self.used_counts[class as usize] -= count;
+        let (index, tenant) = class.into_parts();
+        self.used_counts[index] -= count;
+        if let Some(tenant) = tenant {
+            self.tenant_usages[index].release_units(tenant, count as u64);
+        }
     }
 }

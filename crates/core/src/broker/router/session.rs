@@ -61,6 +61,8 @@ pub(super) struct Session {
     pub(super) refusal: Option<SessionError>,
     /// The vacant handles of a session without a stream, whose handles the router assigns.
     pub(super) free_handles: Option<Vec<u32>>,
+    /// How many units of `max_registrations` each handle takes.
+    pub(super) handle_weight: usize,
     /// The [`Cluster::load_version`] that the client has been sent.
     load_version: u64,
     next_loads_time: Instant,
@@ -83,6 +85,7 @@ impl Session {
             last_message_time: now,
             refusal: None,
             free_handles: None,
+            handle_weight: 1,
             load_version: 0,
             next_loads_time: now,
         }

@@ -216,3 +216,28 @@ fn refused_session_is_listed_until_the_refusals_stop() {
     router.expire_session(Instant::ZERO + CLIENT_SILENCE_TIMEOUT);
     assert_eq!(router.list_refusals(CLUSTER), []);
 }
+
+#[test]
+fn high_handle_of_one_tenant_leaves_registrations_for_another() {
+    let mut router = Router::new(RouterSettings {
+        max_registrations: 800,
+        ..RouterSettings::default()
+    });
+    let registration_counts = [1, 2].map(|id| {
+        let (participant, tenant) = (create_participant(id, 0), Some(TenantId(id)));
+        let session = router.open_session(Instant::ZERO, participant, tenant);
+        let registrations = (0..80).rev().map(|handle| Registration {
+            handle,
+            timeline: u128::from(handle).into(),
+            is_publisher: false,
+            tenant,
+        });
+        let message = ClientMessage {
+            registrations: registrations.collect(),
+            ..ClientMessage::default()
+        };
+        (router.handle_message(Instant::ZERO, session.unwrap(), &message)).unwrap();
+        router.get_statistics().registration_count
+    });
+    assert_eq!(registration_counts, [70, 79]);
+}

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use crate::catalog::ConsumerSpec;
 use crate::log_node::TICK_INTERVAL;
 use crate::protocol::BACKLOG_SIGNAL_INTERVAL;
-use crate::{Instant, NodeId};
+use crate::{Instant, NodeId, TenantId};
 
 /// A consumer that stops signalling has caught up or has failed. Neither may slow its writers.
 const SIGNAL_VALIDITY: Duration = BACKLOG_SIGNAL_INTERVAL.saturating_mul(3);
@@ -20,13 +20,20 @@ const RATE_TICK_COUNT: u32 = 10;
 #[derive(Debug, Default)]
 pub(super) struct ConsumerRates {
     recent_bytes: FxHashMap<NodeId, u64>,
-    /// Each consumer that is behind, until when, and how timelines name it.
-    signals: FxHashMap<NodeId, (Instant, Vec<ConsumerSpec>)>,
+    /// Each consumer that is behind, until when, its tenant, and how timelines name it.
+    signals: FxHashMap<NodeId, (Instant, Option<TenantId>, Vec<ConsumerSpec>)>,
 }
 
 impl ConsumerRates {
-    pub(super) fn record_signal(&mut self, now: Instant, node: NodeId, specs: Vec<ConsumerSpec>) {
-        self.signals.insert(node, (now + SIGNAL_VALIDITY, specs));
+    pub(super) fn record_signal(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        tenant: Option<TenantId>,
+        specs: Vec<ConsumerSpec>,
+    ) {
+        self.signals
+            .insert(node, (now + SIGNAL_VALIDITY, tenant, specs));
     }
 
     /// Returns whether `node` is behind.
@@ -37,7 +44,7 @@ impl ConsumerRates {
     }
 
     pub(super) fn handle_tick(&mut self, now: Instant) {
-        self.signals.retain(|_, (expiry, _)| now < *expiry);
+        self.signals.retain(|_, (expiry, ..)| now < *expiry);
         self.recent_bytes.retain(|_, byte_count| {
             *byte_count -= byte_count.div_ceil(RATE_TICK_COUNT.into());
             *byte_count > 0
@@ -55,8 +62,18 @@ impl ConsumerRates {
         !self.signals.is_empty()
     }
 
-    pub(super) fn list_slow_consumers(&self) -> Vec<ConsumerSpec> {
-        let specs = self.signals.values().flat_map(|(_, specs)| specs);
+    /// Omits the consumers of tenants other than `tenant_restriction`.
+    pub(super) fn list_slow_consumers(
+        &self,
+        tenant_restriction: Option<TenantId>,
+    ) -> Vec<ConsumerSpec> {
+        let specs = (self.signals.values())
+            .filter(|(_, tenant, _)| {
+                tenant
+                    .zip(tenant_restriction)
+                    .is_none_or(|(left, right)| left == right)
+            })
+            .flat_map(|(.., specs)| specs);
         specs.copied().collect()
     }
 }

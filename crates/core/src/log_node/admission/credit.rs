@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use crate::Instant;
 use crate::protocol::AppendCredit;
+use crate::{Instant, TenantId};
 
 /// The window of a session that the node reads as fast as it arrives.
 pub(super) const MAX_WINDOW_COST: u64 = 32 << 20;
@@ -25,6 +25,8 @@ pub(super) struct Deferral {
 
 #[derive(Debug, Default)]
 pub(super) struct SessionCredit {
+    /// The only tenant whose consumers the session may learn of.
+    pub(super) tenant_restriction: Option<TenantId>,
     pub(super) read_cost: u64,
     limit_cost: u64,
     /// The last time that the node left the session unread, until the window is at its maximum again.

@@ -83,9 +83,13 @@ impl AdmissionController {
         controller
     }
 
-    pub(super) fn enable_credit(&mut self, session: SessionId) {
+    pub(super) fn enable_credit(
+        &mut self,
+        session: SessionId,
+        tenant_restriction: Option<TenantId>,
+    ) {
         let client = self.clients.entry(session).or_default();
-        client.credit.get_or_insert_default();
+        client.credit.get_or_insert_default().tenant_restriction = tenant_restriction;
     }
 
     pub(super) fn is_credit_enabled(&self, session: SessionId) -> bool {
@@ -229,9 +233,10 @@ impl AdmissionController {
         &mut self,
         now: Instant,
         node: NodeId,
+        tenant: Option<TenantId>,
         specs: Vec<ConsumerSpec>,
     ) {
-        self.consumers.record_signal(now, node, specs);
+        self.consumers.record_signal(now, node, tenant, specs);
     }
 
     pub(super) fn handle_tick(&mut self, now: Instant) {
@@ -265,7 +270,8 @@ impl AdmissionController {
                 && let Some(mut credit) = state.poll_credit(now)
             {
                 if state.is_consumer_limited {
-                    credit.slow_consumers = self.consumers.list_slow_consumers();
+                    credit.slow_consumers =
+                        self.consumers.list_slow_consumers(state.tenant_restriction);
                 }
                 return Some((session, credit));
             }

@@ -128,7 +128,7 @@ impl Replica {
             if !is_repeated || previous.session != session {
                 context.send_refusal(previous.session, self.spec.id, tag, Refusal::NotElected);
             } else {
-                context.gap_bytes += previous.append_bytes;
+                (context.gap_bytes).add_units(self.spec.tenant, previous.append_bytes);
                 (pending.appends, pending.append_bytes) = (previous.appends, previous.append_bytes);
             }
         }
@@ -160,10 +160,11 @@ impl Replica {
             return Ok(Some(append));
         };
         let byte_count = append.data.len() as u64 + ENTRY_OVERHEAD_BYTES;
-        if context.gap_bytes + byte_count > context.settings.transfer_bytes {
+        let (usage, tenant) = (&mut context.gap_bytes, self.spec.tenant);
+        if byte_count > usage.get_available_units(tenant, context.settings.transfer_bytes) {
             return Err(Refusal::Backpressure);
         }
-        context.gap_bytes += byte_count;
+        usage.add_units(tenant, byte_count);
         pending.append_bytes += byte_count;
         pending.appends.push(append);
         Ok(None)
@@ -191,7 +192,7 @@ impl Replica {
     pub(super) fn take_election(&mut self, context: &mut Context) -> Option<Box<PendingElection>> {
         self.early_answers = None;
         let pending = self.election.take()?;
-        context.gap_bytes -= pending.append_bytes;
+        (context.gap_bytes).release_units(self.spec.tenant, pending.append_bytes);
         Some(pending)
     }
 

@@ -224,7 +224,7 @@ impl Replica {
             return;
         };
         while let Some((lsn, data)) = gap.chunks.pop_chunk(self.acceptor.end_lsn) {
-            context.gap_bytes -= data.len() as u64;
+            (context.gap_bytes).release_units(self.spec.tenant, data.len() as u64);
             // A chunk that the disk budget refuses is fetched later.
             self.extend_log(context, lsn, data).ok();
         }
@@ -239,7 +239,8 @@ impl Replica {
     pub(super) fn detach_writer(&mut self, context: &mut Context) {
         self.report_gap(context);
         self.writer_session = None;
-        context.gap_bytes -= self.gap.take().map_or(0, |gap| gap.chunks.get_byte_count());
+        let byte_count = self.gap.take().map_or(0, |gap| gap.chunks.get_byte_count());
+        (context.gap_bytes).release_units(self.spec.tenant, byte_count);
     }
 
     /// Refuses the appends behind the gap. The writer resends only after a refusal, and may be the
@@ -295,15 +296,15 @@ impl Replica {
         gap.term = self.acceptor.history.get_term();
         gap.end_lsn = gap.end_lsn.max(lsn + data.len() as u64);
         gap.commit_lsn = gap.commit_lsn.max(commit_lsn);
-        let other_bytes = context.gap_bytes - gap.chunks.get_byte_count();
+        let (usage, tenant) = (&mut context.gap_bytes, self.spec.tenant);
+        usage.release_units(tenant, gap.chunks.get_byte_count());
+        let max_bytes = usage.get_available_units(tenant, context.settings.transfer_bytes);
         if !data.is_empty() {
             // A slice would keep its whole receive buffer in memory for as long as the gap lasts.
             gap.chunks.push_chunk(lsn, Bytes::copy_from_slice(&data));
         }
-        while other_bytes + gap.chunks.get_byte_count() > context.settings.transfer_bytes
-            && gap.chunks.pop_chunk(lsn).is_some()
-        {}
-        context.gap_bytes = other_bytes + gap.chunks.get_byte_count();
+        while gap.chunks.get_byte_count() > max_bytes && gap.chunks.pop_chunk(lsn).is_some() {}
+        usage.add_units(tenant, gap.chunks.get_byte_count());
         if is_new {
             self.request_catch_up(context);
         }

@@ -10,4 +10,5 @@ mod silent_writer;
 mod slow_writes;
 mod states;
 mod tail_extents;
+mod tenant_shares;
 mod tenants;

@@ -1,0 +1,43 @@
+//! Waits for memory of a full account, in order of arrival.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use walbroker_core::flow::{Account, Reservation};
+
+use super::Transport;
+
+/// The budget notifies nobody of free memory, so the first waiter of each account polls it.
+pub(super) const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// A fair lock for each account that has waiters.
+pub(super) type MemoryQueues = Mutex<FxHashMap<Account, Weak<tokio::sync::Mutex<()>>>>;
+
+impl Transport {
+    /// Waits until `account` may reserve `byte_count`. Cancel-safe.
+    pub async fn reserve_memory(&self, account: Account, byte_count: u64) -> Reservation {
+        let try_reserve = || self.memory.try_reserve_with_minimum(account, byte_count);
+        let queue = {
+            let mut queues = self.memory_queues.lock();
+            if let Some(queue) = queues.get(&account).and_then(Weak::upgrade) {
+                queue
+            } else if let Some(reservation) = try_reserve() {
+                return reservation;
+            } else {
+                let queue = Arc::default();
+                queues.retain(|_, queue| queue.strong_count() > 0);
+                queues.insert(account, Arc::downgrade(&queue));
+                queue
+            }
+        };
+        let _guard = queue.lock().await;
+        loop {
+            match try_reserve() {
+                Some(reservation) => return reservation,
+                None => tokio::time::sleep(MEMORY_POLL_INTERVAL).await,
+            }
+        }
+    }
+}
