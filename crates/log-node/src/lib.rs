@@ -57,7 +57,9 @@ pub async fn run_log_node(
     directories::prepare_directories(&settings)?;
     let metrics = Arc::new(Metrics::new(&mut context.metrics.lock()));
     // Segment buffers are unmapped when freed.
-    walbroker_service::set_allocator_thresholds(4 << 20, 32 << 20);
+    walbroker_service::set_allocator_thresholds(4 << 20, 8 << 20);
+    // Each concurrent read of a disk or a directory store has a thread.
+    walbroker_service::limit_allocator_arenas(8);
     let _memory_task =
         AbortOnDropHandle::new(tokio::spawn(walbroker_service::release_free_memory()));
     let mut backoff = RETRY_BACKOFF;

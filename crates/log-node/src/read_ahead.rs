@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_core::Instant;
-use walbroker_core::flow::MemoryBudget;
+use walbroker_core::flow::{Account, MemoryBudget};
 use walbroker_core::links::{HedgePolicy, HedgeSettings};
 use walbroker_core::log_node::{Block, ReadAhead, ReadPart, ReadPlan};
 use walbroker_remote_store::RemoteStore;
@@ -20,7 +20,7 @@ const HEDGE_SETTINGS: HedgeSettings = HedgeSettings {
     max_delay: Duration::from_secs(5),
     silence_duration: Duration::ZERO,
 };
-/// Each hedge may hold a second copy of its block, which the memory budget does not cover.
+/// Each hedge may hold a second copy of its block.
 const MAX_HEDGE_COUNT: usize = 2;
 
 /// Yields `None` after a failure. The read that needs the bytes then makes its own request.
@@ -30,11 +30,13 @@ type BlockRequest = Shared<BoxFuture<'static, Option<Bytes>>>;
 struct Hedger {
     policy: Mutex<HedgePolicy<()>>,
     permits: Semaphore,
+    memory: MemoryBudget,
 }
 
 impl Hedger {
-    fn new() -> Self {
+    fn new(memory: MemoryBudget) -> Self {
         Self {
+            memory,
             policy: Mutex::new(HedgePolicy::new(HEDGE_SETTINGS)),
             permits: Semaphore::new(MAX_HEDGE_COUNT),
         }
@@ -43,6 +45,7 @@ impl Hedger {
     /// Returns the result of the first request, unless a second one succeeds before it ends.
     async fn run_request<T, F: Future<Output = Option<T>>>(
         &self,
+        byte_count: u64,
         send_request: impl Fn() -> F,
     ) -> Option<T> {
         let start_time = tokio::time::Instant::now();
@@ -50,6 +53,7 @@ impl Hedger {
         let hedge = async {
             tokio::time::sleep(delay).await;
             let _permit = self.permits.acquire().await;
+            let _reservation = self.memory.try_reserve(Account::Hedges, byte_count)?;
             send_request().await
         };
         let result = tokio::select! {
@@ -69,8 +73,8 @@ pub(crate) struct Prefetcher {
 impl Prefetcher {
     pub(crate) fn new(memory: MemoryBudget) -> Self {
         Self {
-            read_ahead: ReadAhead::new(memory),
-            hedger: Arc::new(Hedger::new()),
+            read_ahead: ReadAhead::new(memory.clone()),
+            hedger: Arc::new(Hedger::new(memory)),
         }
     }
 
@@ -93,7 +97,9 @@ impl Prefetcher {
                     (store.read_segment_range(timeline, segment_size, range.clone()))
                         .map(Result::ok)
                 };
-                hedger.run_request(read_block).await
+                hedger
+                    .run_request(range.end - range.start, read_block)
+                    .await
             }));
             task.map(|result| result.ok()?).boxed().shared()
         }))
@@ -134,6 +140,19 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn hedge_reserves_its_block() {
+        let (memory, is_hedge) = (MemoryBudget::new(1000), Cell::new(false));
+        let send_request = || async {
+            match is_hedge.replace(true) {
+                true => Some(memory.get_limit(Account::Hedges)),
+                false => std::future::pending().await,
+            }
+        };
+        let hedger = Hedger::new(memory.clone());
+        assert_eq!(hedger.run_request(100, send_request).await, Some(900));
+    }
+
+    #[tokio::test]
     async fn only_a_slow_request_is_repeated_and_a_failed_hedge_is_ignored() {
         // The first request ends after the hedge with `Some(true)`, and never with `None`.
         for (awaits_hedge, hedge_result, expected) in [
@@ -154,7 +173,9 @@ mod tests {
                 }
                 Some("first")
             };
-            let result = Hedger::new().run_request(send_request).await;
+            let result = Hedger::new(MemoryBudget::default())
+                .run_request(1, send_request)
+                .await;
             assert_eq!((result, request_count.get()), expected);
         }
     }

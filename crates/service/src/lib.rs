@@ -32,7 +32,10 @@ pub use limits::{check_file_limit, check_memory_limit, find_memory_limit};
 pub use liveness::Liveness;
 pub use loader::{SettingsError, load_settings};
 pub use logging::{LogFormat, initialize_logging};
-pub use memory::{release_free_memory, release_free_memory_above, set_allocator_thresholds};
+pub use memory::{
+    limit_allocator_arenas, release_free_memory, release_free_memory_above,
+    set_allocator_thresholds,
+};
 pub use metrics::add_metric;
 pub use node_server::NodeServer;
 pub use profile::{DEFAULT_CLUSTER_DIRECTORY, PROFILE_FILE_NAME, Profile};

@@ -27,6 +27,17 @@ pub fn set_allocator_thresholds(mmap_threshold: i32, trim_threshold: i32) {
     }
 }
 
+/// Limits the arenas of a process that has few threads yet. By default glibc allows eight for each
+/// core, and each keeps up to `trim_threshold` free bytes at its end, even through `malloc_trim`.
+#[cfg_attr(not(target_env = "gnu"), expect(unused_variables))]
+pub fn limit_allocator_arenas(arena_count: i32) {
+    // SAFETY: this option affects only the addresses of later allocations.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, arena_count);
+    }
+}
+
 /// Never completes. glibc keeps the peak size of each thread's arena, so without this every burst
 /// on another thread raises the resident size for good. See `journal/allocator.md`.
 pub async fn release_free_memory() {

@@ -22,6 +22,7 @@ pub mod guide_code;
 mod health;
 mod log_bench;
 mod main_job;
+mod memory;
 mod node_identity;
 mod recovery;
 mod repair;
