@@ -12,3 +12,7 @@ also supply the prefix, so that file cannot reach further.
 **Cost.** None.
 
 **Test.** `postgres::standbys::streaming_standby_follows_a_promotion_beyond_the_sealed_end`.
+
+**Rejected or open.** The first version always reported a miss. A standby that had received WAL beyond the switch then replayed it
+after a restart. Its own file now supplies the prefix instead, if the record after the switch ends in that segment:
+`restarted_standby_does_not_replay_what_it_received_beyond_the_promotion`.

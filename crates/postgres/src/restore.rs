@@ -14,7 +14,7 @@ use walbroker_remote_store::StoreError;
 use crate::lineage::{Entry, Lineage, look_up_timeline};
 use crate::names::{parse_history_name, parse_timeline_number};
 use crate::promotion::has_seal_promise;
-use crate::records::{build_segment_header, find_divergence, has_page_address};
+use crate::records::{build_segment_header, find_divergence, has_page_address, has_valid_record};
 use crate::{PostgresError, PrefetchDirectory, WalFileName, WalSource};
 
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -168,7 +168,12 @@ async fn read_segment(
     match switch_lsn.filter(|lsn| range.contains(lsn)) {
         // PostgreSQL assumes that this file reaches the switch LSN. After a miss it restores the
         // predecessor's, which then has the same bytes.
-        Some(lsn) if range.start + (prefix.len() as u64) < lsn => return Ok(None),
+        Some(lsn) if range.start + (prefix.len() as u64) < lsn => {
+            match read_received_prefix(client, &lineage, spec, lsn, &local_path).await? {
+                Some(received) if received.starts_with(&prefix) => prefix = received,
+                _ => return Ok(None),
+            }
+        }
         // Even an empty prefix is a file, because the predecessor's could have abandoned WAL.
         Some(_) => {}
         None if prefix.is_empty() => {
@@ -195,6 +200,33 @@ fn format_segment_name(spec: &TimelineSpec, lsn: Lsn) -> String {
         segment: spec.segment_size.get_index(lsn),
     };
     file.format_name(spec.segment_size)
+}
+
+/// Returns the segment up to `switch_lsn`, from an ancestor's file beside `local_path` that continues
+/// with abandoned WAL. After a miss, the server would replay that file beyond the switch.
+async fn read_received_prefix(
+    client: &Client,
+    lineage: &Lineage,
+    spec: &TimelineSpec,
+    switch_lsn: Lsn,
+    local_path: &Path,
+) -> Result<Option<Bytes>, PostgresError> {
+    let start_lsn = spec.segment_size.round_down(switch_lsn);
+    for ancestor in lineage.iter_specs() {
+        if ancestor.id < spec.id
+            && lineage.find_shared_lsn(spec.id, ancestor.id) >= Some(switch_lsn)
+        {
+            let path = local_path.with_file_name(format_segment_name(ancestor, start_lsn));
+            let mut file = read_optional_file(&path)?.unwrap_or_default();
+            if has_page_address(&file, start_lsn)
+                && has_valid_record(client, ancestor, start_lsn, &file, switch_lsn).await?
+            {
+                file.truncate((switch_lsn - start_lsn) as usize);
+                return Ok(Some(file.into()));
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// Returns a header for the empty segment at `lsn`, if a successor has left `spec` before it and the

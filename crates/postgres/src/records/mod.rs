@@ -8,7 +8,7 @@ use walbroker_core::catalog::TimelineSpec;
 use walbroker_core::{Lsn, SegmentSize};
 
 pub(crate) use self::segments::{
-    build_segment_header, find_divergence, has_broken_link, has_page_address,
+    build_segment_header, find_divergence, has_broken_link, has_page_address, has_valid_record,
 };
 use crate::PostgresError;
 

@@ -39,11 +39,22 @@ pub(crate) async fn find_divergence(
         return Ok(None);
     };
     let difference_lsn = header_lsn + offset as u64;
-    let link = find_record_link(client, spec, header_lsn, local, difference_lsn).await?;
+    let is_valid = has_valid_record(client, spec, header_lsn, local, difference_lsn).await?;
+    Ok(is_valid.then_some(difference_lsn))
+}
+
+/// Returns whether the first record of the segment `local` that ends after `lsn` is valid, and is
+/// not the old content of a recycled file.
+pub(crate) async fn has_valid_record(
+    client: &Client,
+    spec: &TimelineSpec,
+    header_lsn: Lsn,
+    local: &[u8],
+    lsn: Lsn,
+) -> Result<bool, PostgresError> {
+    let link = find_record_link(client, spec, header_lsn, local, lsn).await?;
     let min_lsn = Lsn(header_lsn.0.saturating_sub(spec.segment_size.to_bytes()));
-    Ok(link
-        .filter(|link| link.stated_lsn >= Some(min_lsn))
-        .map(|_| difference_lsn))
+    Ok(link.is_some_and(|link| link.stated_lsn >= Some(min_lsn)))
 }
 
 /// Returns whether the first record of `wal` that ends after `lsn` does not continue what precedes

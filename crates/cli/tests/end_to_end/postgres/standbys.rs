@@ -5,6 +5,7 @@ use walbroker_harness::cluster::Signal;
 
 use super::fixture::*;
 use super::operations::*;
+use super::promotions::count_rows;
 use crate::support::{expect_failure, wait_until};
 
 #[tokio::test]
@@ -139,4 +140,41 @@ async fn second_failover_in_one_segment_needs_no_partial_file() {
     let timeline = fixture.run_failover(&second).await;
     fixture.attach_primary(second, &timeline).await;
     fixture.insert_rows(1).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn restarted_standby_does_not_replay_what_it_received_beyond_the_promotion() {
+    let mut fixture = Fixture::start().await;
+    let mut first = fixture.start_streaming_standby("first").await;
+    let mut second = fixture.start_streaming_standby("second").await;
+    fixture.insert_rows(100).await;
+    fixture.ingest.kill_process().unwrap();
+    insert_local_rows(&fixture.primary, 1).await;
+    wait_for_rows(&mut first, 101).await;
+    wait_for_rows(&mut second, 101).await;
+    let condition = "pg_get_wal_replay_pause_state() = 'paused' FROM pg_wal_replay_pause()";
+    second.wait_for_condition(condition).await.unwrap();
+    insert_local_rows(&fixture.primary, 1).await;
+    wait_for_rows(&mut first, 102).await;
+    first.stop_server(Signal::INT).await.unwrap();
+    insert_local_rows(&fixture.primary, 50).await;
+    let lsn = query_lsn(&fixture.primary, "pg_current_wal_flush_lsn()").await;
+    let condition = format!("pg_last_wal_receive_lsn() - '0/0' >= {}", lsn.0);
+    second.wait_for_condition(&condition).await.unwrap();
+    second.stop_server(Signal::QUIT).await.unwrap();
+    fixture.primary.stop_server(Signal::QUIT).await.unwrap();
+    first.start_server().await.unwrap();
+    let timeline = fixture.run_failover(&first).await;
+
+    let log_bytes = read_server_log(&second).len();
+    second.start_server().await.unwrap();
+    wait_until("the standby has replayed its own WAL", async || {
+        read_server_log(&second)[log_bytes..].contains("waiting for WAL")
+    })
+    .await;
+    assert_eq!(count_rows(&second).await, "102");
+    fixture.attach_primary(first, &timeline).await;
+    fixture.insert_rows(1).await;
+    wait_for_rows(&mut second, 103).await;
 }
