@@ -8,7 +8,12 @@ use super::*;
 
 #[tokio::test]
 async fn lost_joint_quorum_is_critical_in_every_view() {
-    let mut fixture = Fixture::start_with_settings(|settings| settings.log_node_count = 4).await;
+    let directory = tempfile::tempdir().unwrap();
+    let store = StoreService::start(StoreServiceSettings::new(directory.path())).unwrap();
+    let store_settings = Some(store.get_store_settings("cluster"));
+    let mut fixture =
+        Fixture::start_with_settings(|it| (it.log_node_count, it.store) = (4, store_settings))
+            .await;
     fixture.append_bytes(1000).await;
     let (client, timeline) = (
         fixture.cluster.connect_client().await,
@@ -33,10 +38,23 @@ async fn lost_joint_quorum_is_critical_in_every_view() {
         .await
         .unwrap();
     fixture.wait_until_healthy().await;
+    // The log nodes would otherwise restore the quorum by aborting the move.
+    store.add_fault(FaultRule {
+        key_prefix: "catalog/".into(),
+        methods: vec![RequestMethod::Put],
+        ..FaultRule::new(StoreFault::Refusal)
+    });
     for name in [NodeName::LogNode(joining), LOG_NODES[1]] {
         fixture.cluster.get_node_mut(name).kill_process().unwrap();
     }
     fixture.wait_for_finding(Cause::NoQuorum, None).await;
+    store.clear_faults();
+    wait_until("the move is aborted", async || {
+        let status = (fixture.run_check(&["timeline", "status", &fixture.timeline])).await;
+        status["membership"]["version"] == 3
+    })
+    .await;
+    fixture.append_bytes(1000).await;
 }
 
 /// Returns a cluster whose timeline has no consumer, and has lost its trimmed first segment. Also
