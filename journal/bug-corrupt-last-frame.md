@@ -11,7 +11,8 @@ Known from the journal, and reproduced by a model tester of the known bugs.
 that would be valid with that number, or a valid second block. It then reports `IncompleteFrame`, and the disk counts as damaged.
 
 **Cost.** A write that a power loss has really torn looks the same, so that disk counts as damaged too. Its replicas reconcile
-as before, but do not do without a peer whose disk is declared lost.
+as before, but do not do without a peer whose disk is declared lost. So that this wait has an end,
+`node remove --accept-damaged-peers` overrides it (`damaged_peer_does_without_a_lost_disk_only_if_the_operator_accepts_it`).
 
 **What remains.** If the first sector of a one-block last frame is replaced as a whole, no fragment is left. With its old
 content, the disk is byte for byte one that lost power before that write.

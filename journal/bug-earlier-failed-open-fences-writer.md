@@ -14,4 +14,7 @@ A writer that wins again announces that term as its opening, which voids the sta
 **Remainder.** A reconciliation or takeover copies the stale promise to a second replica. If that happens before the writer has reached the first, a
 quorum has promised a later opening, and the writer is fenced. No acknowledged byte is lost.
 
-**Test.** `promises_to_earlier_failed_openings_fence_no_writer`.
+**Tried.** The first version reported a lost log, in seed 23635, when its voters had witnessed bytes that only the refusing replica held. That now means `Fenced`.
+
+**Tests.** `promises_to_earlier_failed_openings_fence_no_writer`, `writer_is_fenced_if_its_voters_have_witnessed_the_bytes_of_a_successor`,
+`known_issue_copied_promise_to_a_failed_opening_fences_a_writer`.

@@ -15,7 +15,8 @@ start. A replica refuses a log that contradicts confirmed bytes, and raises `log
 two more optional fields. An upload waits for a peer's state, and beside a dead replica until the other has the segment.
 
 **Remainder.** Until the misled replica learns of the election it serves the false bytes, and a consumer keeps them. Only a message between replicas before
-every delivery would prevent that. It was not built.
+every delivery would prevent that. It was not built. The simulation's checker counts a replica's report as a commit, so about one seed in 10,000 of the
+random faulty writer fails this way.
 
 **Rejected.** Keeping more history only moves the limit to a higher number of missed elections.
 

@@ -15,6 +15,7 @@ use walbroker_core::fleet::{
 };
 pub use walbroker_core::fleet::{FleetProgress, FleetStatus, MoveLimits};
 use walbroker_core::protocol::Refusal;
+use walbroker_core::reader::Query;
 use walbroker_core::{NodeId, TimelineId};
 use walbroker_proto::Transport;
 use walbroker_remote_store::{CatalogClient, StoreError};
@@ -39,6 +40,8 @@ pub enum FleetError {
 enum SilentNodePolicy {
     Wait,
     DeclareDiskLost,
+    /// Also lets replicas with damaged disks do without it.
+    AcceptDamagedPeers,
 }
 
 /// Changes the fleet. It needs write access to the catalog and an administrator's certificate.
@@ -88,6 +91,17 @@ impl FleetClient {
         report_progress: impl FnMut(&FleetProgress),
     ) -> Result<FleetProgress, FleetError> {
         self.run_removal(nodes, SilentNodePolicy::DeclareDiskLost, report_progress)
+            .await
+    }
+
+    /// Like [`Self::remove_lost_nodes`], but replicas with a damaged disk stop waiting too. That loses
+    /// the acknowledged bytes that only such a disk and the lost one held.
+    pub async fn remove_lost_nodes_beside_damage(
+        &self,
+        nodes: &[NodeId],
+        report_progress: impl FnMut(&FleetProgress),
+    ) -> Result<FleetProgress, FleetError> {
+        self.run_removal(nodes, SilentNodePolicy::AcceptDamagedPeers, report_progress)
             .await
     }
 
@@ -165,13 +179,25 @@ impl FleetClient {
             let mut changes = coordinator
                 .finish_round(clock.now(), &catalog, answers.clone())
                 .map_err(StoreError::from)?;
+            if policy == SilentNodePolicy::AcceptDamagedPeers {
+                let is_waiting = |&answer: &_| {
+                    (drained_nodes.iter()).any(|&node| is_waiting_for_node(&catalog, node, answer))
+                };
+                let requests =
+                    Vec::from_iter(answers.clone().filter(is_waiting).map(|(probe, _)| {
+                        self.reader
+                            .query_state(probe.0, probe.1, Query::AcceptDamage)
+                    }));
+                // The next round repeats a request that fails.
+                join_all(requests).await;
+            }
             for node in lost_disks.find_blocking_nodes(clock.now(), &catalog, answers) {
                 if blocking_nodes.insert(node)
                     && let Some(risk) = self.describe_risk(node, policy).await
                 {
                     tracing::error!("{risk}");
                 }
-                if policy == SilentNodePolicy::DeclareDiskLost {
+                if policy != SilentNodePolicy::Wait {
                     let generation = catalog.get_quorum_generation(node);
                     let change = AdmissionChange::DeclareDiskLost { generation };
                     changes.push(Change::ChangeAdmission { node, change });
@@ -184,7 +210,7 @@ impl FleetClient {
                 FleetStatus::Stalled => {
                     let mut cause = describe_stall(progress, &results);
                     for &node in &progress.unreachable_nodes {
-                        if policy == SilentNodePolicy::Wait && drained_nodes.contains(&node) {
+                        if drained_nodes.contains(&node) {
                             let risk = self.describe_risk(node, policy).await;
                             cause.extend(risk.map(|risk| format!("\n{risk}")));
                         }
@@ -229,7 +255,8 @@ impl FleetClient {
             SilentNodePolicy::Wait => format!(
                 "Start it. If its disk is gone, and no peer's disk was restored from a copy, run `walbroker node remove {node} --declare-disk-lost`"
             ),
-            SilentNodePolicy::DeclareDiskLost => "Its disk is being declared lost".into(),
+            SilentNodePolicy::DeclareDiskLost => "Its disk is being declared lost. A peer with an empty, corrupt or torn disk keeps waiting, unless you accept the loss of what it lacks with --accept-damaged-peers".into(),
+            SilentNodePolicy::AcceptDamagedPeers => "Its disk is being declared lost".into(),
         };
         (!ids.is_empty()).then(|| {
             format!(

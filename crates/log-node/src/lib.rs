@@ -11,6 +11,7 @@ mod metrics;
 mod peer_reader;
 mod read_ahead;
 mod registration_file;
+mod removed_disk;
 mod replacement;
 mod settings;
 mod startup;
@@ -134,7 +135,16 @@ async fn run_incarnation(
         );
         let mut server =
             NodeServer::start(transport, listener, cluster, registration, early_routes);
-        match startup::recover_node(settings, &server, &address, inputs, &mut guard).await {
+        match startup::recover_node(
+            settings,
+            &context.transport,
+            &server,
+            &address,
+            inputs,
+            &mut guard,
+        )
+        .await
+        {
             Ok(recovered) => Ok((server, guard, recovered)),
             Err(error) => {
                 server.abort_serving().await;

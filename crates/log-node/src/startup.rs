@@ -16,6 +16,7 @@ use walbroker_core::log_node::{
 use walbroker_log_store::{
     LogStore, LogStoreSettings, OsFileSystem, Recovery, Verification, read_identity,
 };
+use walbroker_proto::Transport;
 use walbroker_remote_store::{
     CatalogClient, HistoryFile, RemoteStore, read_tail_substitution, retry_transient,
 };
@@ -24,6 +25,7 @@ use walbroker_service::{NodeServer, StoreGuard};
 use crate::LogNodeSettings;
 use crate::disk::{Disk, measure_usage};
 use crate::registration_file::RegistrationFile;
+use crate::removed_disk::report_lost_commits;
 
 const STORE_ACCESS_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -53,6 +55,7 @@ pub(crate) struct StartupInputs {
 /// Restores the node. A verified restart sends no request to the object store.
 pub(crate) async fn recover_node(
     settings: &LogNodeSettings,
+    transport: &Transport,
     server: &NodeServer,
     address: &str,
     inputs: StartupInputs,
@@ -84,7 +87,7 @@ pub(crate) async fn recover_node(
         verification,
         history: file.load_history()?,
     };
-    let new_generation = server
+    let registration = server
         .register_node(&catalog, &settings.fleet, disk, |disk| {
             if std::mem::replace(&mut verification, disk.verification) != disk.verification {
                 tracing::warn!("another disk has had a later generation of this node");
@@ -92,7 +95,13 @@ pub(crate) async fn recover_node(
             }
             file.save_history(&disk.history)
         })
-        .await?;
+        .await;
+    let new_generation = match registration {
+        Ok(generation) => generation,
+        Err(error) => {
+            return Err(report_lost_commits(transport, &catalog, id, &recovery.state, error).await);
+        }
+    };
     let mut identity = NodeIdentity {
         cluster,
         node: id,

@@ -200,6 +200,8 @@ impl Samples {
             }),
             RequestBody::Uploaded(lsn),
             RequestBody::ResetWitness(lsn),
+            RequestBody::ReportLoss(lsn),
+            RequestBody::AcceptDamage,
         ];
         let timeline = self.build_timeline();
         bodies.map(|body| Request { timeline, body }).into()

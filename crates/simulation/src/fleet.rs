@@ -127,6 +127,7 @@ impl Simulation {
         timeline: TimelineId,
         body: RequestBody,
     ) {
+        self.world.history.faulty_writer_timelines.insert(timeline);
         self.start_node(FAULTY_WRITER);
         self.send_input(FAULTY_WRITER, Input::Request(timeline, Some(node), body));
     }

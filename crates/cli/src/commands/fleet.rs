@@ -30,6 +30,10 @@ pub(crate) enum NodeCommand {
         /// acknowledged bytes if one of their disks was restored from an old copy
         #[arg(long)]
         declare_disk_lost: bool,
+        /// Also let replicas continue whose disk is empty or corrupt, or has a torn last write. This
+        /// loses the acknowledged bytes that only such a disk and the lost one held
+        #[arg(long, requires = "declare_disk_lost")]
+        accept_damaged_peers: bool,
         #[command(flatten)]
         drain: DrainArguments,
     },
@@ -118,11 +122,16 @@ pub(crate) async fn run_node_command(command: NodeCommand) -> anyhow::Result<()>
         }
         NodeCommand::Remove {
             declare_disk_lost,
+            accept_damaged_peers,
             drain,
         } => {
             let (fleet, nodes, output) = drain.open_fleet().await?;
             let printer = create_progress_printer(output);
-            let progress = if declare_disk_lost {
+            let progress = if accept_damaged_peers {
+                fleet
+                    .remove_lost_nodes_beside_damage(&nodes, printer)
+                    .await?
+            } else if declare_disk_lost {
                 fleet.remove_lost_nodes(&nodes, printer).await?
             } else {
                 fleet.remove_nodes(&nodes, printer).await?

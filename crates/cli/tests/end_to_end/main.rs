@@ -11,6 +11,8 @@ mod broker_bench;
 mod client_commands;
 mod cluster_up;
 mod compatibility;
+mod concurrent_seals;
+mod declared_loss;
 mod deletion;
 mod demo;
 mod deployment;

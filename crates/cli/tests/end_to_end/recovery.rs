@@ -6,7 +6,7 @@ use walbroker_harness::cluster::NodeName;
 
 use crate::support::{TestCluster, create_timelines, expect_failure, wait_until};
 
-fn cut_power(cluster: &mut TestCluster, node: NodeId) {
+pub(crate) fn cut_power(cluster: &mut TestCluster, node: NodeId) {
     let node = cluster.get_node_mut(NodeName::LogNode(node));
     node.kill_process().unwrap();
     std::fs::remove_dir_all(&node.runtime_directory).unwrap();

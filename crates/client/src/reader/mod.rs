@@ -139,6 +139,19 @@ impl LogReader {
         Ok(self.query_state(node, timeline, query).await?.state)
     }
 
+    /// Tells one replica that its log lacks committed bytes up to `lsn`. It needs a log node's role.
+    #[doc(hidden)]
+    pub async fn report_loss(
+        &self,
+        node: NodeId,
+        timeline: TimelineId,
+        lsn: Lsn,
+    ) -> Result<(), ReplicaError> {
+        self.query_state(node, timeline, Query::ReportLoss(lsn))
+            .await
+            .map(drop)
+    }
+
     /// Asks every replica of each of `specs` for its state, and yields the timelines in order.
     pub fn get_replica_states(
         &self,
@@ -193,7 +206,7 @@ impl LogReader {
         self.query_state(node, timeline, Query::GetState).await
     }
 
-    async fn query_state(
+    pub(crate) async fn query_state(
         &self,
         node: NodeId,
         timeline: TimelineId,

@@ -73,6 +73,8 @@ pub(super) struct WriterTask {
     timeout: Duration,
     /// The openings that have not failed.
     openings: FxHashMap<TimelineId, Opening>,
+    /// The running seals, each with the later openings and seals that would otherwise cancel it.
+    seals: FxHashMap<TimelineId, Vec<Command>>,
     /// Appends that wait for buffer space, oldest first. A caller waits for each.
     waiting_appends: VecDeque<PendingAppend>,
     /// The timelines in `waiting_appends`.
@@ -85,6 +87,7 @@ impl WriterTask {
             writer,
             timeout,
             openings: FxHashMap::default(),
+            seals: FxHashMap::default(),
             waiting_appends: VecDeque::new(),
             waiting_timelines: FxHashSet::default(),
         }
@@ -115,19 +118,39 @@ impl WriterTask {
         for opening in self.openings.values() {
             opening.record_failure(ClientError::Closed);
         }
+        for command in self.seals.values().flatten() {
+            if let Command::Open(opening) | Command::Seal(opening) = command {
+                opening.record_failure(ClientError::Closed);
+            }
+        }
         self.writer.close().await;
     }
 
     /// Returns false if the task must end.
     fn execute_command(&mut self, command: Command) -> bool {
+        if let Command::Open(opening) | Command::Seal(opening) = &command
+            && let Some(commands) = self.seals.get_mut(&opening.timeline)
+        {
+            commands.push(command);
+            return true;
+        }
         match command {
+            Command::Open(opening) | Command::Seal(opening) | Command::CloseTimeline(opening)
+                if opening.status.borrow().failure.is_some() => {}
             Command::Open(opening) => self.start_election(opening, BatchWriter::open_timeline),
-            Command::Seal(opening) => self.start_election(opening, BatchWriter::seal_timeline),
+            Command::Seal(opening) => {
+                self.start_election(opening.clone(), BatchWriter::seal_timeline);
+                if self.is_running(&opening) {
+                    self.seals.insert(opening.timeline, Vec::new());
+                }
+            }
             Command::Append(append) => self.submit_append(append),
             Command::ExplainTimeout(timeline, reply) => {
                 _ = reply.send(self.build_timeout_error(timeline))
             }
-            Command::CloseTimeline(opening) if opening.status.borrow().failure.is_some() => {}
+            Command::CloseTimeline(opening) if !self.is_running(&opening) => {
+                opening.record_failure(ClientError::NotOpen(opening.timeline))
+            }
             Command::CloseTimeline(Opening { timeline, .. }) => {
                 self.writer.close_timeline(timeline);
                 self.remove_opening(timeline, ClientError::NotOpen(timeline));
@@ -136,6 +159,11 @@ impl WriterTask {
             Command::CloseWriter => return false,
         }
         true
+    }
+
+    fn is_running(&self, opening: &Opening) -> bool {
+        let running = self.openings.get(&opening.timeline);
+        running.is_some_and(|running| running.status.same_channel(&opening.status))
     }
 
     fn start_election(
@@ -156,6 +184,9 @@ impl WriterTask {
     fn remove_opening(&mut self, timeline: TimelineId, error: ClientError) {
         if let Some(opening) = self.openings.remove(&timeline) {
             opening.record_failure(error);
+        }
+        for command in self.seals.remove(&timeline).unwrap_or_default() {
+            self.execute_command(command);
         }
     }
 

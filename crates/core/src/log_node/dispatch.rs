@@ -435,6 +435,7 @@ fn authorize_request(
         }
         // Any log node may coordinate the replacement of a dead one.
         (SessionRole::Peer { .. }, RequestBody::GetState) => None,
+        (SessionRole::Peer { .. }, RequestBody::ReportLoss(_)) => None,
         (SessionRole::Peer { node, .. }, _) if !replica.spec.membership.contains(node) => {
             Some(node)
         }
@@ -532,6 +533,14 @@ fn dispatch_request(
         }
         (RequestBody::ResetWitness(end_lsn), SessionRole::Client { tenant: None }) => {
             replica.reset_witness(context, end_lsn);
+            replica.send_state(context, session, ReplyBody::State)
+        }
+        (RequestBody::AcceptDamage, SessionRole::Client { tenant: None }) => {
+            replica.accept_damage(context);
+            replica.send_state(context, session, ReplyBody::State)
+        }
+        (RequestBody::ReportLoss(lsn), SessionRole::Peer { .. }) => {
+            replica.record_loss(context, lsn);
             replica.send_state(context, session, ReplyBody::State)
         }
         _ => return Err(Refusal::PermissionDenied),

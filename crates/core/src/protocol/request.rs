@@ -75,6 +75,11 @@ pub enum RequestBody {
     Uploaded(Lsn),
     /// An administrator declares that nothing above this LSN was committed. Answered like `GetState`.
     ResetWitness(Lsn),
+    /// A removed node has committed bytes up to this LSN that the log lacks. Answered like `GetState`.
+    ReportLoss(Lsn),
+    /// An administrator lets a damaged replica do without a member whose disk is declared lost.
+    /// Answered like `GetState`.
+    AcceptDamage,
 }
 
 /// The stream data that a log node sends on one session before it waits for [`RequestBody::Credit`].
@@ -197,7 +202,9 @@ impl RequestBody {
             Self::Reserve(reserve) => RequestTag::Write(reserve.term),
             Self::Subscribe(subscribe) => RequestTag::Stream(subscribe.epoch),
             Self::Read(read) => RequestTag::Read(read.request_id),
-            Self::GetState | Self::ResetWitness(_) => RequestTag::GetState,
+            Self::GetState | Self::ResetWitness(_) | Self::ReportLoss(_) | Self::AcceptDamage => {
+                RequestTag::GetState
+            }
             Self::Fetch(_) => RequestTag::Fetch,
             Self::Unsubscribe(_)
             | Self::Credit(_)

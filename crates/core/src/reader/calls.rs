@@ -26,6 +26,10 @@ pub enum Query {
     GetState,
     /// See [`RequestBody::ResetWitness`].
     ResetWitness(Lsn),
+    /// See [`RequestBody::ReportLoss`].
+    ReportLoss(Lsn),
+    /// See [`RequestBody::AcceptDamage`].
+    AcceptDamage,
     /// Reads at most [`MAX_CHUNK_BYTES`], whatever `max_bytes` is.
     Read {
         lsn: Lsn,
@@ -161,6 +165,8 @@ impl Calls {
                     let body = match call.query {
                         Query::GetState => RequestBody::GetState,
                         Query::ResetWitness(end_lsn) => RequestBody::ResetWitness(end_lsn),
+                        Query::ReportLoss(lsn) => RequestBody::ReportLoss(lsn),
+                        Query::AcceptDamage => RequestBody::AcceptDamage,
                         Query::Read { lsn, .. } => RequestBody::Read(Read {
                             request_id: session.last_request_id,
                             lsn,

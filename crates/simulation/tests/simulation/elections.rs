@@ -82,26 +82,49 @@ fn tail_is_recovered_although_an_election_outlasts_the_writer_timeout() {
     }
 }
 
+/// Opens a writer while the first member is stopped with promises to earlier, failed openings.
+fn open_after_failed_openings(seed: u64) -> Simulation {
+    let [survivor, second, third] = MEMBERS;
+    let mut simulation = start_scenario(seed);
+    simulation.commit_bytes(100);
+    for node in [second, third] {
+        simulation.stop_node(node, Shutdown::Crash);
+    }
+    for _ in 0..2 + seed {
+        simulation.open_timeline(WRITER, TIMELINE);
+        simulation.run_seconds(1);
+    }
+    simulation.stop_node(survivor, Shutdown::Crash);
+    simulation.open_timeline(WRITER, TIMELINE);
+    for node in [second, third] {
+        simulation.start_node(node);
+    }
+    simulation.wait_until(10, |simulation| simulation.get_count("writer.Opened") == 2);
+    simulation.commit_bytes(100);
+    simulation
+}
+
+#[test]
+fn known_issue_copied_promise_to_a_failed_opening_fences_a_writer() {
+    let mut simulation = open_after_failed_openings(1);
+    simulation.add_fault(Fault::Pause(WRITER));
+    simulation.start_node(MEMBERS[0]);
+    simulation.restart_node(MEMBERS[1], Shutdown::PowerLoss);
+    simulation.run_seconds(10);
+    simulation.remove_fault(Fault::Pause(WRITER));
+    simulation.run_seconds(10);
+    let shows = simulation.get_count("writer.Fenced") == 1;
+    assert!(
+        shows,
+        "known issue no longer shows: a writer without a successor is fenced; remove it from the README and invert this test"
+    );
+}
+
 #[test]
 fn promises_to_earlier_failed_openings_fence_no_writer() {
-    let [survivor, second, third] = MEMBERS;
+    let [survivor, second, _] = MEMBERS;
     for seed in 0..10 {
-        let mut simulation = start_scenario(seed);
-        simulation.commit_bytes(100);
-        for node in [second, third] {
-            simulation.stop_node(node, Shutdown::Crash);
-        }
-        for _ in 0..2 + seed {
-            simulation.open_timeline(WRITER, TIMELINE);
-            simulation.run_seconds(1);
-        }
-        simulation.stop_node(survivor, Shutdown::Crash);
-        simulation.open_timeline(WRITER, TIMELINE);
-        for node in [second, third] {
-            simulation.start_node(node);
-        }
-        simulation.wait_until(10, |simulation| simulation.get_count("writer.Opened") == 2);
-        simulation.commit_bytes(100);
+        let mut simulation = open_after_failed_openings(seed);
         simulation.start_node(survivor);
         simulation.run_seconds(10);
         assert_eq!(simulation.get_count("writer.Fenced"), 0);

@@ -67,19 +67,22 @@ fn no_sequence_of_consumer_requests_disables_a_timeline() {
 
 pub(crate) const FAULTY_TERM: Term = Term(9);
 
-/// Lets the faulty client win [`FAULTY_TERM`] after 100 committed bytes.
-pub(crate) fn start_faulty_term(seed: u64, candidacy: Candidacy) -> Simulation {
-    let mut simulation = start_scenario(seed);
-    let end_lsn = simulation.commit_bytes(100);
-    simulation.run_seconds(1);
-    let elected = Elected {
+pub(crate) fn build_faulty_election(candidacy: Candidacy, end_lsn: Lsn) -> RequestBody {
+    RequestBody::Elected(Box::new(Elected {
         membership_version: MembershipVersion(1),
         writer: WriterId(0),
         candidacy,
         history: (TermHistory::default().start_term(Term(1), Lsn(0)))
             .start_term(FAULTY_TERM, end_lsn),
-    };
-    simulation.send_faulty_request(TIMELINE, RequestBody::Elected(Box::new(elected)));
+    }))
+}
+
+/// Lets the faulty client win [`FAULTY_TERM`] after 100 committed bytes.
+pub(crate) fn start_faulty_term(seed: u64, candidacy: Candidacy) -> Simulation {
+    let mut simulation = start_scenario(seed);
+    let end_lsn = simulation.commit_bytes(100);
+    simulation.run_seconds(1);
+    simulation.send_faulty_request(TIMELINE, build_faulty_election(candidacy, end_lsn));
     simulation.wait_until(2, |simulation| {
         MEMBERS.into_iter().all(|node| {
             (simulation.get_progress(node, TIMELINE)).is_some_and(|it| it.term == FAULTY_TERM)

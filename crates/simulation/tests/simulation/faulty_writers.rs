@@ -98,6 +98,28 @@ fn false_commit_that_a_dead_replica_has_reported_blocks_no_opening() {
     }
 }
 
+/// The simulation fails if the writer reports a lost log instead.
+#[test]
+fn writer_is_fenced_if_its_voters_have_witnessed_the_bytes_of_a_successor() {
+    let mut simulation = start_scenario(0);
+    let end_lsn = simulation.commit_bytes(100);
+    simulation.run_seconds(2);
+    let source = simulation.get_source(TIMELINE).unwrap();
+    simulation.send_faulty_request_to(
+        source,
+        TIMELINE,
+        build_faulty_election(Candidacy::Open, end_lsn),
+    );
+    simulation.run_for(Duration::from_millis(100));
+    for to in MEMBERS.into_iter().filter(|&node| node != source) {
+        simulation.add_fault(Fault::Cut { from: source, to });
+    }
+    simulation.send_faulty_request_to(source, TIMELINE, build_faulty_append(100, 108, &[7; 8]));
+    simulation.run_seconds(2);
+    simulation.append_bytes(WRITER, TIMELINE, 50);
+    simulation.wait_until(5, |it| it.get_count("writer.Fenced") == 1);
+}
+
 /// A stored segment is permanent, and the next election may drop its bytes.
 #[test]
 fn falsely_committed_segment_is_not_uploaded_before_a_peer_has_it() {

@@ -77,6 +77,15 @@ impl Replica {
             .min(self.witnessed.lsn)
     }
 
+    /// Learns that the log lacks committed bytes up to `lsn`, which a removed node holds.
+    pub(in crate::log_node) fn record_loss(&mut self, context: &mut Context, lsn: Lsn) {
+        self.witnessed.lsn = self.witnessed.lsn.max(lsn);
+        self.overdue.lsn = self.witnessed.lsn;
+        self.evidence.record_proof(lsn);
+        self.log.save_metadata(context);
+        self.raise_alarm(context, Alarm::LogLost);
+    }
+
     /// Forgets the claims above the log that a newly followed term has adopted.
     pub(super) fn discard_refuted_claims(&mut self, context: &mut Context) {
         let (history, evidence) = (&self.acceptor.history, &mut self.evidence);

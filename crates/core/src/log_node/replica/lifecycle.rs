@@ -233,6 +233,17 @@ impl Replica {
         self.restart_reconciliation(context);
     }
 
+    /// Treats a damaged disk as intact, if it waits for a member whose disk is declared lost.
+    pub(in crate::log_node) fn accept_damage(&mut self, context: &mut Context) {
+        let mut peers = self.spec.membership.iter_peers(context.node);
+        if (self.reconciliation.as_ref())
+            .is_some_and(|it| it.cause == UnverifiedCause::DiskUnverified)
+            && peers.any(|peer| context.is_peer_lost(peer))
+        {
+            self.start_reconciliation(context, UnverifiedCause::Rebooted);
+        }
+    }
+
     /// Discards the peers' answers, which is as safe as a restart of the process.
     pub(super) fn restart_reconciliation(&mut self, context: &mut Context) {
         if let Some(reconciliation) = &self.reconciliation {

@@ -1,6 +1,6 @@
 //! Winning a term, and choosing the log that it adopts.
 
-use super::{Phase, TimelineWriter, Unanimity};
+use super::{Phase, Replica, TimelineWriter, Unanimity};
 use crate::protocol::{Candidacy, ReplicaState};
 use crate::writer::{Context, WriterError};
 use crate::{Lsn, Term};
@@ -65,6 +65,10 @@ impl TimelineWriter {
             }) {
                 self.set_timer(context, context.settings.max_retry_delay);
                 return Ok(());
+            }
+            // The missing bytes are those of a successor, which only the refusing replica follows.
+            if let Some(term) = self.replicas.iter().find_map(Replica::find_fencing_term) {
+                return Err(WriterError::Fenced { term });
             }
             self.short_election_count += 1;
             if self.short_election_count == MAX_SHORT_ELECTION_COUNT {

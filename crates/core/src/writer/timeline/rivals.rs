@@ -46,7 +46,7 @@ impl Contention {
 
 impl Replica {
     /// Returns the promised term of a replica that has refused because of another opening or a seal.
-    fn find_fencing_term(&self) -> Option<Term> {
+    pub(super) fn find_fencing_term(&self) -> Option<Term> {
         match self.refusal.as_deref()? {
             Refusal::StaleTerm { promised_term, .. } => Some(*promised_term),
             _ => None,

@@ -10,6 +10,7 @@ use walbroker_core::protocol::{
 
 use super::{Convert, MalformedMessage};
 use crate::v1::log_hello::{Client, Role};
+use crate::v1::log_request::get_state::Change;
 use crate::v1::{self, log_request};
 
 convert_structs! {
@@ -29,8 +30,10 @@ convert_variants! {
         unit: ;
         tuple: Vote, Elected, Append, Subscribe, Unsubscribe, Credit, Recover, Read, Fetch, Lease,
             Reserve, Uploaded;
-        custom: [GetState] = [GetState(log_request::GetState { reset_witness_lsn: None })],
-            [ResetWitness(Lsn(lsn))] = [GetState(log_request::GetState { reset_witness_lsn: Some(lsn) })]
+        custom: [GetState] = [GetState(log_request::GetState { change: None })],
+            [ResetWitness(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::ResetWitnessLsn(lsn)) })],
+            [ReportLoss(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::LostLsn(lsn)) })],
+            [AcceptDamage] = [GetState(log_request::GetState { change: Some(Change::AcceptDamage(v1::LogEmpty {})) })]
     }
 }
 

@@ -1,0 +1,124 @@
+//! `node remove --declare-disk-lost` beside a second disk that is old or damaged.
+
+use std::path::Path;
+
+use walbroker_client::Client;
+use walbroker_core::catalog::{ConsumerSpec, TimelineRequest};
+use walbroker_core::protocol::Alarm;
+use walbroker_core::{NodeId, TimelineId};
+use walbroker_harness::cluster::NodeName;
+
+use crate::recovery::cut_power;
+use crate::support::{TestCluster, expect_failure, wait_until};
+
+const NODES: [NodeId; 4] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
+
+/// Returns a timeline with its members, all of which have committed "record".
+async fn start_with_record() -> (TestCluster, Client, TimelineId, [NodeId; 3]) {
+    let cluster = TestCluster::start(|settings| {
+        (settings.log_node_count, settings.rack_count) = (4, 4);
+        settings.use_tls = true;
+    })
+    .await;
+    let client = cluster.connect_client().await;
+    // A page server's position would reveal a loss.
+    let request = TimelineRequest {
+        consumer: Some(ConsumerSpec::NONE),
+        ..TimelineRequest::new(1.into())
+    };
+    let catalog = client.get_catalog_client();
+    let spec = catalog.create_timelines(&[request]).await.unwrap()[0];
+    let writer = client.open_writer(spec.id).await.unwrap();
+    let end_lsn = writer.append("record").await.unwrap();
+    for node in spec.membership.members {
+        wait_until("the replica has the commit", async || {
+            let state = client.get_reader().get_replica_state(node, spec.id).await;
+            state.is_ok_and(|state| state.progress.commit_lsn == end_lsn)
+        })
+        .await;
+    }
+    (cluster, client, spec.id, spec.membership.members)
+}
+
+async fn start_nodes_except(cluster: &mut TestCluster, dead: NodeId) {
+    for node in NODES.into_iter().filter(|&node| node != dead) {
+        cluster.start_node(NodeName::LogNode(node)).await.unwrap();
+    }
+}
+
+fn copy_directory(source: &Path, target: &Path) {
+    let mut command = std::process::Command::new("cp");
+    assert!(
+        command
+            .arg("-a")
+            .args([source, target])
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+#[tokio::test]
+async fn known_issue_declared_loss_beside_an_old_disk_is_silent_until_the_removed_node_starts() {
+    let (mut cluster, client, timeline, [restored, removed, lagging]) = start_with_record().await;
+    for node in cluster.iter_nodes_mut() {
+        // A broker would remember the commit that the disks lose.
+        if node.name.get_node_id().is_none_or(|id| id == restored) {
+            node.kill_process().unwrap();
+        }
+    }
+    let name = NodeName::LogNode(restored);
+    let directory = cluster.get_node(name).data_directory.clone();
+    let backup = cluster.get_directory().join("backup");
+    copy_directory(&directory, &backup);
+    cluster.start_node(name).await.unwrap();
+    let lagging_node = cluster.get_node_mut(NodeName::LogNode(lagging));
+    lagging_node.kill_process().unwrap();
+    let writer = client.open_writer(timeline).await.unwrap();
+    writer.append(" and a lost one").await.unwrap();
+    drop(writer);
+    NODES.iter().for_each(|&node| cut_power(&mut cluster, node));
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::rename(&backup, &directory).unwrap();
+    start_nodes_except(&mut cluster, removed).await;
+
+    let (id, removed_id) = (timeline.to_string(), removed.to_string());
+    (cluster.run_command(&["node", "remove", &removed_id, "--declare-disk-lost"])).await;
+    let commit_lsn = client.get_reader().get_commit_lsn(timeline).await;
+    let shows = commit_lsn.is_ok_and(|lsn| lsn.0 == 6);
+
+    let start = cluster.get_node(NodeName::LogNode(removed)).build_command();
+    expect_failure(start, &format!("Timelines with lost bytes (1): {id}")).await;
+    let state = client
+        .get_reader()
+        .get_replica_state(restored, timeline)
+        .await;
+    assert_eq!(state.unwrap().alarm, Some(Alarm::LogLost));
+    let append = cluster.build_command(&["timeline", "append", &id, "more"]);
+    expect_failure(append, "below the committed LSN 21").await;
+    assert!(
+        shows,
+        "known issue no longer shows: reads return a shorter log after a declared loss; remove it from the README and invert this test"
+    );
+}
+
+#[tokio::test]
+async fn damaged_peer_does_without_a_lost_disk_only_if_the_operator_accepts_it() {
+    let (mut cluster, _client, timeline, [damaged, removed, _]) = start_with_record().await;
+    NODES.iter().for_each(|&node| cut_power(&mut cluster, node));
+    (cluster.get_node_mut(NodeName::LogNode(damaged)).wipe_disk()).unwrap();
+    start_nodes_except(&mut cluster, removed).await;
+    let (id, removed_id) = (timeline.to_string(), removed.to_string());
+    let build_arguments = |flag| ["node", "remove", &removed_id, "--declare-disk-lost", flag];
+    let removal = cluster.build_command(&build_arguments("--stall-timeout=3s"));
+    expect_failure(
+        removal,
+        &format!("--accept-damaged-peers. Timelines at risk (1): {id}"),
+    )
+    .await;
+    (cluster.run_command(&build_arguments("--accept-damaged-peers"))).await;
+    assert_eq!(
+        cluster.run_command(&["timeline", "read", &id]).await,
+        "record"
+    );
+}
