@@ -13,6 +13,7 @@ So did sessions that were idle after one complete message.
   Bytes of an incomplete frame now count as progress in framed sessions too.
 - Waiting alone would move the bytes into HTTP/2 buffers, 8 MiB for each connection. Those are charged too, and a full account stops the socket.
 - Waiting messages can fill the window of a connection whose reserved ones lack bytes. After 250 ms they use the burst limit, or are refused.
+- Time in which the node itself stops a connection is not a stall. The first version missed a full window, and ended a correct session behind it.
 - Sessions bypass `tonic`'s codec, so that each message has its own buffer.
 - A tenant counts against the others with at most 3/4 of the budget. With four accounts, it could otherwise have held all of it.
 

@@ -1,16 +1,16 @@
 //! The gRPC service: authorization, limits and timeouts.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 use tonic::{Request, Response, Status};
 use walbroker_core::flow::Account;
-use walbroker_core::{Lsn, ShardId};
+use walbroker_core::{Lsn, ShardId, TenantId};
 use walbroker_proto::v1::pages_server::Pages;
 use walbroker_proto::{Identity, v1};
 use walbroker_remote_store::StoreError;
@@ -22,6 +22,8 @@ use crate::shared::Shared;
 
 /// Further reads are refused at once. It also bounds the command queue and the waiting reads.
 pub(crate) const MAX_CONCURRENT_READS: usize = 16_384;
+/// A read can wait for a minute, so one tenant must not hold every permit.
+const MAX_TENANT_READS: usize = MAX_CONCURRENT_READS / 8 * 7;
 
 const DEFAULT_READ_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_READ_TIMEOUT: Duration = Duration::from_secs(60);
@@ -34,6 +36,7 @@ pub(crate) struct PageService {
     commands: mpsc::Sender<Command>,
     loader: PageLoader,
     read_permits: Semaphore,
+    tenant_permits: Mutex<BTreeMap<TenantId, Arc<Semaphore>>>,
     /// The last cache hits, oldest first.
     hot_pages: Mutex<VecDeque<(ShardId, PageKey)>>,
 }
@@ -46,6 +49,7 @@ impl PageService {
             commands,
             hot_pages: Mutex::default(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
+            tenant_permits: Mutex::default(),
         }
     }
 
@@ -70,6 +74,18 @@ impl PageService {
         }
     }
 
+    fn acquire_tenant_permit(&self, tenant: TenantId) -> Result<OwnedSemaphorePermit, Status> {
+        let mut tenants = self.tenant_permits.lock();
+        let permits = tenants
+            .entry(tenant)
+            .or_insert_with(|| Semaphore::new(MAX_TENANT_READS).into());
+        permits.clone().try_acquire_owned().map_err(|_| {
+            Status::resource_exhausted(format!(
+                "tenant {tenant} has reached its limit of {MAX_TENANT_READS} concurrent reads"
+            ))
+        })
+    }
+
     async fn read_page(
         &self,
         request: Request<v1::GetPageRequest>,
@@ -85,6 +101,9 @@ impl PageService {
                 )));
             }
         };
+        let _tenant_permit = tenant
+            .map(|tenant| self.acquire_tenant_permit(tenant))
+            .transpose()?;
         let _permit = self.read_permits.try_acquire().map_err(|_| {
             Status::resource_exhausted(format!(
                 "the page server has reached its limit of {MAX_CONCURRENT_READS} concurrent reads"

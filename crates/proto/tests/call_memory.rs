@@ -318,3 +318,25 @@ fn calls_that_no_service_counts_are_limited() {
         });
     }
 }
+
+#[test]
+fn request_behind_a_full_connection_window_is_not_stalled() {
+    run_test(async |fixture| {
+        let channels = fixture.connect_channels(100).await;
+        let [hello, append] = encode_session(1 << 20);
+        let (sender, chunks) = futures::channel::mpsc::unbounded();
+        for chunk in [hello.clone(), append.clone(), append.slice(..100)] {
+            sender.unbounded_send(chunk).unwrap();
+        }
+        let _response = send_call(channels[0].clone(), LOG_SESSION, chunks).await;
+        fixture.receive_batches(1).await;
+        // The node's event queue stops these sessions, whose input then fills the window.
+        let chunks = [vec![hello], vec![append.clone(); 10]].concat();
+        fixture.start_calls(&channels[..1], 3, LOG_SESSION, &chunks);
+        sleep(Duration::from_secs(3)).await;
+        sender.unbounded_send(append.slice(100..)).unwrap();
+        fixture.start_calls(&channels[1..], 99, HEALTH_CHECK, &[append.slice(..100)]);
+        sleep(Duration::from_secs(4)).await;
+        fixture.receive_batches(1 + 3 * 10).await;
+    });
+}

@@ -3,10 +3,12 @@
 use futures::future::join_all;
 use tokio::task::JoinSet;
 use tonic::transport::Endpoint;
+use walbroker_core::TenantId;
 use walbroker_harness::cluster::{FIRST_PAGE_SERVER_ID, LocalNode, NodeName};
 use walbroker_proto::v1::catalog_client::CatalogClient;
 use walbroker_proto::v1::pages_client::PagesClient;
 use walbroker_proto::v1::{GetPageRequest, WatchCatalogRequest};
+use walbroker_proto::{Identity, Transport};
 
 use crate::support::{TIMEOUT, TestCluster, create_timelines, expect_success, wait_until};
 
@@ -109,4 +111,37 @@ async fn unread_pages_end_their_connections_and_later_reads_succeed() {
     wait_until("the page is readable again", &is_readable).await;
     let peak_mib = node.read_usage().unwrap().peak_rss_bytes >> 20;
     assert!(peak_mib <= 304, "the page server peaked at {peak_mib} MiB");
+}
+
+#[tokio::test]
+async fn waiting_reads_of_one_tenant_leave_permits_for_another() {
+    let cluster = TestCluster::start(|settings| settings.use_tls = true).await;
+    let address = find_node(&cluster, FIRST_PAGE_SERVER_ID)
+        .0
+        .address
+        .to_string();
+    let connect_tenant = async |id: u32| {
+        let settings = cluster.create_transport_settings(Identity::Writer(TenantId(id)));
+        let transport = Transport::new(&settings.unwrap()).unwrap();
+        let client = PagesClient::new(transport.create_node_channel(&address).unwrap());
+        let arguments = ["timeline", "create", "--tenant", &id.to_string()];
+        let request = GetPageRequest {
+            timeline: cluster.run_command(&arguments).await.trim().to_owned(),
+            timeout_ms: 60_000,
+            ..Default::default()
+        };
+        let is_readable = async || client.clone().get_page(request.clone()).await.is_ok();
+        wait_until("the page is readable", is_readable).await;
+        (client, request)
+    };
+    let (mut other_client, other_request) = connect_tenant(2).await;
+    let mut reads = JoinSet::new();
+    for (client, mut request) in join_all([1; 5].map(&connect_tenant)).await {
+        request.min_lsn = 1 << 40;
+        for (mut client, request) in vec![(client, request); 4000] {
+            reads.spawn(async move { client.get_page(request).await.unwrap_err() });
+        }
+    }
+    while !(reads.join_next().await.unwrap().unwrap().message()).contains("concurrent reads") {}
+    other_client.get_page(other_request).await.unwrap();
 }

@@ -166,10 +166,11 @@ impl ConnectionMemory {
         self.state.lock().release_input(byte_count);
     }
 
-    /// Returns whether [`Self::admit_read`] keeps the client from sending.
+    /// Returns whether [`Self::admit_read`] or flow control may keep the client from sending.
     pub(super) fn is_paused(&self) -> bool {
         let state = self.state.lock();
-        matches!(&state.peer, Peer::Client(reservation) if state.get_chargeable_bytes() > reservation.get_size())
+        state.unread_bytes >= CONNECTION_WINDOW_BYTES as usize / 2
+            || matches!(&state.peer, Peer::Client(reservation) if state.get_chargeable_bytes() > reservation.get_size())
     }
 
     /// The caller holds an [`Activity::IncompleteMessage`].
