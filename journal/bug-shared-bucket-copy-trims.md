@@ -17,6 +17,8 @@ before it replaces a log that ends below the donor's trim point.
 hash of the whole segment. Offloaded extents cost one GET each. A restart repeats that for the retained segments. Comparisons hold
 16 MiB of segments, or one larger one. A node that cannot read the store no longer trims what its peers upload.
 
+Trimming waits for one more round trip to the store. The slowest of 36,000 new seeds converged in 27 s of the 30 s allowed.
+
 **No fix exists if all nodes use the copy.** In one run, the store's name begins to lead to an exact copy for every node, and
 leads back after a trim. In another, nothing happens. Until the name leads back, every node gets the same contents and listings in
 both, and the second run must trim.

@@ -411,11 +411,9 @@ async fn restored_store_suspends_the_nodes_and_is_recovered_from_their_disks() {
     retained.extend_to(&client, 3).await;
     drop(client);
     cluster.stop_nodes().await.unwrap();
-    assert!(
-        !store
-            .join(format_segment_prefix(retained.timeline))
-            .exists()
-    );
+    // A comparison may have stored the earlier segments again before the suspension.
+    let last_key = format_segment_key(retained.timeline, SegmentIndex(2));
+    assert!(!store.join(last_key).exists());
     expect_exits(&mut cluster, &LOG_NODES, RESTORED_STORE_MESSAGE).await;
 
     // A fork that is as long as the lost history is refused too, even without the cache.
