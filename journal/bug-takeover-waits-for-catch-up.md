@@ -13,6 +13,9 @@
   return.
 - **Rejected on paper:** Letting C copy from the unverified A up to its target. A restart of C forgets that target.
 
+The eight new models have 184,047 to 11,477,259 states, and the two smallest run in CI. No seed failed among 18,000 absence seeds,
+3,000 new random ones and 1,500 new ones with store faults.
+
 ## What remains
 
 If A loses its disk before C has caught up, it still waits for B, although the guarantees say that an empty disk needs only

@@ -78,7 +78,7 @@ undetectably old copy together with a removal of B, which is two disk faults.
 
 ## Model checks
 
-Each has one exclusion and one disk loss. It has one writer and one byte unless it says otherwise.
+The state counts are those of 0.4.0. Each model has one exclusion and one disk loss. It has one writer and one byte unless it says otherwise.
 
 | Model | States | In CI |
 |---|---|---|
