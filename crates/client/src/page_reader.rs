@@ -151,7 +151,13 @@ impl PageReader {
         if let Some(lookups) = &self.lookups
             && self.catalog.borrow().get_timeline(timeline).is_none()
         {
-            Box::pin(lookups.look_up_timelines(&[timeline])).await?;
+            tokio::time::timeout_at(deadline, Box::pin(lookups.look_up_timelines(&[timeline])))
+                .await
+                .map_err(|_| {
+                    StoreError::CatalogUnavailable(format!(
+                        "the lookup of timeline {timeline} exceeded the timeout of {timeout:?}"
+                    ))
+                })??;
         }
         let min_lsn = min_lsn.max(self.read_positions.lock().get_lsn(timeline));
         let read = Read {

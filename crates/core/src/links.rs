@@ -21,7 +21,7 @@ pub struct SessionOptions {
     pub heartbeat_interval: Duration,
     /// See [`crate::protocol::Hello::permits_idling`].
     pub permits_idling: bool,
-    /// A session with no response for this long is closed. At least twice `heartbeat_interval`.
+    /// A session that receives no bytes for this long is closed. At least twice `heartbeat_interval`.
     pub silence_timeout: Duration,
 }
 
@@ -42,6 +42,7 @@ impl SessionOptions {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum LinkEvent {
     Opened,
+    /// Empty if more of a slow, incomplete frame has arrived.
     Responses(Vec<Response>),
     Closed,
 }

@@ -279,6 +279,9 @@ impl EventLoop {
                 ServerEvent::Closed { session } => self.node.close_session(SessionId(session)),
             }
         }
+        for &session in self.sessions.get_slow_sessions() {
+            (self.node).record_slow_frame(self.clock.now(), SessionId(session));
+        }
     }
 
     /// Carries out the node's outputs. The caller executes the returned write, passes its result to

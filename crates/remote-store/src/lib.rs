@@ -28,6 +28,7 @@ mod credential_tests;
 mod deletion;
 mod digests;
 mod directory;
+mod directory_threads;
 mod envelope;
 mod error;
 mod garbage;

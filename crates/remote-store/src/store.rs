@@ -5,6 +5,7 @@ mod budget;
 use std::error::Error;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -27,6 +28,7 @@ use self::budget::{
 use crate::blocking::run_blocking;
 use crate::connections::ConnectionPools;
 use crate::directory::list_files;
+use crate::directory_threads::DirectoryThreads;
 use crate::keys::PROBES_PREFIX;
 use crate::pending_uploads::PendingUploads;
 use crate::permissions::put_file;
@@ -80,6 +82,7 @@ struct Shared {
     location: String,
     /// `None` for S3.
     directory: Option<PathBuf>,
+    directory_threads: Option<DirectoryThreads>,
     timeout: Duration,
     /// The positions that the store has not yet proved to hold.
     expected_positions: Mutex<Vec<CatalogPosition>>,
@@ -133,12 +136,15 @@ impl RemoteStore {
                 Some(PathBuf::from(&location)),
             ),
         };
+        let start_threads =
+            |path| DirectoryThreads::new().map_err(|cause| StoreError::Io { path, cause });
         let shared = Shared {
             backend,
             bulk_backend,
             pools,
             budgets: RequestBudgets::new(),
             location,
+            directory_threads: directory.clone().map(start_threads).transpose()?,
             directory,
             timeout,
             expected_positions: Mutex::default(),
@@ -505,12 +511,18 @@ impl RemoteStore {
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, StoreError> {
         let start_time = tokio::time::Instant::now();
+        let (threads, request) = (self.shared.directory_threads.as_ref(), pin!(request));
+        let request = match threads {
+            Some(threads) => threads.run_request(request).left_future(),
+            None => request.right_future(),
+        };
         match tokio::time::timeout(timeout, request).await {
             Ok(result) => result
                 .inspect(|_| self.shared.pools.record_success(start_time))
                 .map_err(|cause| StoreError::from_request(key, cause)),
             Err(_) => {
                 self.shared.pools.record_timeout(start_time);
+                threads.inspect(|threads| threads.record_timeout());
                 Err(StoreError::Timeout {
                     key: key.to_owned(),
                     timeout,

@@ -1,6 +1,7 @@
 //! The writers and the reader of `walbroker-client`.
 
 mod consumer_moves;
+mod timeouts;
 
 use std::time::{Duration, Instant};
 
@@ -416,7 +417,8 @@ async fn batch_writer_keeps_buffer_space_for_quiet_timelines() {
             "{error:?}"
         );
     }
-    assert_eq!(writer.get_buffered_bytes(), 64 << 20);
+    // Eight timelines hold 8 MiB each, and twelve hold one append.
+    assert_eq!(writer.get_buffered_bytes(), (64 + 12) << 20);
     for spec in quiet {
         writer.append_data(spec.id, "record".into()).unwrap();
     }

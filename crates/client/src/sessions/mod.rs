@@ -341,6 +341,9 @@ impl SessionPool {
             };
             byte_count += received.byte_count;
             self.push_responses(node, received.items, received.byte_count);
+            if received.has_slow_frame {
+                self.record_input(node, Vec::new());
+            }
             if !received.has_more {
                 return;
             }
@@ -352,9 +355,13 @@ impl SessionPool {
         let timelines = responses.iter().filter_map(Response::get_timeline);
         self.pacer.record_messages(timelines, byte_count);
         if self.sessions.contains_key(&node) && !responses.is_empty() {
-            self.peers.record_response(self.clock.now(), node);
-            (self.events).push_back((node, LinkEvent::Responses(responses)));
+            self.record_input(node, responses);
         }
+    }
+
+    fn record_input(&mut self, node: NodeId, responses: Vec<Response>) {
+        self.peers.record_response(self.clock.now(), node);
+        (self.events).push_back((node, LinkEvent::Responses(responses)));
     }
 
     fn check_silence(&mut self) {

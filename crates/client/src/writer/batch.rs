@@ -349,6 +349,10 @@ impl BatchWriter {
         }
     }
 
+    pub(super) fn has_buffered_bytes(&self, timeline: TimelineId) -> bool {
+        self.writer.has_buffered_bytes(timeline)
+    }
+
     pub(super) fn convert_error(&self, timeline: TimelineId, error: WriterError) -> ClientError {
         ClientError::from_writer_error(timeline, self.identity, error)
     }

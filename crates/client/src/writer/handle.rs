@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, timeout_at};
 use walbroker_core::{Lsn, Term, TimelineId};
 
 use super::BatchWriter;
@@ -20,7 +21,8 @@ pub struct LogWriter {
 }
 
 impl LogWriter {
-    /// Spawns the task, which ends with the last handle. `timeout` limits each wait of a handle.
+    /// Spawns the task, which ends with the last handle. A wait of a handle fails after `timeout`
+    /// without a commit on its timeline.
     pub fn start(writer: BatchWriter, timeout: Duration) -> Self {
         let (commands, receiver) = mpsc::unbounded_channel();
         tokio::spawn(WriterTask::new(writer, timeout).run_commands(receiver));
@@ -127,7 +129,8 @@ impl TimelineWriter {
 
     /// Waits until the commit LSN reaches `end_lsn`, and returns it. Cancel-safe.
     ///
-    /// [`ClientError::CommitPending`] leaves the writer usable. Every other error is final.
+    /// [`ClientError::CommitPending`] leaves the writer usable. Every other error is final. A
+    /// retention limit ends the call in which it starts to block; later calls wait for the timeout.
     pub async fn wait_for_commit(&self, end_lsn: Lsn) -> Result<Lsn, ClientError> {
         match self.wait_until(|status| status.commit_lsn >= end_lsn).await {
             Ok(()) => Ok(self.get_commit_lsn()),
@@ -145,19 +148,29 @@ impl TimelineWriter {
         &self,
         is_complete: impl Fn(&WriterStatus) -> bool,
     ) -> Result<(), ClientError> {
-        let (timeline, mut error) = (self.opening.timeline, None);
-        let mut receiver = self.opening.status.subscribe();
-        let wait = receiver.wait_for(|status| {
-            is_complete(status) || {
-                error = status.find_error(timeline);
-                error.is_some()
+        let (timeline, mut receiver) = (self.opening.timeline, self.opening.status.subscribe());
+        let mut previous = receiver.borrow().clone();
+        let mut deadline = compute_deadline(self.writer.timeout);
+        loop {
+            let status = receiver.borrow_and_update().clone();
+            if is_complete(&status) {
+                return Ok(());
             }
-        });
-        if tokio::time::timeout(self.writer.timeout, wait)
-            .await
-            .is_ok()
-        {
-            return error.map_or(Ok(()), Err);
+            if status.commit_lsn > previous.commit_lsn {
+                deadline = compute_deadline(self.writer.timeout);
+            }
+            let is_expired = Instant::now() >= deadline;
+            // A blocker that predates the call must not end it at once, or a retry loop would spin.
+            if let Some(error) = status.find_error(timeline)
+                && (status.failure.is_some() || previous.blocker.is_none() || is_expired)
+            {
+                return Err(error);
+            }
+            if is_expired {
+                break;
+            }
+            previous = status;
+            _ = timeout_at(deadline, receiver.changed()).await;
         }
         let (reply, receiver) = oneshot::channel();
         self.writer

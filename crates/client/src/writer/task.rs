@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 use walbroker_core::protocol::Refusal;
@@ -14,6 +14,7 @@ use walbroker_core::{Lsn, Term, TimelineId};
 
 use super::BatchWriter;
 use crate::ClientError;
+use crate::clock::compute_deadline;
 
 /// What a handle knows of its timeline.
 #[derive(Clone, Debug, Default)]
@@ -77,8 +78,10 @@ pub(super) struct WriterTask {
     seals: FxHashMap<TimelineId, Vec<Command>>,
     /// Appends that wait for buffer space, oldest first. A caller waits for each.
     waiting_appends: VecDeque<PendingAppend>,
-    /// The timelines in `waiting_appends`.
-    waiting_timelines: FxHashSet<TimelineId>,
+    /// The timelines in `waiting_appends`, and whether each has committed since the last retry.
+    waiting_timelines: FxHashMap<TimelineId, bool>,
+    /// The earliest deadline in `waiting_appends`.
+    next_deadline: Option<Instant>,
 }
 
 impl WriterTask {
@@ -89,13 +92,14 @@ impl WriterTask {
             openings: FxHashMap::default(),
             seals: FxHashMap::default(),
             waiting_appends: VecDeque::new(),
-            waiting_timelines: FxHashSet::default(),
+            waiting_timelines: FxHashMap::default(),
+            next_deadline: None,
         }
     }
 
     pub(super) async fn run_commands(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
         'task: loop {
-            let deadline = self.waiting_appends.front().map(|append| append.deadline);
+            let deadline = self.next_deadline;
             tokio::select! {
                 Some(()) = OptionFuture::from(deadline.map(sleep_until)) => self.retry_appends(),
                 command = commands.recv() => {
@@ -196,25 +200,34 @@ impl WriterTask {
         if let Some(error) = error {
             _ = append.reply.send(Err(error));
         } else if self.writer.has_capacity(timeline, append.data.len())
-            && !self.waiting_timelines.contains(&timeline)
+            && !self.waiting_timelines.contains_key(&timeline)
         {
             _ = append
                 .reply
                 .send(self.writer.append_data(timeline, append.data));
         } else {
-            self.waiting_timelines.insert(timeline);
+            let deadline = self.next_deadline.unwrap_or(append.deadline);
+            self.next_deadline = Some(deadline.min(append.deadline));
+            self.waiting_timelines.insert(timeline, false);
             self.waiting_appends.push_back(append);
         }
     }
 
     fn retry_appends(&mut self) {
-        self.waiting_timelines.clear();
+        let has_committed = std::mem::take(&mut self.waiting_timelines);
+        self.next_deadline = None;
         let now = Instant::now();
-        for append in std::mem::take(&mut self.waiting_appends) {
+        for mut append in std::mem::take(&mut self.waiting_appends) {
+            let timeline = append.opening.timeline;
+            if has_committed[&timeline] {
+                append.deadline = compute_deadline(self.timeout);
+            }
             if now >= append.deadline {
-                _ = append
-                    .reply
-                    .send(Err(self.build_timeout_error(append.opening.timeline)));
+                let error = match self.writer.has_buffered_bytes(timeline) {
+                    true => self.build_timeout_error(timeline),
+                    false => ClientError::BufferFull(timeline),
+                };
+                _ = append.reply.send(Err(error));
             } else if !append.reply.is_closed() {
                 self.submit_append(append);
             }
@@ -231,11 +244,14 @@ impl WriterTask {
                 end_lsn: commit_lsn,
             }
             | WriterEvent::Committed { term, commit_lsn } => {
-                opening.status.send_replace(WriterStatus {
+                let previous = opening.status.send_replace(WriterStatus {
                     term,
                     commit_lsn,
                     ..WriterStatus::default()
                 });
+                if let Some(has_committed) = self.waiting_timelines.get_mut(&timeline) {
+                    *has_committed |= commit_lsn > previous.commit_lsn;
+                }
             }
             WriterEvent::Blocked(refusal) => opening
                 .status

@@ -102,7 +102,7 @@ impl Consumer {
         if let Some(stream) = self.streams.get_stream_mut(spec.id) {
             (stream.claim, stream.durable_lsn) = (claim, Lsn(0));
             if stream.state == StreamState::Fenced {
-                stream.state = StreamState::Active;
+                stream.state = stream.requested_state;
             }
             stream.review_sources(&mut self.context);
         }
@@ -136,6 +136,7 @@ impl Consumer {
                 true => StreamState::Paused,
                 false => StreamState::Active,
             };
+            stream.requested_state = state;
             stream.set_state(&mut self.context, state);
         }
     }

@@ -67,6 +67,8 @@ pub(super) struct Stream {
     /// The node of each slot's last lease.
     pub(super) sources: [Option<NodeId>; 2],
     pub(super) claim: u64,
+    /// The state that the caller has asked for, to which a fenced stream returns under a new claim.
+    pub(super) requested_state: StreamState,
     pub(super) durable_lsn: Lsn,
     /// A position at which committed bytes were missing, and since when.
     pub(super) wait: Option<(Lsn, Instant)>,
@@ -92,6 +94,7 @@ impl Stream {
             }),
             sources: [None; 2],
             claim,
+            requested_state: StreamState::Active,
             durable_lsn: Lsn(0),
             wait: None,
             outage: None,
@@ -292,6 +295,11 @@ impl Stream {
             reason,
             ..
         } = *member.request.take()?;
+        // A primary that becomes the standby continues at its own position.
+        let lsn = match (self.find_slot(node), lease.role) {
+            (Some(_), Role::Standby) => lease.next_lsn.min(self.lsn),
+            _ => self.lsn,
+        };
         match self.leases[slot] {
             // The replica has already replaced this session's stream.
             Some(old) if old.node == node => context.nodes.get_node_mut(node).add_streams(-1),
@@ -306,7 +314,7 @@ impl Stream {
             source: node,
             epoch: lease.epoch,
             term: self.term,
-            lsn: self.lsn,
+            lsn,
             source_commit_lsn: lease.commit_lsn,
             reason,
         });

@@ -121,6 +121,13 @@ impl LogNode {
         }
     }
 
+    /// Notes that `session` has sent more of a frame that is slow to arrive, and so is not silent.
+    pub fn record_slow_frame(&mut self, now: Instant, session: SessionId) {
+        if let Some(state) = self.context.sessions.get_session_mut(session) {
+            state.slow_frame_time = Some(now);
+        }
+    }
+
     /// Handles a batch of requests from an open session.
     pub fn handle_requests(&mut self, now: Instant, session: SessionId, requests: Vec<Request>) {
         self.context.now = now;

@@ -2,6 +2,8 @@
 //!
 //! The fleet's own nodes go first, and have a limit of their own. Clients share the node's
 //! [`MemoryBudget`], so a read starts only when its response has memory in which to wait for the client.
+//!
+//! Reads of the object store can hang. They wait in queues of their own, and get only part of each limit.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -40,8 +42,32 @@ pub(super) struct PendingRead {
     pub(super) session: SessionId,
     pub(super) range: Range<Lsn>,
     pub(super) purpose: ReadPurpose,
+    /// Whose share of the reads of the object store it counts toward. `None` for local bytes.
+    pub(super) store_owner: Option<MemoryOwner>,
     /// Present once a client's read is admitted.
     pub(super) reservation: Option<Reservation>,
+}
+
+impl PendingRead {
+    fn get_cost(&self) -> u64 {
+        (self.range.end - self.range.start).max(MIN_READ_BYTES)
+    }
+}
+
+/// A session, and whether its reads need the object store.
+type FlowKey = (SessionId, bool);
+
+/// The active reads of nodes.
+#[derive(Debug, Default)]
+struct NodeUsage {
+    read_count: usize,
+    byte_count: u64,
+}
+
+impl NodeUsage {
+    fn is_within(&self, max_count: usize, max_bytes: u64) -> bool {
+        self.read_count < max_count && self.byte_count <= max_bytes
+    }
 }
 
 #[derive(Debug)]
@@ -57,11 +83,13 @@ struct SessionReads {
 pub(super) struct ReadQueue {
     pub(super) memory: MemoryBudget,
     node_reads: VecDeque<PendingRead>,
-    client_reads: FairQueue<SessionId, SessionReads>,
+    node_store_reads: VecDeque<PendingRead>,
+    client_reads: FairQueue<FlowKey, SessionReads>,
     active_reads: FxHashMap<TaskId, (PendingRead, ReadPlan)>,
-    /// The active reads of nodes.
-    node_read_count: usize,
-    node_bytes: u64,
+    /// Of all reads, and of those that need the object store.
+    node_usages: [NodeUsage; 2],
+    /// The cost of each client's active reads of the object store.
+    client_store_bytes: FxHashMap<MemoryOwner, u64>,
     /// The memory of the responses that the driver has not taken.
     unsent_responses: Vec<Reservation>,
     unsent_bytes: u64,
@@ -75,9 +103,9 @@ impl ReadQueue {
     }
 
     /// Returns whether `session` may add a read.
-    pub(super) fn has_capacity(&mut self, session: SessionId) -> bool {
+    pub(super) fn has_capacity(&mut self, session: SessionId, needs_store: bool) -> bool {
         self.client_reads
-            .get_value_mut(session)
+            .get_value_mut((session, needs_store))
             .is_none_or(|queue| {
                 queue.reads.len() < GUARANTEED_WAITING_COUNT || queue.reservation.has_capacity()
             })
@@ -90,14 +118,18 @@ impl ReadQueue {
         mut read: PendingRead,
     ) {
         if Account::Responses(owner).is_reserved() {
+            let reads = match read.store_owner {
+                Some(_) => &mut self.node_store_reads,
+                None => &mut self.node_reads,
+            };
             // Database reads wait for streams, so these precede catch-up.
             return match read.purpose {
-                ReadPurpose::Stream(_) => self.node_reads.push_front(read),
-                _ => self.node_reads.push_back(read),
+                ReadPurpose::Stream(_) => reads.push_front(read),
+                _ => reads.push_back(read),
             };
         }
-        let session = read.session;
-        let queue = self.client_reads.dequeue_flow(session);
+        let key = (read.session, read.store_owner.is_some());
+        let queue = self.client_reads.dequeue_flow(key);
         let mut queue = queue.unwrap_or_else(|| SessionReads {
             owner,
             tenant,
@@ -108,21 +140,35 @@ impl ReadQueue {
         queue.reads.push_back(read);
         let byte_count = queue.reads.capacity() * size_of::<PendingRead>();
         queue.reservation.set_size(byte_count as u64);
-        self.client_reads.enqueue_flow(session, queue.tenant, queue);
+        self.client_reads.enqueue_flow(key, queue.tenant, queue);
     }
 
     /// Returns the next read that may start. The last one of a node may exceed `max_node_bytes`.
     pub(super) fn pop_admissible(&mut self, max_node_bytes: u64) -> Option<PendingRead> {
-        let has_capacity =
-            self.node_read_count < MAX_NODE_READ_COUNT && self.node_bytes <= max_node_bytes;
-        let read = self.node_reads.pop_front_if(|_| has_capacity);
+        let [usage, store_usage] = &self.node_usages;
+        let has_capacity = usage.is_within(MAX_NODE_READ_COUNT, max_node_bytes);
+        let has_store_capacity = store_usage.is_within(MAX_NODE_READ_COUNT / 2, max_node_bytes / 2);
+        let get_priority = |reads: &VecDeque<PendingRead>| {
+            (reads.front()).map(|read| matches!(read.purpose, ReadPurpose::Stream(_)))
+        };
+        let is_store_next = has_store_capacity
+            && get_priority(&self.node_store_reads) >= get_priority(&self.node_reads);
+        let reads = match is_store_next {
+            true => &mut self.node_store_reads,
+            false => &mut self.node_reads,
+        };
+        let read = reads.pop_front_if(|_| has_capacity);
         read.or_else(|| self.pop_client_read())
     }
 
     pub(super) fn start_read(&mut self, task: TaskId, read: PendingRead, plan: ReadPlan) {
         if read.reservation.is_none() {
-            self.node_read_count += 1;
-            self.node_bytes += plan.get_byte_count();
+            for usage in &mut self.node_usages[..=usize::from(read.store_owner.is_some())] {
+                usage.read_count += 1;
+                usage.byte_count += plan.get_byte_count();
+            }
+        } else if let Some(owner) = read.store_owner {
+            *self.client_store_bytes.entry(owner).or_default() += read.get_cost();
         }
         self.active_reads.insert(task, (read, plan));
     }
@@ -130,8 +176,15 @@ impl ReadQueue {
     pub(super) fn finish_read(&mut self, task: TaskId) -> Option<(PendingRead, ReadPlan)> {
         let (read, plan) = self.active_reads.remove(&task)?;
         if read.reservation.is_none() {
-            self.node_read_count -= 1;
-            self.node_bytes -= plan.get_byte_count();
+            for usage in &mut self.node_usages[..=usize::from(read.store_owner.is_some())] {
+                usage.read_count -= 1;
+                usage.byte_count -= plan.get_byte_count();
+            }
+        } else if let Some(owner) = read.store_owner
+            && let Some(byte_count) = self.client_store_bytes.remove(&owner)
+            && byte_count > read.get_cost()
+        {
+            (self.client_store_bytes).insert(owner, byte_count - read.get_cost());
         }
         Some((read, plan))
     }
@@ -154,26 +207,29 @@ impl ReadQueue {
         if self.client_reads.is_empty() || self.unsent_bytes >= MAX_UNSENT_BYTES {
             return None;
         }
-        let mut full_owner = None;
+        let mut full_share = None;
         let mut queues = self.client_reads.iter_after(None);
         let (position, reservation) = queues.find_map(|(position, queue)| {
-            if full_owner.replace(queue.owner) == Some(queue.owner) {
+            let (read, account) = (queue.reads.front()?, Account::Responses(queue.owner));
+            let share = (queue.owner, read.store_owner);
+            if full_share.replace(share) == Some(share) {
                 return None;
             }
-            let range = &queue.reads.front()?.range;
-            let byte_count = (range.end - range.start).max(MIN_READ_BYTES);
-            let account = Account::Responses(queue.owner);
-            Some((position, self.memory.try_reserve(account, byte_count)?))
+            let store_bytes = (read.store_owner).and_then(|it| self.client_store_bytes.get(&it));
+            if store_bytes.is_some_and(|&bytes| bytes >= self.memory.get_limit(account) / 2) {
+                return None;
+            }
+            Some((position, self.memory.try_reserve(account, read.get_cost())?))
         })?;
         drop(queues);
-        let (_, session) = position;
-        let queue = self.client_reads.get_value_mut(session)?;
+        let (_, key) = position;
+        let queue = self.client_reads.get_value_mut(key)?;
         let (mut read, tenant) = (queue.reads.pop_front()?, queue.tenant);
         if queue.reads.is_empty() {
-            self.client_reads.dequeue_flow(session);
+            self.client_reads.dequeue_flow(key);
         }
         let queue = &mut self.client_reads;
-        queue.charge_flow(session, tenant, reservation.get_size());
+        queue.charge_flow(key, tenant, reservation.get_size());
         queue.advance_time(Some(position).filter(|_| !queue.is_empty()));
         read.reservation = Some(reservation);
         Some(read)

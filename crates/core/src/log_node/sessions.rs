@@ -18,7 +18,11 @@ const MAX_SPARE_CAPACITY: usize = 64;
 pub(super) struct Session {
     pub(super) role: SessionRole,
     pub(super) last_request_time: Instant,
+    /// When bytes of a slow, incomplete frame last arrived.
+    pub(super) slow_frame_time: Option<Instant>,
     pub(super) credit_bytes: u64,
+    /// The credit that streams have reserved for reads of the object store.
+    pub(super) store_credit_bytes: u64,
     /// Streams that have data and no credit.
     pub(super) waiting_streams: Vec<TimelineId>,
     heartbeat_interval: Duration,
@@ -57,7 +61,9 @@ impl Sessions {
         let session = Session {
             role: hello.role,
             last_request_time: now,
+            slow_frame_time: None,
             credit_bytes: STREAM_WINDOW_BYTES,
+            store_credit_bytes: 0,
             waiting_streams: Vec::new(),
             heartbeat_interval: hello.heartbeat_interval,
             permits_idling: hello.permits_idling,

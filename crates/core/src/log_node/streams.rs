@@ -20,6 +20,10 @@ use crate::{Instant, Lsn, StreamEpoch, Term, TimelineId};
 /// catching up cannot delay the live ones on the same session.
 const MAX_LIVE_MESSAGE_BYTES: u64 = 64 << 10;
 
+/// Large local messages may use this much of that half, while reads of the object store, which can
+/// hang, hold as much of the other. It exceeds one message plus what a consumer leaves uncredited.
+const MAX_BORROWED_BYTES: u64 = STREAM_WINDOW_BYTES / 4;
+
 /// How long after the end of its session an epoch excludes every lower one. See
 /// [`Streams::check_epoch`] for what it excludes afterwards.
 const EPOCH_TIMEOUT: Duration = Duration::from_secs(30);
@@ -70,6 +74,7 @@ pub(super) struct StreamHeader {
 pub(super) struct StreamRange {
     pub(super) range: Range<Lsn>,
     pub(super) is_cached: bool,
+    pub(super) needs_store: bool,
 }
 
 #[derive(Debug)]
@@ -242,8 +247,10 @@ impl Streams {
         let stream = &mut self.streams[index];
         let session = context.sessions.get_session_mut(stream.session)?;
         let byte_count = next.range.end - next.range.start;
-        let reserved_bytes = if byte_count > MAX_LIVE_MESSAGE_BYTES {
+        let reserved_bytes = if next.needs_store {
             STREAM_WINDOW_BYTES / 2
+        } else if byte_count > MAX_LIVE_MESSAGE_BYTES {
+            STREAM_WINDOW_BYTES / 2 - session.store_credit_bytes.min(MAX_BORROWED_BYTES)
         } else {
             0
         };

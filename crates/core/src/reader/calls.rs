@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
+use super::window::{MIN_REPLY_BYTES, Window};
 use super::{OperationId, ReplicaFailure};
 use crate::commit_bound::StateSample;
 use crate::links::{LinkEvent, Links};
@@ -13,12 +14,6 @@ use crate::protocol::{
     MAX_CHUNK_BYTES, Read, ReadReply, ReplyBody, RequestBody, RequestTag, Response,
 };
 use crate::{Generation, Instant, Lsn, NodeId, TimelineId};
-
-/// The limit on the replies of one kind that are outstanding from one log node.
-const WINDOW_BYTES: u32 = 16 << 20;
-
-/// What a small reply counts toward [`WINDOW_BYTES`], which allows 1,024 of them.
-const MIN_REPLY_BYTES: u32 = 16 << 10;
 
 /// A request to one replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +40,7 @@ impl Query {
         }
     }
 
-    fn get_cost(self) -> u32 {
+    pub(super) fn get_cost(self) -> u32 {
         self.get_data_limit().max(MIN_REPLY_BYTES)
     }
 }
@@ -71,28 +66,28 @@ pub(super) struct Reply {
     pub(super) result: Result<Answer, ReplicaFailure>,
 }
 
-#[derive(Debug, Default)]
-struct Window {
-    waiting: VecDeque<Call>,
-    outstanding_bytes: u32,
-}
-
 /// The open session with a node, or the next one.
 #[derive(Debug, Default)]
 struct Session {
-    /// One for states and one for reads, so that a probe does not wait for the reads that it tests.
-    windows: [Window; 2],
+    /// For states, small reads and large reads, so that a probe does not wait for the reads that it
+    /// tests, nor a small read for bulk reads.
+    windows: [Window; 3],
     /// Equal requests are matched in order, so no call gets a reply that predates it.
     sent: FxHashMap<(TimelineId, RequestTag), VecDeque<Call>>,
     generations: Arc<BTreeMap<NodeId, Generation>>,
     last_request_id: u64,
     /// The operation that last received data, and when.
     last_read: Option<(OperationId, Instant)>,
+    /// When bytes of a slow, incomplete frame last arrived.
+    slow_frame_time: Option<Instant>,
 }
 
 impl Session {
     fn get_window_mut(&mut self, query: Query) -> &mut Window {
-        &mut self.windows[usize::from(matches!(query, Query::Read { .. }))]
+        &mut self.windows[match query {
+            Query::Read { .. } => 1 + usize::from(query.get_cost() > MIN_REPLY_BYTES),
+            _ => 0,
+        }]
     }
 
     fn handle_response(&mut self, node: NodeId, response: Response) -> Option<Reply> {
@@ -129,7 +124,7 @@ impl Session {
         if entry.get().is_empty() {
             entry.remove();
         }
-        self.get_window_mut(call.query).outstanding_bytes -= call.query.get_cost();
+        self.get_window_mut(call.query).finish_call(call);
         if let Ok(Answer::Read(read)) = &mut result {
             read.data.truncate(call.query.get_data_limit() as usize);
         }
@@ -142,23 +137,26 @@ pub(super) struct Calls {
     pub(super) links: Links,
     sessions: BTreeMap<NodeId, Session>,
     replies: VecDeque<Reply>,
+    /// The nodes whose slow frames have advanced since [`Self::record_slow_frames`].
+    slow_nodes: Vec<NodeId>,
 }
 
 impl Calls {
     pub(super) fn queue_call(&mut self, node: NodeId, call: Call) {
         self.links.connect_node(node);
         let session = self.sessions.entry(node).or_default();
-        session.get_window_mut(call.query).waiting.push_back(call);
+        session.get_window_mut(call.query).push_call(call);
     }
 
     /// Sends the waiting calls that fit their windows, unless their operation has ended.
     pub(super) fn send_calls(&mut self, is_running: impl Fn(OperationId) -> bool) {
         for (&node, session) in &mut self.sessions {
             for window in &mut session.windows {
-                while window.outstanding_bytes < WINDOW_BYTES
-                    && let Some(call) = window.waiting.pop_front_if(|_| self.links.is_open(node))
+                while self.links.is_open(node)
+                    && let Some(call) = window.start_call()
                 {
                     if !is_running(call.operation) {
+                        window.finish_call(call);
                         continue;
                     }
                     session.last_request_id += 1;
@@ -173,7 +171,6 @@ impl Calls {
                             max_bytes: call.query.get_data_limit(),
                         }),
                     };
-                    window.outstanding_bytes += call.query.get_cost();
                     let key = (call.timeline, body.get_tag());
                     session.sent.entry(key).or_default().push_back(call);
                     self.links.send_request(node, call.timeline, body);
@@ -185,6 +182,7 @@ impl Calls {
     pub(super) fn handle_link_event(&mut self, node: NodeId, event: LinkEvent) {
         match event {
             LinkEvent::Opened => self.links.set_open(node, true),
+            LinkEvent::Responses(responses) if responses.is_empty() => self.slow_nodes.push(node),
             LinkEvent::Responses(responses) => {
                 let session = self.sessions.entry(node).or_default();
                 for response in responses {
@@ -202,7 +200,7 @@ impl Calls {
     pub(super) fn fail_calls(&mut self, node: NodeId, failure: &ReplicaFailure) {
         debug_assert!(!self.links.is_open(node));
         let session = self.sessions.remove(&node).unwrap_or_default();
-        let waiting = session.windows.map(|window| window.waiting);
+        let waiting = session.windows.map(Window::into_waiting_calls);
         for call in session.sent.into_values().chain(waiting).flatten() {
             let result = Err(failure.clone());
             self.replies.push_back(Reply { node, call, result });
@@ -222,6 +220,18 @@ impl Calls {
             session.last_read = Some((reply.call.operation, now));
         }
         Some(reply)
+    }
+
+    pub(super) fn record_slow_frames(&mut self, now: Instant) {
+        for node in self.slow_nodes.drain(..) {
+            if let Some(session) = self.sessions.get_mut(&node) {
+                session.slow_frame_time = Some(now);
+            }
+        }
+    }
+
+    pub(super) fn get_slow_frame_time(&self, node: NodeId) -> Option<Instant> {
+        self.sessions.get(&node)?.slow_frame_time
     }
 
     /// Returns when `node` last sent data, if that was for an operation before `operation`.

@@ -8,6 +8,7 @@ mod commit_search;
 mod range_read;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -250,6 +251,7 @@ impl Reader {
     /// Continues every operation that has a reply or is due. `catalog` must have the timeline of each
     /// that is not a query.
     pub fn advance_operations(&mut self, now: Instant, catalog: &Catalog) {
+        self.calls.record_slow_frames(now);
         while let Some(reply) = self.calls.poll_reply(now) {
             self.advance_operation(now, catalog, reply.call.operation, Some(reply));
         }
@@ -302,6 +304,16 @@ impl Reader {
             needs_catalog: &mut self.needs_catalog,
         };
         let result = procedure.run_step(&mut context, catalog, reply).transpose();
+        // The first answer of a replica may be in or behind the frame that it is sending.
+        let silent_nodes = (state.failures.iter())
+            .filter_map(|(&node, failure)| (*failure == ReplicaFailure::Silent).then_some(node));
+        let queried_node = match *procedure {
+            Procedure::Query(node) => Some(node),
+            _ => None,
+        };
+        state.progress_time = (silent_nodes.chain(queried_node))
+            .filter_map(|node| self.calls.get_slow_frame_time(node))
+            .fold(state.progress_time, Instant::max);
         let expiry_time = state.progress_time + self.timeout;
         let result = match (result, procedure) {
             (Some(result), _) => result,

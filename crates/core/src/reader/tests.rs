@@ -237,3 +237,53 @@ fn each_reply_admits_another_read_to_the_window() {
     fixture.send_data(first, "a");
     fixture.expect_requests::<1>(1);
 }
+
+#[test]
+fn slow_frame_postpones_the_timeout_only_of_unanswered_operations() {
+    for is_answered in [false, true] {
+        let mut fixture = Fixture::new(Operation::ReadRange(Lsn(0)..Lsn(1)));
+        let [request] = fixture.expect_requests(1);
+        let node = request.0;
+        if is_answered {
+            fixture.send_data(request, "");
+        }
+        for _ in 0..2 * TIMEOUT.as_secs() {
+            (fixture.reader).handle_link_event(node, LinkEvent::Responses(Vec::new()));
+            fixture.run_millis(1000);
+        }
+        assert_eq!(fixture.take_result().is_some(), is_answered);
+        fixture.run_millis(TIMEOUT.as_millis() as u64);
+        assert_eq!(fixture.take_result().is_some(), !is_answered);
+    }
+}
+
+/// Returns whether a read of `timeline` is sent while timelines `0..hung_count` have many unanswered reads.
+fn is_read_sent(hung_count: u128, timeline: u128, max_bytes: u64) -> bool {
+    let mut fixture = Fixture::new(Operation::FindCommit);
+    let mut start_read = |timeline: u128, max_bytes| {
+        let lsn = Lsn(0);
+        let operation = Operation::Query(NodeId(0), Query::Read { lsn, max_bytes });
+        (fixture.reader).start_operation(fixture.now, timeline.into(), operation);
+        !fixture.run_millis(1).is_empty()
+    };
+    for index in 0..40 * hung_count {
+        start_read(index / 40, u64::MAX);
+    }
+    start_read(timeline, max_bytes)
+}
+
+#[test]
+fn full_window_admits_small_reads_and_other_timelines() {
+    assert!(!is_read_sent(1, 0, u64::MAX));
+    assert!(is_read_sent(16, 100, u64::MAX));
+    assert!(is_read_sent(50, 0, 100));
+}
+
+#[test]
+fn known_issue_hung_reads_of_many_timelines_delay_a_large_read_of_the_same_reader() {
+    let shows = !is_read_sent(17, 100, u64::MAX);
+    assert!(
+        shows,
+        "known issue no longer shows: the read is sent; remove it from the README and invert this test"
+    );
+}

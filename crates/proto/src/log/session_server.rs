@@ -98,6 +98,7 @@ pub struct SessionServer {
     sessions: FxHashMap<u64, Session>,
     /// The framed sessions that this iteration has yet to read: nodes, then clients.
     ready_classes: [VecDeque<u64>; 2],
+    slow_sessions: Vec<u64>,
     iteration: u64,
     memory: MemoryBudget,
     stall_check_time: Instant,
@@ -129,6 +130,7 @@ impl SessionServer {
                 .map(|events| GrpcClass { events, head: None }),
             sessions: FxHashMap::default(),
             ready_classes: Default::default(),
+            slow_sessions: Vec::new(),
             iteration: 0,
             memory,
             stall_check_time: Instant::now(),
@@ -168,7 +170,13 @@ impl SessionServer {
     /// Finds the sessions that have input, and continues blocked writes.
     pub fn start_iteration(&mut self) {
         self.iteration += 1;
+        self.slow_sessions.clear();
         self.poll_sockets();
+    }
+
+    /// Returns the sessions of which this iteration has read part of a frame that is slow to arrive.
+    pub fn get_slow_sessions(&self) -> &[u64] {
+        &self.slow_sessions
     }
 
     fn poll_sockets(&mut self) {
@@ -334,6 +342,7 @@ impl SessionServer {
                     let (usage, _) = self.sockets.get_usage(session);
                     state.memory.reserve_frame(usage.input);
                     state.usage.1 += received.byte_count;
+                    (self.slow_sessions).extend(received.has_slow_frame.then_some(session));
                     self.ready_classes[class].extend(received.has_more.then_some(session));
                     if !received.items.is_empty() {
                         let requests = received.items;

@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 use std::marker::PhantomData;
 use std::mem;
 use std::os::fd::{AsRawFd, RawFd};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
@@ -24,11 +24,15 @@ use crate::Socket;
 /// The size of one read. Small items pin the buffer of their read for as long as they live.
 const READ_BYTES: usize = 128 << 10;
 const MAX_EVENT_COUNT: usize = 1024;
+/// See [`Received::has_slow_frame`]. It is well below every timeout for silence.
+const SLOW_FRAME_INTERVAL: Duration = Duration::from_millis(50);
 
 struct Session<Output> {
     socket: Socket,
     /// An incomplete frame.
     input: Vec<u8>,
+    /// When the incomplete frame started, or was last reported as slow.
+    input_time: Option<Instant>,
     frame_count: u64,
     queue: ItemQueue<Output>,
     writer: FrameWriter,
@@ -68,6 +72,8 @@ pub struct Received<Input> {
     pub byte_count: usize,
     /// The caller must read the session again, now or after [`SocketSet::defer_session`].
     pub has_more: bool,
+    /// The bytes continue a frame that is slow to arrive. It is set at most every 50 ms.
+    pub has_slow_frame: bool,
 }
 
 /// Sessions that receive `Input` and send `Output`, under ids that the caller chooses.
@@ -111,6 +117,7 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
         let session = Session {
             socket,
             input: Vec::new(),
+            input_time: None,
             frame_count: 0,
             queue: ItemQueue::default(),
             writer: FrameWriter::default(),
@@ -251,8 +258,20 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
             Err(status) => session.failure = Some(status),
         }
         session.frame_count += items.len() as u64;
+        if !items.is_empty() {
+            session.input_time = None;
+        }
+        let mut has_slow_frame = false;
+        if byte_count > 0 && !session.input.is_empty() {
+            let now = Instant::now();
+            let input_time = session.input_time.get_or_insert(now);
+            if now - *input_time >= SLOW_FRAME_INTERVAL {
+                (*input_time, has_slow_frame) = (now, true);
+            }
+        }
         Ok(Received {
             items,
+            has_slow_frame,
             byte_count,
             has_more: session.is_ready,
         })

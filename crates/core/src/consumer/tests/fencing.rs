@@ -176,3 +176,27 @@ fn external_consumer_is_fenced_by_a_successor_with_its_claim_and_then_releases_n
     consumer.report_durable(timeline, Lsn(0));
     assert_eq!(consumer.take_progress().count(), 0);
 }
+
+#[test]
+fn pause_of_a_fenced_stream_applies_under_its_next_claim() {
+    let mut fixture = Fixture::new(ConsumerSettings::default(), 1);
+    let spec = fixture.add_timeline(TIMELINE, [0, 1, 2]);
+    let (claim, counter) = (CLAIM + 1, 1);
+    for refusal in [
+        Some(Refusal::StaleEpoch(StreamEpoch { claim, counter })),
+        None,
+    ] {
+        for node in [0, 1, 2].map(NodeId) {
+            fixture.get_node(node).refusal = refusal.clone();
+        }
+        fixture.run_millis(20);
+    }
+    assert!(matches!(fixture.events[..], [ConsumerEvent::Fenced { .. }]));
+    fixture.commit_bytes(10);
+    for (is_paused, expected_lsn) in [(true, 0), (false, 10)] {
+        fixture.consumers[0].set_paused(TIMELINE, is_paused);
+        fixture.consumers[0].change_claim(&spec, claim + 1);
+        fixture.run_millis(2000);
+        assert_eq!(fixture.applied_lsns[&TIMELINE], Lsn(expected_lsn));
+    }
+}

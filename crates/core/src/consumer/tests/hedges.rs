@@ -43,3 +43,18 @@ fn needless_hedges_cost_at_most_a_tenth_of_the_bytes() {
     assert!(1.0 < byte_ratio && byte_ratio <= 1.1, "{byte_ratio}");
     assert_eq!(fixture.get_move_reasons(), []);
 }
+
+#[test]
+fn demotion_of_a_late_primary_is_reported_at_its_own_position() {
+    let (mut fixture, [primary, ..]) = start_bulk_stream();
+    fixture.commit_bytes(STEP_BYTES);
+    fixture.get_node(primary).commit_lsn = Lsn(100);
+    fixture.events.clear();
+    fixture.run_millis(200);
+    assert_eq!(fixture.applied_lsns[&TIMELINE], Lsn(100 + STEP_BYTES));
+    let reported_lsn = fixture.events.iter().find_map(|event| match *event {
+        ConsumerEvent::SourceChanged { source, lsn, .. } if source == primary => Some(lsn),
+        _ => None,
+    });
+    assert_eq!(reported_lsn, Some(Lsn(100)));
+}

@@ -18,6 +18,9 @@ const BURST_DURATION: Duration = Duration::from_secs(1);
 const QUIET_BURST_DURATION: Duration = Duration::from_millis(1400);
 /// A reservation is this fraction of the rate, or twice that for one append, so that timelines alternate.
 const RESERVATION_DIVISOR: u64 = 8;
+/// Small appends can keep the balance below what a larger one needs. If no timeline that has been refused
+/// for this long is served for this long, one of them may overdraw the bucket.
+const STARVATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The limits in bytes per second. By default there is none.
 #[derive(Clone, Debug, Default)]
@@ -73,8 +76,25 @@ pub(in crate::log_node) struct TenantBucket {
     tenant: TenantId,
     bytes_per_second: u64,
     tokens: TokenBucket,
-    /// The timelines whose writers may be waiting to retry, by session, with their last refusals.
-    queue: FairQueue<TimelineId, Instant, SessionId>,
+    /// The timelines whose writers may be waiting to retry, by session.
+    queue: FairQueue<TimelineId, RefusalTimes, SessionId>,
+    /// When all of `queue` was last checked for expired timelines.
+    sweep_time: Instant,
+    /// When a timeline was last served after [`STARVATION_TIMEOUT`].
+    late_grant_time: Instant,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct RefusalTimes {
+    /// The first one since the timeline was last served.
+    first: Option<Instant>,
+    last: Instant,
+}
+
+impl RefusalTimes {
+    fn is_expired(&self, now: Instant) -> bool {
+        now - self.last >= BURST_DURATION
+    }
 }
 
 impl TenantBucket {
@@ -88,26 +108,30 @@ impl TenantBucket {
         required_bytes: u64,
         uncommitted_bytes: u64,
     ) -> Result<(), Refusal> {
-        while let Some((_, first)) = self.queue.get_first()
-            && self
-                .queue
-                .get_value_mut(first)
-                .is_some_and(|time| now - *time >= BURST_DURATION)
-        {
-            self.queue.remove_flow(first);
-        }
+        self.remove_expired_flows(now);
         self.queue.advance_time(self.queue.get_first());
         let (burst, lead_bytes) = match uncommitted_bytes < SMALL_APPEND_BYTES {
             true => (QUIET_BURST_DURATION, 0),
             false => (BURST_DURATION, self.queue.get_lead(timeline)),
         };
         let required_bytes = required_bytes + lead_bytes.min(self.bytes_per_second / 2);
-        if self.refill_tokens(now, burst) < required_bytes as f64 {
-            self.queue.enqueue_flow(timeline, session, now);
+        let first_time = (self.queue.get_value_mut(timeline)).and_then(|times| times.first);
+        let is_late = first_time.is_some_and(|time| now - time >= STARVATION_TIMEOUT);
+        let may_overdraw = is_late
+            && now - self.late_grant_time >= STARVATION_TIMEOUT
+            && byte_count <= self.get_max_reservation(byte_count)
+            && self.refill_tokens(now, QUIET_BURST_DURATION) >= 0.0;
+        if !may_overdraw && self.refill_tokens(now, burst) < required_bytes as f64 {
+            let (first, last) = (first_time.or(Some(now)), now);
+            (self.queue).enqueue_flow(timeline, session, RefusalTimes { first, last });
             return Err(self.build_refusal());
         }
         self.tokens.take_tokens(byte_count as f64);
-        if self.queue.get_value_mut(timeline).is_some() {
+        if is_late {
+            self.late_grant_time = now;
+        }
+        if let Some(times) = self.queue.get_value_mut(timeline) {
+            times.first = None;
             self.queue.charge_flow(timeline, session, byte_count);
         }
         Ok(())
@@ -128,6 +152,21 @@ impl TenantBucket {
         first_bytes.clamp(min_bytes, 2 * min_bytes)
     }
 
+    /// An expired timeline at the head stops the virtual time, and any other overcharges its session.
+    fn remove_expired_flows(&mut self, now: Instant) {
+        let is_sweep_due = now - self.sweep_time >= BURST_DURATION / 4;
+        if is_sweep_due {
+            self.sweep_time = now;
+        }
+        let timelines: Vec<_> = (self.queue.iter_after(None))
+            .take_while(|(_, times)| is_sweep_due || times.is_expired(now))
+            .filter_map(|((_, timeline), times)| times.is_expired(now).then_some(timeline))
+            .collect();
+        for timeline in timelines {
+            self.queue.remove_flow(timeline);
+        }
+    }
+
     /// Returns whether half of the burst is used, or a refused writer may be waiting.
     fn is_near_limit(&self, now: Instant) -> bool {
         let mut tokens = self.tokens;
@@ -135,7 +174,7 @@ impl TenantBucket {
             || self
                 .queue
                 .iter_after(None)
-                .any(|(_, &time)| now - time < BURST_DURATION)
+                .any(|(_, times)| !times.is_expired(now))
     }
 
     fn refill_tokens(&mut self, now: Instant, burst: Duration) -> f64 {
@@ -148,5 +187,54 @@ impl TenantBucket {
             tenant: self.tenant,
             bytes_per_second: self.bytes_per_second,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RATE: u64 = 1_000_000;
+
+    fn create_bucket() -> TenantBucket {
+        TenantBucket {
+            bytes_per_second: RATE,
+            ..TenantBucket::default()
+        }
+    }
+
+    /// Returns the granted bytes.
+    fn request_bytes(bucket: &mut TenantBucket, millis: u64, id: u128, byte_count: u64) -> u64 {
+        let now = Instant::ZERO + Duration::from_millis(millis);
+        let flow = (SessionId(0), id.into());
+        (bucket.take_bytes(now, flow, byte_count, byte_count, byte_count))
+            .map_or(0, |()| byte_count)
+    }
+
+    #[test]
+    fn small_appends_at_the_rate_limit_do_not_starve_a_large_one() {
+        for append_bytes in [10_000, 20_000] {
+            let (mut bucket, mut small_bytes, mut large_bytes) = (create_bucket(), 0, 0);
+            request_bytes(&mut bucket, 0, 0, RATE);
+            for millis in (0..10_000).step_by(append_bytes as usize / 1000).skip(1) {
+                small_bytes += request_bytes(&mut bucket, millis, 1, append_bytes);
+                large_bytes += request_bytes(&mut bucket, millis, 2, RATE / 4);
+            }
+            assert!(large_bytes >= RATE, "{large_bytes}");
+            assert!(small_bytes >= 4 * RATE, "{small_bytes}");
+            assert!(small_bytes + large_bytes <= 11 * RATE);
+        }
+    }
+
+    #[test]
+    fn timelines_behind_the_head_of_the_queue_expire() {
+        let mut bucket = create_bucket();
+        for id in 0..100 {
+            request_bytes(&mut bucket, 0, id, 2 * RATE);
+        }
+        for millis in (0..1500).step_by(100) {
+            request_bytes(&mut bucket, millis, 0, 2 * RATE);
+        }
+        assert_eq!(bucket.queue.get_flow_count(SessionId(0)), 1);
     }
 }

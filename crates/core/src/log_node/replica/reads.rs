@@ -31,7 +31,8 @@ impl Replica {
         if read.max_bytes == 0 {
             return Err(Refusal::Malformed("max_bytes is 0".to_owned()));
         }
-        if !context.reads.has_capacity(session) {
+        let needs_store = self.needs_store(context, read.lsn);
+        if !context.reads.has_capacity(session, needs_store) {
             let cause = "the client's waiting reads exceed its share of the node's memory";
             return Err(Refusal::Unavailable(cause.to_owned()));
         }
@@ -90,6 +91,10 @@ impl Replica {
                 "the log was truncated during the read".to_owned(),
             );
         }
+        // The bytes were trimmed or offloaded while the read waited.
+        if read.store_owner.is_none() && self.needs_store(context, read.range.start) {
+            return self.queue_read(context, read);
+        }
         let (task, plan) = (
             TaskId(context.allocate_id()),
             self.plan_read(read.range.clone()),
@@ -128,6 +133,11 @@ impl Replica {
     /// Locates each byte of `range`, which is durable.
     pub(in crate::log_node) fn plan_read(&self, range: Range<Lsn>) -> ReadPlan {
         (self.log).plan_read(self.spec.segment_size, range)
+    }
+
+    /// Returns whether the byte at `lsn` is only in the object store.
+    pub(super) fn needs_store(&self, context: &Context, lsn: Lsn) -> bool {
+        lsn < self.log.get_start_lsn() && !self.log.is_cached(context, lsn)
     }
 
     pub(super) fn check_readable(&self, lsn: Lsn) -> Result<(), Refusal> {
@@ -182,6 +192,7 @@ impl Replica {
             session,
             range,
             purpose,
+            store_owner: None,
             reservation: None,
         };
         match cached {
@@ -190,9 +201,16 @@ impl Replica {
         }
     }
 
-    fn queue_read(&self, context: &mut Context, read: PendingRead) {
-        if let Some(state) = context.sessions.get_session(read.session) {
+    fn queue_read(&self, context: &mut Context, mut read: PendingRead) {
+        let needs_store = self.needs_store(context, read.range.start);
+        if let Some(state) = context.sessions.get_session_mut(read.session) {
             let owner = state.role.into();
+            if needs_store
+                && read.store_owner.replace(owner).is_none()
+                && matches!(read.purpose, ReadPurpose::Stream(_))
+            {
+                state.store_credit_bytes += read.range.end - read.range.start;
+            }
             context.reads.push_read(owner, self.spec.tenant, read);
         }
     }
@@ -266,10 +284,12 @@ pub(in crate::log_node) fn refuse_read(
 
 /// Returns the credit that a stream reserved for `read` and did not use.
 fn refund_credit(context: &mut Context, read: &PendingRead, sent_bytes: u64) {
-    let unused_bytes = (read.range.end - read.range.start) - sent_bytes;
-    if unused_bytes > 0
+    let reserved_bytes = read.range.end - read.range.start;
+    let store_bytes = read.store_owner.map_or(0, |_| reserved_bytes);
+    if (sent_bytes < reserved_bytes || store_bytes > 0)
         && let Some(session) = context.sessions.get_session_mut(read.session)
     {
-        session.credit_bytes += unused_bytes;
+        session.credit_bytes += reserved_bytes - sent_bytes;
+        session.store_credit_bytes -= store_bytes;
     }
 }

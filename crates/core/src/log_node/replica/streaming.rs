@@ -140,6 +140,7 @@ impl Replica {
         StreamRange {
             range: self.limit_range(lsn..end_lsn, u64::MAX),
             is_cached,
+            needs_store: self.needs_store(context, lsn),
         }
     }
 

@@ -13,6 +13,9 @@ use crate::{Term, WriterId};
 /// A writer that still sends other requests announces its own commits, and is probably only slow.
 /// Elections on all its timelines would add load when there is least capacity for it.
 const BUSY_WRITER_TIMEOUT_FACTOR: u32 = 7;
+/// Applies instead while the session's frames are slow to arrive: the timeline's next request may be
+/// in or behind them, and fencing would make the writer send them all again.
+const SLOW_WRITER_TIMEOUT_FACTOR: u32 = 120;
 /// Makes an overloaded node, whose elections are slow, start few of them.
 const MAX_ELECTION_COUNT: usize = 256;
 /// The vote, the announcement and the copy of the tail each wait for the write in flight and their own.
@@ -60,11 +63,17 @@ impl Replica {
             .writer_session
             .filter(|_| !is_fenced)
             .and_then(|session| context.sessions.get_session(session));
+        let slow_frame_time = session.and_then(|session| session.slow_frame_time);
         // The result grows from zero when the session falls silent, which keeps the candidates staggered.
         let session_absence = session.map_or(Some(absence), |session| {
-            (context.now - session.last_request_time).checked_sub(timeout)
+            let input_time = (session.last_request_time).max(slow_frame_time.unwrap_or_default());
+            (context.now - input_time).checked_sub(timeout)
         });
-        let busy_absence = absence.checked_sub(timeout * (BUSY_WRITER_TIMEOUT_FACTOR - 1));
+        let factor = match slow_frame_time.is_some_and(|time| context.now - time < timeout) {
+            true => SLOW_WRITER_TIMEOUT_FACTOR,
+            false => BUSY_WRITER_TIMEOUT_FACTOR,
+        };
+        let busy_absence = absence.checked_sub(timeout * (factor - 1));
         session_absence.min(Some(absence)).max(busy_absence)
     }
 

@@ -21,7 +21,7 @@ pub(super) const DISK_USAGE: DiskUsage = DiskUsage {
 };
 
 pub(super) struct Cluster {
-    now: Instant,
+    pub(super) now: Instant,
     /// Nodes read it only in [`Self::deliver_catalog`], and their own commits never complete.
     pub(super) catalog: Catalog,
     pub(super) nodes: [LogNode; 3],

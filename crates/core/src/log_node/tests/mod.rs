@@ -5,6 +5,7 @@ mod confirmed_commits;
 mod elections;
 mod exclusion;
 mod fixture;
+mod hung_store;
 mod impersonation;
 mod silent_writer;
 mod slow_writes;

@@ -30,3 +30,22 @@ fn probes_commit_a_limited_number_of_tails_and_recovery_the_rest() {
     assert_eq!(count_committed(0, 2), 0, "a probe fences nobody");
     assert_eq!(count_committed(3000, 1), TIMELINE_COUNT as usize);
 }
+
+#[test]
+fn writer_is_not_fenced_while_its_frame_arrives_unless_that_takes_minutes() {
+    for (transfer_seconds, is_fenced) in [(30, false), (130, true)] {
+        let mut cluster = Cluster::start();
+        let sessions = cluster.open_writer();
+        cluster.send_request(sessions[0], build_append());
+        for _ in 0..transfer_seconds * 10 {
+            cluster.run_millis(100);
+            for (node, session) in cluster.nodes.iter_mut().zip(sessions) {
+                node.record_slow_frame(cluster.now, session);
+            }
+        }
+        let term = cluster.fetch_state(NODES[0], TIMELINE).promise.term;
+        assert_eq!(term > Term(1), is_fenced);
+        cluster.run_millis(5000);
+        assert!(cluster.fetch_state(NODES[0], TIMELINE).promise.term > Term(1));
+    }
+}

@@ -18,8 +18,8 @@ const EXTENT_COUNT: u64 = 3000;
 /// The LSN of each byte of each tail object.
 type Objects = BTreeMap<TailId, Vec<u64>>;
 
-fn start_node(timelines: Vec<StoredTimeline>) -> LogNode {
-    let catalog = build_catalog(3, 3, 1, 1);
+pub(super) fn start_node(timelines: Vec<StoredTimeline>) -> LogNode {
+    let catalog = build_catalog(3, 3, 1, timelines.len().max(1) as u128);
     let startup = Startup {
         identity: NodeIdentity {
             cluster: catalog.get_cluster_id(),
@@ -39,7 +39,7 @@ fn start_node(timelines: Vec<StoredTimeline>) -> LogNode {
     LogNode::recover(Instant::ZERO, LogNodeSettings::default(), startup, &catalog).unwrap()
 }
 
-fn start_fragmented_node() -> (LogNode, Objects) {
+pub(super) fn build_empty_metadata() -> ReplicaMetadata {
     let mut node = start_node(Vec::new());
     node.update_replica(TIMELINE, |replica, context| {
         replica.reset_witness(context, Lsn(0))
@@ -49,7 +49,11 @@ fn start_fragmented_node() -> (LogNode, Objects) {
             WriteOperation::SetMetadata { metadata, .. } => Some(metadata),
             _ => None,
         });
-    let mut metadata: ReplicaMetadata = decode_metadata(&metadata.unwrap()).unwrap();
+    decode_metadata(&metadata.unwrap()).unwrap()
+}
+
+fn start_fragmented_node() -> (LogNode, Objects) {
+    let mut metadata = build_empty_metadata();
     metadata
         .extents
         .extend((0..EXTENT_COUNT).map(|sequence| TailExtent {
