@@ -14,3 +14,6 @@ restarts the timeout of each operation that the node has not yet answered.
 
 **Test.** `log_client::timeouts::frame_that_outlasts_the_session_timeout_is_read` and
 `reader::tests::slow_frame_postpones_the_timeout_only_of_unanswered_operations`.
+
+**Same mistake.** Both ends of a gRPC session, which `BodyProgress` now covers:
+`both_ends_of_a_grpc_session_see_the_progress_of_a_slow_message`.

@@ -279,7 +279,7 @@ impl EventLoop {
                 ServerEvent::Closed { session } => self.node.close_session(SessionId(session)),
             }
         }
-        for &session in self.sessions.get_slow_sessions() {
+        for session in self.sessions.take_slow_sessions() {
             (self.node).record_slow_frame(self.clock.now(), SessionId(session));
         }
     }

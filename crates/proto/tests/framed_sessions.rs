@@ -457,3 +457,52 @@ async fn running_client_uses_replaced_tls_files() {
     std::fs::write(get_path(&old_directory, "key.pem"), "").unwrap();
     server.connect(&client, CLIENT_ROLE).await;
 }
+
+/// Returns the address of a proxy for one connection, through which 1 MiB takes over a second.
+async fn start_slow_proxy(server_address: String) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        let client = listener.accept().await.unwrap().0.into_split();
+        let server = TcpStream::connect(server_address)
+            .await
+            .unwrap()
+            .into_split();
+        for (mut input, mut output) in [(client.0, server.1), (server.0, client.1)] {
+            tokio::spawn(async move {
+                let mut buffer = [0; 4096];
+                while let Ok(byte_count @ 1..) = input.read(&mut buffer).await
+                    && output.write_all(&buffer[..byte_count]).await.is_ok()
+                {
+                    tokio::time::sleep(Duration::from_millis(5)).await;
+                }
+            });
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn both_ends_of_a_grpc_session_see_the_progress_of_a_slow_message() {
+    let mut server = TestServer::start(Transport::default(), false).await;
+    let address = start_slow_proxy(server.address.clone()).await;
+    let channel = Transport::default().create_lazy_channel(&address, SERVER);
+    let opening = open_session(channel.unwrap(), build_hello(CLIENT_ROLE));
+    let (opened, (session, _)) = tokio::join!(opening, server.accept_session());
+    let (sender, mut receiver) = opened.unwrap();
+    assert_eq!(receiver.next_batch().await.unwrap(), [FIRST_RESPONSE]);
+    let silence = tokio::time::timeout(Duration::from_millis(200), receiver.next_input());
+    silence.await.unwrap_err();
+    assert!(server.sessions.take_slow_sessions().is_empty());
+
+    sender
+        .send_batch(Vec::from_iter(build_appends().pop()))
+        .unwrap();
+    server.next_event().await;
+    assert!(server.sessions.take_slow_sessions().contains(&session));
+
+    let reply = build_reply(vec![1; MAX_CHUNK_BYTES].into());
+    assert!(server.sessions.send_responses(session, vec![reply.clone()]));
+    assert!(receiver.next_input().await.unwrap().is_none());
+    assert!(receiver.next_batch().await.unwrap() == [reply]);
+}

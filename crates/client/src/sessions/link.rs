@@ -178,7 +178,8 @@ impl Link<'_> {
             return std::future::pending().await;
         };
         loop {
-            self.send_event(PoolEvent::Responses(receiver.next_batch().await?))
+            let responses = receiver.next_input().await?;
+            self.send_event(responses.map_or(PoolEvent::SlowFrame, PoolEvent::Responses))
                 .await;
         }
     }

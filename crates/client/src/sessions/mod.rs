@@ -49,6 +49,7 @@ enum Connection {
 enum PoolEvent {
     Opened(Connection, oneshot::Sender<LinkError>, Vec<Response>),
     Responses(Vec<Response>),
+    SlowFrame,
     Closed,
 }
 
@@ -328,6 +329,7 @@ impl SessionPool {
                 self.push_responses(node, responses, 0);
             }
             PoolEvent::Responses(responses) => self.push_responses(node, responses, 0),
+            PoolEvent::SlowFrame => self.record_input(node, Vec::new()),
             PoolEvent::Closed => drop(self.remove_session(node)),
         }
     }
@@ -354,14 +356,16 @@ impl SessionPool {
     fn push_responses(&mut self, node: NodeId, responses: Vec<Response>, byte_count: usize) {
         let timelines = responses.iter().filter_map(Response::get_timeline);
         self.pacer.record_messages(timelines, byte_count);
-        if self.sessions.contains_key(&node) && !responses.is_empty() {
+        if !responses.is_empty() {
             self.record_input(node, responses);
         }
     }
 
     fn record_input(&mut self, node: NodeId, responses: Vec<Response>) {
-        self.peers.record_response(self.clock.now(), node);
-        (self.events).push_back((node, LinkEvent::Responses(responses)));
+        if self.sessions.contains_key(&node) {
+            self.peers.record_response(self.clock.now(), node);
+            (self.events).push_back((node, LinkEvent::Responses(responses)));
+        }
     }
 
     fn check_silence(&mut self) {

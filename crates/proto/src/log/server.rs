@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tonic::{Code, Status, Streaming};
 use walbroker_core::protocol::{Hello, Request, Response, SessionError, SessionRole};
@@ -24,6 +26,9 @@ const MAX_EVENT_BYTES: usize = 8 << 20;
 
 /// What an event counts toward [`MAX_EVENT_BYTES`] besides its requests.
 const EVENT_OVERHEAD_BYTES: usize = 128;
+
+/// The sessions that have received more of a slow message since the event loop last took them.
+pub(super) type SlowSessions = Arc<Mutex<FxHashSet<u64>>>;
 
 /// Sends the responses of one session.
 pub type ResponseSender = BatchSender<Response>;
@@ -144,6 +149,7 @@ pub struct LogService {
     /// Consumers and peers.
     pub node_events: SessionEvents,
     pub(super) next_session: Arc<AtomicU64>,
+    pub(super) slow_sessions: SlowSessions,
 }
 
 /// Creates the service of a log node that listens on `transport`.
@@ -151,17 +157,20 @@ pub fn create_log_service(transport: Transport) -> LogService {
     let (clients, client_events) = create_event_channel();
     let (nodes, node_events) = create_event_channel();
     let next_session = Arc::new(AtomicU64::new(1));
+    let slow_sessions = SlowSessions::default();
     let acceptor = SessionAcceptor {
         transport,
         clients,
         nodes,
         next_session: next_session.clone(),
+        slow_sessions: slow_sessions.clone(),
     };
     LogService {
         routes: Routes::new(LogServer::new(acceptor)),
         client_events,
         node_events,
         next_session,
+        slow_sessions,
     }
 }
 
@@ -170,6 +179,7 @@ struct SessionAcceptor {
     clients: EventSender,
     nodes: EventSender,
     next_session: Arc<AtomicU64>,
+    slow_sessions: SlowSessions,
 }
 
 #[tonic::async_trait]
@@ -198,6 +208,7 @@ impl Log for SessionAcceptor {
             session,
             batches,
             events,
+            slow_sessions: self.slow_sessions.clone(),
         };
         tokio::spawn(reader.run_session(hello, first_batch, queue.sender, queue.closed));
         Ok(create_stream_response(queue.batches.boxed()))
@@ -208,6 +219,7 @@ struct SessionReader {
     session: u64,
     batches: SessionRequests<LogRequestBatch>,
     events: EventSender,
+    slow_sessions: SlowSessions,
 }
 
 impl SessionReader {
@@ -257,11 +269,18 @@ impl SessionReader {
                     .send_event(SessionEvent::Requests { session, requests })
                     .await?;
             }
-            batch = self
-                .batches
-                .message()
-                .await?
+            batch = (self.receive_batch().await?)
                 .ok_or_else(|| Status::unavailable("the client ended the session"))?;
+        }
+    }
+
+    async fn receive_batch(&mut self) -> Result<Option<LogRequestBatch>, Status> {
+        let progress = self.batches.progress.clone();
+        loop {
+            if let Some(result) = progress.await_message(self.batches.message()).await {
+                return result;
+            }
+            self.slow_sessions.lock().insert(self.session);
         }
     }
 }

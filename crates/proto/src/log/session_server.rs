@@ -7,14 +7,14 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use futures::FutureExt;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
 use tonic::Status;
 use walbroker_core::flow::{Account, MemoryBudget};
 use walbroker_core::protocol::{Hello, Request, Response, SessionError, SessionRole};
 
 use super::opening::accept_framed_session;
-use super::server::{HELLO_TIMEOUT, convert_session_error};
+use super::server::{HELLO_TIMEOUT, SlowSessions, convert_session_error};
 use super::session_memory::{STALL_TIMEOUT, SessionMemory, SessionUsage};
 use super::{
     BatchItem, ResponseSender, SessionEvent, SessionEvents, SocketSet, create_log_service,
@@ -98,7 +98,7 @@ pub struct SessionServer {
     sessions: FxHashMap<u64, Session>,
     /// The framed sessions that this iteration has yet to read: nodes, then clients.
     ready_classes: [VecDeque<u64>; 2],
-    slow_sessions: Vec<u64>,
+    slow_sessions: SlowSessions,
     iteration: u64,
     memory: MemoryBudget,
     stall_check_time: Instant,
@@ -130,7 +130,7 @@ impl SessionServer {
                 .map(|events| GrpcClass { events, head: None }),
             sessions: FxHashMap::default(),
             ready_classes: Default::default(),
-            slow_sessions: Vec::new(),
+            slow_sessions: service.slow_sessions,
             iteration: 0,
             memory,
             stall_check_time: Instant::now(),
@@ -170,13 +170,12 @@ impl SessionServer {
     /// Finds the sessions that have input, and continues blocked writes.
     pub fn start_iteration(&mut self) {
         self.iteration += 1;
-        self.slow_sessions.clear();
         self.poll_sockets();
     }
 
-    /// Returns the sessions of which this iteration has read part of a frame that is slow to arrive.
-    pub fn get_slow_sessions(&self) -> &[u64] {
-        &self.slow_sessions
+    /// Returns the sessions that have sent more of a slow, incomplete frame since the last call.
+    pub fn take_slow_sessions(&mut self) -> FxHashSet<u64> {
+        std::mem::take(&mut self.slow_sessions.lock())
     }
 
     fn poll_sockets(&mut self) {
@@ -342,7 +341,9 @@ impl SessionServer {
                     let (usage, _) = self.sockets.get_usage(session);
                     state.memory.reserve_frame(usage.input);
                     state.usage.1 += received.byte_count;
-                    (self.slow_sessions).extend(received.has_slow_frame.then_some(session));
+                    if received.has_slow_frame {
+                        self.slow_sessions.lock().insert(session);
+                    }
                     self.ready_classes[class].extend(received.has_more.then_some(session));
                     if !received.items.is_empty() {
                         let requests = received.items;

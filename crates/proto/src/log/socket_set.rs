@@ -20,12 +20,11 @@ use super::queue::ItemQueue;
 use super::session_memory::{BufferUsage, SessionUsage, UNCHARGED_BYTES};
 use super::{BatchItem, decode_frames};
 use crate::Socket;
+use crate::transport::body_progress::SLOW_FRAME_INTERVAL;
 
 /// The size of one read. Small items pin the buffer of their read for as long as they live.
 const READ_BYTES: usize = 128 << 10;
 const MAX_EVENT_COUNT: usize = 1024;
-/// See [`Received::has_slow_frame`]. It is well below every timeout for silence.
-const SLOW_FRAME_INTERVAL: Duration = Duration::from_millis(50);
 
 struct Session<Output> {
     socket: Socket,

@@ -17,6 +17,8 @@ use tonic::body::Body;
 use tonic::codegen::http::{self, HeaderMap};
 use tonic::{Request, Response, Status, Streaming};
 
+use super::body_progress::BodyProgress;
+
 /// The compression flag and the length of a gRPC message.
 pub(crate) const PREFIX_BYTES: usize = 5;
 
@@ -87,6 +89,7 @@ fn encode_message(message: &impl Message) -> Result<Frame<Bytes>, Status> {
 /// The request messages of a `Session` call.
 pub struct SessionRequests<T> {
     messages: BoxStream<'static, Result<Bytes, Status>>,
+    pub(crate) progress: BodyProgress,
     message_type: PhantomData<T>,
 }
 
@@ -96,8 +99,11 @@ impl<T: Message + Default> SessionRequests<T> {
     pub fn new(mut request: Request<Streaming<T>>, max_message_bytes: usize) -> Self {
         let body = request.extensions_mut().remove::<SharedBody>();
         let body = body.expect("the listener shares a session's body");
+        let progress = BodyProgress::default();
+        let body = progress.clone().watch_body(body.into_body());
         Self {
-            messages: split_messages(body.into_body(), max_message_bytes, |_| Ok(())).boxed(),
+            progress,
+            messages: split_messages(body, max_message_bytes, |_| Ok(())).boxed(),
             message_type: PhantomData,
         }
     }

@@ -4,6 +4,7 @@
 mod accept;
 #[cfg(feature = "server")]
 mod authority;
+pub(crate) mod body_progress;
 #[cfg(feature = "server")]
 mod call_memory;
 mod connector;
