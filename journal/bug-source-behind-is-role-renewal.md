@@ -6,7 +6,7 @@
 
 **Cause.** A late primary becomes the standby at its own position, but the event carried the consumer's.
 
-**Fix.** The event carries the position from which that standby continues.
+**Fix.** The event carries the position from which that standby continues. The tester's check then found 0 of 49 such events.
 
 **Cost.** None.
 

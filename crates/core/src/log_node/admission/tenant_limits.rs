@@ -232,6 +232,9 @@ mod tests {
         for id in 0..100 {
             request_bytes(&mut bucket, 0, id, 2 * RATE);
         }
+        for id in 1..100 {
+            assert_eq!(request_bytes(&mut bucket, 0, id, 1000), 1000);
+        }
         for millis in (0..1500).step_by(100) {
             request_bytes(&mut bucket, millis, 0, 2 * RATE);
         }

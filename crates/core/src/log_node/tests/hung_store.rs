@@ -10,16 +10,17 @@ use crate::storage::StoredTimeline;
 use crate::{Lsn, StreamEpoch, Term};
 
 const TRIMMED_IDS: std::ops::Range<u128> = 2..300;
+const SEGMENT_BYTES: u64 = 16 << 20;
 const LOCAL_BYTES: u64 = 40 << 20;
 const NOW: Instant = Instant::ZERO;
 const SESSION: SessionId = SessionId(0);
 
 /// Only [`TIMELINE`] is on the disk.
-fn start_session(role: SessionRole, trimmed_bytes: u64) -> LogNode {
+fn start_session(role: SessionRole) -> LogNode {
     let mut metadata = build_empty_metadata();
-    let trimmed = TRIMMED_IDS.map(|id| (id.into(), trimmed_bytes, trimmed_bytes));
+    let trimmed = TRIMMED_IDS.map(|id| (id.into(), SEGMENT_BYTES, SEGMENT_BYTES));
     let timelines = (trimmed.chain([(TIMELINE, 0, LOCAL_BYTES)])).map(|(timeline, start, end)| {
-        metadata.acceptor.commit_lsn = Lsn(end);
+        (metadata.spec.id, metadata.acceptor.commit_lsn) = (timeline, Lsn(end));
         StoredTimeline {
             timeline,
             start_lsn: Lsn(start),
@@ -60,7 +61,7 @@ fn send_request(node: &mut LogNode, timeline: TimelineId, body: RequestBody) -> 
                 };
                 byte_count += match body {
                     ReplyBody::Data(message) => message.data.len() as u64,
-                    ReplyBody::Read(reply) => reply.data.len() as u64,
+                    ReplyBody::Read(reply) if !reply.data.is_empty() => reply.data.len() as u64,
                     body => panic!("expected data, but received {body:?}"),
                 };
             }
@@ -74,7 +75,7 @@ fn send_request(node: &mut LogNode, timeline: TimelineId, body: RequestBody) -> 
 fn local_read_passes_hung_reads_of_a_client_or_a_node() {
     let peer_role = start_node(Vec::new()).get_session_options().role;
     for role in [SessionRole::Client { tenant: None }, peer_role] {
-        let mut node = start_session(role, 1 << 20);
+        let mut node = start_session(role);
         let read = RequestBody::Read(Read {
             request_id: 1,
             lsn: Lsn(0),
@@ -93,21 +94,26 @@ fn local_stream_passes_hung_streams_of_its_session() {
         node: crate::catalog::tests::PAGE_SERVER,
         tenant: None,
     };
-    let subscribe = RequestBody::Subscribe(Subscribe {
-        epoch: StreamEpoch {
-            claim: StreamEpoch::FOLLOWER_CLAIM,
-            counter: 1,
-        },
-        lsn: Lsn(0),
-        term: Term(0),
-        max_copy_rate: None,
-    });
+    let build_subscribe = |lsn| {
+        RequestBody::Subscribe(Subscribe {
+            epoch: StreamEpoch {
+                claim: StreamEpoch::FOLLOWER_CLAIM,
+                counter: 1,
+            },
+            lsn,
+            term: Term(0),
+            max_copy_rate: None,
+        })
+    };
     for trimmed_bytes in [64 << 10, 1 << 20] {
-        let mut node = start_session(role, trimmed_bytes);
+        let mut node = start_session(role);
+        let subscribe = build_subscribe(Lsn(SEGMENT_BYTES - trimmed_bytes));
         for id in TRIMMED_IDS {
             assert_eq!(send_request(&mut node, id.into(), subscribe.clone()), 0);
         }
-        let mut byte_count = send_request(&mut node, TIMELINE, subscribe.clone());
+        let session = node.context.sessions.get_session(SESSION).unwrap();
+        assert!(!session.waiting_streams.is_empty());
+        let mut byte_count = send_request(&mut node, TIMELINE, build_subscribe(Lsn(0)));
         let mut total_bytes = byte_count;
         // A consumer returns no less credit than this.
         while byte_count >= STREAM_WINDOW_BYTES / 8 {
