@@ -7,7 +7,7 @@
 **Cause.** The coordinator's client has a timeout of 1 s, and any error was final.
 
 **Fix.** After a transient error, a churned creation or deletion is repeated until it succeeds, appears in the catalog, or the run's
-deadline passes.
+deadline passes. At first `scenario run` retried too. A model tester noted that this eased every scenario with churn, so it does not.
 
 **Cost.** None.
 

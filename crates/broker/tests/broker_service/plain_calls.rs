@@ -276,3 +276,22 @@ async fn watched_timeline_counts_as_five_registrations_until_its_watch_ends() {
         );
     }
 }
+
+#[tokio::test]
+async fn known_issue_repeated_publish_does_not_repeat_is_new_session() {
+    let broker = TestBroker::start_plaintext();
+    let mut stub = broker.create_stub(&Transport::default());
+    let request = create_publish_request(1, TIMELINE, 1);
+    let lost_response = stub.publish(request.clone()).await.unwrap();
+    assert!(lost_response.get_ref().is_new_session);
+    let shows = !stub
+        .publish(request)
+        .await
+        .unwrap()
+        .get_ref()
+        .is_new_session;
+    assert!(
+        shows,
+        "known issue no longer shows: the repetition has the flag; remove it from the README and invert this test"
+    );
+}

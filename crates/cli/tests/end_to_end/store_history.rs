@@ -546,8 +546,8 @@ async fn bytes_after_a_lost_tail_object_survive_the_recovery_and_a_reboot() {
         let is_lost = reports
             .iter()
             .all(|report| report.contains(&spec.id.to_string()));
-        for (name, report) in LOG_NODES.iter().zip(&reports) {
-            lost_count += usize::from(report.contains(&spec.id.to_string()));
+        lost_count += usize::from(is_lost);
+        for name in LOG_NODES {
             wait_until("the report predicts the read", async || {
                 let read = reader
                     .read_replica(name.get_node_id().unwrap(), spec.id, Lsn(0), 100)

@@ -37,6 +37,8 @@ pub(super) struct Coordinator {
     pub(super) evidence_directory: PathBuf,
     /// The last replicas of each timeline that has a lifetime.
     pub(super) churned_replicas: RefCell<BTreeMap<TimelineIndex, Vec<NodeId>>>,
+    /// In a local run, a failed catalog change fails the scenario.
+    pub(super) retries_catalog_changes: bool,
     manifest: Manifest,
     settings: RunSettings,
     events: EventLog,
@@ -69,6 +71,7 @@ impl Coordinator {
             .await?,
             writers: RefCell::new(Writers::new(writer_binary, evidence_directory, settings)),
             churned_replicas: RefCell::default(),
+            retries_catalog_changes: false,
             manifest,
             evidence_directory: evidence_directory.to_owned(),
             settings: run.clone(),

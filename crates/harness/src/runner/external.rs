@@ -34,7 +34,8 @@ pub async fn run_load(settings: RunSettings, client: ClientSettings) -> Result<(
         nodes,
         writer_indexes: Vec::new(),
     };
-    let coordinator = Coordinator::connect(&settings, directory, client, manifest).await?;
+    let mut coordinator = Coordinator::connect(&settings, directory, client, manifest).await?;
+    coordinator.retries_catalog_changes = true;
     coordinator.run_load(std::future::ready(Ok(()))).await?;
     // The nodes' last events precede the read-back, but may not have been forwarded yet.
     tokio::time::sleep(10 * FORWARD_INTERVAL).await;

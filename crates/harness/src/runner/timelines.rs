@@ -194,7 +194,7 @@ impl Coordinator {
         let mut is_uncertain = false;
         while let Err(error) = commit().await {
             is_uncertain |= error.downcast_ref().is_some_and(StoreError::is_transient);
-            if !is_uncertain || self.get_deadline() < get_time() {
+            if !self.retries_catalog_changes || !is_uncertain || self.get_deadline() < get_time() {
                 return Err(error);
             }
             sleep(POLL_INTERVAL).await;

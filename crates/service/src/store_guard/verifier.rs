@@ -345,9 +345,7 @@ mod tests {
 
     #[tokio::test]
     async fn read_object_is_refused_only_after_a_denial() {
-        for (delay_ms, has_object, is_accepted) in
-            [(0, true, true), (1_000_000, false, true), (0, false, false)]
-        {
+        for (delay_ms, has_object, is_accepted) in [(0, true, true), (0, false, false)] {
             let mocks = (0..3).map(|_| build_mock(delay_ms, has_object, true));
             let (verifier, object, _directory) = start_fleet(true, mocks).await;
             // After a failure, the second call starts no round.
@@ -358,6 +356,17 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[tokio::test]
+    async fn known_issue_manifest_of_a_clone_is_accepted_while_no_log_node_answers() {
+        let mocks = (0..3).map(|_| build_mock(1_000_000, false, true));
+        let (verifier, object, _directory) = start_fleet(true, mocks).await;
+        let shows = verifier.require_no_denial(&object).await.is_ok();
+        assert!(
+            shows,
+            "known issue no longer shows: the object is refused; remove it from the README and invert this test"
+        );
     }
 
     #[tokio::test]
