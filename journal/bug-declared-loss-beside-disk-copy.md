@@ -13,7 +13,7 @@ it has stored as confirmed, or if they know no opening as late as the one that i
 **Cost.** That start takes longer to fail. The second rule can raise a false alarm, if a writer and this node died together while only this node had heard of its
 re-election. `timeline repair` clears it.
 
-**Remainder.** An append writes no metadata, so bytes since the last metadata write of the same opening look like an uncommitted tail. A removed node that was never
-rebooted deletes its replicas without this comparison. Nothing copies the bytes back.
+**Remainder.** An append writes no metadata, so bytes since the last metadata write of the same opening look like an uncommitted tail.
+Nothing copies the bytes back.
 
 **Test.** `known_issue_declared_loss_beside_an_old_disk_is_silent_until_the_removed_node_starts`, which also checks the alarm.

@@ -16,5 +16,8 @@ quorum has promised a later opening, and the writer is fenced. No acknowledged b
 
 **Tried.** The first version reported a lost log, in seed 23635, when its voters had witnessed bytes that only the refusing replica held. That now means `Fenced`.
 
+Letting a promise expire while no replica follows its term was rejected by reading. Three equal votes open a writer before any replica follows, so two
+replicas with such a promise can also be the voters of a real successor. Only the third replica's answer tells the two apart.
+
 **Tests.** `promises_to_earlier_failed_openings_fence_no_writer`, `writer_is_fenced_if_its_voters_have_witnessed_the_bytes_of_a_successor`,
 `known_issue_copied_promise_to_a_failed_opening_fences_a_writer`.

@@ -10,6 +10,4 @@
   the log nodes run.
 - **Test:** `page_server_does_not_register_on_a_copy_that_the_log_nodes_refuse`.
 
-A log node with an empty disk can still register on such a copy. The second copy must then delete the extra batch. With no peer
-answering, it cannot tell a copy from the only store of a stopped fleet, so it would have to wait as a page server does. That was
-not tried: `known_issue_empty_disk_registers_on_an_outdated_copy_while_no_log_node_answers`.
+For a log node with an empty disk, see [bug-empty-disk-forks-copy](bug-empty-disk-forks-copy.md).

@@ -12,9 +12,5 @@ another replica.
 
 **Cost.** While all replicas of a timeline are suspended, as after a restore of the bucket, its trimmed log is unreadable.
 
-**Still open.** The node serves the copy until its next check, for up to a minute. Two fixes were considered and not built. A
-cross-check of each read would make reads wait for absent peers. A local record of each trimmed segment's digest needs a new file
-that moves with its replica.
-
-**Tests.** `suspended_node_serves_no_segment_of_the_copy`. The open part has
-`known_issue_node_serves_a_diverged_copy_until_it_is_suspended`.
+**Test.** `suspended_node_serves_no_segment_of_the_copy`. For the time before the suspension, see
+[bug-copy-served-before-suspension](bug-copy-served-before-suspension.md).

@@ -8,5 +8,4 @@
 - **Cost.** A new section in such batches and in snapshots, about 20 bytes per changed timeline. A committer or snapshot of 0.4.0 omits it,
   which gives the old behaviour.
 - **Tests.** `replica_that_skips_a_consumer_change_and_its_reversal_resets_the_claim_once`, `consumer_versions_are_stored`.
-- **Remainder, from reading.** An unverified replica can inherit the old claim from a peer that has not yet received either change.
-  Another change there and back clears it.
+- For a lagging peer, see [bug-outdated-claim-inherited](bug-outdated-claim-inherited.md).

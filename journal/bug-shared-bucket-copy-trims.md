@@ -23,8 +23,7 @@ Trimming waits for one more round trip to the store. The slowest of 36,000 new s
 leads back after a trim. In another, nothing happens. Until the name leads back, every node gets the same contents and listings in
 both, and the second run must trim.
 
-**Also open.** A replica below its peers' trim point discards its log without a comparison while its store fails or is suspended,
-because commits may need it. So does a replica that has moved away.
+Catch-up and moves are in [bug-uncompared-log-discarded](bug-uncompared-log-discarded.md).
 
 **Tests.** `replica_on_the_original_trims_no_segment_that_only_the_copy_has`, and `comparison.rs` in the simulation. The open part
 has `known_issue_all_replicas_on_one_copy_trim_segments_that_the_original_lacks`.

@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::Sleep;
 use walbroker_client::internal::{Clock, Pacer, SessionPool, reset_timer};
 use walbroker_client::progress::{Participant, ProgressClient, Reporter};
+use walbroker_core::NodeId;
 use walbroker_core::admission::AdmissionError;
 use walbroker_core::catalog::Catalog;
 use walbroker_core::log_node::{
@@ -29,6 +30,7 @@ use crate::disk::{Disk, InlineWrite};
 use crate::health::HealthHooks;
 use crate::metrics::Metrics;
 use crate::read_ahead::Prefetcher;
+use crate::removed_disk::{NodeRemoved, is_node_removed};
 use crate::startup::RecoveredNode;
 use crate::tasks::{ReadBatch, Storage};
 
@@ -52,6 +54,7 @@ pub(crate) struct EventLoop {
     sessions: SessionServer,
     peers: SessionPool,
     progress: ProgressClient,
+    node_id: NodeId,
     catalog: CatalogClient,
     catalog_versions: watch::Receiver<Arc<Catalog>>,
     disk: Disk,
@@ -126,6 +129,7 @@ impl EventLoop {
                 context.transport.clone(),
                 verifier,
             ),
+            node_id: identity.node,
             catalog,
             catalog_versions,
             health: HealthHooks::new(settings, metrics.health.clone(), inspections),
@@ -224,6 +228,9 @@ impl EventLoop {
             updates = self.progress.next_updates() => self.node.handle_reports(self.clock.now(), &updates.reports),
             Ok(()) = self.catalog_versions.changed() => {
                 let catalog = self.catalog_versions.borrow_and_update().clone();
+                if is_node_removed(&catalog, self.node_id) && self.node.get_statistics().load.timeline_count > 0 {
+                    return Err(NodeRemoved(self.node_id).into());
+                }
                 self.node.handle_catalog(self.clock.now(), &catalog);
             }
             Some(inspection) = self.health.inspections.recv() => self.health.answer_inspection(self.clock.now(), &mut self.node, inspection),
@@ -325,8 +332,8 @@ impl EventLoop {
         match action {
             Action::Read { task, plan } => {
                 if !self.read_batch.try_add_read(task, &plan) {
-                    let (store, now) = (self.catalog.get_store(), self.clock.now());
-                    let blocks = self.prefetcher.take_blocks(store, now, &plan);
+                    let (reader, now) = (&self.storage.segment_reader, self.clock.now());
+                    let blocks = self.prefetcher.take_blocks(reader, now, &plan);
                     self.start_task(|storage| storage.read_log(task, plan, blocks));
                 } else if self.read_batch.is_full() {
                     self.start_read_batch();

@@ -13,6 +13,7 @@ mod read_ahead;
 mod registration_file;
 mod removed_disk;
 mod replacement;
+mod segment_reader;
 mod settings;
 mod startup;
 mod store_recovery;
@@ -90,6 +91,9 @@ pub async fn run_log_node(
                 history.is_duplicate = true;
                 file.save_history(&history)?;
                 return Err(error);
+            }
+            Err(error) if error.is::<removed_disk::NodeRemoved>() => {
+                tracing::warn!(%error, "reopening the disk to compare it with the current replicas");
             }
             result => return result,
         }

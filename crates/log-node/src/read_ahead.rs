@@ -13,7 +13,8 @@ use walbroker_core::Instant;
 use walbroker_core::flow::{Account, MemoryBudget};
 use walbroker_core::links::{HedgePolicy, HedgeSettings};
 use walbroker_core::log_node::{Block, ReadAhead, ReadPart, ReadPlan};
-use walbroker_remote_store::RemoteStore;
+
+use crate::segment_reader::SegmentReader;
 
 const HEDGE_SETTINGS: HedgeSettings = HedgeSettings {
     min_delay: Duration::from_millis(40),
@@ -85,18 +86,17 @@ impl Prefetcher {
     /// Takes the blocks of `plan`, and requests those that follow it.
     pub(crate) fn take_blocks(
         &mut self,
-        store: &RemoteStore,
+        reader: &Arc<SegmentReader>,
         now: Instant,
         plan: &ReadPlan,
     ) -> PrefetchedBlocks {
         PrefetchedBlocks(self.read_ahead.handle_read(now, plan, |range| {
-            let (store, timeline, segment_size) = (store.clone(), plan.timeline, plan.segment_size);
+            let (reader, timeline, segment_size) =
+                (reader.clone(), plan.timeline, plan.segment_size);
             let hedger = self.hedger.clone();
             let task = AbortOnDropHandle::new(tokio::spawn(async move {
-                let read_block = || {
-                    (store.read_segment_range(timeline, segment_size, range.clone()))
-                        .map(Result::ok)
-                };
+                let read_block =
+                    || (reader.read_range(timeline, segment_size, range.clone())).map(Result::ok);
                 hedger
                     .run_request(range.end - range.start, read_block)
                     .await

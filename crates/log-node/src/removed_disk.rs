@@ -6,7 +6,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use walbroker_client::LogReader;
 use walbroker_core::NodeId;
-use walbroker_core::catalog::{NodeState, TimelineSpec};
+use walbroker_core::catalog::{Catalog, NodeState, TimelineSpec};
 use walbroker_core::log_node::find_lost_lsn;
 use walbroker_core::protocol::SessionRole;
 use walbroker_core::storage::{StoredState, StoredTimeline};
@@ -16,17 +16,26 @@ use walbroker_remote_store::CatalogClient;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PARALLEL_TIMELINE_COUNT: usize = 512;
 
-/// If `node` was removed, compares `stored` with the current replicas, and adds the result to `error`.
+/// Ends an incarnation before it deletes replicas that may hold the only copy of a commit.
+#[derive(Debug, thiserror::Error)]
+#[error("node {0} was removed while it held replicas")]
+pub(crate) struct NodeRemoved(pub(crate) NodeId);
+
+pub(crate) fn is_node_removed(catalog: &Catalog, node: NodeId) -> bool {
+    (catalog.get_node(node)).is_some_and(|spec| spec.state == NodeState::Removed)
+}
+
+/// If `node` was removed, compares `stored` with the current replicas. Fails if it has lost commits,
+/// or cannot be compared.
 pub(crate) async fn report_lost_commits(
     transport: &Transport,
     client: &CatalogClient,
     node: NodeId,
     stored: &StoredState,
-    mut error: anyhow::Error,
-) -> anyhow::Error {
+) -> anyhow::Result<()> {
     let catalog = client.get_catalog();
-    if (catalog.get_node(node)).is_none_or(|spec| spec.state != NodeState::Removed) {
-        return error;
+    if !is_node_removed(&catalog, node) {
+        return Ok(());
     }
     let generation = catalog.get_quorum_generation(node);
     let role = SessionRole::Peer { node, generation };
@@ -45,19 +54,25 @@ pub(crate) async fn report_lost_commits(
             None => unchecked_count += 1,
         }
     }
-    if unchecked_count > 0 {
-        error = error.context(format!(
-            "{unchecked_count} timelines in data_directory could not be compared with a verified quorum"
-        ));
-    }
+    let mut messages = Vec::new();
     if !ids.is_empty() {
-        error = error.context(format!(
+        messages.push(format!(
             "keep data_directory, which has the only copy of committed bytes. Timelines with lost bytes ({}): {}",
             ids.len(),
             ids.join(" ")
         ));
     }
-    error
+    if unchecked_count > 0 {
+        messages.push(format!(
+            "{unchecked_count} timelines in data_directory could not be compared with a verified quorum"
+        ));
+    }
+    anyhow::ensure!(
+        messages.is_empty(),
+        "node {node} was removed: {}",
+        messages.join("; ")
+    );
+    Ok(())
 }
 
 /// Returns whether the log has lost bytes of `stored`, or `None` if they cannot be compared.

@@ -1,5 +1,6 @@
 //! Opening the disk and the catalog, and taking a generation if the disk may be old.
 
+use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,12 +8,12 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::task::spawn_blocking;
 use walbroker_client::internal::Clock;
-use walbroker_core::ClusterId;
 use walbroker_core::admission::DiskState;
 use walbroker_core::catalog::CatalogScope;
 use walbroker_core::log_node::{
     DiskVerification, LogNode, NodeIdentity, Startup, read_catalog_position,
 };
+use walbroker_core::{ClusterId, Generation};
 use walbroker_log_store::{
     LogStore, LogStoreSettings, OsFileSystem, Recovery, Verification, read_identity,
 };
@@ -20,7 +21,7 @@ use walbroker_proto::Transport;
 use walbroker_remote_store::{
     CatalogClient, HistoryFile, RemoteStore, read_tail_substitution, retry_transient,
 };
-use walbroker_service::{NodeServer, StoreGuard};
+use walbroker_service::{LocalHistory, NodeServer, StoreGuard};
 
 use crate::LogNodeSettings;
 use crate::disk::{Disk, measure_usage};
@@ -28,6 +29,8 @@ use crate::registration_file::RegistrationFile;
 use crate::removed_disk::report_lost_commits;
 
 const STORE_ACCESS_TIMEOUT: Duration = Duration::from_secs(1);
+/// Exists in the cache directory while the cached catalog rests only on an unchecked store.
+const UNCONFIRMED_FLAG_NAME: &str = "unconfirmed";
 
 pub(crate) struct RecoveredNode {
     pub(crate) node: LogNode,
@@ -77,9 +80,23 @@ pub(crate) async fn recover_node(
     };
     let mut verification = DiskVerification::from(&recovery.verification);
     let registered_address = (catalog.get_catalog().get_node(id)).map(|spec| spec.address.clone());
-    if verification != DiskVerification::Verified || registered_address.as_deref() != Some(address)
+    let flag_path = get_cache_directory(settings).join(UNCONFIRMED_FLAG_NAME);
+    let is_catalog_unconfirmed = flag_path.try_exists()?;
+    let history = match store.get_incarnation().generation {
+        Generation(0) => LocalHistory::Empty,
+        _ if is_catalog_unconfirmed => LocalHistory::WithoutCatalog,
+        _ => LocalHistory::Complete,
+    };
+    if is_catalog_unconfirmed
+        || verification != DiskVerification::Verified
+        || registered_address.as_deref() != Some(address)
     {
-        guard.check_before_commit(address).await?;
+        guard.check_before_commit(address, history).await?;
+    }
+    if is_catalog_unconfirmed {
+        std::fs::remove_file(&flag_path)?;
+        // A flag that reappeared after a power loss would discard a cache that a recovery needs.
+        File::open(get_cache_directory(settings))?.sync_all()?;
     }
     let file = RegistrationFile::new(data_directory, id);
     let disk = DiskState {
@@ -96,12 +113,10 @@ pub(crate) async fn recover_node(
             file.save_history(&disk.history)
         })
         .await;
-    let new_generation = match registration {
-        Ok(generation) => generation,
-        Err(error) => {
-            return Err(report_lost_commits(transport, &catalog, id, &recovery.state, error).await);
-        }
-    };
+    // A later version could remove the node, and delete its replicas without a comparison.
+    let first_catalog = catalog.get_catalog();
+    report_lost_commits(transport, &catalog, id, &recovery.state).await?;
+    let new_generation = registration?;
     let mut identity = NodeIdentity {
         cluster,
         node: id,
@@ -142,7 +157,7 @@ pub(crate) async fn recover_node(
         clock.now(),
         settings.to_core_settings(),
         startup,
-        &catalog.get_catalog(),
+        &first_catalog,
     )
     .with_context(|| format!("cannot read data_directory {}", data_directory.display()))?;
     if let Some(generation) = new_generation {
@@ -182,6 +197,10 @@ pub(crate) async fn open_inputs(
     if let Some(position) = recovered.or(applied) {
         remote.expect_position(position);
     }
+    let flag_path = get_cache_directory(settings).join(UNCONFIRMED_FLAG_NAME);
+    if flag_path.try_exists()? {
+        CatalogClient::remove_cache(get_cache_directory(settings))?;
+    }
     let catalog = retry_transient(|| {
         CatalogClient::open_for_log_node(
             remote.clone(),
@@ -190,6 +209,14 @@ pub(crate) async fn open_inputs(
         )
     })
     .await?;
+    if disk.is_some()
+        && catalog
+            .find_follower()
+            .is_some_and(|follower| !follower.is_cached)
+    {
+        File::create(&flag_path)
+            .with_context(|| format!("cannot create {}", flag_path.display()))?;
+    }
     let cluster = catalog.get_catalog().get_cluster_id();
     if let Some(disk) = disk.as_ref().filter(|disk| disk.cluster != cluster) {
         anyhow::bail!(

@@ -21,6 +21,7 @@ use walbroker_service::ObjectVerifier;
 
 use crate::peer_reader::{PeerReader, read_from_peers};
 use crate::read_ahead::PrefetchedBlocks;
+use crate::segment_reader::SegmentReader;
 
 const MAX_DISK_READ_COUNT: usize = 4;
 const MAX_TAIL_DELETION_COUNT: usize = 16;
@@ -62,6 +63,7 @@ pub(crate) struct Storage {
     generation: Generation,
     reader: LogReader,
     remote: RemoteStore,
+    pub(crate) segment_reader: Arc<SegmentReader>,
     verifier: Arc<ObjectVerifier>,
     catalog: CatalogClient,
     peers: Arc<Mutex<PeerReader>>,
@@ -83,6 +85,10 @@ impl Storage {
         verifier: Arc<ObjectVerifier>,
     ) -> Self {
         Self {
+            segment_reader: Arc::new(SegmentReader::new(
+                catalog.get_store().clone(),
+                verifier.clone(),
+            )),
             verifier,
             peers: Arc::new(PeerReader::new(identity, catalog.clone(), transport).into()),
             node: identity.node,
@@ -277,8 +283,8 @@ impl Storage {
         let timeline = plan.timeline;
         Ok(match part {
             ReadPart::Segment(range) => {
-                self.remote
-                    .read_segment_range(timeline, plan.segment_size, range)
+                self.segment_reader
+                    .read_range(timeline, plan.segment_size, range)
                     .await?
             }
             ReadPart::Tail(tail, range) => {

@@ -172,6 +172,7 @@ impl PageService {
             lsn: lsn.0,
             page_durable_lsn: snapshot.recent.durable_lsn.0,
             is_uncached: false,
+            discarded_lsn: snapshot.recent.discarded_lsn.0,
         })
     }
 

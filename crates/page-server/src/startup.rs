@@ -15,7 +15,7 @@ use walbroker_proto::Routes;
 use walbroker_proto::v1::pages_server::PagesServer;
 use walbroker_remote_store::{CatalogClient, RemoteStore, make_path_private, retry_transient};
 use walbroker_service::{
-    HealthMonitor, NodeServer, ServiceContext, StoreGuard, add_catalog_services,
+    HealthMonitor, LocalHistory, NodeServer, ServiceContext, StoreGuard, add_catalog_services,
     release_free_memory_above, set_allocator_thresholds,
 };
 
@@ -115,7 +115,9 @@ pub async fn run_page_server(
             )
         };
         let mut guard = StoreGuard::new(node, transport.clone(), catalog.clone(), None);
-        guard.check_before_commit(&address).await?;
+        guard
+            .check_before_commit(&address, LocalHistory::Empty)
+            .await?;
         let generation = server
             .register_node(&catalog, &settings.fleet, DiskState::default(), |_| Ok(()))
             .await?

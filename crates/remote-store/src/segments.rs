@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::keys::{format_checksums_key, format_segment_key};
 use crate::retry::retry_corrupt_read;
 use crate::store::ObjectPart;
-use crate::{CreateOutcome, RemoteStore, StoreError};
+use crate::{CreateOutcome, ObjectReference, RemoteStore, StoreError};
 
 const CHECKSUMS_ATTRIBUTE: Attribute =
     Attribute::Metadata(std::borrow::Cow::Borrowed("walbroker-checksums-v1"));
@@ -107,9 +107,20 @@ impl RemoteStore {
         segment_size: SegmentSize,
         range: Range<Lsn>,
     ) -> Result<Bytes, StoreError> {
+        let read = self.read_segment_range_with_references(timeline, segment_size, range);
+        Ok(read.await?.0)
+    }
+
+    /// Also returns each segment that was read, with the digest of the checksums that its bytes passed.
+    pub async fn read_segment_range_with_references(
+        &self,
+        timeline: TimelineId,
+        segment_size: SegmentSize,
+        range: Range<Lsn>,
+    ) -> Result<(Bytes, Vec<ObjectReference>), StoreError> {
         self.get_suspension().require_inactive()?;
         self.confirm_cluster().await?;
-        let mut parts = Vec::new();
+        let (mut parts, mut objects) = (Vec::new(), Vec::new());
         let mut lsn = range.start;
         while lsn < range.end {
             let index = segment_size.get_index(lsn);
@@ -118,13 +129,16 @@ impl RemoteStore {
             let offsets = lsn - segment.start..end_lsn - segment.start;
             let key = format_segment_key(timeline, index);
             let read = || self.read_segment_part(&key, segment_size, offsets.clone());
-            parts.push(retry_corrupt_read(read).await?);
+            let (data, digest) = retry_corrupt_read(read).await?;
+            parts.push(data);
+            objects.push(ObjectReference { key, digest });
             lsn = end_lsn;
         }
-        Ok(match parts.as_slice() {
+        let data = match parts.as_slice() {
             [part] => part.clone(),
             parts => parts.concat().into(),
-        })
+        };
+        Ok((data, objects))
     }
 
     /// Returns the checksums of segment `key`, of which `part` has been read.
@@ -149,7 +163,7 @@ impl RemoteStore {
         key: &str,
         segment_size: SegmentSize,
         offsets: Range<u64>,
-    ) -> Result<Bytes, StoreError> {
+    ) -> Result<(Bytes, ObjectDigest), StoreError> {
         let block_bytes = get_block_bytes(segment_size);
         let first_block = offsets.start / block_bytes;
         let aligned = first_block * block_bytes..offsets.end.next_multiple_of(block_bytes);
@@ -178,8 +192,13 @@ impl RemoteStore {
                 format!("checksum mismatch in bytes {aligned:?}"),
             ));
         }
-        Ok(part.data.slice(
+        let digest = ObjectDigest {
+            byte_count: part.object_bytes,
+            checksum: xxh3_64(&checksums),
+        };
+        let data = part.data.slice(
             (offsets.start - aligned.start) as usize..(offsets.end - aligned.start) as usize,
-        ))
+        );
+        Ok((data, digest))
     }
 }

@@ -41,4 +41,4 @@ pub use node_server::NodeServer;
 pub use profile::{DEFAULT_CLUSTER_DIRECTORY, PROFILE_FILE_NAME, Profile};
 pub use settings::{FleetSettings, NodeSettings, parse_address};
 pub use shutdown::listen_for_shutdown;
-pub use store_guard::{ObjectVerifier, StoreGuard};
+pub use store_guard::{LocalHistory, ObjectVerifier, StoreGuard};

@@ -136,7 +136,11 @@ impl StoreCheck {
                 .retain(|reference| !stored_tails.contains(&reference.tail));
             let checks = stream::iter(&dependencies.tails).map(async |reference| {
                 let (tail, payload_bytes) = (reference.tail, reference.payload_bytes);
-                let check = async || self.store.check_tail(node.id, tail, payload_bytes).await;
+                let check = async || {
+                    self.store
+                        .check_tail_content(node.id, tail, payload_bytes)
+                        .await
+                };
                 (tail, repeat_check(check).await)
             });
             let results: Vec<_> = checks
@@ -217,7 +221,7 @@ impl StoreCheck {
         let check_segment = async |spec: &TimelineSpec, index| {
             repeat_check(async || {
                 self.store
-                    .check_segment(spec.id, spec.segment_size, index)
+                    .check_segment_content(spec.id, spec.segment_size, index)
                     .await
             })
             .await

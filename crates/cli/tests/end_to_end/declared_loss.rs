@@ -58,8 +58,9 @@ fn copy_directory(source: &Path, target: &Path) {
     );
 }
 
-#[tokio::test]
-async fn known_issue_declared_loss_beside_an_old_disk_is_silent_until_the_removed_node_starts() {
+/// Loses a commit by a declaration, and expects the alarm once the removed node starts. Returns
+/// whether reads had returned the shorter log until then.
+async fn lose_commit_and_start_removed_node(is_warm_restart: bool) -> bool {
     let (mut cluster, client, timeline, [restored, removed, lagging]) = start_with_record().await;
     for node in cluster.iter_nodes_mut() {
         // A broker would remember the commit that the disks lose.
@@ -77,7 +78,16 @@ async fn known_issue_declared_loss_beside_an_old_disk_is_silent_until_the_remove
     let writer = client.open_writer(timeline).await.unwrap();
     writer.append(" and a lost one").await.unwrap();
     drop(writer);
-    NODES.iter().for_each(|&node| cut_power(&mut cluster, node));
+    for node in NODES {
+        if is_warm_restart && node == removed {
+            cluster
+                .get_node_mut(NodeName::LogNode(node))
+                .kill_process()
+                .unwrap();
+        } else {
+            cut_power(&mut cluster, node);
+        }
+    }
     std::fs::remove_dir_all(&directory).unwrap();
     std::fs::rename(&backup, &directory).unwrap();
     start_nodes_except(&mut cluster, removed).await;
@@ -96,6 +106,17 @@ async fn known_issue_declared_loss_beside_an_old_disk_is_silent_until_the_remove
     assert_eq!(state.unwrap().alarm, Some(Alarm::LogLost));
     let append = cluster.build_command(&["timeline", "append", &id, "more"]);
     expect_failure(append, "below the committed LSN 21").await;
+    shows
+}
+
+#[tokio::test]
+async fn warm_restart_of_a_removed_node_reports_the_commits_that_only_it_holds() {
+    lose_commit_and_start_removed_node(true).await;
+}
+
+#[tokio::test]
+async fn known_issue_declared_loss_beside_an_old_disk_is_silent_until_the_removed_node_starts() {
+    let shows = lose_commit_and_start_removed_node(false).await;
     assert!(
         shows,
         "known issue no longer shows: reads return a shorter log after a declared loss; remove it from the README and invert this test"

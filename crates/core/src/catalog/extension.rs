@@ -58,6 +58,11 @@ impl Catalog {
         })
         .collect()
     }
+
+    /// Returns the version of the last consumer change of `timeline`.
+    pub(crate) fn get_consumer_version(&self, timeline: TimelineId) -> Option<CatalogVersion> {
+        self.extension.consumer_versions.get(&timeline).copied()
+    }
 }
 
 impl ExtensionState {

@@ -275,7 +275,14 @@ impl Coordinator {
             {
                 active.retained_bytes = progress.flush_lsn - progress.start_lsn;
                 if progress.is_verified {
-                    if active.barrier.may_finish_move(now, progress) {
+                    let leaving_progress = match answers.get(&(active.leaving, timeline)) {
+                        Some(ProbeAnswer::State(_, progress)) => Some(progress),
+                        _ => None,
+                    };
+                    if active
+                        .barrier
+                        .may_finish_move(now, progress, leaving_progress)
+                    {
                         changes.push(Change::FinishMove { timeline, version });
                     }
                     continue;

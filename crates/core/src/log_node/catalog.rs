@@ -9,7 +9,7 @@ use super::LogNode;
 use super::disk_queue::BatchNumber;
 use super::replica::Replica;
 use crate::catalog::{Catalog, ConsumerSpec};
-use crate::protocol::{Request, RequestBody};
+use crate::protocol::{ReplicaState, Request, RequestBody};
 use crate::rules::UnverifiedCause;
 use crate::timeouts::HANDOVER_TIMEOUT;
 use crate::{Instant, TimelineId};
@@ -52,10 +52,11 @@ impl LogNode {
         context.apply_catalog_generations(catalog);
         let previous = self.applied_catalog.take();
         // A cached catalog can be older than the disk.
-        if catalog.get_version() >= self.catalog_version {
-            self.outdated.has_recovery = catalog.get_recovery_version() > self.catalog_version;
+        if catalog.get_version() >= self.context.catalog_version {
+            self.outdated.has_recovery =
+                catalog.get_recovery_version() > self.context.catalog_version;
             self.reset_returned_consumers(catalog, previous.as_ref());
-            self.catalog_version = catalog.get_version();
+            self.context.catalog_version = catalog.get_version();
             self.catalog_batch_id = catalog.get_batch_id();
             self.applied_catalog = Some(catalog.clone());
             self.mark_outdated_timelines(catalog, previous.as_ref());
@@ -84,7 +85,7 @@ impl LogNode {
     fn reset_returned_consumers(&mut self, catalog: &Catalog, previous: Option<&Catalog>) {
         let empty = Catalog::default();
         for timeline in
-            catalog.list_consumer_changes(previous.unwrap_or(&empty), self.catalog_version)
+            catalog.list_consumer_changes(previous.unwrap_or(&empty), self.context.catalog_version)
         {
             if let (Some(spec), Some(replica)) = (
                 catalog.get_timeline(timeline),
@@ -96,6 +97,18 @@ impl LogNode {
                     replica.change_consumer(&mut self.context, spec.consumer, node)
                 });
             }
+        }
+    }
+
+    /// Clears the claim of a peer that has not applied the last consumer change of `timeline`.
+    pub(super) fn clear_outdated_claim(&self, timeline: TimelineId, peer_state: &mut ReplicaState) {
+        if let (Some(catalog), Some(peer_version)) =
+            (&self.applied_catalog, peer_state.catalog_version)
+            && catalog
+                .get_consumer_version(timeline)
+                .is_some_and(|version| version.0 > peer_version)
+        {
+            peer_state.stream_epoch = Default::default();
         }
     }
 

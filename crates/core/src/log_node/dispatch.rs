@@ -299,7 +299,10 @@ impl LogNode {
                     state.record_process(now, heartbeat.incarnation, heartbeat.is_draining);
                     state.upload_limit = heartbeat.upload_limit;
                 }
-                Response::Reply { timeline, body } => {
+                Response::Reply { timeline, mut body } => {
+                    if let ReplyBody::Fetched(fetched) = &mut body {
+                        self.clear_outdated_claim(timeline, &mut fetched.state);
+                    }
                     self.update_replica(timeline, |replica, context| match body {
                         ReplyBody::Fetched(fetched) => {
                             replica.handle_fetched(context, peer, *fetched)

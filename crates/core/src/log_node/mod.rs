@@ -68,7 +68,7 @@ use crate::links::Links;
 use crate::progress::Report;
 use crate::protocol::{Refusal, Response};
 use crate::storage::WriteOperation;
-use crate::{BatchId, CatalogVersion, Instant, NodeId, TimelineId};
+use crate::{BatchId, Instant, NodeId, TimelineId};
 
 /// How often the driver calls [`LogNode::handle_tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -94,7 +94,6 @@ pub struct LogNode {
     /// The catalog that `replicas` match apart from `outdated`, unless this process has applied none.
     applied_catalog: Option<Catalog>,
     outdated: OutdatedTimelines,
-    catalog_version: CatalogVersion,
     catalog_batch_id: Option<BatchId>,
     /// Reports of page servers that the known catalog does not list as the timeline's consumer.
     deferred_reports: FxHashMap<(TimelineId, NodeId), Report>,
@@ -115,7 +114,7 @@ impl LogNode {
         if context.metadata_batch == context.disk.get_open_number() {
             let generations = context.writer.get_generations().to_entries();
             let metadata = encode_metadata(&NodeMetadata {
-                catalog_version: self.catalog_version,
+                catalog_version: context.catalog_version,
                 generations,
                 catalog_batch_id: self.catalog_batch_id,
                 catalog_epoch: context.exclusion.get_catalog_epoch(),

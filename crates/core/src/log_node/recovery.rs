@@ -76,13 +76,14 @@ impl LogNode {
         // The node id must be part of the input: as a seed, it can cancel a small change of the input.
         let process_key = [identity.node.0.into(), generation.0, boot_count].map(u64::to_le_bytes);
         let first_id = xxhash_rust::xxh3::xxh3_64(process_key.as_flattened());
+        let mut context = Context::new(settings, identity, now, disk_usage, first_id);
+        context.catalog_version = metadata.catalog_version;
         let mut node = Self {
             identity,
-            context: Context::new(settings, identity, now, disk_usage, first_id),
+            context,
             replicas: Default::default(),
             applied_catalog: None,
             outdated: Default::default(),
-            catalog_version: metadata.catalog_version,
             catalog_batch_id: metadata.catalog_batch_id,
             deferred_reports: Default::default(),
             former_owners: Default::default(),

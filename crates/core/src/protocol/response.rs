@@ -161,6 +161,9 @@ pub struct ReplicaState {
     /// Version 0.4.0 sends none.
     #[serde(skip)]
     pub checksums: Vec<TermChecksum>,
+    /// The catalog version that an external consumer's claim reflects. Version 0.4.0 sends none.
+    #[serde(skip)]
+    pub catalog_version: Option<u64>,
 }
 
 /// Identifies the bytes that `term` has written, from its start to `end_lsn`.

@@ -132,7 +132,7 @@ generate_structs! {
     ReplicaState {
         progress, membership_version, history, promise, writer_promise, witnessed_lsn, stream_epoch,
         is_streaming, is_writer_active, alarm, grant_remaining_millis, exclusion, takeover,
-        external_consumer, checksums
+        external_consumer, checksums, catalog_version
     }
     TermChecksum { term, end_lsn, checksum }
     Exclusion { node, generation, partner }

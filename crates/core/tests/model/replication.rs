@@ -203,6 +203,7 @@ impl Replica {
     fn build_state(&self) -> ReplicaState {
         let acceptor = &self.disk.acceptor;
         ReplicaState {
+            catalog_version: None,
             progress: Progress {
                 flush_lsn: acceptor.end_lsn,
                 is_verified: self.reconciliation.is_none(),

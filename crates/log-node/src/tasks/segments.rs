@@ -73,6 +73,9 @@ impl Storage {
         let permits = self.comparison_bytes.acquire_many(permit_count).await?;
         let (written, data) = self.read_segment(plan, segment).await?;
         if stored_digest == Some(written.digest) {
+            let digest = written.digest;
+            self.segment_reader
+                .record_verified_segment(&ObjectReference { key, digest });
             return Ok(());
         }
         self.store_segment(written, data).await?;
@@ -120,7 +123,9 @@ impl Storage {
             key: format_segment_key(written.timeline, written.segment),
             digest: written.digest,
         };
-        Ok(self.verifier.wait_for_verification(&object).await?)
+        self.verifier.wait_for_verification(&object).await?;
+        self.segment_reader.record_verified_segment(&object);
+        Ok(())
     }
 }
 

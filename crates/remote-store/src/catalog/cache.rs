@@ -52,6 +52,16 @@ impl CatalogCache {
         }
     }
 
+    pub(super) fn remove_catalog(self) -> Result<(), StoreError> {
+        let path = self.path;
+        match fs::remove_file(&path) {
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
+                Err(StoreError::Io { path, cause })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns `None` if the file is absent or damaged.
     pub(super) fn load_catalog(&self) -> Option<Catalog> {
         [&self.path]

@@ -10,6 +10,7 @@ use walbroker_core::catalog::chain::CommitOutcome;
 use walbroker_core::catalog::{Batch, Catalog, CatalogError, CatalogScope, Change, Proposal};
 use walbroker_core::{CatalogVersion, NodeId, TimelineId};
 
+use super::cache::CatalogCache;
 use super::follower::CatalogFollower;
 use super::remote::{CatalogNodes, CatalogQuery};
 use super::sweep_queue::SweepQueue;
@@ -63,6 +64,11 @@ impl CatalogClient {
         let (scope, directory) = (CatalogScope::All, Some(cache_directory));
         let opened = CatalogFollower::open(store, scope, Some(node), directory).await;
         opened.map(Self::from_follower)
+    }
+
+    /// Removes the catalog that [`Self::open_for_log_node`] has cached in `cache_directory`.
+    pub fn remove_cache(cache_directory: PathBuf) -> Result<(), StoreError> {
+        CatalogCache::new(cache_directory, CatalogScope::All, None).remove_catalog()
     }
 
     fn from_follower(opened: (Arc<CatalogFollower>, watch::Receiver<Arc<Catalog>>)) -> Self {

@@ -36,6 +36,8 @@ const MAX_MESSAGES_PER_DELIVERY: usize = 256;
 /// A new version first becomes the **head**, which serves commits, followers and clients. It is
 /// **published** to the node's own logic once the cache holds it, so a slow disk delays nobody else.
 pub struct CatalogFollower {
+    /// Whether the first catalog came from the cache, and not from the store.
+    pub is_cached: bool,
     pub(super) store: RemoteStore,
     /// Restricts the sweeps to the timelines of this log node.
     pub(super) log_node: Option<NodeId>,
@@ -100,6 +102,7 @@ impl CatalogFollower {
         let follower = Arc::new(Self {
             store,
             log_node,
+            is_cached,
             inputs,
             request_count: AtomicU64::new(0),
             is_refresh_queued: Arc::default(),

@@ -99,20 +99,15 @@ impl RemoteStore {
         Ok(ShardView::from_manifest(shard, &latest, runs))
     }
 
-    /// Reads and verifies the last block of each object of `view`.
+    /// Reads and verifies every block of `view`, one object at a time.
     pub async fn verify_runs(&self, view: &ShardView) -> Result<(), StoreError> {
-        let checks = view.runs.iter().map(async |run| {
-            for blocks in run
-                .index
-                .blocks
-                .chunk_by(|left, right| left.part == right.part)
-            {
-                self.read_blocks(view.shard, run.reference.id, &blocks[blocks.len() - 1..])
+        for run in &view.runs {
+            for blocks in (run.index.blocks).chunk_by(|left, right| left.part == right.part) {
+                self.read_blocks(view.shard, run.reference.id, blocks)
                     .await?;
             }
-            Ok(())
-        });
-        try_join_all(checks).await.map(drop)
+        }
+        Ok(())
     }
 }
 

@@ -43,6 +43,15 @@ const NEW_ADDRESS_TIMEOUT: Duration = Duration::from_secs(5);
 const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 const SEGMENT_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// What a starting node's disk knows about its store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LocalHistory {
+    Complete,
+    /// The catalog cache was lost, so no other node has verified the loaded batches.
+    WithoutCatalog,
+    Empty,
+}
+
 /// Checks one node's store: that it holds the node's catalog, write counter and recent segments,
 /// and that another log node sees the next counter.
 pub struct StoreGuard {
@@ -96,20 +105,32 @@ impl StoreGuard {
 
     /// Fails if the store is known to be wrong. A starting node calls it before it commits to the
     /// catalog, which would tie it to a copy. A node without a disk has no history that could
-    /// reveal one, so it waits for a verifier.
-    pub async fn check_before_commit(&mut self, address: &str) -> Result<(), StoreError> {
+    /// reveal one, so it waits for a verifier. So does an empty disk at its node's registered
+    /// address. At a new one it cannot: its verifiers may all be waiting at unregistered addresses.
+    pub async fn check_before_commit(
+        &mut self,
+        address: &str,
+        history: LocalHistory,
+    ) -> Result<(), StoreError> {
         let catalog = self.verifier.catalog.get_catalog();
         let spec = catalog.get_node(self.verifier.node);
         let has_moved = spec.is_some_and(|spec| spec.address != address);
-        let mut remaining = NEW_ADDRESS_TIMEOUT * u32::from(has_moved);
+        let needs_verifier =
+            self.file.is_none() || (history == LocalHistory::Empty && spec.is_some() && !has_moved);
+        let mut remaining =
+            NEW_ADDRESS_TIMEOUT * u32::from(has_moved || history == LocalHistory::WithoutCatalog);
         let mut min_timeout = STARTUP_TIMEOUT;
         loop {
             let start_time = Instant::now();
             match self.run_check(remaining.max(min_timeout)).await {
                 (Ok(()), _) => return Ok(()),
-                (Err(error @ StoreError::Unverified { .. }), _) if self.file.is_none() => {
+                (Err(error @ StoreError::Unverified { .. }), _) if needs_verifier => {
                     tracing::warn!(%error, "waiting for a log node to confirm the object store");
                     min_timeout = ROUND_TIMEOUT.min(2 * min_timeout);
+                    // The verifiers may have registered new addresses.
+                    if let Err(error) = self.verifier.catalog.refresh_for_registration().await {
+                        tracing::warn!(%error, "cannot refresh the addresses of the log nodes");
+                    }
                 }
                 (Err(StoreError::Unverified { .. }), _) => {
                     remaining = remaining.saturating_sub(start_time.elapsed() + STARTUP_TIMEOUT);

@@ -99,16 +99,17 @@ impl ObjectVerifier {
     }
 
     /// Fails if log nodes deny `object`, which this process has read, or have denied an earlier one and
-    /// confirmed none since. It does not wait for log nodes that give no answer.
-    pub async fn require_no_denial(&self, object: &ObjectReference) -> Result<(), StoreError> {
+    /// confirmed none since. It does not wait for log nodes that give no answer. Returns whether
+    /// they have confirmed `object`.
+    pub async fn require_no_denial(&self, object: &ObjectReference) -> Result<bool, StoreError> {
         let is_failing = self.failure_time.borrow().is_some();
         let result = match is_failing {
             true => VerificationResult::Unanswered,
             false => self.run_round(object, ROUND_TIMEOUT).await,
         };
         match result {
-            VerificationResult::Verified => Ok(()),
-            VerificationResult::Unanswered if !self.is_denied.load(Relaxed) => Ok(()),
+            VerificationResult::Verified => Ok(true),
+            VerificationResult::Unanswered if !self.is_denied.load(Relaxed) => Ok(false),
             _ => Err(StoreError::Unverified {
                 key: object.key.clone(),
             }),

@@ -96,7 +96,7 @@ impl OperatorProcess {
                             .barriers
                             .entry((timeline, spec.membership.version))
                             .or_insert(UploadBarrier::new(replacement.leaving, spec.segment_size))
-                            .may_finish_move(environment.now, &state.progress))
+                            .may_finish_move(environment.now, &state.progress, None))
                 {
                     world.commit_change(Change::FinishMove {
                         timeline,

@@ -67,3 +67,49 @@ fn replica_keeps_its_bytes_and_raises_the_alarm_if_the_uploaded_segment_differs(
         simulation.check_recovery();
     }
 }
+
+/// Starts `ABSENT_NODE` with an uncompared first segment, and with a store that fails.
+fn return_with_failing_store() -> (Simulation, Lsn) {
+    let mut simulation = start_scenario(0);
+    let end_lsn = trim_beside_absent_node(&mut simulation, 2);
+    simulation.add_fault(Fault::Store(ABSENT_NODE, StoreFault::Refusal));
+    simulation.start_node(ABSENT_NODE);
+    simulation.run_seconds(20);
+    (simulation, end_lsn)
+}
+
+#[test]
+fn replica_keeps_an_uncompared_segment_while_its_peers_commit_without_it() {
+    let (mut simulation, end_lsn) = return_with_failing_store();
+    for _ in 0..5 {
+        simulation.commit_bytes(10);
+        simulation.run_seconds(1);
+    }
+    assert_eq!(
+        simulation.get_disk_range(ABSENT_NODE, TIMELINE).start,
+        Lsn(0)
+    );
+    simulation.lose_segment(TIMELINE, SegmentIndex(0));
+    simulation.remove_fault(Fault::Store(ABSENT_NODE, StoreFault::Refusal));
+    simulation.wait_for_upload(end_lsn);
+    simulation.check_recovery();
+}
+
+#[test]
+fn known_issue_replica_discards_an_uncompared_segment_when_commits_need_it() {
+    for is_peer_stopped in [true, false] {
+        let (mut simulation, end_lsn) = return_with_failing_store();
+        let (from, to) = (WRITER, MEMBERS[0]);
+        if is_peer_stopped {
+            simulation.stop_node(to, Shutdown::Crash);
+        } else {
+            simulation.add_fault(Fault::Cut { from, to });
+        }
+        simulation.commit_bytes(10);
+        let shows = simulation.get_disk_range(ABSENT_NODE, TIMELINE).start == end_lsn;
+        assert!(
+            shows,
+            "known issue no longer shows: a needed replica discards an uncompared segment; remove it from the README and invert this test"
+        );
+    }
+}

@@ -183,7 +183,7 @@ async fn find_consumer_lsn(
     }
 }
 
-/// Returns the position of `server`. It reads the last page, which is almost never written.
+/// Returns the highest position of `server`. It reads the last page, which is almost never written.
 async fn query_page_server(
     client: &Client,
     server: &NodeSpec,
@@ -197,7 +197,10 @@ async fn query_page_server(
         ..GetPageRequest::default()
     };
     match PagesClient::new(connection.await?).get_page(request).await {
-        Ok(response) => Ok(Lsn(response.get_ref().lsn)),
+        Ok(response) => {
+            let page = response.into_inner();
+            Ok(Lsn(page.lsn.max(page.discarded_lsn)))
+        }
         // The server neither owns nor follows the shard.
         Err(status) if status.code() == Code::FailedPrecondition => Ok(spec.start_lsn),
         Err(status) => bail!("{}", status.message()),

@@ -67,7 +67,7 @@ async fn run_recovery(seed: u64) {
         cluster.get_node_mut(names[0]).wipe_disk().unwrap();
         let has_started = rng.random_bool(0.7);
         if has_started {
-            cluster.start_node(names[0]).await.unwrap();
+            mock_verifier::start_with_mock_verifier(&mut cluster, names[0]).await;
             stop_randomly(&mut cluster, names[0], rng).await;
         }
         if !has_started || rng.random() {

@@ -115,7 +115,7 @@ async fn empty_disk_that_has_started_on_the_restored_store_is_unverified_after_t
         cluster.stop_nodes().await.unwrap();
         restore_directory(&backup, &store).unwrap();
         cluster.get_node_mut(replaced).wipe_disk().unwrap();
-        cluster.start_node(replaced).await.unwrap();
+        mock_verifier::start_with_mock_verifier(&mut cluster, replaced).await;
         cluster.stop_node(replaced).await.unwrap();
         recover_twice(&cluster, &LOG_NODES[..recovering_count]).await;
 

@@ -148,13 +148,26 @@ async fn suspended_node_serves_no_segment_of_the_copy() {
 }
 
 #[tokio::test]
-async fn known_issue_node_serves_a_diverged_copy_until_it_is_suspended() {
+async fn node_serves_no_segment_of_a_diverged_copy_before_it_is_suspended() {
     let fixture = Fixture::start().await;
+    fixture.diverge_copy().await;
+    fixture.redirect_segments(1);
+    assert!(!fixture.is_copy_served().await);
+    fixture.log.verify_content(&fixture.client, 0).await;
+}
+
+#[tokio::test]
+async fn known_issue_node_serves_a_diverged_copy_while_no_peer_answers() {
+    let mut fixture = Fixture::start().await;
+    for &node in &fixture.nodes[1..] {
+        let peer = fixture.cluster.get_node_mut(NodeName::LogNode(node));
+        peer.kill_process().unwrap();
+    }
     fixture.diverge_copy().await;
     fixture.redirect_segments(1);
     let shows = fixture.is_copy_served().await;
     assert!(
         shows,
-        "known issue no longer shows: a node serves a diverged copy until it is suspended; remove it from the README and invert this test"
+        "known issue no longer shows: a node without peers serves a diverged copy; remove it from the README and invert this test"
     );
 }

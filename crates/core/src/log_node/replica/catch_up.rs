@@ -273,7 +273,7 @@ impl Replica {
         let lsn = state.progress.start_lsn;
         if self.acceptor.end_lsn < lsn {
             self.learn_commit(state.progress.term, lsn);
-            if self.is_awaiting_comparison(context) {
+            if self.is_awaiting_comparison(context, &state.progress) {
                 return self.queue_comparison(context);
             }
             self.reset_log(context, lsn);

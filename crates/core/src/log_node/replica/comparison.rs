@@ -10,6 +10,7 @@ use super::Replica;
 use crate::log_node::context::Context;
 use crate::log_node::log::Log;
 use crate::log_node::{Action, UploadOutcome};
+use crate::progress::Progress;
 use crate::protocol::Alarm;
 use crate::{Instant, Lsn, SegmentIndex, SegmentSize};
 
@@ -18,6 +19,8 @@ pub(in crate::log_node) const MAX_COMPARISON_COUNT: usize = 256;
 const FAILURE_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A mismatch lasts until an operator acts, and each attempt transfers the whole segment.
 const MISMATCH_RETRY_DELAY: Duration = Duration::from_secs(3);
+/// After this time without a commit, a quorum is assumed to need this replica.
+const COMMIT_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct SegmentComparisons {
@@ -35,6 +38,8 @@ struct PendingComparisons {
     /// The last outcome of the segment at `matched_lsn`, and when that segment alone is retried.
     failure: Option<(UploadOutcome, Instant)>,
     is_queued: bool,
+    /// The end of bytes that await a commit, and when this replica learned of them.
+    uncommitted_end: Option<(Lsn, Instant)>,
 }
 
 impl SegmentComparisons {
@@ -76,12 +81,32 @@ impl Replica {
         })
     }
 
-    /// Returns whether catch-up must wait before it replaces the log. It does not wait for a store
-    /// that fails, because commits may need this replica meanwhile.
-    pub(super) fn is_awaiting_comparison(&self, context: &Context) -> bool {
-        self.has_unmatched_segment()
-            && self.comparisons.get_failure() != Some(UploadOutcome::Failed)
-            && !context.store.is_suspended
+    /// Returns whether catch-up from `donor` must wait before it replaces the log. It waits for a
+    /// failing or suspended store only while the peers commit without this replica.
+    pub(super) fn is_awaiting_comparison(&mut self, context: &Context, donor: &Progress) -> bool {
+        if !self.has_unmatched_segment() {
+            return false;
+        }
+        let is_store_usable = self.comparisons.get_failure() != Some(UploadOutcome::Failed)
+            && !context.store.is_suspended;
+        // A writer may reach only one peer. Only its commit of its own bytes disproves that.
+        let (end_lsn, commit_lsn) = match self.writer_session {
+            Some(_) => (
+                self.get_announced_lsn()
+                    .max(self.acceptor.history.get_adopted_lsn() + 1)
+                    .max(donor.flush_lsn),
+                self.gap.as_ref().map_or(Lsn(0), |gap| gap.commit_lsn),
+            ),
+            None => (donor.flush_lsn, self.witnessed.lsn.max(donor.commit_lsn)),
+        };
+        let pending = self.comparisons.pending.get_or_insert_default();
+        pending.uncommitted_end = (pending.uncommitted_end.into_iter())
+            .chain([(end_lsn, context.now)])
+            .find(|&(lsn, _)| lsn > commit_lsn);
+        let is_commit_stalled = (pending.uncommitted_end)
+            .is_some_and(|(_, time)| context.now - time >= COMMIT_STALL_TIMEOUT);
+        let mut peers = self.spec.membership.iter_peers(context.node);
+        is_store_usable || (!is_commit_stalled && peers.all(|peer| context.is_peer_alive(peer)))
     }
 
     /// Forgets all results, which may describe another store.

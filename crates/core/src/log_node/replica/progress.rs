@@ -42,6 +42,8 @@ impl Replica {
                 ConsumerSpec::External(node) => Some(node),
                 ConsumerSpec::Shard(_) => None,
             },
+            catalog_version: matches!(self.spec.consumer, ConsumerSpec::External(_))
+                .then_some(context.catalog_version.0),
             is_streaming: self.streams.is_leased(),
             is_writer_active: self.get_writer_absence(context).is_none(),
             alarm: self.alarm,

@@ -23,7 +23,7 @@ pub(super) struct Gap {
     /// The end of the last append. Older chunks may have been dropped to bound memory.
     pub(super) end_lsn: Lsn,
     /// The highest `commit_lsn` of these appends, which no replica may hold.
-    commit_lsn: Lsn,
+    pub(super) commit_lsn: Lsn,
     term: Term,
     chunks: ChunkQueue,
 }

@@ -130,3 +130,19 @@ fn replica_that_skips_a_consumer_change_and_its_reversal_resets_the_claim_once()
         []
     );
 }
+
+#[test]
+fn replaced_disk_inherits_no_claim_from_before_a_reversed_consumer_change() {
+    let (timeline, node) = (TimelineId::from(2), NodeId(100));
+    let mut cluster = start_subscribed_cluster(timeline, node, 7);
+    for node in [None, Some(node)] {
+        let change = Change::SetConsumer { timeline, node };
+        cluster.catalog.apply_changes([change]).unwrap();
+    }
+    cluster.replace_disk(NODE);
+    cluster.run_millis(1000);
+    cluster.deliver_catalog(&NODES);
+    let state = cluster.fetch_state(NODE, timeline);
+    assert!(state.progress.is_verified);
+    assert_eq!(state.stream_epoch.claim, 0);
+}

@@ -155,6 +155,7 @@ impl Replay {
         shard.paused_timelines.insert(id);
         shard.discarded_timelines.insert(id);
         self.update_timeline(id, |timeline, _| {
+            timeline.discarded_lsn = timeline.discarded_lsn.max(timeline.position.lsn);
             timeline.durable_lsn = position.lsn;
             timelines.push(TimelineCheckpoint {
                 position: std::mem::replace(&mut timeline.position, position),

@@ -57,6 +57,8 @@ pub struct RecentPage {
     pub delta: Vec<u8>,
     pub lsn: Lsn,
     pub durable_lsn: Lsn,
+    /// The highest position whose changes were discarded for memory. Readers may have seen them.
+    pub discarded_lsn: Lsn,
 }
 
 #[derive(Debug, Default)]
@@ -64,6 +66,7 @@ struct Timeline {
     shard: ShardId,
     position: ReplayPosition,
     durable_lsn: Lsn,
+    discarded_lsn: Lsn,
     pages: PageChanges,
 }
 
@@ -370,6 +373,7 @@ impl Replay {
             delta,
             lsn: state.position.lsn,
             durable_lsn: state.durable_lsn,
+            discarded_lsn: state.discarded_lsn,
         })
     }
 

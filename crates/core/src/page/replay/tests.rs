@@ -289,3 +289,23 @@ fn follower_has_the_whole_memory_limit_only_while_its_owner_is_silent() {
     records.find(|record| apply_bytes(&mut replay, BUSY, record).must_pause);
     assert!((MEMORY_LIMIT_BYTES * 3 / 4..MEMORY_LIMIT_BYTES).contains(&replay.get_memory_bytes()));
 }
+
+#[test]
+fn page_reports_the_highest_discarded_position() {
+    let mut replay = create_replay();
+    let timeline = add_timelines(&mut replay, 10..11)[0];
+    let record = encode_update(0, &[1; 120]);
+    apply_bytes(&mut replay, timeline, &record);
+    replay.set_followed(SHARD, true);
+    for _ in 0..2 {
+        replay.discard_timeline(ReplayPosition {
+            timeline,
+            ..ReplayPosition::default()
+        });
+        let page = replay.get_recent_page(timeline, 0).unwrap();
+        assert_eq!(
+            (page.lsn, page.discarded_lsn),
+            (Lsn(0), Lsn(record.len() as u64))
+        );
+    }
+}

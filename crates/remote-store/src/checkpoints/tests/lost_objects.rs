@@ -220,3 +220,17 @@ async fn view_reads_no_page_from_a_clone_or_while_suspended() {
     assert!(fixture.read_page(&view, 0, 0).await.is_err());
     assert!(fixture.store.poll_view(&view, 0).await.is_err());
 }
+
+#[tokio::test]
+async fn corrupt_first_block_fails_the_verification_of_runs() {
+    let fixture = Fixture::with_cluster().await;
+    let view = write_pages(&fixture.claim_usable_view().await, 100, 1).await;
+    fixture.store.verify_runs(&view).await.unwrap();
+    let key = view.runs[0].reference.id.format_part_key(SHARD, 0);
+    let path = fixture.directory.path().join(key);
+    let mut content = std::fs::read(&path).unwrap();
+    content[view.runs[0].index.blocks[0].range.end as usize - 1] ^= 1;
+    std::fs::write(path, content).unwrap();
+    let result = fixture.store.verify_runs(&view).await;
+    assert!(matches!(result, Err(StoreError::Corrupt { .. })));
+}
