@@ -128,9 +128,17 @@ pub enum PostgresError {
     )]
     FencedPrimary(TimelineId),
     #[error(
-        "the server already has timeline {0}, with another --tenant or --consumer: repeat its settings, or set --independent for a second timeline"
+        "the server, or the one that it was copied from, already has timeline {0}: run `walbroker postgres ingest {0}` on the original; for a copy, or if ingest cannot continue, drop the slot walbroker_{0} and set --independent"
     )]
-    DifferentSettings(TimelineId),
+    AlreadyInitialized(TimelineId),
+    #[error(
+        "no quorum of verified replicas reports whether timeline {0} is sealed: repeat the command"
+    )]
+    SealUnknown(TimelineId),
+    #[error(
+        "synchronous_standby_names = '{setting}' lets the server confirm commits that no log node has: set it to '{name}' or '2 ({name}, STANDBY)', or set --pg-application-name to that of ingest"
+    )]
+    IngestNotRequired { setting: String, name: String },
     #[error("the standby's replay stands at LSN {}, before the confirmed LSN {}, so this command has sealed nothing: check its log and restore_command, which it does not run while it streams from primary_conninfo, and repeat the failover", format_lsn(*replay_lsn), format_lsn(*end_lsn))]
     StandbyBehind { replay_lsn: Lsn, end_lsn: Lsn },
     #[error(
@@ -186,6 +194,7 @@ impl PostgresError {
             Self::Connection(_) | Self::StreamEnded | Self::Stalled(_) => true,
             // The timeline may have been created between the two lookups.
             Self::OutdatedStore(_) => true,
+            Self::SealUnknown(_) => true,
             // Connection exception, insufficient resources, operator intervention, stopping WAL
             // sender, slot in use, I/O error, internal error.
             Self::Server { code, .. } => ["08", "53", "57", "55000", "55006", "58030", "XX000"]

@@ -16,6 +16,7 @@ use crate::replication::SlotState;
 use crate::server::Server;
 use crate::setup::require_administrator;
 use crate::slots::SlotManager;
+use crate::standby_names::check_standby_names;
 use crate::{PostgresError, PrimarySettings};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -116,6 +117,7 @@ async fn seal_and_promote(
     timeout: Duration,
 ) -> Result<(), PostgresError> {
     let standby = slots.settings;
+    check_wal_senders(standby).await?;
     check_standby(client, standby, session, spec, timeout).await?;
     // Only replay shows that restore_command works.
     match wait_for_replay(client, standby, session, spec, timeout).await {
@@ -130,6 +132,13 @@ async fn seal_and_promote(
     }?;
     wait_for_target_timeline(standby, spec, timeout).await?;
     check_catalog_writes(client, spec).await?;
+    // An earlier attempt's slot retains nothing once invalidated, and PostgreSQL 18 cannot reuse it.
+    let drop_invalidated_slot = format!(
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots \
+         WHERE slot_name = '{}' AND wal_status = 'lost'",
+        SlotName::Failover(spec.id)
+    );
+    session.query_row(&drop_invalidated_slot).await?;
     // A restart point, or the promotion's checkpoint, would remove WAL that the successor needs.
     let retained_lsn = compare_standby_wal(client, standby, session, spec, timeout).await?;
     match slots
@@ -184,16 +193,23 @@ async fn check_standby(
             &slot_condition,
             "max_replication_slots must leave two slots free",
         ),
-        (
-            "current_setting('synchronous_standby_names') <> ''",
-            "synchronous_standby_names must name walbroker, or the promoted server confirms commits that no log node has",
-        ),
     ] {
         if session.query_row(&format!("SELECT {condition}")).await? != ["t"] {
             return Err(PostgresError::UnfitStandby(requirement));
         }
     }
-    Ok(())
+    check_standby_names(session, standby).await
+}
+
+/// The link, which follows the seal, needs two replication connections at once.
+async fn check_wal_senders(standby: &PrimarySettings) -> Result<(), PostgresError> {
+    let _first_connection = Connection::open_replication(standby).await?;
+    match Connection::open_replication(standby).await {
+        Err(PostgresError::Server { code, .. }) if code == "53300" => Err(
+            PostgresError::UnfitStandby("max_wal_senders must leave two WAL senders free"),
+        ),
+        result => result.map(drop),
+    }
 }
 
 /// Verifies the last segment that the standby shares with the timeline, and returns the LSN from

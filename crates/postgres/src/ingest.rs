@@ -9,7 +9,7 @@ use walbroker_core::{Lsn, TimelineId};
 
 use crate::connection::{Connection, MessageReader, MessageWriter};
 use crate::digests::WalDigests;
-use crate::lineage::require_newest;
+use crate::lineage::Lineage;
 use crate::names::SlotName;
 use crate::replication::{SlotState, SlotUse};
 use crate::server::Server;
@@ -24,6 +24,9 @@ const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 /// After this long without a commit, ingestion disconnects until its WAL is committed. A primary
 /// that shuts down waits for every connected standby to confirm all WAL.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How long the first connection looks for a later timeline. Commits wait meanwhile.
+const SUCCESSOR_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Streams the primary's WAL into `timeline`, and confirms only what a quorum has committed.
 ///
@@ -73,12 +76,12 @@ impl Ingester {
             // A link creates a skipped timeline together with its successor, and seals it only
             // afterwards. The catalog therefore needs the store only to confirm an absence.
             let catalog = self.client.get_catalog_client().get_catalog();
-            if end_lsn == self.start_lsn
-                && catalog.get_link(timeline).is_some()
-                && let Err(error) = require_newest(&self.client, timeline).await
-                && !matches!(error, PostgresError::Client(_))
-            {
-                return Err(error);
+            if end_lsn == self.start_lsn && catalog.get_link(timeline).is_some() {
+                let mut lineage = Lineage::default();
+                let lookup = lineage.load_later(&self.client, timeline);
+                // The timelines found before an error or the timeout still count.
+                _ = tokio::time::timeout(SUCCESSOR_LOOKUP_TIMEOUT, lookup).await;
+                lineage.check_newest(timeline)?;
             }
             self.start_stream(end_lsn, SlotUse::Skip).await?;
             self.writer = Some(self.client.open_writer(timeline).await?);

@@ -24,6 +24,7 @@ mod setup;
 mod slots;
 mod socket;
 mod standby;
+mod standby_names;
 
 pub use error::PostgresError;
 pub use failover::fail_over;

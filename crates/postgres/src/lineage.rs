@@ -36,10 +36,7 @@ pub(crate) async fn require_newest(
 ) -> Result<(), PostgresError> {
     let mut lineage = Lineage::default();
     lineage.load_later(client, timeline).await?;
-    let newest = lineage.iter_specs().next_back().map(|spec| spec.id);
-    newest.map_or(Ok(()), |newest| {
-        Err(PostgresError::Superseded { timeline, newest })
-    })
+    lineage.check_newest(timeline)
 }
 
 /// Live timelines of one lineage, each with its link.
@@ -92,6 +89,16 @@ impl Lineage {
             // A consumer's certificate hides the timelines of other consumers.
             next if next < timeline => self.load_later(client, timeline).await,
             next => Ok(next),
+        }
+    }
+
+    /// Fails if a member follows `timeline`.
+    pub(crate) fn check_newest(&self, timeline: TimelineId) -> Result<(), PostgresError> {
+        match self.0.keys().next_back() {
+            Some(&newest) if newest > timeline => {
+                Err(PostgresError::Superseded { timeline, newest })
+            }
+            _ => Ok(()),
         }
     }
 

@@ -4,6 +4,7 @@
 //! newest timeline is sealed, and that the server has every record of it.
 
 use std::iter::successors;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -21,6 +22,10 @@ use crate::names::SlotName;
 use crate::replication::SlotState;
 use crate::server::Server;
 use crate::slots::SlotManager;
+use crate::standby_names::check_standby_names;
+
+const SEAL_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_SEAL_POLL_COUNT: usize = 20;
 
 /// Returns the timeline of the server's latest ancestor that has one. Clones of a database share
 /// its system identifier, so it fails rather than guess among several.
@@ -87,23 +92,43 @@ fn find_switch_lsn(server: &Server, catalog: &Catalog, spec: &TimelineSpec) -> O
     fork_lsn.filter(|&lsn| has_link || lsn >= spec.start_lsn)
 }
 
-/// Returns whether a replica has promised a sealed term. The seal may be incomplete. A complete one
-/// is in every quorum, so this waits for no further replica.
+/// Returns whether a replica is known to have promised a sealed term. False does not exclude a seal.
 pub(crate) async fn has_seal_promise(client: &Client, spec: &TimelineSpec) -> bool {
+    poll_seal_promise(client, spec).await == Some(true)
+}
+
+/// Like [`has_seal_promise`], but returns false only if a quorum has no such promise.
+pub(crate) async fn read_seal_promise(
+    client: &Client,
+    spec: &TimelineSpec,
+) -> Result<bool, PostgresError> {
+    for _ in 0..MAX_SEAL_POLL_COUNT {
+        if let Some(is_sealed) = poll_seal_promise(client, spec).await {
+            return Ok(is_sealed);
+        }
+        // This read waits for a quorum, up to the client's timeout.
+        client.get_reader().get_commit_lsn(spec.id).await?;
+        tokio::time::sleep(SEAL_POLL_INTERVAL).await;
+    }
+    Err(PostgresError::SealUnknown(spec.id))
+}
+
+/// Returns whether a replica has promised a sealed term, or `None` if too few answer. The seal may be
+/// incomplete. A complete one is in every quorum, so this waits for no further replica.
+async fn poll_seal_promise(client: &Client, spec: &TimelineSpec) -> Option<bool> {
     let reader = client.get_reader();
     let get_state = async |node| (node, reader.get_replica_state(node, spec.id).await);
     let mut answers: FuturesUnordered<_> = spec.membership.iter_nodes().map(get_state).collect();
     let mut unsealed_nodes = Vec::new();
-    while !(spec.membership).has_quorum(|node| unsealed_nodes.contains(&node))
-        && let Some((node, answer)) = answers.next().await
-    {
+    while !(spec.membership).has_quorum(|node| unsealed_nodes.contains(&node)) {
+        let (node, answer) = answers.next().await?;
         match answer {
-            Ok(state) if state.promise.term.is_sealed() => return true,
+            Ok(state) if state.promise.term.is_sealed() => return Some(true),
             Ok(state) if state.progress.is_verified => unsealed_nodes.push(node),
             _ => {}
         }
     }
-    false
+    Some(false)
 }
 
 /// The timeline that a promoted server is to receive.
@@ -215,6 +240,9 @@ impl Successor<'_> {
         if !is_sealed {
             check_catalog_writes(client, &self.predecessor).await?;
         }
+        if self.may_seal {
+            check_standby_names(&mut server.connection, self.slots.settings).await?;
+        }
         self.create_slot(server, timeline, retained_lsn).await?;
         let creation = async {
             self.slots.drop_slots(&failover_slots).await?;
@@ -272,6 +300,9 @@ impl Successor<'_> {
         server: &mut Server,
         spec: &TimelineSpec,
     ) -> Result<(), PostgresError> {
+        if !self.may_seal && read_seal_promise(self.client, spec).await? {
+            return Err(PostgresError::FencedPrimary(spec.id));
+        }
         // In this order, a slot that `ingest` advances cannot be beyond `end_lsn`.
         let state = server
             .connection
@@ -294,6 +325,10 @@ impl Successor<'_> {
         match verification.await {
             Err(PostgresError::Diverged(_)) => return Err(PostgresError::NumberInUse(spec.id)),
             result => result?,
+        }
+        // An ingested timeline needs no repetition of `init`, and this server may be a copy.
+        if !self.may_seal && end_lsn > spec.start_lsn {
+            return Err(PostgresError::AlreadyInitialized(spec.id));
         }
         if !has_slot {
             self.create_slot(server, spec.id, spec.segment_size.round_down(end_lsn))

@@ -216,13 +216,20 @@ async fn read_received_prefix(
         if ancestor.id < spec.id
             && lineage.find_shared_lsn(spec.id, ancestor.id) >= Some(switch_lsn)
         {
-            let path = local_path.with_file_name(format_segment_name(ancestor, start_lsn));
-            let mut file = read_optional_file(&path)?.unwrap_or_default();
-            if has_page_address(&file, start_lsn)
-                && has_valid_record(client, ancestor, start_lsn, &file, switch_lsn).await?
-            {
-                file.truncate((switch_lsn - start_lsn) as usize);
-                return Ok(Some(file.into()));
+            // The first abandoned record may end in a later segment.
+            let mut wal = Vec::new();
+            loop {
+                let lsn = start_lsn + wal.len() as u64;
+                let path = local_path.with_file_name(format_segment_name(ancestor, lsn));
+                let file = read_optional_file(&path)?.unwrap_or_default();
+                if !has_page_address(&file, lsn) {
+                    break;
+                }
+                wal.extend(file);
+                if has_valid_record(client, ancestor, start_lsn, &wal, switch_lsn).await? {
+                    wal.truncate((switch_lsn - start_lsn) as usize);
+                    return Ok(Some(wal.into()));
+                }
             }
         }
     }

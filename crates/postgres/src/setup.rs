@@ -9,7 +9,7 @@ use walbroker_remote_store::StoreError;
 
 use crate::connection::Connection;
 use crate::names::SlotName;
-use crate::promotion::{Successor, find_predecessor, has_seal_promise};
+use crate::promotion::{Successor, find_predecessor, read_seal_promise};
 use crate::replication::SlotState;
 use crate::server::Server;
 use crate::slots::SlotManager;
@@ -39,7 +39,7 @@ pub struct TimelineSettings {
 
 /// Creates a replication slot on the primary, and its timeline. That of a promoted server continues
 /// its sealed predecessor. Any other starts at the server's current segment. Unless
-/// `settings.independent` is set, a repetition returns the same timeline.
+/// `settings.independent` is set, a repetition creates no second timeline.
 pub async fn create_timeline(
     client: &Client,
     primary: &PrimarySettings,
@@ -77,14 +77,8 @@ pub async fn create_timeline(
         };
         return successor.link_server(server).await;
     }
-    if !settings.independent
-        && let Some(spec) = find_own_timeline(client, &mut server, settings.tenant).await?
-    {
-        let has_other_consumer = settings.consumer.is_some() && spec.consumer != consumer;
-        if spec.tenant != settings.tenant || has_other_consumer {
-            return Err(PostgresError::DifferentSettings(spec.id));
-        }
-        return Ok(spec);
+    if !settings.independent {
+        require_no_timeline(client, &mut server, settings.tenant).await?;
     }
     let timeline = server.source.generate_timeline_id();
     // A permanent slot without a timeline would fill the primary's disk after an interruption.
@@ -124,13 +118,14 @@ pub async fn create_timeline(
     Ok(spec)
 }
 
-/// Returns the unsealed timeline whose slot the server has. Without one, it fails if the server is
-/// a fenced primary, which a new timeline would let confirm commits beside its replacement.
-async fn find_own_timeline(
+/// Fails if the server is a fenced primary, which a new timeline would let confirm commits beside its
+/// replacement, or has the slot of an unsealed timeline. A copy of the data directory has that slot
+/// too, so it does not show which server the timeline belongs to.
+async fn require_no_timeline(
     client: &Client,
     server: &mut Server,
     tenant: TenantId,
-) -> Result<Option<TimelineSpec>, PostgresError> {
+) -> Result<(), PostgresError> {
     let catalog = client
         .get_catalog_client()
         .look_up_all_timelines()
@@ -154,14 +149,14 @@ async fn find_own_timeline(
             .read_slot(SlotName::Ingest(timeline))
             .await?;
         let has_slot = state != SlotState::Missing;
-        let is_sealed = async || newest.id != timeline || has_seal_promise(client, newest).await;
-        if has_slot && !is_sealed().await {
-            return Ok(Some(*newest));
+        let is_sealed = (has_slot || newest.tenant == tenant)
+            && (newest.id != timeline || read_seal_promise(client, newest).await?);
+        if has_slot && !is_sealed {
+            return Err(PostgresError::AlreadyInitialized(timeline));
         }
         // The operator may have dropped the slot of a replaced primary. A standby that crashes
         // during its promotion can restart as a primary on the sealed timeline.
-        if has_slot
-            || (newest.tenant == tenant && is_sealed().await)
+        if is_sealed
             || server
                 .connection
                 .read_slot(SlotName::Failover(timeline))
@@ -171,7 +166,7 @@ async fn find_own_timeline(
             fenced_timeline = Some(timeline);
         }
     }
-    fenced_timeline.map_or(Ok(None), |timeline| {
+    fenced_timeline.map_or(Ok(()), |timeline| {
         Err(PostgresError::FencedPrimary(timeline))
     })
 }

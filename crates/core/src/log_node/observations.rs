@@ -14,6 +14,8 @@ const MIN_READ_FAILURE_DURATION: Duration = Duration::from_secs(2);
 const READ_FAILURE_LIFETIME: Duration = Duration::from_secs(15);
 const MAX_READ_FAILURE_COUNT: usize = 1024;
 const CONSUMER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A PostgreSQL standby has no stream, and reports once per `checkpoint_timeout`, by default 5 min.
+const POSTGRES_CONSUMER_TIMEOUT: Duration = Duration::from_secs(3 * 3600);
 
 /// A series of failed reads of one timeline.
 #[derive(Debug)]
@@ -28,8 +30,9 @@ struct ReadFailure {
 #[derive(Debug, Default)]
 pub(super) struct Observations {
     pub(super) moving_timelines: BTreeSet<TimelineId>,
-    /// For each timeline with an external consumer, when that last streamed, reported or had no work.
-    consumer_times: BTreeMap<TimelineId, Instant>,
+    /// For each timeline with an external consumer, when that last streamed, reported or had no work,
+    /// and its timeout.
+    consumer_times: BTreeMap<TimelineId, (Instant, Duration)>,
     read_failures: BTreeMap<TimelineId, ReadFailure>,
     /// The end time and the duration of the last write that exceeded `disk_stall_timeout`.
     pub(super) slow_write: Option<(Instant, Duration)>,
@@ -52,7 +55,13 @@ impl Observations {
                 self.consumer_times.remove(&timeline);
             }
             Some(ConsumerSpec::External(_)) => {
-                self.consumer_times.entry(timeline).or_insert(now);
+                let timeout = match spec.is_some_and(|spec| spec.is_postgres()) {
+                    true => POSTGRES_CONSUMER_TIMEOUT,
+                    false => CONSUMER_TIMEOUT,
+                };
+                self.consumer_times
+                    .entry(timeline)
+                    .or_insert((now, timeout));
             }
         }
         if spec.is_none() {
@@ -61,7 +70,7 @@ impl Observations {
     }
 
     pub(super) fn record_consumer_report(&mut self, now: Instant, timeline: TimelineId) {
-        if let Some(time) = self.consumer_times.get_mut(&timeline) {
+        if let Some((time, _)) = self.consumer_times.get_mut(&timeline) {
             *time = now;
         }
     }
@@ -72,17 +81,17 @@ impl Observations {
         now: Instant,
         is_waiting: impl Fn(TimelineId) -> bool,
     ) {
-        for (&timeline, time) in &mut self.consumer_times {
+        for (&timeline, (time, _)) in &mut self.consumer_times {
             if !is_waiting(timeline) {
                 *time = now;
             }
         }
     }
 
-    /// Iterates, by id, over the timelines that have waited for [`CONSUMER_TIMEOUT`].
+    /// Iterates, by id, over the timelines that have waited for their consumer's timeout.
     pub(super) fn iter_unconsumed(&self, now: Instant) -> impl Iterator<Item = TimelineId> {
         (self.consumer_times.iter())
-            .filter(move |(_, time)| now - **time >= CONSUMER_TIMEOUT)
+            .filter(move |(_, (time, timeout))| now - *time >= *timeout)
             .map(|(timeline, _)| *timeline)
     }
 

@@ -1,8 +1,12 @@
 //! Commits that must return although the primary's slot or settings are unusual.
 
 use std::fs;
+use std::process::Command;
 
-use walbroker_remote_store::keys::format_segment_key;
+use walbroker_core::CatalogVersion;
+use walbroker_harness::cluster::ChildProcess;
+use walbroker_harness::postgres::read_output;
+use walbroker_remote_store::keys::{format_batch_key, format_segment_key};
 
 use super::fixture::*;
 use super::operations::*;
@@ -82,4 +86,33 @@ async fn ingest_replaces_an_invalidated_slot() {
         fixture.insert_rows(1).await;
         assert_eq!(list_slots(&fixture.primary).await, slot);
     }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn first_ingest_after_a_failover_commits_while_catalog_reads_hang() {
+    let mut fixture = Fixture::start().await;
+    let standby = fixture.start_standby("standby", "").await;
+    let timeline = fixture.run_failover(&standby).await;
+    // Opening a FIFO without a writer blocks.
+    let version = fixture
+        .client
+        .get_catalog_client()
+        .get_catalog()
+        .get_version();
+    let store_directory = fixture.cluster.get_settings().directory.join("store");
+    let path = store_directory.join(format_batch_key(CatalogVersion(version.0 + 1)));
+    read_output(Command::new("mkfifo").arg(path)).await.unwrap();
+
+    let arguments = [
+        "ingest",
+        &timeline,
+        "--timeout=1day",
+        &fixture.format_nodes_flag(),
+    ];
+    let command = build_primary_command(&fixture.cluster, &standby, &arguments);
+    let log_path = fixture.cluster.get_directory().join("ingest.log");
+    fixture.ingest = ChildProcess::spawn(command, &log_path).unwrap();
+    fixture.primary = standby;
+    fixture.insert_rows(1).await;
 }

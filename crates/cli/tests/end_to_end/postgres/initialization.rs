@@ -1,8 +1,11 @@
 //! `postgres init` when it is repeated, premature or interrupted.
 
+use std::process::Command;
+
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use walbroker_harness::postgres::PASSWORD;
+use walbroker_harness::cluster::Signal;
+use walbroker_harness::postgres::{PASSWORD, read_output};
 
 use super::fixture::*;
 use super::operations::*;
@@ -14,9 +17,10 @@ async fn repeated_init_gives_a_fenced_primary_no_timeline() {
     let mut fixture = Fixture::start().await;
     let standby = fixture.start_standby("standby", "").await;
     let timeline = fixture.spec.id.to_string();
-    assert_eq!(fixture.run_init(&fixture.primary, &[]).await, timeline);
-    let command = fixture.build_init_command(&fixture.primary, &["--consumer=5001"]);
-    expect_failure(command, "already has timeline").await;
+    for flags in [&[][..], &["--consumer=5001"]] {
+        let command = fixture.build_init_command(&fixture.primary, flags);
+        expect_failure(command, &format!("already has timeline {timeline}")).await;
+    }
 
     let expect_refusal = async |fixture: &Fixture| {
         let command = fixture.build_init_command(&fixture.primary, &[]);
@@ -101,4 +105,77 @@ async fn interrupted_init_leaves_no_slot_and_names_its_timeline() {
     complete_recovery(&mut backup).await;
     let expected = fixture.spec.id.with_postgres_timeline(2).to_string();
     assert_eq!(fixture.run_init(&backup, &[]).await, expected);
+}
+
+/// Asserts that `init` on a copy of the stopped primary's data directory needs `--independent`.
+async fn expect_refusal_of_copy(mut fixture: Fixture) {
+    let mut copy = fixture.create_named_backup("copy", "standby.signal").await;
+    fixture.primary.stop_server(Signal::INT).await.unwrap();
+    std::fs::remove_dir_all(&copy.data_directory).unwrap();
+    let mut command = Command::new("cp");
+    command
+        .arg("-a")
+        .args([&fixture.primary.data_directory, &copy.data_directory]);
+    read_output(&mut command).await.unwrap();
+    copy.append_settings(&format!("port = {}", copy.port))
+        .unwrap();
+    copy.start_server().await.unwrap();
+    expect_failure(
+        fixture.build_init_command(&copy, &[]),
+        "already has timeline",
+    )
+    .await;
+    let timeline = fixture.run_init(&copy, &["--independent"]).await;
+    assert_ne!(timeline, fixture.spec.id.to_string());
+    fixture.attach_primary(copy, &timeline).await;
+    fixture.insert_rows(1).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn init_refuses_a_copy_of_a_primary() {
+    expect_refusal_of_copy(Fixture::start().await).await;
+}
+
+async fn start_promoted_primary() -> Fixture {
+    let mut fixture = Fixture::start().await;
+    let standby = fixture.start_standby("standby", "").await;
+    let timeline = fixture.run_failover(&standby).await;
+    assert_eq!(fixture.run_init(&standby, &[]).await, timeline);
+    fixture.attach_primary(standby, &timeline).await;
+    fixture.insert_rows(1).await;
+    fixture
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn init_refuses_a_copy_of_a_promoted_primary() {
+    expect_refusal_of_copy(start_promoted_primary().await).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn init_refuses_a_promoted_primary_that_is_fenced() {
+    let fixture = start_promoted_primary().await;
+    fixture.fence_timeline().await;
+    let command = fixture.build_init_command(&fixture.primary, &[]);
+    expect_failure(command, "which is sealed").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn init_refuses_a_fenced_primary_while_the_replicas_are_unreachable() {
+    let mut fixture = Fixture::start().await;
+    fixture.fence_timeline().await;
+    fixture.ingest.kill_process().unwrap();
+    crash_and_restart(&mut fixture.primary).await;
+    let sql = format!(
+        "SELECT pg_drop_replication_slot('walbroker_{}')",
+        fixture.spec.id
+    );
+    fixture.primary.run_query(&sql).await.unwrap();
+    fixture.kill_nodes(&[1, 2, 3].map(get_log_node));
+    let command = build_primary_command(&fixture.cluster, &fixture.primary, &["init"]);
+    expect_failure(command, &fixture.spec.id.to_string()).await;
+    assert_eq!(list_slots(&fixture.primary).await, "");
 }

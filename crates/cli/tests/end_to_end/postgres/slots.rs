@@ -9,7 +9,7 @@ use walbroker_harness::postgres::{LocalPostgres, read_output};
 
 use super::fixture::*;
 use super::operations::*;
-use crate::support::expect_failure;
+use crate::support::{expect_failure, wait_until};
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
@@ -77,19 +77,27 @@ async fn slot_of_init_keeps_its_position_in_a_crash() {
     commit_after_crash(fixture, standby, &timeline).await;
 }
 
-#[tokio::test]
-#[ignore = "needs PostgreSQL"]
-async fn init_rewinds_the_slot_for_a_role_that_may_only_replicate() {
-    let mut fixture = Fixture::start().await;
+/// Returns a promoted server and its timeline, for which a role without SQL access has rewound the slot.
+pub(super) async fn run_init_as_replicator(fixture: &mut Fixture) -> (LocalPostgres, String) {
     let sql = format!(
         "CREATE ROLE replicator REPLICATION LOGIN PASSWORD '{}'; REVOKE CONNECT ON DATABASE postgres FROM PUBLIC",
         walbroker_harness::postgres::PASSWORD
     );
     fixture.primary.run_query(&sql).await.unwrap();
-    let standby = start_advanced_standby(&mut fixture).await;
+    let standby = start_advanced_standby(fixture).await;
     fixture.fence_timeline().await;
     standby.run_query("SELECT pg_promote()").await.unwrap();
+    // Otherwise the promotion's own checkpoint could save the slot.
+    standby.run_query("CHECKPOINT").await.unwrap();
     let timeline = fixture.run_init(&standby, &["--pg-user=replicator"]).await;
+    (standby, timeline)
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn init_rewinds_the_slot_for_a_role_that_may_only_replicate() {
+    let mut fixture = Fixture::start().await;
+    let (standby, timeline) = run_init_as_replicator(&mut fixture).await;
     standby.run_query("CHECKPOINT").await.unwrap();
     commit_after_crash(fixture, standby, &timeline).await;
 }
@@ -134,5 +142,39 @@ async fn failover_to_a_promoted_server_seals_nothing_without_catalog_writes() {
     expect_failure(command, "the failover has changed nothing").await;
     assert_eq!(list_slots(&backup).await, "");
     fixture.primary.start_server().await.unwrap();
+    fixture.insert_rows(1).await;
+}
+
+/// Only PostgreSQL 18 and later invalidate an idle slot. Earlier versions reuse it.
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_retains_wal_despite_the_idle_slot_of_an_earlier_attempt() {
+    let mut fixture = Fixture::start().await;
+    let mut standby = fixture.start_standby("standby", PAUSED_PROMOTION).await;
+    let slot = format!("walbroker_failover_{}", fixture.spec.id);
+    let sql = format!("SELECT pg_create_physical_replication_slot('{slot}', true)");
+    standby.run_query(&sql).await.unwrap();
+    let status_query = "SELECT wal_status FROM pg_replication_slots";
+    let sql = "SELECT current_setting('server_version_num')::int >= 180000";
+    if standby.run_query(sql).await.unwrap() == "t" {
+        let set_timeout = async |seconds: u32| {
+            let settings = format!("idle_replication_slot_timeout = '{seconds}s'");
+            standby.append_settings(&settings).unwrap();
+            standby.run_query("SELECT pg_reload_conf()").await.unwrap();
+        };
+        set_timeout(1).await;
+        wait_until("a restart point invalidates the slot", async || {
+            for server in [&fixture.primary, &standby] {
+                server.run_query("CHECKPOINT").await.unwrap();
+            }
+            standby.run_query(status_query).await.unwrap() == "lost"
+        })
+        .await;
+        set_timeout(0).await;
+    }
+    fixture.interrupt_failover(&mut standby).await;
+    assert_eq!(standby.run_query(status_query).await.unwrap(), "reserved");
+    let timeline = fixture.run_failover(&standby).await;
+    fixture.attach_primary(standby, &timeline).await;
     fixture.insert_rows(1).await;
 }

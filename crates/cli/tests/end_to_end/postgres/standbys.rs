@@ -1,5 +1,7 @@
 //! The standbys of a primary that is replaced.
 
+use std::process::Stdio;
+
 use walbroker_core::TimelineId;
 use walbroker_harness::cluster::Signal;
 
@@ -145,6 +147,17 @@ async fn second_failover_in_one_segment_needs_no_partial_file() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn restarted_standby_does_not_replay_what_it_received_beyond_the_promotion() {
+    restart_standby_with_abandoned_wal(None).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn restarted_standby_does_not_replay_an_abandoned_record_that_spans_segments() {
+    restart_standby_with_abandoned_wal(Some(2 * SEGMENT_BYTES)).await;
+}
+
+/// The abandoned WAL is a record of `first_record_bytes`, if that is set, and then 50 rows.
+async fn restart_standby_with_abandoned_wal(first_record_bytes: Option<u64>) {
     let mut fixture = Fixture::start().await;
     let mut first = fixture.start_streaming_standby("first").await;
     let mut second = fixture.start_streaming_standby("second").await;
@@ -158,6 +171,9 @@ async fn restarted_standby_does_not_replay_what_it_received_beyond_the_promotion
     insert_local_rows(&fixture.primary, 1).await;
     wait_for_rows(&mut first, 102).await;
     first.stop_server(Signal::INT).await.unwrap();
+    if let Some(byte_count) = first_record_bytes {
+        fixture.write_unconfirmed_record(byte_count).await;
+    }
     insert_local_rows(&fixture.primary, 50).await;
     let lsn = query_lsn(&fixture.primary, "pg_current_wal_flush_lsn()").await;
     let condition = format!("pg_last_wal_receive_lsn() - '0/0' >= {}", lsn.0);
@@ -177,4 +193,47 @@ async fn restarted_standby_does_not_replay_what_it_received_beyond_the_promotion
     fixture.attach_primary(first, &timeline).await;
     fixture.insert_rows(1).await;
     wait_for_rows(&mut second, 103).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_refuses_a_server_whose_commits_another_standby_can_confirm() {
+    let mut fixture = Fixture::start().await;
+    let settings = "synchronous_standby_names = 'ANY 1 (walbroker, other)'";
+    let standby = fixture.start_standby("standby", settings).await;
+    expect_failure(fixture.build_failover_command(&standby), settings).await;
+    fixture.insert_rows(1).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_refuses_a_promoted_server_that_commits_asynchronously() {
+    let mut fixture = Fixture::start().await;
+    let mut backup = fixture.create_backup("recovery.signal").await;
+    fixture.primary.stop_server(Signal::INT).await.unwrap();
+    complete_recovery(&mut backup).await;
+    let command = fixture.build_failover_command(&backup);
+    expect_failure(command, "synchronous_standby_names").await;
+    fixture.primary.start_server().await.unwrap();
+    fixture.insert_rows(1).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_with_one_free_wal_sender_seals_nothing() {
+    let mut fixture = Fixture::start().await;
+    let mut standby = fixture.start_standby("standby", "").await;
+    let sender_count = standby.run_query("SHOW max_wal_senders").await.unwrap();
+    let client_count = sender_count.parse::<usize>().unwrap() - 1;
+    // Each client holds a WAL sender until its standard input closes.
+    let mut command = standby.build_command("psql");
+    command.arg("replication=true").stdin(Stdio::piped());
+    let clients = Vec::from_iter((0..client_count).map(|_| command.spawn().unwrap()));
+    let condition = format!("count(*) = {client_count} FROM pg_stat_replication");
+    standby.wait_for_condition(&condition).await.unwrap();
+    expect_failure(fixture.build_failover_command(&standby), "two WAL senders").await;
+    fixture.insert_rows(1).await;
+    for mut client in clients {
+        client.wait().unwrap();
+    }
 }
