@@ -136,3 +136,29 @@ impl Observations {
         (self.slow_write).take_if(|(end_time, _)| time - *end_time >= SLOW_WRITE_LIFETIME);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Membership, NodeId, TenantId};
+
+    #[test]
+    fn postgres_consumer_is_not_absent_between_restart_points() {
+        let members = [1, 2, 3].map(NodeId);
+        let spec = TimelineSpec {
+            id: TimelineId::from(0x6b41_f79a_u128 << 96).with_postgres_timeline(1),
+            tenant: TenantId(0),
+            segment_size: (1 << 20).try_into().unwrap(),
+            start_lsn: Lsn(1 << 20),
+            membership: Membership::new(members),
+            first_uploader: members[0],
+            consumer: ConsumerSpec::External(NodeId(5000)),
+        };
+        let (mut observations, start_time) = (Observations::default(), Instant::default());
+        observations.track_timeline(start_time, spec.id, Some(&spec));
+        for (minutes, expected_count) in [(5, 0), (60, 0), (180, 1)] {
+            let now = start_time + Duration::from_secs(60 * minutes);
+            assert_eq!(observations.iter_unconsumed(now).count(), expected_count);
+        }
+    }
+}

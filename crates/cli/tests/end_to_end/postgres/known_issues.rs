@@ -3,13 +3,14 @@
 use std::time::{Duration, Instant};
 
 use walbroker_harness::cluster::Signal;
-use walbroker_harness::postgres::{LocalPostgres, read_output};
+use walbroker_harness::postgres::read_output;
 
 use super::fixture::*;
 use super::ingestion::hide_trimmed_segment;
 use super::operations::*;
 use super::promotions::{count_rows, recover_rows};
 use super::slots::run_init_as_replicator;
+use super::unlinked::start_standby_with_equal_record_positions;
 use crate::support::{TIMEOUT, wait_until};
 
 #[tokio::test]
@@ -125,49 +126,12 @@ async fn known_issue_crash_undoes_the_slot_position_of_a_role_without_sql_access
     );
 }
 
-/// Ends the current segment with a switch record at a fixed offset, unless a background process
-/// writes WAL meanwhile. Returns the file's name and that record's end offset, separated by `|`.
-async fn switch_wal_at_fixed_offset(server: &LocalPostgres) -> String {
-    let format_padding = |offset: u64| {
-        format!(
-            "SELECT pg_logical_emit_message(false, '', repeat('x', \
-             ({offset} - (pg_current_wal_insert_lsn() - '0/0') % {SEGMENT_BYTES})::int));"
-        )
-    };
-    // The first record ends in the target page, so the second one includes no page header.
-    let padding = [0, 6000].map(|offset| format_padding(SEGMENT_BYTES / 2 + offset));
-    let sql = padding.concat() + "SELECT * FROM pg_walfile_name_offset(pg_switch_wal())";
-    let output = server.run_query(&sql).await.unwrap();
-    output.lines().last().unwrap().to_owned()
-}
-
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn known_issue_failover_accepts_another_server_with_equal_record_positions() {
     let mut fixture = Fixture::start().await;
-    let mut unlinked = fixture.create_backup("recovery.signal").await;
-    let linked = fixture.start_standby("linked", "").await;
-    fixture.insert_rows(100).await;
-    fixture.fence_timeline().await;
-    complete_recovery(&mut unlinked).await;
-    fixture.run_failover(&linked).await;
-    insert_local_rows(&linked, 1).await;
-    let writer = fixture.client.open_writer(fixture.spec.id).await.unwrap();
-    wait_until("both servers end a segment at one offset", async || {
-        let position = switch_wal_at_fixed_offset(&linked).await;
-        let (name, _) = position.split_once('|').unwrap();
-        let segment = std::fs::read(linked.data_directory.join("pg_wal").join(name)).unwrap();
-        writer.append(segment).await.unwrap();
-        switch_wal_at_fixed_offset(&unlinked).await == position
-    })
-    .await;
-    unlinked.run_query("CHECKPOINT").await.unwrap();
-    unlinked.stop_server(Signal::INT).await.unwrap();
-    unlinked
-        .append_settings("synchronous_standby_names = 'walbroker'")
-        .unwrap();
-    unlinked.write_file("backup/standby.signal", b"").unwrap();
-    unlinked.start_server().await.unwrap();
+    let unlinked = start_standby_with_equal_record_positions(&mut fixture).await;
+    unlinked.run_query("SELECT pg_promote()").await.unwrap();
 
     let result = read_output(&mut fixture.build_failover_command(&unlinked)).await;
     let shows = result.is_ok() && count_rows(&unlinked).await == "100";

@@ -6,7 +6,7 @@ use walbroker_harness::postgres::LocalPostgres;
 use super::fixture::*;
 use super::operations::*;
 use super::promotions::recover_rows;
-use crate::support::expect_failure;
+use crate::support::{expect_failure, wait_until};
 
 /// Returns an unlinked primary, and its standby, which has replayed one of its commits.
 async fn start_unlinked_servers(fixture: &mut Fixture) -> [LocalPostgres; 2] {
@@ -115,4 +115,68 @@ async fn standby_that_crashes_during_its_promotion_can_be_promoted_again() {
     fixture.attach_primary(standby, &timeline).await;
     fixture.insert_rows(1).await;
     wait_for_rows(&mut fixture.primary, 2).await;
+}
+
+/// Ends the current segment with a switch record at a fixed offset, unless a background process
+/// writes WAL meanwhile. Returns the file's name and that record's end offset, separated by `|`.
+async fn switch_wal_at_fixed_offset(server: &LocalPostgres) -> String {
+    let format_padding = |offset: u64| {
+        format!(
+            "SELECT pg_logical_emit_message(false, '', repeat('x', \
+             ({offset} - (pg_current_wal_insert_lsn() - '0/0') % {SEGMENT_BYTES})::int));"
+        )
+    };
+    // The first record ends in the target page, so the second one includes no page header.
+    let padding = [0, 6000].map(|offset| format_padding(SEGMENT_BYTES / 2 + offset));
+    let sql = padding.concat() + "SELECT * FROM pg_walfile_name_offset(pg_switch_wal())";
+    let output = server.run_query(&sql).await.unwrap();
+    output.lines().last().unwrap().to_owned()
+}
+
+/// Returns a standby that has the number of the fixture's timeline but lacks its commit. It has removed
+/// the timeline's last segment, whose last record starts at the same LSN as its own.
+pub(super) async fn start_standby_with_equal_record_positions(
+    fixture: &mut Fixture,
+) -> LocalPostgres {
+    let mut unlinked = fixture.create_backup("recovery.signal").await;
+    let linked = fixture.start_standby("linked", "").await;
+    fixture.insert_rows(100).await;
+    fixture.fence_timeline().await;
+    complete_recovery(&mut unlinked).await;
+    fixture.run_failover(&linked).await;
+    insert_local_rows(&linked, 1).await;
+    let writer = fixture.client.open_writer(fixture.spec.id).await.unwrap();
+    wait_until("both servers end a segment at one offset", async || {
+        let position = switch_wal_at_fixed_offset(&linked).await;
+        let (name, _) = position.split_once('|').unwrap();
+        let segment = std::fs::read(linked.data_directory.join("pg_wal").join(name)).unwrap();
+        writer.append(segment).await.unwrap();
+        switch_wal_at_fixed_offset(&unlinked).await == position
+    })
+    .await;
+    unlinked.run_query("CHECKPOINT").await.unwrap();
+    unlinked.stop_server(Signal::INT).await.unwrap();
+    unlinked
+        .append_settings("synchronous_standby_names = 'walbroker'")
+        .unwrap();
+    unlinked.write_file("backup/standby.signal", b"").unwrap();
+    unlinked.start_server().await.unwrap();
+    unlinked
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_refuses_a_standby_that_has_removed_the_last_segment() {
+    let mut fixture = Fixture::start().await;
+    let standby = start_standby_with_equal_record_positions(&mut fixture).await;
+    let arguments = ["failover", &fixture.spec.id.to_string()];
+    let command = build_primary_command(&fixture.cluster, &standby, &arguments);
+    expect_failure(command, "the standby lacks the WAL file").await;
+    fixture
+        .cluster
+        .connect_client()
+        .await
+        .open_writer(fixture.spec.id)
+        .await
+        .unwrap();
 }
