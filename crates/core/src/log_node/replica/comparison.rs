@@ -156,8 +156,12 @@ impl Replica {
     ) {
         let segment_size = self.spec.segment_size;
         let mut next_segment = segment_size.get_index(self.comparisons.matched_lsn);
-        // The result may be that of an earlier replica of the timeline.
+        // The result may precede a truncation, or be that of an earlier replica of the timeline.
         if segment < next_segment || segment >= segment_size.get_index(self.acceptor.commit_lsn) {
+            // `cursor` may have skipped the segment while it was in flight.
+            if let Some(pending) = &mut self.comparisons.pending {
+                pending.cursor = pending.cursor.min(segment);
+            }
             return;
         }
         let pending = self.comparisons.pending.get_or_insert_default();

@@ -1,0 +1,74 @@
+//! Comparisons that complete after the log has changed.
+
+use super::fixture::{DISK_USAGE, NODES, TIMELINE};
+use super::tail_extents::{build_empty_metadata, start_node};
+use crate::log_node::*;
+use crate::protocol::*;
+use crate::storage::StoredTimeline;
+use crate::{Lsn, SegmentIndex, Term, TermHistory};
+
+const SEGMENT_BYTES: u64 = 16 << 20;
+
+/// Completes all writes, and returns the segments whose comparisons have started.
+fn take_comparisons(node: &mut LogNode, now: Instant) -> Vec<u64> {
+    let mut segments = Vec::new();
+    loop {
+        match node.poll_action() {
+            Some(Action::CompareSegment { segment, .. }) => segments.push(segment.0),
+            Some(_) => {}
+            None if node.poll_write_batch().is_some() => node.handle_write_synced(now, DISK_USAGE),
+            None => return segments,
+        }
+    }
+}
+
+#[test]
+fn segment_that_is_truncated_during_its_comparison_is_compared_again() {
+    let mut now = Instant::ZERO;
+    let (shared_lsn, end_lsn) = (Lsn(2 * SEGMENT_BYTES - 100), Lsn(2 * SEGMENT_BYTES));
+    let mut metadata = build_empty_metadata();
+    metadata.acceptor.history = TermHistory::default().start_term(Term(1), Lsn(0));
+    metadata.acceptor.commit_lsn = end_lsn;
+    let mut node = start_node(vec![StoredTimeline {
+        timeline: TIMELINE,
+        start_lsn: Lsn(0),
+        end_lsn,
+        metadata: encode_metadata(&metadata),
+    }]);
+    node.update_replica(TIMELINE, |replica, context| {
+        replica.learn_uploaded(context, end_lsn)
+    });
+    assert_eq!(take_comparisons(&mut node, now), [0, 1]);
+
+    let timeline = TIMELINE;
+    let receive_bytes = |node: &mut LogNode, byte_count: u64| {
+        let mut state = ReplicaState {
+            history: metadata.acceptor.history.start_term(Term(2), shared_lsn),
+            ..ReplicaState::default()
+        };
+        let progress = &mut state.progress;
+        (progress.term, progress.is_verified) = (Term(2), true);
+        (progress.flush_lsn, progress.commit_lsn) = (end_lsn, shared_lsn + byte_count);
+        let (lsn, data) = (shared_lsn, vec![0; byte_count as usize].into());
+        node.update_replica(timeline, |replica, context| {
+            replica.handle_fetched(context, NODES[1], Fetched { state, lsn, data })
+        });
+    };
+    receive_bytes(&mut node, 0);
+    assert!(take_comparisons(&mut node, now).is_empty());
+    let build_match = |index| Completion::CompareSegment {
+        timeline,
+        segment: SegmentIndex(index),
+        outcome: UploadOutcome::Stored,
+    };
+    node.handle_completion(now, build_match(1));
+    receive_bytes(&mut node, 100);
+    node.handle_completion(now, build_match(0));
+    let mut segments = Vec::new();
+    for _ in 0..40 {
+        now = now + TICK_INTERVAL;
+        node.handle_tick(now, DISK_USAGE);
+        segments.extend(take_comparisons(&mut node, now));
+    }
+    assert_eq!(segments, [1]);
+}
