@@ -138,6 +138,14 @@ impl StoreError {
         )
     }
 
+    /// Returns whether the range of a read starts at or beyond the end of the object.
+    pub(crate) fn is_invalid_range(&self) -> bool {
+        // The error type of a directory store is private to `object_store`.
+        matches!(self, Self::Request { cause, .. }
+            if find_response_body(cause).contains("<Code>InvalidRange</Code>")
+                || cause.to_string().contains("Requested range was invalid"))
+    }
+
     pub(crate) fn from_request(key: &str, cause: object_store::Error) -> Self {
         let key = key.to_owned();
         let body = find_response_body(&cause).trim();
