@@ -39,6 +39,7 @@ pub(super) struct Fixture {
     pub(super) model: Model,
     /// The state after the last batch, confirmed or not.
     pub(super) attempted_model: Model,
+    /// A batch has failed since the last recovery, and may have left a torn frame.
     pub(super) has_failed_batch: bool,
     generation: Generation,
     _directory: TempDir,
@@ -108,7 +109,9 @@ impl Fixture {
 
     pub(super) fn restart_store(&mut self) -> Result<(), StoreError> {
         let recovery = self.open_store()?;
-        self.enable_writes(&recovery.verification)
+        self.enable_writes(&recovery.verification)?;
+        self.has_failed_batch = false;
+        Ok(())
     }
 
     /// Clears the fault, reopens the store for writing, and replaces the model with its content.
@@ -119,6 +122,7 @@ impl Fixture {
         self.model = Model::read_store(&recovery.state, &self.get_store().create_reader()).unwrap();
         self.attempted_model = self.model.clone();
         self.enable_writes(&recovery.verification).unwrap();
+        self.has_failed_batch = false;
         recovery.verification
     }
 
@@ -144,6 +148,7 @@ impl Fixture {
     /// torn frame after the last confirmed one.
     pub(super) fn assert_power_loss_recovery(&mut self) {
         let expected = [self.model.clone(), self.attempted_model.clone()];
+        let has_failed_batch = self.has_failed_batch;
         self.lose_power();
         let verification = self.recover_store();
         let is_torn = matches!(
@@ -152,7 +157,7 @@ impl Fixture {
         );
         assert!(
             verification == Verification::Unverified(UnverifiedReason::MissingMarker)
-                || (is_torn && self.has_failed_batch)
+                || (is_torn && has_failed_batch)
                 || expected[0] == Model::default(),
             "a power loss left the disk {verification:?}"
         );
