@@ -9,6 +9,6 @@
 **Fix.** `disk_slow` lasts for 8 s after such a write, and through a write that starts in that time. Unlike `disk_stalled`, it does not
 take the node out of the quorum count. The same run then had no ok, and the alert in all 60 samples.
 
-**Cost.** One slow write, or a pause of the process during a write, is critical for 8 s. That is too short for the alert.
+**Cost.** One slow write is critical for 8 s. That is too short for the alert.
 
 **Test.** `slow_write_is_reported_for_seconds_after_it_completes` in `core`.

@@ -100,6 +100,30 @@ impl Client {
         Self::connect_with_scope(settings, CatalogScope::All, query).await
     }
 
+    /// Like [`Self::connect`], but if no node can bring its catalog up to date, it accepts an outdated
+    /// one and also returns the cause.
+    #[doc(hidden)]
+    pub async fn connect_for_diagnosis(
+        settings: &ClientSettings,
+    ) -> Result<(Self, Option<ClientError>), ClientError> {
+        let has_nodes = !settings.nodes.is_empty();
+        if has_nodes {
+            // If no node answers, the call fails after one `settings.timeout` instead of two.
+            Self::connect_without_listing(settings).await?;
+        }
+        let cause = match Self::connect(settings).await {
+            Err(error) if has_nodes => error,
+            result => return Ok((result?, None)),
+        };
+        let query = CatalogQuery {
+            has_all_timelines: true,
+            accepts_outdated_listing: true,
+            ..CatalogQuery::default()
+        };
+        let client = Self::connect_with_scope(settings, CatalogScope::All, query).await?;
+        Ok((client, Some(cause)))
+    }
+
     /// Like [`Self::connect`], for a client that uses few of the timelines that it may see. With
     /// `settings.nodes`, its catalog lists only those that it has used or has passed to
     /// [`CatalogClient::look_up_timelines`].
@@ -203,6 +227,8 @@ impl Client {
 
     /// Ends `timeline` permanently, and returns its end: see [`LogWriter::seal_timeline`].
     pub async fn seal_timeline(&self, timeline: TimelineId) -> Result<Lsn, ClientError> {
+        // A replica of version 0.4.0 would grant the vote, and complete the seal after its upgrade.
+        self.transport.require_administrator()?;
         self.find_timeline(timeline).await?;
         self.writer.seal_timeline(timeline).await
     }

@@ -1,5 +1,6 @@
 //! Gives a store that was restored from a backup everything that one stopped node's disk holds.
 
+mod generation;
 mod tails;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,9 +56,15 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
         ))?;
     let store = RemoteStore::open_existing(&settings.store)?;
     let catalog = retry_transient(|| store.recover_catalog(&known)).await?;
-    // A disk that the restored chain accepts may have registered on it, with a generation that the
+    let mut history = HistoryFile::open(&settings.data_directory, &settings.store)?;
+    let generation = disk.store.get_incarnation().generation;
+    if generation::is_disk_refused(&store, node, &known, &history).await? {
+        generation::save_original_generation(&cache_directory, generation)?;
+    }
+    // A disk that the restored store accepts may have registered on it, with a generation that the
     // lost history has given to another disk.
     if let Some(position) = position.filter(|it| it.version < catalog.get_recovery_version())
+        && generation::load_original_generation(&cache_directory) != Some(generation)
         && retry_transient(|| store.find_catalog_position(position)).await? != Some(false)
     {
         disk.store.mark_damaged()?;
@@ -89,9 +96,7 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
     // Last, because the node trims again as soon as it accepts the store.
     let position = catalog.get_position();
     write_cached_catalog(cache_directory, scope, catalog).await?;
-    HistoryFile::open(&settings.data_directory, &settings.store)?
-        .save_recovery(position)
-        .await?;
+    history.save_recovery(position).await?;
     Ok(recovery)
 }
 

@@ -40,6 +40,9 @@ struct FleetStatus<'a> {
     problem_timelines: &'a [TimelineId],
     /// Why the nodes' health is missing.
     warning: Option<String>,
+    /// Why `catalog_version` may not be the latest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    catalog_warning: Option<String>,
     unfinished_change: Option<ChangeStatus>,
     outage: Option<Outage>,
     nodes: Vec<NodeStatus<'a>>,
@@ -81,7 +84,7 @@ struct NodeStatus<'a> {
 }
 
 pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let client = Client::connect(&arguments.client).await?;
+    let (client, catalog_error) = Client::connect_for_diagnosis(&arguments.client).await?;
     let catalog = client.get_catalog_client().get_catalog();
     let answer = query_fleet_health(&client, &arguments.brokers).await;
     let warning = (answer.as_ref().err()).map(|it| format!("the nodes' health is unknown: {it}"));
@@ -98,6 +101,7 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         findings: &fleet.diagnosis.findings,
         problem_timelines: &fleet.problem_timelines,
         warning,
+        catalog_warning: catalog_error.map(|error| format!("the catalog may be outdated: {error}")),
         unfinished_change: find_unfinished_change(&catalog).map(ChangeStatus::from),
         outage: find_outage(&catalog, loads),
         nodes: (catalog.iter_nodes())
@@ -162,6 +166,7 @@ fn format_fleet(status: &FleetStatus) -> String {
             .iter()
             .map(|outage| format!("warning: {outage}")),
     );
+    lines.extend((status.catalog_warning.iter()).map(|warning| format!("warning: {warning}")));
     lines.join("\n")
 }
 

@@ -636,3 +636,13 @@ async fn certs_create_adds_identities_under_the_same_authority() {
         expect_failure(command, expected).await;
     }
 }
+
+#[tokio::test]
+async fn client_refuses_a_seal_with_a_writer_certificate_without_asking_a_replica() {
+    let (mut cluster, admin) = start_cluster(true).await;
+    cluster.stop_nodes().await.unwrap();
+    let catalog = admin.get_catalog_client().clone();
+    let client = Client::new(create_transport(&cluster, OWNER), catalog, TIMEOUT);
+    let error = client.seal_timeline(TIMELINE).await.unwrap_err();
+    assert!(error.to_string().contains("permission denied"), "{error}");
+}

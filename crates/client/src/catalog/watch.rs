@@ -319,6 +319,7 @@ impl Watcher {
             query.timelines.extend(&other.timelines);
             query.min_version = query.min_version.max(other.min_version);
             query.needs_latest |= other.needs_latest;
+            query.accepts_outdated_listing |= other.accepts_outdated_listing;
         }
         query.timelines.sort_unstable();
         query.timelines.dedup();
@@ -331,6 +332,7 @@ impl Watcher {
             needs_latest: query.needs_latest,
             use_stored_format: true,
             accepts_batch_prefixes: true,
+            accepts_outdated_listing: query.accepts_outdated_listing,
         }
     }
 

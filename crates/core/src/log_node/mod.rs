@@ -152,9 +152,7 @@ impl LogNode {
         self.context.disk_usage = usage;
         let (start_time, batch) = self.context.disk.finish_batch();
         self.context.disk.last_write_duration = now - start_time;
-        if now - start_time > self.context.settings.disk_stall_timeout {
-            self.context.observations.slow_write = Some((now, now - start_time));
-        }
+        self.record_slow_write(now, start_time);
         self.context.admission.record_write(
             batch.byte_count,
             now - start_time,

@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use super::TICK_INTERVAL;
 use crate::catalog::{ConsumerSpec, TimelineSpec};
 use crate::{Instant, Lsn, TimelineId};
 
 /// Below the 10 s after which a critical alert fires, so that one slow write raises none.
 const SLOW_WRITE_LIFETIME: Duration = Duration::from_secs(8);
+/// A longer interval between two ticks means that the process did not run.
+const MAX_TICK_GAP: Duration = TICK_INTERVAL.saturating_mul(10);
 /// A retry usually overcomes a shorter series of failures.
 const MIN_READ_FAILURE_DURATION: Duration = Duration::from_secs(2);
 const READ_FAILURE_LIFETIME: Duration = Duration::from_secs(15);
@@ -36,9 +39,18 @@ pub(super) struct Observations {
     read_failures: BTreeMap<TimelineId, ReadFailure>,
     /// The end time and the duration of the last write that exceeded `disk_stall_timeout`.
     pub(super) slow_write: Option<(Instant, Duration)>,
+    /// When the event loop last resumed after more than [`MAX_TICK_GAP`].
+    pub(super) pause_end_time: Option<Instant>,
 }
 
 impl Observations {
+    /// `gap` is the time since the last tick.
+    pub(super) fn record_tick_gap(&mut self, now: Instant, gap: Duration) {
+        if gap > MAX_TICK_GAP {
+            self.pause_end_time = Some(now);
+        }
+    }
+
     /// Follows the catalog. `spec` is `None` if the node has no replica of `timeline`.
     pub(super) fn track_timeline(
         &mut self,

@@ -261,6 +261,16 @@ impl RemoteStore {
         Ok((batches, end))
     }
 
+    /// Returns whether a stored batch after `version`, verified or not, deletes `timeline`.
+    pub async fn has_deletion_after(
+        &self,
+        version: CatalogVersion,
+        timeline: TimelineId,
+    ) -> Result<bool, StoreError> {
+        let batches = self.read_batches_after(version).await?;
+        Ok((batches.iter()).any(|batch| batch.removed_timelines.contains(&timeline)))
+    }
+
     /// Returns every batch after `version` that existed when the call began.
     pub(super) async fn read_batches_after(
         &self,

@@ -32,6 +32,8 @@ pub struct CatalogQuery {
     pub timelines: Vec<TimelineId>,
     /// Whether to follow every timeline that the client may see.
     pub has_all_timelines: bool,
+    /// Whether those timelines may come from a node that knows that it lacks a version.
+    pub accepts_outdated_listing: bool,
     pub min_version: CatalogVersion,
     /// Whether the catalog must include every change committed before the query.
     pub needs_latest: bool,

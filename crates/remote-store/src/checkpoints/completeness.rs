@@ -6,10 +6,12 @@
 
 use std::collections::BTreeSet;
 
+use backon::Retryable;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::manifest::{StoredManifest, format_manifest_key};
 use super::run::RunId;
+use super::run_writer::BACKOFF;
 use super::view::ShardView;
 use crate::{ObjectReference, RemoteStore, StoreError};
 
@@ -17,6 +19,8 @@ use crate::{ObjectReference, RemoteStore, StoreError};
 const MAX_FALLBACK_DISTANCE: usize = 256;
 
 pub(super) const MAX_CONCURRENT_CHECKS: usize = 16;
+/// A large shard has too many parts to be checked without a failed request.
+const MAX_PART_RETRY_COUNT: usize = 8;
 
 impl RemoteStore {
     /// Like [`Self::load_view`], but if the last manifest names a missing run, the view has that
@@ -90,7 +94,7 @@ impl RemoteStore {
     ) -> Result<ShardView, StoreError> {
         let view = self.load_indexes(known, Some(manifest)).await?;
         let parts = stream::iter(view.list_parts(|_| true)).map(Ok);
-        let find_part = |part| async { self.read_part_reference(part).await.map(drop) };
+        let find_part = |part| async { self.read_part_reference(part, |_| {}).await.map(drop) };
         (parts.try_for_each_concurrent(MAX_CONCURRENT_CHECKS, find_part)).await?;
         Ok(view)
     }
@@ -99,8 +103,13 @@ impl RemoteStore {
     pub(super) async fn read_part_reference(
         &self,
         (key, expected_bytes): (String, u64),
+        report_retry: impl Fn(&StoreError),
     ) -> Result<ObjectReference, StoreError> {
-        let digest = self.read_digest(&key, expected_bytes).await?;
+        let digest = (|| self.read_digest(&key, expected_bytes))
+            .retry(BACKOFF.with_max_times(MAX_PART_RETRY_COUNT))
+            .when(StoreError::is_transient)
+            .notify(|error, _| report_retry(error))
+            .await?;
         if digest.byte_count != expected_bytes {
             let reason = format!("it has {} of {expected_bytes} bytes", digest.byte_count);
             return Err(StoreError::from_corruption(&key, reason));

@@ -262,6 +262,7 @@ impl Watch {
                 .as_ref()
                 .is_some_and(CatalogView::has_all_timelines)
             && !request.needs_latest
+            && !request.accepts_outdated_listing
         {
             confirm_listing(&self.follower).await.map_err(to_status)?;
         }

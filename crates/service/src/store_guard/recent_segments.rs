@@ -67,8 +67,12 @@ impl StoreGuard {
             }
             // Before the confirmation, for which a stopping node has no time.
             self.save_expected_segment(Some(segment)).await;
+            // A refresh would wait for peers, which cannot link to a node at an unregistered address.
             if store.confirm_absence(&key).await?
-                && is_live(&*verifier.catalog.refresh_catalog().await?, segment)
+                && !store
+                    .has_deletion_after(catalog.get_version(), segment.0)
+                    .await?
+                && is_live(&verifier.catalog.get_catalog(), segment)
             {
                 let (store, node) = (store.get_location().to_owned(), verifier.node);
                 return Err(StoreError::LostWrites { store, node });

@@ -209,7 +209,7 @@ impl Cluster {
         }
     }
 
-    fn deliver_messages(&mut self) {
+    pub(super) fn deliver_messages(&mut self) {
         while NODES.map(|node| self.execute_outputs(node) | self.receive_responses(node))
             != [false; 3]
         {}

@@ -68,11 +68,7 @@ fn only_an_administrator_seals_a_postgres_timeline() {
     cluster.run_millis(100);
     for tenant in [TENANT, None] {
         let session = cluster.open_session(NODES[0], SessionRole::Client { tenant });
-        let mut body = build_vote(1 << 62);
-        if let RequestBody::Vote(vote) = &mut body {
-            vote.candidacy = Candidacy::TailRecovery;
-        }
-        cluster.send_timeline_request(session, spec.id, body);
+        cluster.send_timeline_request(session, spec.id, build_seal_vote());
         let is_granted = matches!(cluster.take_replies(session)[..], [ReplyBody::Voted(_)]);
         assert_eq!(is_granted, tenant.is_none());
     }
@@ -98,4 +94,34 @@ fn session_limit_applies_to_the_consumers_of_tenants() {
             .is_ok()
     });
     assert_eq!(are_accepted, [false, true]);
+}
+
+#[test]
+fn known_issue_seal_that_one_replica_has_permitted_completes_although_the_others_refused_it() {
+    let mut cluster = Cluster::start();
+    cluster.open_writer();
+    // The session without a tenant stands for version 0.4.0, which grants a tenant's vote.
+    for (node, tenant) in NODES.into_iter().zip([None, TENANT, TENANT]) {
+        let session = cluster.open_session(node, SessionRole::Client { tenant });
+        cluster.send_request(session, build_seal_vote());
+        let is_granted = matches!(cluster.take_replies(session)[..], [ReplyBody::Voted(_)]);
+        assert_eq!(is_granted, tenant.is_none());
+    }
+    cluster.run_millis(10_000);
+    assert!(
+        cluster
+            .fetch_state(NODES[1], TIMELINE)
+            .progress
+            .term
+            .is_sealed(),
+        "known issue no longer shows: a refused seal does not complete; remove it from the README and invert this test"
+    );
+}
+
+fn build_seal_vote() -> RequestBody {
+    let mut body = build_vote(1 << 62);
+    if let RequestBody::Vote(vote) = &mut body {
+        vote.candidacy = Candidacy::TailRecovery;
+    }
+    body
 }

@@ -234,3 +234,89 @@ async fn corrupt_first_block_fails_the_verification_of_runs() {
     let result = fixture.store.verify_runs(&view).await;
     assert!(matches!(result, Err(StoreError::Corrupt { .. })));
 }
+
+/// Calls its first function for each retry, and verifies the keys that its second one accepts.
+struct CallbackContext<R, V>(R, V);
+
+impl<R: Fn() + Send + Sync, V: Fn(&str) -> bool + Send + Sync> WriteContext
+    for CallbackContext<R, V>
+{
+    fn report_retry(&self, _: &StoreError) {
+        self.0()
+    }
+
+    fn verify_object<'a>(
+        &'a self,
+        object: &'a ObjectReference,
+    ) -> BoxFuture<'a, Result<(), StoreError>> {
+        let key = object.key.clone();
+        Box::pin(async {
+            self.1(&key)
+                .then_some(())
+                .ok_or(StoreError::Unverified { key })
+        })
+    }
+
+    fn find_cached_page(&self, _: PageKey) -> Option<PageContent> {
+        None
+    }
+}
+
+impl Fixture {
+    async fn claim_with_context(
+        &self,
+        view: ShardView,
+        context: impl WriteContext + 'static,
+    ) -> ShardWriter {
+        let budget = TransferBudget::new(32 << 20);
+        let claim = ShardWriter::claim_shard(
+            self.store.clone(),
+            view,
+            CLAIMANT,
+            &budget,
+            Box::new(context),
+        );
+        claim.await.unwrap().0
+    }
+}
+
+#[tokio::test]
+async fn cross_check_repeats_a_failed_read_of_a_part() {
+    let fixture = Fixture::with_cluster().await;
+    let view = write_pages(&fixture.claim_usable_view().await, 1, 1).await;
+    let path = fixture
+        .directory
+        .path()
+        .join(&view.list_parts(|_| true)[0].0);
+    let saved_path = fixture.directory.path().join("saved");
+    std::fs::rename(&path, &saved_path).unwrap();
+    // Reads fail with ELOOP until the first retry.
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let restore_part = move || std::fs::rename(&saved_path, &path).unwrap();
+    let context = CallbackContext(restore_part, |_: &str| true);
+    let writer = fixture.claim_with_context(view, context).await;
+    writer.verify_last_commit().await.unwrap();
+}
+
+#[tokio::test]
+async fn cross_check_resumes_after_the_parts_that_have_passed() {
+    let fixture = Fixture::with_cluster().await;
+    let predecessor = fixture.claim_usable_view().await;
+    for value in 1..=3 {
+        write_pages(&predecessor, 1, value).await;
+    }
+    let has_permit = Arc::new(Mutex::new(false));
+    let shared_permit = has_permit.clone();
+    let is_verified =
+        move |key: &str| !key.contains("/runs/") || std::mem::take(&mut *shared_permit.lock());
+    let writer = fixture
+        .claim_with_context(
+            fixture.load_usable_view().await,
+            CallbackContext(|| {}, is_verified),
+        )
+        .await;
+    for expected in [false, false, true] {
+        *has_permit.lock() = true;
+        assert_eq!(writer.verify_last_commit().await.is_ok(), expected);
+    }
+}

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use backon::Retryable;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 
 use super::{CheckpointError, ShardWriter};
 use crate::checkpoints::completeness::MAX_CONCURRENT_CHECKS;
@@ -18,6 +19,8 @@ use crate::{ObjectReference, StoreError};
 pub(super) struct VerifiedManifest {
     number: u64,
     runs: BTreeSet<RunId>,
+    /// The keys of the parts of other runs that failed attempts have cross-checked since.
+    part_keys: Mutex<BTreeSet<String>>,
 }
 
 impl ShardWriter {
@@ -38,10 +41,16 @@ impl ShardWriter {
             self.objects.wait_for_manifest(&view).await?;
             return Err(error.into());
         }
-        let parts = stream::iter(view.list_parts(|id| !verified.runs.contains(&id))).map(Ok);
+        let mut parts = view.list_parts(|id| !verified.runs.contains(&id));
+        parts.retain(|(key, _)| !verified.part_keys.lock().contains(key));
+        let parts = stream::iter(parts).map(Ok);
         let verify_part = |part| async {
-            let object = store.read_part_reference(part).await?;
-            context.verify_object(&object).await
+            let object = store
+                .read_part_reference(part, |error| context.report_retry(error))
+                .await?;
+            context.verify_object(&object).await?;
+            verified.part_keys.lock().insert(object.key);
+            Ok(())
         };
         match (parts.try_for_each_concurrent(MAX_CONCURRENT_CHECKS, verify_part)).await {
             Err(StoreError::NotFound { key }) if store.confirm_absence(&key).await? => {
@@ -53,6 +62,7 @@ impl ShardWriter {
         *verified = VerifiedManifest {
             number: view.manifest_number,
             runs: view.runs.iter().map(|run| run.reference.id).collect(),
+            part_keys: Mutex::default(),
         };
         Ok(view)
     }
