@@ -65,6 +65,8 @@ struct Replication {
     has_restore: bool,
     has_move: bool,
     has_catch_up: bool,
+    /// This node confirms no commit. It truncates one when it follows a peer's pruned history.
+    unconfirming_node: Option<usize>,
     exclusion: Option<ExclusionSettings>,
     defect: Option<Defect>,
 }
@@ -229,6 +231,12 @@ impl Replica {
 }
 
 impl Replication {
+    fn confirm_commit(&self, acceptor: &mut Acceptor, node: usize) {
+        if self.unconfirming_node != Some(node) {
+            acceptor.confirm_commit(acceptor.commit_lsn);
+        }
+    }
+
     fn deliver_request(
         &self,
         state: &mut State,
@@ -286,7 +294,7 @@ impl Replication {
                 disk.truncate_log();
                 disk.acceptor
                     .advance_commit(term, Lsn(commit.unwrap_or(0) as u64));
-                disk.acceptor.confirm_commit(disk.acceptor.commit_lsn);
+                self.confirm_commit(&mut disk.acceptor, node);
                 flushes[node] = Some((disk.log.len(), replica.generations));
             }
             (Step::Append { .. }, Phase::Leading { log, flushes, .. }) => {
@@ -417,7 +425,7 @@ impl Replication {
         }
         disk.acceptor
             .advance_commit(answer.history.get_term(), source.disk.acceptor.commit_lsn);
-        disk.acceptor.confirm_commit(disk.acceptor.commit_lsn);
+        self.confirm_commit(&mut disk.acceptor, node);
         if replica.reconciliation.is_none() {
             disk.takeover.try_complete(&disk.acceptor);
         }
@@ -714,6 +722,15 @@ impl Model for Replication {
                     })
                 },
             ),
+            Property::<Self>::sometimes("an unconfirmed commit is truncated", |model, state| {
+                model.unconfirming_node.is_none_or(|node| {
+                    let get_commit_lsn =
+                        |state: &State| state.replicas[node].disk.acceptor.commit_lsn;
+                    let donor = (node + 1) % 3;
+                    (model.next_state(state, Step::Fetch { node, donor }))
+                        .is_some_and(|next| get_commit_lsn(&next) < get_commit_lsn(state))
+                })
+            }),
             Property::<Self>::sometimes(
                 "the last writer commits after every fault",
                 |model, state| {
@@ -745,6 +762,7 @@ const BASE: Replication = Replication {
     has_restore: false,
     has_move: false,
     has_catch_up: false,
+    unconfirming_node: None,
     exclusion: None,
     defect: None,
 };
@@ -776,6 +794,16 @@ fn catch_up_is_safe() {
     .assert_properties();
     check_model(Replication {
         terms: &[1, 2, 3],
+        ..CATCH_UP
+    })
+    .assert_properties();
+}
+
+#[test]
+fn truncation_of_unconfirmed_commits_is_safe() {
+    check_model(Replication {
+        max_log_bytes: 3,
+        unconfirming_node: Some(0),
         ..CATCH_UP
     })
     .assert_properties();
