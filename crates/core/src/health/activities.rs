@@ -131,7 +131,8 @@ impl<'a> Activities<'a> {
             (self.get_released_lsn(spec), self.get_complete_lsn(spec));
         let trim_lsn = self.get_trim_lsn().unwrap_or_default();
         let lagging_node = self.0.replicas.iter().find_map(|(node, replica)| {
-            (replica.progress?.start_lsn < trim_lsn && !replica.is_unavailable()).then_some(node)
+            let progress = replica.progress.filter(|_| !replica.is_unavailable())?;
+            (progress.start_lsn < trim_lsn).then_some((node, progress))
         });
         if trim_lsn < complete_lsn && durable_lsn < uploaded_lsn {
             format!(
@@ -140,10 +141,21 @@ impl<'a> Activities<'a> {
         } else if trim_lsn < complete_lsn {
             let segment = spec.segment_size.get_index(uploaded_lsn);
             format!("waiting for the upload of segment {segment}")
-        } else if let Some(node) = lagging_node {
-            format!(
-                "waiting for log node {node} to learn from the broker that it may trim to LSN {trim_lsn}"
-            )
+        } else if let Some((node, progress)) = lagging_node {
+            let known_trim_lsn = compute_trim_lsn(
+                spec.segment_size,
+                spec.get_released_lsn(progress.page_durable_lsn, progress.commit_lsn),
+                progress.uploaded_lsn,
+                progress.commit_lsn,
+            );
+            let step = if progress.start_lsn < known_trim_lsn {
+                "compare its segments with its object store, so that"
+            } else if progress.flush_lsn < trim_lsn {
+                "catch up with its peers, so that"
+            } else {
+                "learn from the broker that"
+            };
+            format!("waiting for log node {node} to {step} it may trim to LSN {trim_lsn}")
         } else {
             "up to date".into()
         }

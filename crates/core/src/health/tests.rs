@@ -326,6 +326,29 @@ fn trimming_names_the_lowest_position() {
 }
 
 #[test]
+fn trimming_names_the_step_that_a_lagging_replica_awaits() {
+    for (uploaded_lsn, durable_lsn, end_lsn, expected) in [
+        (2048, 2100, 3000, "to compare its segments"),
+        (1024, 2100, 3000, "to learn from the broker"),
+        (2048, 1500, 3000, "to learn from the broker"),
+        (2048, 2100, 1500, "to catch up"),
+    ] {
+        let mut observation = create_observation(2048, 2100, 2048);
+        let replica = observation.replicas.get_mut(&MEMBERS[2]).unwrap();
+        replica.progress = replica.progress.map(|progress| Progress {
+            start_lsn: Lsn(1024),
+            uploaded_lsn: Lsn(uploaded_lsn),
+            page_durable_lsn: Lsn(durable_lsn),
+            commit_lsn: Lsn(end_lsn),
+            flush_lsn: Lsn(end_lsn),
+            ..progress
+        });
+        let description = diagnose_timeline(&observation).blockers.trimming;
+        assert!(description.contains(expected), "{description}");
+    }
+}
+
+#[test]
 fn blockers_follow_the_loss_of_replicas() {
     let mut observation = create_observation(1024, 0, 0);
     let expectations = [

@@ -1,9 +1,11 @@
 //! A segment that peers report as uploaded is missing from a replica's store, or differs there.
 
+use std::time::Duration;
+
 use walbroker_core::{Lsn, NodeId, SegmentIndex};
 use walbroker_simulation::*;
 
-use crate::disk_pressure::start_with_offloaded_tails;
+use crate::disk_pressure::{start_small_disks, start_with_offloaded_tails};
 use crate::scenario::*;
 
 const ABSENT_NODE: NodeId = MEMBERS[2];
@@ -112,4 +114,68 @@ fn known_issue_replica_discards_an_uncompared_segment_when_commits_need_it() {
             "known issue no longer shows: a needed replica discards an uncompared segment; remove it from the README and invert this test"
         );
     }
+}
+
+#[test]
+fn catch_up_waits_for_a_slow_store_only_until_commits_need_the_replica() {
+    let mut simulation = start_scenario(0);
+    trim_beside_absent_node(&mut simulation, 2);
+    let latency = StoreFault::Latency(Duration::from_secs(60));
+    simulation.add_fault(Fault::Store(ABSENT_NODE, latency));
+    simulation.start_node(ABSENT_NODE);
+    simulation.run_seconds(20);
+    let range = simulation.get_disk_range(ABSENT_NODE, TIMELINE);
+    assert_eq!(range.start, Lsn(0));
+    simulation.stop_node(MEMBERS[0], Shutdown::Crash);
+    simulation.commit_bytes(10);
+}
+
+/// Appends `byte_count` bytes, and returns whether they are uncommitted after 30 s.
+fn is_append_blocked(simulation: &mut Simulation, byte_count: u64) -> bool {
+    let end_lsn = simulation.get_committed_lsn(TIMELINE) + byte_count;
+    simulation.append_bytes(WRITER, TIMELINE, byte_count);
+    !simulation.run_until(Duration::from_secs(30), |simulation| {
+        simulation.get_committed_lsn(TIMELINE) == end_lsn
+    })
+}
+
+#[test]
+fn known_issue_mismatch_keeps_a_lagging_replica_out_of_the_quorum() {
+    let mut simulation = start_scenario(0);
+    let end_lsn = trim_beside_absent_node(&mut simulation, 2);
+    simulation.stop_node(OPERATOR, Shutdown::Crash);
+    simulation.corrupt_segment(TIMELINE, SegmentIndex(0));
+    simulation.start_node(ABSENT_NODE);
+    simulation.run_seconds(20);
+    simulation.stop_node(MEMBERS[0], Shutdown::Crash);
+    let shows = is_append_blocked(&mut simulation, 10);
+    simulation.lose_segment(TIMELINE, SegmentIndex(0));
+    simulation.wait_until(30, |simulation| {
+        simulation.get_committed_lsn(TIMELINE) > end_lsn
+    });
+    assert!(
+        shows,
+        "known issue no longer shows: a mismatch keeps a lagging replica out of the quorum; remove it from the README and invert this test"
+    );
+}
+
+#[test]
+fn known_issue_replica_without_the_store_fills_its_disk_and_leaves_the_quorum() {
+    let mut simulation = start_small_disks(16 * SEGMENT_BYTES);
+    let fault = Fault::Store(MEMBERS[2], StoreFault::Refusal);
+    simulation.add_fault(fault);
+    simulation.stop_node(MEMBERS[1], Shutdown::Crash);
+    let is_blocked = (0..32).any(|_| is_append_blocked(&mut simulation, SEGMENT_BYTES));
+    let shows = is_blocked
+        && simulation.get_disk_range(MEMBERS[0], TIMELINE).start > Lsn(0)
+        && simulation.get_disk_range(MEMBERS[2], TIMELINE).start == Lsn(0);
+    let blocked_lsn = simulation.get_committed_lsn(TIMELINE);
+    simulation.remove_fault(fault);
+    simulation.wait_until(30, |simulation| {
+        !is_blocked || simulation.get_committed_lsn(TIMELINE) > blocked_lsn
+    });
+    assert!(
+        shows,
+        "known issue no longer shows: a replica without the store fills its disk; remove it from the README and invert this test"
+    );
 }

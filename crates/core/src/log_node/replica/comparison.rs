@@ -21,6 +21,8 @@ const FAILURE_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MISMATCH_RETRY_DELAY: Duration = Duration::from_secs(3);
 /// After this time without a commit, a quorum is assumed to need this replica.
 const COMMIT_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a replica that commits need waits for the comparisons of a working store.
+const CATCH_UP_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(super) struct SegmentComparisons {
@@ -40,6 +42,8 @@ struct PendingComparisons {
     is_queued: bool,
     /// The end of bytes that await a commit, and when this replica learned of them.
     uncommitted_end: Option<(Lsn, Instant)>,
+    /// When catch-up began to wait for these comparisons.
+    wait_start_time: Option<Instant>,
 }
 
 impl SegmentComparisons {
@@ -82,13 +86,19 @@ impl Replica {
     }
 
     /// Returns whether catch-up from `donor` must wait before it replaces the log. It waits for a
-    /// failing or suspended store only while the peers commit without this replica.
+    /// slow, failing or suspended store only while the peers commit without this replica. After a
+    /// mismatch it waits in any case, because this log may be the only correct copy.
     pub(super) fn is_awaiting_comparison(&mut self, context: &Context, donor: &Progress) -> bool {
         if !self.has_unmatched_segment() {
             return false;
         }
-        let is_store_usable = self.comparisons.get_failure() != Some(UploadOutcome::Failed)
-            && !context.store.is_suspended;
+        let pending = self.comparisons.pending.get_or_insert_default();
+        let wait_duration = context.now - *pending.wait_start_time.get_or_insert(context.now);
+        let is_store_usable = !context.store.is_suspended
+            && match self.comparisons.get_failure() {
+                Some(outcome) => outcome == UploadOutcome::Mismatch,
+                None => wait_duration < CATCH_UP_WAIT_TIMEOUT,
+            };
         // A writer may reach only one peer. Only its commit of its own bytes disproves that.
         let (end_lsn, commit_lsn) = match self.writer_session {
             Some(_) => (
