@@ -394,6 +394,16 @@ async fn batch_writer_returns_no_event_of_an_earlier_opening() {
 
 #[tokio::test]
 async fn batch_writer_keeps_buffer_space_for_quiet_timelines() {
+    // Eight timelines hold 8 MiB each, and twelve hold one append.
+    check_quiet_timelines_commit(20, (64 + 12) << 20).await;
+}
+
+#[tokio::test]
+async fn first_appends_of_busy_timelines_leave_buffer_space_for_quiet_timelines() {
+    check_quiet_timelines_commit(50, (96 - 8) << 20).await;
+}
+
+async fn check_quiet_timelines_commit(busy_count: usize, expected_buffered_bytes: u64) {
     let (_cluster, client, _) = start_cluster().await;
     let specs = create_timelines(&client, 3000, 16 * SEGMENT_BYTES).await;
     let mut writer = client.create_batch_writer(WriterOptions::default());
@@ -409,7 +419,7 @@ async fn batch_writer_keeps_buffer_space_for_quiet_timelines() {
             .len();
     }
 
-    let ((busy, quiet), data) = (specs.split_at(20), generate_data(1 << 20));
+    let ((busy, quiet), data) = (specs.split_at(busy_count), generate_data(1 << 20));
     for spec in busy {
         let error = (0..9).find_map(|_| writer.append_data(spec.id, data.clone()).err());
         assert!(
@@ -417,8 +427,7 @@ async fn batch_writer_keeps_buffer_space_for_quiet_timelines() {
             "{error:?}"
         );
     }
-    // Eight timelines hold 8 MiB each, and twelve hold one append.
-    assert_eq!(writer.get_buffered_bytes(), (64 + 12) << 20);
+    assert_eq!(writer.get_buffered_bytes(), expected_buffered_bytes);
     for spec in quiet {
         writer.append_data(spec.id, "record".into()).unwrap();
     }
