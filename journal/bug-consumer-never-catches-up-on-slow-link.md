@@ -9,6 +9,6 @@
 **Fix.** The progress of a slow frame reaches the consumer as an empty batch, which keeps the node responsive.
 
 **Cost.** If only the primary's link is that slow while the timeline catches up, the standby takes over after `stall_timeout` (4
-s) instead of 300 ms.
+s) instead of 300 ms. A later fix ended that: see bug-catch-up-stays-on-slow-source.md.
 
 **Test.** `log_client::timeouts::frame_that_outlasts_the_session_timeout_is_read` covers the shared session pool.

@@ -115,7 +115,8 @@ impl EventLoop {
             context: context.clone(),
             metrics: metrics.clone(),
             sessions,
-            peers: SessionPool::new(context.transport.clone(), catalog.subscribe(), options),
+            peers: SessionPool::new(context.transport.clone(), catalog.subscribe(), options)
+                .limit_slow_frames(),
             progress: ProgressClient::start(
                 &context.transport,
                 &settings.fleet.brokers,
@@ -367,7 +368,8 @@ impl EventLoop {
                     self.context.transport.clone(),
                     self.node.get_session_options(),
                 );
-                self.peers = SessionPool::new(transport, self.catalog.subscribe(), options);
+                self.peers = SessionPool::new(transport, self.catalog.subscribe(), options)
+                    .limit_slow_frames();
             }
             Action::RefreshCatalog => self.catalog.request_refresh(),
             Action::RegisterTimeline(timeline, tenant) => {

@@ -9,7 +9,6 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 use tonic::{Request, Response, Status};
-use walbroker_core::flow::Account;
 use walbroker_core::{Lsn, ShardId, TenantId};
 use walbroker_proto::v1::pages_server::Pages;
 use walbroker_proto::{Identity, v1};
@@ -109,7 +108,7 @@ impl PageService {
                 "the page server has reached its limit of {MAX_CONCURRENT_READS} concurrent reads"
             ))
         })?;
-        let request = request.into_inner();
+        let (_, extensions, request) = request.into_parts();
         let page = PageKey {
             timeline: request
                 .timeline
@@ -160,7 +159,7 @@ impl PageService {
             }
         };
         // The listener charges the response as soon as this function returns it.
-        let admission = transport.reserve_memory(Account::Responses(identity.into()), 0);
+        let admission = transport.admit_response(identity.into(), &extensions);
         timeout_at(deadline, admission).await.map_err(|_| {
             Status::resource_exhausted(format!(
                 "the client's unread responses have filled its share of the node's memory beyond the timeout of {timeout:?}"

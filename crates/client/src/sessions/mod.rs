@@ -1,6 +1,8 @@
 //! The driver of [`walbroker_core::links`]: one session per log node.
 
 mod link;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::pin::Pin;
@@ -38,6 +40,13 @@ const MAX_CANCELLED_DURATION: Duration = Duration::from_millis(1);
 
 /// The checks within one silence timeout. Each follows a read of the sockets.
 const SILENCE_CHECK_COUNT: u32 = 8;
+
+/// The length of each alternating period of [`SessionPool::limit_slow_frames`].
+const SLOW_FRAME_PERIOD: Duration = Duration::from_secs(20);
+
+fn is_slow_frame_silence(pool_age: Duration) -> bool {
+    (pool_age.as_secs() / SLOW_FRAME_PERIOD.as_secs()).is_multiple_of(2)
+}
 
 enum Connection {
     Framed(Socket),
@@ -81,6 +90,7 @@ pub struct SessionPool {
     clock: Clock,
     /// Whether commands were executed since the last iteration.
     has_flushed: bool,
+    limits_slow_frames: bool,
     /// The start of the first wait since the last iteration.
     wait_start_time: Option<Instant>,
     peers: PeerTable,
@@ -125,12 +135,22 @@ impl SessionPool {
             peers: PeerTable::new(clock.now(), timeouts),
             clock,
             has_flushed: false,
+            limits_slow_frames: false,
             wait_start_time: None,
             silence_check_time: Instant::now(),
             timer: None,
             tasks: JoinSet::new(),
             runtime: Handle::current(),
         }
+    }
+
+    /// Counts an incomplete frame as silence half of the time, for a caller that abandons slow
+    /// requests. Only the session's end discards their replies, which delay all later ones. In the
+    /// other half slow frames complete, for a caller that has no faster node.
+    #[must_use]
+    pub fn limit_slow_frames(mut self) -> Self {
+        self.limits_slow_frames = true;
+        self
     }
 
     /// Lets the pool delay responses by up to `max_interval` to batch them: see [`Pacer`].
@@ -362,7 +382,10 @@ impl SessionPool {
     }
 
     fn record_input(&mut self, node: NodeId, responses: Vec<Response>) {
-        if self.sessions.contains_key(&node) {
+        let is_ignored = self.limits_slow_frames
+            && responses.is_empty()
+            && is_slow_frame_silence(self.clock.now() - walbroker_core::Instant::ZERO);
+        if self.sessions.contains_key(&node) && !is_ignored {
             self.peers.record_response(self.clock.now(), node);
             (self.events).push_back((node, LinkEvent::Responses(responses)));
         }

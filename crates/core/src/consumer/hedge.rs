@@ -60,7 +60,10 @@ impl Stream {
                 .iter_leases()
                 .find(|lease| lease.role == Role::Primary && context.is_responsive(lease.node));
             // A primary that is catching up waits for credit or storage, as the standby would.
-            if primary.is_some_and(|primary| primary.commit_lsn > self.lsn) {
+            if let Some(primary) = primary.filter(|primary| primary.commit_lsn > self.lsn) {
+                if self.has_faster_standby(context, primary) {
+                    self.fetch_from_standby(context);
+                }
                 return;
             }
             let is_affordable = primary.is_none_or(|primary| {
@@ -78,6 +81,18 @@ impl Stream {
         if let Some(node) = self.find_advanced_standby().map(|lease| lease.node) {
             self.renew_lease(context, node, Role::Primary, ChangeReason::Role);
         }
+    }
+
+    /// If the consumer's own link is slow, so is every session that carries bytes. A standby whose
+    /// link was slow earlier therefore needs the budget, or the roles would alternate without end.
+    fn has_faster_standby(&self, context: &Context, primary: &Lease) -> bool {
+        let is_faster = |standby: &Lease| {
+            let node = context.nodes.get_node(standby.node);
+            node.overdue_frame_time.is_none()
+                || !(node.has_slow_link(context.now) || context.hedge_budget.is_exhausted())
+        };
+        (context.nodes.get_node(primary.node)).has_slow_link(context.now)
+            && self.find_advanced_standby().is_some_and(is_faster)
     }
 
     fn find_advanced_standby(&self) -> Option<&Lease> {

@@ -364,6 +364,9 @@ impl Consumer {
     fn handle_responses(&mut self, id: NodeId, responses: Vec<Response>) {
         let now = self.context.now;
         self.needs_review |= self.context.nodes.record_response(now, id);
+        let timeout = self.context.settings.suspicion_timeout + self.context.nodes.get_jitter();
+        let node = self.context.nodes.get_node_mut(id);
+        self.needs_review |= node.record_frame(now, !responses.is_empty(), timeout);
         // The streams do not fit the processor's caches, so all loads start before any is needed.
         let indexes: Vec<_> = (responses.iter())
             .map(|response| self.streams.find_index(response.get_timeline()?))

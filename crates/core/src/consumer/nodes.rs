@@ -31,6 +31,9 @@ const MAX_JITTER: Duration = Duration::from_secs(2);
 /// A peak delay loses this fraction at each check of the timeouts, and so halves in about 3 s.
 const PEAK_DECAY_DIVISOR: u32 = 90;
 
+/// A link counts as slow for this long after an overdue frame, which outlasts a hedge timer.
+const SLOW_LINK_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// An unbroken series of late arrivals on any of a node's streams.
 #[derive(Clone, Copy, Debug)]
 struct LateSeries {
@@ -64,11 +67,35 @@ pub(super) struct Node {
     late_series: Option<LateSeries>,
     /// The longest recent delay of a copy from this node behind the other copy.
     peak_delay: Duration,
+    /// When the session first reported its current frame as incomplete.
+    frame_start_time: Option<Instant>,
+    /// When a frame of this session had last been incomplete for the suspicion timeout.
+    pub(super) overdue_frame_time: Option<Instant>,
 }
 
 impl Node {
     pub(super) fn is_responsive(&self) -> bool {
         self.state == PeerState::Alive
+    }
+
+    pub(super) fn has_slow_link(&self, now: Instant) -> bool {
+        (self.overdue_frame_time).is_some_and(|time| now - time < SLOW_LINK_TIMEOUT)
+    }
+
+    /// Records input of the session, and returns whether its link has just become slow.
+    pub(super) fn record_frame(
+        &mut self,
+        now: Instant,
+        is_complete: bool,
+        timeout: Duration,
+    ) -> bool {
+        let was_slow = self.has_slow_link(now);
+        if is_complete {
+            self.frame_start_time = None;
+        } else if now - *self.frame_start_time.get_or_insert(now) >= timeout {
+            self.overdue_frame_time = Some(now);
+        }
+        !was_slow && self.has_slow_link(now)
     }
 
     /// Returns whether the node may get streams that work elsewhere.

@@ -12,6 +12,8 @@ use crate::timeouts::RECOVERY_ELECTION_TIMEOUT;
 use crate::{Instant, Lsn, Membership, NodeId, Term, TimelineId};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// After a longer fetch the next peer is tried, whose link may be faster.
+const SLOW_FETCH_DURATION: Duration = Duration::from_secs(1);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A peer's first answers can predate the commit of the missing bytes.
@@ -114,6 +116,10 @@ impl CatchUp {
         matches!(self.step, Step::Fetching { donor, deadline } if context.now >= deadline || !context.is_peer_alive(donor))
     }
 
+    fn is_fetch_slow(&self, now: Instant) -> bool {
+        matches!(self.step, Step::Fetching { deadline, .. } if now + FETCH_TIMEOUT >= deadline + SLOW_FETCH_DURATION)
+    }
+
     /// Queues an urgent fetch, unless one is queued or in flight.
     pub(super) fn queue_fetch(&mut self, context: &mut Context) {
         if matches!(self.step, Step::Waiting { .. }) || self.is_deferred() {
@@ -189,6 +195,11 @@ impl CatchUp {
         };
         if !has_advanced || needs_other_answers || end_lsn >= self.donor_end_lsn {
             self.donor_choice = DonorChoice::InTurn;
+            self.donor_cursor += 1;
+        } else if self.is_fetch_slow(context.now) {
+            if matches!(self.donor_choice, DonorChoice::Preferred(_)) {
+                self.donor_choice = DonorChoice::LeastLoaded;
+            }
             self.donor_cursor += 1;
         }
         // The first miss only means that the other peer must be asked.

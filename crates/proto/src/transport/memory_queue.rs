@@ -3,11 +3,14 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use walbroker_core::flow::{Account, Reservation};
+use tonic::Extensions;
+use walbroker_core::flow::{Account, MemoryOwner, Reservation};
 
 use super::Transport;
+use super::call_memory::ConnectionMemory;
 
 /// The budget notifies nobody of free memory, so the first waiter of each account polls it.
 pub(super) const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -16,6 +19,17 @@ pub(super) const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub(super) type MemoryQueues = Mutex<FxHashMap<Account, Weak<tokio::sync::Mutex<()>>>>;
 
 impl Transport {
+    /// Waits until the call of `owner` with `extensions` may return a small response. Cancel-safe.
+    pub async fn admit_response(&self, owner: MemoryOwner, extensions: &Extensions) {
+        let reserve_memory = || self.reserve_memory(Account::Responses(owner), 0);
+        if reserve_memory().now_or_never().is_none() {
+            match extensions.get::<Arc<ConnectionMemory>>() {
+                Some(connection) => Box::pin(connection.admit_response(reserve_memory())).await,
+                None => drop(reserve_memory().await),
+            }
+        }
+    }
+
     /// Waits until `account` may reserve `byte_count`. Cancel-safe.
     pub async fn reserve_memory(&self, account: Account, byte_count: u64) -> Reservation {
         let try_reserve = || self.memory.try_reserve_with_minimum(account, byte_count);

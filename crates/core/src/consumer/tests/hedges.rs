@@ -58,3 +58,26 @@ fn demotion_of_a_late_primary_is_reported_at_its_own_position() {
     });
     assert_eq!(reported_lsn, Some(Lsn(100)));
 }
+
+#[test]
+fn catch_up_leaves_a_primary_with_a_slow_link_only_for_a_faster_standby() {
+    const BACKLOG_BYTES: u64 = 1 << 20;
+    for (slow_link_count, is_hedge_expected) in [(0, false), (1, true), (2, false)] {
+        let (mut fixture, nodes) = start_bulk_stream();
+        fixture.get_node(nodes[0]).max_step_bytes = Some(10);
+        fixture.commit_bytes(BACKLOG_BYTES);
+        for _ in 0..20 {
+            fixture.run_millis(STEP_MILLIS);
+            for &node in &nodes[..slow_link_count] {
+                fixture.get_node(node).is_silent = true;
+                fixture.consumers[0].handle_link_event(node, LinkEvent::Responses(Vec::new()));
+            }
+            fixture.run_millis(45);
+        }
+        let is_current = fixture.applied_lsns[&TIMELINE] == Lsn(100 + BACKLOG_BYTES);
+        assert_eq!(
+            is_current, is_hedge_expected,
+            "{slow_link_count} slow links"
+        );
+    }
+}

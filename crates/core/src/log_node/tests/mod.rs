@@ -3,6 +3,7 @@
 mod catalog;
 mod comparison;
 mod confirmed_commits;
+mod donors;
 mod elections;
 mod exclusion;
 mod fixture;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use walbroker_core::flow::{Account, MemoryBudget, MemoryOwner, Reservation};
@@ -84,7 +85,10 @@ impl Drop for ActivityGuard {
             activity if state.has_activity(activity) => {}
             Activity::UnreadInput => state.release_input(usize::MAX),
             Activity::IncompleteMessage => state.message_progress_time = None,
-            Activity::UnsentResponse => state.record_output_progress(),
+            Activity::UnsentResponse => {
+                state.record_output_progress();
+                self.0.responses_sent.notify_one();
+            }
         }
     }
 }
@@ -95,6 +99,9 @@ pub(in crate::transport) struct ConnectionMemory {
     /// Closes the socket, and is cancelled when that is dropped.
     closed: CancellationToken,
     state: Mutex<State>,
+    /// Its holder is the connection's only waiter for memory, and for `responses_sent`.
+    response_queue: tokio::sync::Mutex<()>,
+    responses_sent: Notify,
 }
 
 impl ConnectionMemory {
@@ -103,6 +110,23 @@ impl ConnectionMemory {
             budget,
             closed,
             state: Mutex::default(),
+            response_queue: Default::default(),
+            responses_sent: Notify::new(),
+        }
+    }
+
+    /// Waits for `admission`, or until the connection has no unsent response. So a connection can
+    /// always send one response at a time, however many other connections hold. Cancel-safe.
+    pub(in crate::transport) async fn admit_response(&self, admission: impl Future) {
+        let _guard = self.response_queue.lock().await;
+        let responses_sent = async {
+            while self.state.lock().has_activity(Activity::UnsentResponse) {
+                self.responses_sent.notified().await;
+            }
+        };
+        tokio::select! {
+            _ = admission => {}
+            () = responses_sent => {}
         }
     }
 

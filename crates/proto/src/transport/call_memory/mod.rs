@@ -12,6 +12,8 @@
 mod connection;
 mod request_body;
 mod response_body;
+#[cfg(test)]
+mod tests;
 
 use std::convert::Infallible;
 use std::sync::Arc;

@@ -1,0 +1,41 @@
+use super::*;
+
+#[tokio::test]
+async fn slow_frame_ends_a_session_of_a_pool_that_limits_them() {
+    const NODE: NodeId = NodeId(1);
+    let options = SessionOptions {
+        silence_timeout: Duration::from_millis(400),
+        ..SessionOptions::for_client(SessionRole::Client { tenant: None })
+    };
+    let (_catalog_sender, catalog) = watch::channel(Arc::default());
+    let mut pool = SessionPool::new(Transport::default(), catalog, options).limit_slow_frames();
+    let session = Session {
+        grpc_requests: None,
+        failure: oneshot::channel().0,
+        is_announced: true,
+    };
+    pool.sessions.insert(NODE, session);
+    pool.peers.record_response(pool.clock.now(), NODE);
+    // Only iterations in which the frame counts as silence use up the attempts.
+    let mut attempt_count = 0;
+    while attempt_count < 1000 {
+        let pool_age = pool.clock.now() - walbroker_core::Instant::ZERO;
+        attempt_count += u32::from(is_slow_frame_silence(pool_age));
+        pool.handle_link_event(NODE, PoolEvent::SlowFrame);
+        pool.check_silence();
+        if pool.try_next_event() == Some((NODE, LinkEvent::Closed)) {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    panic!("an incomplete frame kept the session open beyond silence_timeout");
+}
+
+#[test]
+fn limited_slow_frames_may_complete_in_every_second_period() {
+    let ages = [0, 19, 20, 39, 40].map(Duration::from_secs);
+    assert_eq!(
+        ages.map(is_slow_frame_silence),
+        [true, true, false, false, true]
+    );
+}

@@ -1,0 +1,16 @@
+# A rebuilding node stayed unverified behind abandoned fetches
+
+**Found by.** A model tester who reviewed the fixes for slow links and memory. It was a regression from 0.4.0.
+
+**Symptom.** With one peer at 500 kbit/s and the other fast, an empty disk was still unverified after 50 s.
+
+**Cause.** Verification needs an answer of the slow peer, which queued behind the replies to abandoned fetches. 0.4.0 closed that session as silent,
+which discarded them. Since slow frames count as activity, it stayed open.
+
+**Fix.** On a log node's replication sessions an incomplete frame counts as silence in every second period of 20 s, starting with the first.
+Counting it always was rejected: a late reply is applied, and is the only progress of a node whose links are all slow.
+
+**Cost.** By construction, not measured: an answer can still wait about 23 s behind abandoned replies. A node whose peer links all need over 3 s
+for a frame copies only half of the time, and never completes a frame that takes over about 26 s (0.4.0: 3 s).
+
+**Test.** `slow_frame_ends_a_session_of_a_pool_that_limits_them`.
