@@ -12,7 +12,7 @@ use super::stream::{Member, Request, Stream, StreamState};
 use super::{ChangeReason, ConsumerEvent, MissingSources};
 use crate::peer_table::PeerState;
 use crate::protocol::{Refusal, RequestBody};
-use crate::{Backoff, Instant, NodeId};
+use crate::{Backoff, Instant, Lsn, NodeId};
 
 /// The delay after a first failure.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -35,7 +35,17 @@ pub(super) struct Outage {
 
 impl Member {
     fn may_retry(&self, now: Instant, backoff: Backoff) -> bool {
-        self.failure_count
+        self.has_delay_passed(now, backoff, self.failure_count)
+    }
+
+    fn may_retry_read(&self, now: Instant, lsn: Lsn) -> bool {
+        // The first failure, as by an election, costs only the delay of a round.
+        let repetition_count = self.read_failure_count.saturating_sub(1);
+        lsn != self.read_failure_lsn || self.has_delay_passed(now, ROUND_BACKOFF, repetition_count)
+    }
+
+    fn has_delay_passed(&self, now: Instant, backoff: Backoff, failure_count: u8) -> bool {
+        failure_count
             .checked_sub(1)
             .is_none_or(|doublings| now - self.failure_time >= backoff.get_delay(doublings.into()))
     }
@@ -161,6 +171,19 @@ impl Stream {
         if let Some(member) = self.find_member(node) {
             member.failure_count = member.failure_count.saturating_add(1);
             member.failure_time = context.now;
+        }
+    }
+
+    /// Counts the refusal of the lease of `node`, if that has announced bytes beyond `lsn`.
+    pub(super) fn record_read_failure(&mut self, node: NodeId) {
+        let lsn = self.lsn;
+        if (self.iter_leases()).any(|lease| lease.node == node && lease.commit_lsn > lsn)
+            && let Some(member) = self.find_member(node)
+        {
+            if std::mem::replace(&mut member.read_failure_lsn, lsn) != lsn {
+                member.read_failure_count = 0;
+            }
+            member.read_failure_count = member.read_failure_count.saturating_add(1);
         }
     }
 
@@ -359,6 +382,7 @@ impl Stream {
         node.is_responsive()
             && !node.is_draining
             && member.request.is_none()
+            && member.may_retry_read(context.now, self.lsn)
             && self.find_slot(member.node).is_none()
     }
 

@@ -32,6 +32,10 @@ pub(super) struct Member {
     /// The retry delay doubles with each failure since the member last confirmed a subscription.
     pub(super) failure_count: u8,
     pub(super) failure_time: Instant,
+    /// How many of its leases in a row a refusal has ended before the announced byte at
+    /// `read_failure_lsn`. A replica confirms a subscription before it reads, so that resets nothing.
+    pub(super) read_failure_count: u8,
+    pub(super) read_failure_lsn: Lsn,
     /// The `commit_lsn` of the last report, or zero if the replica was unverified.
     pub(super) reported_lsn: Lsn,
     pub(super) request: Option<Box<Request>>,
@@ -234,6 +238,7 @@ impl Stream {
         if (self.find_request(node)).is_some_and(|request| is_refused(&request.lease)) {
             self.cancel_request(context, node);
         } else if self.iter_leases().any(is_refused) {
+            self.record_read_failure(node);
             // Only a later subscription, and so another process, ends a lease with `StaleEpoch`.
             is_replaced = !self.is_shard;
             self.end_lease(context, node, ChangeReason::Refused);

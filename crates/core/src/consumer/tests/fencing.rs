@@ -200,3 +200,19 @@ fn pause_of_a_fenced_stream_applies_under_its_next_claim() {
         assert_eq!(fixture.applied_lsns[&TIMELINE], Lsn(expected_lsn));
     }
 }
+
+/// Neither the consumer nor its source has received a message of the new term.
+#[test]
+fn known_issue_source_that_missed_an_election_delivers_its_committed_bytes() {
+    let (mut fixture, [_, standby, third]) = start_stream();
+    for node in [standby, third] {
+        let node = fixture.get_node(node);
+        (node.term, node.is_silent) = (Term(7), true);
+    }
+    fixture.commit_bytes(100);
+    fixture.run_millis(100);
+    assert!(
+        fixture.applied_lsns[&TIMELINE] == Lsn(200),
+        "known issue no longer shows: the old term's source delivers nothing; remove it from the README and invert this test"
+    );
+}

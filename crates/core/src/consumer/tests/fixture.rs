@@ -30,6 +30,8 @@ pub(super) struct ScriptedNode {
     /// The limit on the bytes of one stream per step.
     pub(super) max_step_bytes: Option<u64>,
     pub(super) refusal: Option<Refusal>,
+    /// Ends each confirmed stream that has bytes to send.
+    pub(super) read_refusal: Option<Refusal>,
     pub(super) is_silent: bool,
     pub(super) is_draining: bool,
     pub(super) is_recovering: bool,
@@ -107,6 +109,16 @@ impl ScriptedNode {
         for (index, Request { timeline, body }) in std::mem::take(&mut self.inbox) {
             let reply = self.handle_request((index, timeline), body);
             responses[index].extend(reply.map(|body| Response::Reply { timeline, body }));
+        }
+        if let Some(refusal) = &self.read_refusal {
+            let failed_streams = (self.streams).extract_if(.., |_, it| it.lsn < self.commit_lsn);
+            for ((index, timeline), stream) in failed_streams {
+                let body = ReplyBody::Refused(Box::new(Refused {
+                    tag: RequestTag::Stream(stream.epoch),
+                    refusal: refusal.clone(),
+                }));
+                responses[index].push(Response::Reply { timeline, body });
+            }
         }
         for (&(index, timeline), stream) in &mut self.streams {
             let ScriptedStream {

@@ -4,6 +4,7 @@ mod fencing;
 mod fixture;
 mod hedges;
 mod slow_sources;
+mod unreadable_range;
 
 use self::fixture::*;
 use super::*;
