@@ -341,6 +341,65 @@ async fn malformed_frame_ends_only_its_session_with_the_cause() {
     }
 }
 
+#[tokio::test]
+async fn session_without_a_complete_hello_ends_with_deadline_exceeded() {
+    let server = TestServer::start(Transport::default(), true).await;
+    let read_status_code = async |input: &[u8]| {
+        let mut stream = TcpStream::connect(&server.address).await.unwrap();
+        stream.write_all(input).await.unwrap();
+        let mut received = Vec::new();
+        stream.read_to_end(&mut received).await.unwrap();
+        let status = decode_frames::<Response>(&mut received.split_off(8), &mut Vec::new());
+        status.unwrap_err().code()
+    };
+    let codes = tokio::join!(
+        read_status_code(b"WALBRK1P"),
+        read_status_code(b"WALBRK1P\x09\0\0\0\0")
+    );
+    assert_eq!(codes, (Code::DeadlineExceeded, Code::DeadlineExceeded));
+}
+
+#[tokio::test]
+async fn known_issue_deferred_grpc_session_delays_other_grpc_clients() {
+    let transport = Transport::default();
+    let mut server = TestServer::start(transport.clone(), true).await;
+    let (mut clients, mut sessions) = (Vec::new(), Vec::new());
+    for _ in 0..2 {
+        let channel = transport.create_lazy_channel(&server.address, SERVER);
+        let opening = open_session(channel.unwrap(), build_hello(CLIENT_ROLE));
+        let (client, (session, _)) = tokio::join!(opening, server.accept_session());
+        clients.push(client.unwrap());
+        sessions.push(session);
+    }
+    // Returns whether the first session was deferred, and whether the second was read.
+    let mut poll_server = async || {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        server.sessions.start_iteration();
+        let mut is_deferred = false;
+        let event = server.sessions.next_event(|input| {
+            is_deferred |= input.session == sessions[0];
+            input.session != sessions[0]
+        });
+        (is_deferred, event.is_some())
+    };
+    let requests = build_appends()[..1].to_vec();
+    clients[0].0.send_batch(requests.clone()).unwrap();
+    while !poll_server().await.0 {}
+    clients[1].0.send_batch(requests).unwrap();
+    let mut shows = true;
+    for _ in 0..100 {
+        shows &= poll_server().await == (true, false);
+    }
+    assert!(
+        shows,
+        "known issue no longer shows: gRPC sessions are read independently; remove it from the README and invert this test"
+    );
+    for expected in sessions {
+        let event = server.next_event().await;
+        assert!(matches!(event, ServerEvent::Requests { session, .. } if session == expected));
+    }
+}
+
 /// Returns the address of a proxy that forwards only connections that start like HTTP/2.
 async fn start_http2_proxy(target: String) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -1,16 +1,22 @@
 //! The start of a framed session, which runs in a task so that no event loop waits for it.
 
 use std::io;
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout, timeout_at};
 use tonic::Status;
 use walbroker_core::protocol::{Hello, Response};
 
 use super::frame::{FrameItem, FrameWriter, LENGTH_BYTES, read_frame_size};
+use super::server::{HELLO_TIMEOUT, create_hello_timeout_status};
 use super::{decode_frames, encode_frames};
 use crate::transport::{Handshake, finish_handshake};
 use crate::{Identity, Socket, Transport};
+
+/// How long a refused client may delay the write of its status.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Why a framed session did not open.
 #[derive(Debug, thiserror::Error)]
@@ -47,16 +53,23 @@ pub(super) async fn accept_framed_session(
     transport: &Transport,
     stream: TcpStream,
 ) -> Result<(Socket, Hello), OpenError> {
-    let (mut stream, identity) = transport.accept_framed(stream).await?;
-    let hello = read_item(&mut stream).await.and_then(|hello: Hello| {
+    let deadline = Instant::now() + HELLO_TIMEOUT;
+    let accepted = timeout_at(deadline, transport.accept_framed(stream)).await;
+    let (mut stream, identity) = accepted.map_err(io::Error::from)??;
+    let hello = (timeout_at(deadline, read_item(&mut stream)).await)
+        .unwrap_or_else(|_| Err(create_hello_timeout_status().into()));
+    let hello = hello.and_then(|hello: Hello| {
         let role = identity?.authorize_role(hello.role)?;
         Ok(Hello { role, ..hello })
     });
     if let Err(OpenError::Refused(status)) = &hello {
         let mut writer = FrameWriter::default();
         writer.write_status(status);
-        stream.write_all(&writer.chunks[0]).await?;
-        stream.flush().await?;
+        let writing = timeout(REFUSAL_TIMEOUT, async {
+            stream.write_all(&writer.chunks[0]).await?;
+            stream.flush().await
+        });
+        writing.await.map_err(io::Error::from)??;
     }
     let hello = hello?;
     Ok((finish_handshake(stream)?, hello))

@@ -40,6 +40,10 @@ impl ResponseSender {
     }
 }
 
+pub(super) fn create_hello_timeout_status() -> Status {
+    Status::deadline_exceeded(format!("no hello within {HELLO_TIMEOUT:?}"))
+}
+
 pub(super) fn convert_session_error(error: SessionError) -> Status {
     let code = match error {
         SessionError::WrongCluster { .. } => Code::FailedPrecondition,
@@ -194,7 +198,7 @@ impl Log for SessionAcceptor {
         let mut batches = SessionRequests::new(request, MAX_MESSAGE_BYTES);
         let mut first_batch = tokio::time::timeout(HELLO_TIMEOUT, batches.message())
             .await
-            .map_err(|_| Status::deadline_exceeded(format!("no hello within {HELLO_TIMEOUT:?}")))??
+            .map_err(|_| create_hello_timeout_status())??
             .unwrap_or_default();
         let mut hello = Hello::from_wire(first_batch.hello.take())?;
         hello.role = identity.authorize_role(hello.role)?;

@@ -14,7 +14,7 @@ use walbroker_core::flow::{Account, MemoryBudget};
 use walbroker_core::protocol::{Hello, Request, Response, SessionError, SessionRole};
 
 use super::opening::accept_framed_session;
-use super::server::{HELLO_TIMEOUT, SlowSessions, convert_session_error};
+use super::server::{SlowSessions, convert_session_error};
 use super::session_memory::{STALL_TIMEOUT, SessionMemory, SessionUsage};
 use super::{
     BatchItem, ResponseSender, SessionEvent, SessionEvents, SocketSet, create_log_service,
@@ -119,8 +119,7 @@ impl SessionServer {
                     Err(error) => tracing::debug!(%error, "cannot accept a session"),
                 }
             };
-            let accepting = tokio::time::timeout(HELLO_TIMEOUT, accepting);
-            accepting.map(drop).boxed()
+            accepting.boxed()
         };
         let server = Self {
             sockets: SocketSet::default(),
