@@ -20,6 +20,8 @@ pub(crate) struct Disk {
     node_metadata: Option<Bytes>,
     /// Discarded bytes that compaction has not freed yet.
     pub(crate) garbage_bytes: u64,
+    /// Overrides `SimulationSettings::disk_budget_bytes`.
+    pub(crate) budget_bytes: Option<u64>,
     pub(crate) unsynced_batch: Vec<WriteOperation>,
     /// Where each log ended before the last batch truncated or deleted it.
     pub(crate) truncated_end_lsns: BTreeMap<TimelineId, Lsn>,
@@ -134,7 +136,7 @@ impl World {
         DiskUsage {
             used_bytes: live_bytes + disk.garbage_bytes,
             live_bytes,
-            budget_bytes: self.settings.disk_budget_bytes,
+            budget_bytes: disk.budget_bytes.unwrap_or(self.settings.disk_budget_bytes),
             compaction_debt: 0.0,
         }
     }

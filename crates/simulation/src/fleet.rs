@@ -242,6 +242,11 @@ impl Simulation {
         self.world.settings.disk_budget_bytes = budget_bytes;
     }
 
+    /// Changes the budget of the present disk of `node`.
+    pub fn set_node_disk_budget(&mut self, node: NodeId, budget_bytes: u64) {
+        self.world.get_disk_mut(node).budget_bytes = Some(budget_bytes);
+    }
+
     /// Returns the LSN of the last committed checkpoint.
     pub fn get_checkpoint_lsn(&self, timeline: TimelineId) -> Lsn {
         self.world.store.manifests[&timeline].lsn

@@ -298,6 +298,7 @@ impl LogNode {
                     let state = self.context.peers.get_details_mut(peer);
                     state.record_process(now, heartbeat.incarnation, heartbeat.is_draining);
                     state.upload_limit = heartbeat.upload_limit;
+                    state.disk_budget_bytes = heartbeat.load.disk_budget_bytes;
                 }
                 Response::Reply { timeline, mut body } => {
                     if let ReplyBody::Fetched(fetched) = &mut body {

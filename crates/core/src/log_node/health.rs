@@ -20,6 +20,8 @@ const OFFLOAD_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) struct PeerProcess {
     pub(super) is_draining: bool,
     pub(super) upload_limit: Option<UploadLimit>,
+    /// From its last heartbeat, or zero before the first.
+    pub(super) disk_budget_bytes: u64,
     /// The newest process that has sent a heartbeat or a lease request.
     incarnation: Option<Incarnation>,
     /// When this node last saw the peer replace one process by another.

@@ -17,6 +17,8 @@ mod seeds;
 mod slow_store;
 mod streaming;
 mod tail_extents;
+mod time_limits;
 mod trimming;
+mod unequal_budgets;
 mod uploads;
 mod verification;

@@ -167,3 +167,20 @@ fn working_peers_leave_the_lease_to_a_holder_whose_old_backlog_shrinks() {
     });
     assert_eq!(simulation.get_count("lease.takeover"), 0);
 }
+
+#[test]
+fn backlog_limit_of_a_dead_holder_ends_with_its_lease() {
+    for shutdown in [Shutdown::Crash, Shutdown::PowerLoss] {
+        let mut simulation = start_small_fleet();
+        slow_down_store(&mut simulation, 20, 20);
+        let load = [(TIMELINE, 3 * SEGMENT_BYTES)];
+        offer_load(&mut simulation, 20, &load);
+        simulation.stop_node(MEMBERS[0], shutdown);
+        let outcome = &offer_load(&mut simulation, 40, &load)[0];
+        let stalls = outcome.complete_lsns.chunk_by(PartialEq::eq);
+        let max_stall = STEP * stalls.map(<[Lsn]>::len).max().unwrap() as u32;
+        assert!(max_stall < Duration::from_secs(10), "{max_stall:?}");
+        assert!(outcome.max_upload_wait < Duration::from_secs(30));
+        assert_eq!(simulation.get_count("lease.takeover"), 1);
+    }
+}

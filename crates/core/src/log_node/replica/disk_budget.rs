@@ -81,12 +81,23 @@ impl Replica {
         lsn: Lsn,
         commit_lsn: Lsn,
     ) -> bool {
-        lsn - self.witnessed.lsn.max(commit_lsn)
-            <= compute_uncommitted_allowance(
-                context.uncommitted_bytes,
-                context.disk_usage.budget_bytes,
-                context.replica_count,
-            )
+        let tail_bytes = lsn - self.witnessed.lsn.max(commit_lsn);
+        tail_bytes == 0
+            || tail_bytes
+                <= compute_uncommitted_allowance(
+                    context.uncommitted_bytes,
+                    self.find_min_budget_bytes(context),
+                    context.replica_count,
+                )
+    }
+
+    /// Any member may have to copy the whole uncommitted tail for an election.
+    fn find_min_budget_bytes(&self, context: &Context) -> u64 {
+        (self.spec.membership.iter_nodes())
+            .filter(|&node| node != context.node)
+            .map(|node| context.peers.get_details(node).disk_budget_bytes)
+            .filter(|&budget_bytes| budget_bytes > 0)
+            .fold(context.disk_usage.budget_bytes, u64::min)
     }
 
     fn get_timeline_limit(&self, context: &Context) -> u64 {

@@ -1,0 +1,19 @@
+# A peer's uncommitted tail did not fit a small disk
+
+**Found by.** A model developer, by reading. Reproduced in the simulation only.
+
+**Symptom.** A node with a large `disk_budget` accepted an uncommitted tail of twice a peer's budget. With the third replica down,
+no writer opened in 120 s.
+
+**Cause.** An election must copy the tail before it commits, and each node limited the tail by its own budget alone.
+
+**Fix.** A replica uses the smallest budget among its timeline's members. Heartbeats already carry it, also those of 0.4.0.
+
+**Cost.** A timeline with a small or nearly full member has fewer bytes in flight, also while that member is down. A pipelined
+append takes two more hash lookups. Neither was measured.
+
+**Test.** `uncommitted_tail_fits_the_smallest_budget_of_its_members`.
+
+**Remainder.** The tail can precede the knowledge of the budget: that falls later, the small node joins later, or it has been
+silent since its peer started. The tail cannot be dropped, because the absent replica may have acknowledged it.
+`known_issue_tail_blocks_an_election_after_a_budget_falls_below_it` shows the first.
