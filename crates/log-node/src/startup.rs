@@ -123,6 +123,9 @@ pub(crate) async fn recover_node(
         incarnation: store.get_incarnation(),
     };
     identity.incarnation.generation = new_generation.unwrap_or(identity.incarnation.generation);
+    if new_generation.is_some() {
+        guard.confirm_new_location().await?;
+    }
     if let Verification::Unverified(reason) = &recovery.verification {
         tracing::info!(%reason, "taking a new disk generation");
     }

@@ -1,6 +1,7 @@
 //! Copies of the store, a store that is restored from a backup, and the procedures for both.
 
 mod fleet_starts;
+mod late_clone;
 mod mock_verifier;
 mod random_recovery;
 mod recovery;

@@ -127,10 +127,7 @@ impl StoreGuard {
                 (Err(error @ StoreError::Unverified { .. }), _) if needs_verifier => {
                     tracing::warn!(%error, "waiting for a log node to confirm the object store");
                     min_timeout = ROUND_TIMEOUT.min(2 * min_timeout);
-                    // The verifiers may have registered new addresses.
-                    if let Err(error) = self.verifier.catalog.refresh_for_registration().await {
-                        tracing::warn!(%error, "cannot refresh the addresses of the log nodes");
-                    }
+                    self.refresh_verifiers().await;
                 }
                 (Err(StoreError::Unverified { .. }), _) => {
                     remaining = remaining.saturating_sub(start_time.elapsed() + STARTUP_TIMEOUT);
@@ -145,6 +142,36 @@ impl StoreGuard {
                 (Err(error), _) => return Err(error),
             }
             sleep(STARTUP_TIMEOUT).await;
+        }
+    }
+
+    /// Under new store settings, waits until another log node uses this store, or fails if it is wrong.
+    /// A log node calls it before it uses a new generation: it may be a clone on a copy, whose first
+    /// session would displace the original. Its replicas need a peer for their verification anyway.
+    pub async fn confirm_new_location(&mut self) -> Result<(), StoreError> {
+        if self.verifier.is_trusted() || self.verifier.has_matching_node() {
+            return Ok(());
+        }
+        tracing::warn!("waiting for another log node to confirm the new store location");
+        loop {
+            match self.run_check(ROUND_TIMEOUT).await {
+                (Ok(()), _) => return Ok(()),
+                (Err(StoreError::Unverified { .. }), _) if self.verifier.has_matching_node() => {
+                    return Ok(());
+                }
+                (Err(error), _) if error.is_transient() => {}
+                (Err(error), StoreState::Usable) if error.is_wrong_store() => {}
+                (Err(error), _) => return Err(error),
+            }
+            sleep(MAX_RETRY_DELAY).await;
+            self.refresh_verifiers().await;
+        }
+    }
+
+    /// The verifiers may have registered new addresses.
+    async fn refresh_verifiers(&self) {
+        if let Err(error) = self.verifier.catalog.refresh_for_registration().await {
+            tracing::warn!(%error, "cannot refresh the addresses of the log nodes");
         }
     }
 

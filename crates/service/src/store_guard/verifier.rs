@@ -120,6 +120,11 @@ impl ObjectVerifier {
         self.is_trusted.load(Relaxed)
     }
 
+    /// Returns whether any verifier has found the object of the last round.
+    pub(super) fn has_matching_node(&self) -> bool {
+        !self.preferred_nodes.lock().is_empty()
+    }
+
     pub(super) fn is_verifier(&self, spec: &NodeSpec) -> bool {
         spec.role == NodeRole::LogNode && spec.state != NodeState::Removed && spec.id != self.node
     }
