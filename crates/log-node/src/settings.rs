@@ -56,7 +56,7 @@ pub struct LogNodeSettings {
     #[arg(long, value_name = "DURATION", default_value_t = CoreSettings::default().disk_stall_timeout.into())]
     pub disk_stall_timeout: Duration,
     /// How long another log node may be dead before the fleet replaces its replicas
-    #[arg(long, value_name = "DURATION", default_value_t = ReplacementSettings::default().timeout.into())]
+    #[arg(long, value_name = "DURATION", default_value_t = ReplacementSettings::default().timeout.into(), value_parser = parse_replacement_timeout)]
     pub replacement_timeout: Duration,
     /// Limit on the log bytes that the fleet copies per second to replace them
     #[arg(long, value_name = "SIZE", default_value = "128MiB", value_parser = parse_rate)]
@@ -101,6 +101,16 @@ impl LogNodeSettings {
             .map_or(u64::MAX, |it| it.f_blocks.saturating_mul(it.f_frsize))
             .min(self.get_disk_budget_bytes())
     }
+}
+
+/// Zero often means "never", but would move every replica of a node as soon as it is excluded.
+fn parse_replacement_timeout(text: &str) -> anyhow::Result<Duration> {
+    let timeout: Duration = text.parse()?;
+    anyhow::ensure!(
+        !timeout.is_zero(),
+        "expected above 0. To disable replacements, set a long duration such as 100years"
+    );
+    Ok(timeout)
 }
 
 fn parse_rate(text: &str) -> Result<NonZeroU64, String> {

@@ -20,6 +20,8 @@ const CONFIG_ID: &str = "config";
 const STORE_ID: &str = "store";
 const NODES_ID: &str = "nodes";
 const PROFILE_ID: &str = "profile";
+/// The id of the flag that runs a one-time action instead of the node. A supervisor would repeat it.
+const RECOVER_STORE_ID: &str = "recover_store";
 
 /// The settings could not be loaded.
 #[derive(Debug, thiserror::Error)]
@@ -53,6 +55,10 @@ pub enum SettingsError {
         key: String,
         expected: &'static str,
     },
+    #[error(
+        "recover_store is set in the config file or the environment, so every start would recover the store and exit: remove it, and pass --recover-store on the command line once"
+    )]
+    PersistentRecovery,
     #[error("{key} is {value:?}, but {cause}")]
     Ambiguous {
         key: String,
@@ -85,12 +91,20 @@ pub fn load_settings<P: Parser>(
         .iter()
         .take_while(|&argument| argument != "--")
         .count();
+    let has_recovery_flag = arguments[..flags_end].contains(&"--recover-store".into());
     arguments.splice(
         flags_end..flags_end,
         file_flags.into_iter().map(OsString::from),
     );
     let matches = command.clone().try_get_matches_from(arguments)?;
     check_values(&command, &matches)?;
+    let (selected, values) = find_selected_command(&command, &matches);
+    if has_argument(selected, RECOVER_STORE_ID)
+        && values.get_flag(RECOVER_STORE_ID)
+        && !has_recovery_flag
+    {
+        return Err(SettingsError::PersistentRecovery);
+    }
     Ok(P::from_arg_matches(&matches)?)
 }
 

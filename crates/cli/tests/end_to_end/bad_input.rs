@@ -364,3 +364,27 @@ async fn ambiguous_setting_is_refused_from_every_source() {
         }
     }
 }
+
+#[tokio::test]
+async fn persistent_recover_store_and_zero_replacement_timeout_are_refused() {
+    const FLAG_MESSAGE: &str = "pass --recover-store on the command line";
+    let directory = tempfile::tempdir().unwrap();
+    for (key, value, expected_message) in [
+        ("recover_store", "true", FLAG_MESSAGE),
+        ("replacement_timeout", "0", "expected above 0"),
+        ("replacement_timeout", "'0s'", "expected above 0"),
+    ] {
+        let content = format!("{key} = {value}");
+        std::fs::write(directory.path().join("node.toml"), content).unwrap();
+        let arguments = "log-node --id=1 --rack=a --listen=127.0.0.1:0 --broker=127.0.0.1:1 --store=store --data-directory=data --runtime-directory=run";
+        let arguments = Vec::from_iter(arguments.split(' '));
+        let mut commands = [(); 2].map(|()| build_command(directory.path(), &arguments));
+        commands[0].arg("--config=node.toml");
+        let variable = format!("WALBROKER_{}", key.to_uppercase());
+        commands[1].env(variable, value.trim_matches('\''));
+        for command in commands {
+            expect_failure(command, expected_message).await;
+        }
+        assert!(!directory.path().join("data").exists());
+    }
+}
