@@ -9,6 +9,7 @@ use walbroker_client::Client;
 use walbroker_core::health::{
     Cause, Finding, FleetHealth, HealthState, Roster, diagnose_certificate,
 };
+use walbroker_proto::Transport;
 use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
 use walbroker_proto::v1::{GetFleetHealthRequest, HealthDocument};
 use walbroker_service::probe_node;
@@ -53,7 +54,7 @@ pub(crate) async fn query_fleet_health(
     brokers: &BrokerAddresses,
 ) -> anyhow::Result<FleetHealth> {
     let mut roster = Roster::new(&client.get_catalog_client().get_catalog());
-    let health = query_best_broker(client, brokers, &roster).await?;
+    let health = query_with_roster(client, brokers, &roster).await?;
     if health.count_disconnected_nodes() < health.nodes.len() {
         return Ok(health);
     }
@@ -65,11 +66,11 @@ pub(crate) async fn query_fleet_health(
     roster.answering_nodes = join_all(probes).await.into_iter().flatten().collect();
     match roster.answering_nodes.is_empty() {
         true => Ok(health),
-        false => query_best_broker(client, brokers, &roster).await,
+        false => query_with_roster(client, brokers, &roster).await,
     }
 }
 
-async fn query_best_broker(
+async fn query_with_roster(
     client: &Client,
     brokers: &BrokerAddresses,
     roster: &Roster,
@@ -79,6 +80,14 @@ async fn query_best_broker(
         cluster: catalog.get_cluster_id().to_string(),
         roster: Some(HealthDocument::from_value(roster)),
     };
+    query_best_broker(client.get_transport(), brokers, request).await
+}
+
+pub(crate) async fn query_best_broker(
+    transport: &Transport,
+    brokers: &BrokerAddresses,
+    request: GetFleetHealthRequest,
+) -> anyhow::Result<FleetHealth> {
     let query = async |channel| {
         let response = (FleetHealthClient::new(channel).get_fleet_health(request.clone())).await?;
         response.get_ref().parse_value()
@@ -88,7 +97,7 @@ async fn query_best_broker(
         let missing_reports = findings.filter(|it| it.has_cause(Cause::NotReporting));
         (health.count_disconnected_nodes(), missing_reports.count())
     };
-    (brokers.query_channels(client.get_transport(), query, count_missing)).await
+    (brokers.query_channels(transport, query, count_missing)).await
 }
 
 /// An expired client certificate would otherwise look like a fleet that is down.

@@ -2,7 +2,7 @@
 
 use bytesize::ByteSize;
 use serde::Serialize;
-use walbroker_client::{Client, ClientSettings};
+use walbroker_client::{Client, ClientError, ClientSettings};
 use walbroker_core::catalog::{Catalog, NodeSpec, NodeState};
 use walbroker_core::fleet::{
     FleetGoal, Outage, UnfinishedChange, find_outage, find_unfinished_change,
@@ -10,10 +10,13 @@ use walbroker_core::fleet::{
 use walbroker_core::health::{Finding, FleetHealth, HealthState, NodeHealth};
 use walbroker_core::progress::{NodeLoad, NodeRole};
 use walbroker_core::{CatalogVersion, ClusterId, TimelineId};
+use walbroker_proto::v1::GetFleetHealthRequest;
+use walbroker_proto::{Transport, format_error_chain};
 
 use crate::brokers::BrokerAddresses;
 use crate::health::{
-    CheckArguments, diagnose_own_certificate, format_findings, format_state, query_fleet_health,
+    CheckArguments, diagnose_own_certificate, format_findings, format_state, query_best_broker,
+    query_fleet_health,
 };
 use crate::output::{OutputArguments, format_count, format_optional, format_table};
 
@@ -46,6 +49,15 @@ struct FleetStatus<'a> {
     unfinished_change: Option<ChangeStatus>,
     outage: Option<Outage>,
     nodes: Vec<NodeStatus<'a>>,
+}
+
+/// The fields of [`FleetStatus`] that need no catalog.
+#[derive(Serialize)]
+struct BrokerStatus<'a> {
+    health: HealthState,
+    findings: &'a [Finding],
+    problem_timelines: &'a [TimelineId],
+    warning: String,
 }
 
 #[derive(Serialize)]
@@ -84,7 +96,12 @@ struct NodeStatus<'a> {
 }
 
 pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let (client, catalog_error) = Client::connect_for_diagnosis(&arguments.client).await?;
+    let (client, catalog_error) = match Client::connect_for_diagnosis(&arguments.client).await {
+        Err(ClientError::Store(error)) if error.is_transient() => {
+            return print_status_without_catalog(&arguments, ClientError::Store(error)).await;
+        }
+        result => result?,
+    };
     let catalog = client.get_catalog_client().get_catalog();
     let answer = query_fleet_health(&client, &arguments.brokers).await;
     let warning = (answer.as_ref().err()).map(|it| format!("the nodes' health is unknown: {it}"));
@@ -110,6 +127,43 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             .collect(),
     };
     let output_result = arguments.output.print_value(&status, format_fleet);
+    arguments.check.check_state(status.health, output_result)
+}
+
+/// The brokers' diagnosis needs no catalog. It fails with `catalog_error` unless they report a
+/// problem, because the client's own settings are then the likely cause.
+async fn print_status_without_catalog(
+    arguments: &Arguments,
+    catalog_error: ClientError,
+) -> anyhow::Result<()> {
+    let transport = Transport::new(&arguments.client.transport)?;
+    let request = GetFleetHealthRequest::default();
+    let fleet = match query_best_broker(&transport, &arguments.brokers, request).await {
+        // A broker that hears no node may be cut off.
+        Ok(fleet)
+            if fleet.diagnosis.state > HealthState::Unknown
+                && fleet.count_disconnected_nodes() < fleet.nodes.len() =>
+        {
+            fleet
+        }
+        _ => return Err(catalog_error.into()),
+    };
+    let status = BrokerStatus {
+        health: fleet.diagnosis.state,
+        findings: &fleet.diagnosis.findings,
+        problem_timelines: &fleet.problem_timelines,
+        warning: format!(
+            "this is only the broker's diagnosis of its cluster, because the catalog is unavailable: {}",
+            format_error_chain(&catalog_error)
+        ),
+    };
+    let output_result = arguments.output.print_value(&status, |status| {
+        let findings = format_findings(status.findings).join("\n");
+        format!(
+            "health: {}\n{findings}\nwarning: {}",
+            status.health, status.warning
+        )
+    });
     arguments.check.check_state(status.health, output_result)
 }
 

@@ -43,6 +43,31 @@ async fn fleet_reboots_and_serves_pages_although_each_first_get_is_corrupt() {
     assert_eq!(page.data, expected.data);
 }
 
+#[tokio::test]
+async fn status_without_a_catalog_reports_the_diagnosis_of_the_broker() {
+    let mut fixture = Fixture::start(|_| ()).await;
+    let node = fixture.cluster.get_node_mut(FIRST_NODE);
+    node.kill_process().unwrap();
+    fixture.store.add_fault(FaultRule::new(StoreFault::Refusal));
+    let store = fixture.cluster.get_store_settings().store.unwrap();
+    let arguments = ["status", "--store", &store];
+    wait_until("status names the dead node", async || {
+        let mut command = tokio::process::Command::from(fixture.cluster.build_command(&arguments));
+        let text = String::from_utf8(command.output().await.unwrap().stdout).unwrap();
+        [
+            "the catalog is unavailable",
+            "node 1: the node is down",
+            "requests to the object store fail",
+        ]
+        .iter()
+        .all(|expected| text.contains(expected))
+    })
+    .await;
+    let status = fixture.cluster.run_json_command(&arguments).await;
+    assert_eq!(status["health"], "critical");
+    assert!(status["catalog_version"].is_null());
+}
+
 /// That node cannot tell its store from a copy.
 #[tokio::test]
 async fn known_issue_catalog_changes_fail_while_only_one_node_reaches_the_store() {
