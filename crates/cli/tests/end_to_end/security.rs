@@ -646,3 +646,19 @@ async fn client_refuses_a_seal_with_a_writer_certificate_without_asking_a_replic
     let error = client.seal_timeline(TIMELINE).await.unwrap_err();
     assert!(error.to_string().contains("permission denied"), "{error}");
 }
+
+#[test]
+fn sample_policy_grants_only_the_catalog_prefix() {
+    let manual = include_str!("../../../../docs/security.md");
+    let text = manual.split("```").find_map(|it| it.strip_prefix("json"));
+    let policy: serde_json::Value = serde_json::from_str(text.unwrap()).unwrap();
+    let statements = policy["Statement"].as_array().unwrap();
+    assert!(!statements.is_empty());
+    for statement in statements {
+        assert!(
+            statement["Resource"] == "arn:aws:s3:::BUCKET/PREFIX/catalog/*"
+                || statement["Condition"]["StringLike"]["s3:prefix"] == "PREFIX/catalog/*",
+            "{statement}"
+        );
+    }
+}
