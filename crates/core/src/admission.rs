@@ -371,6 +371,17 @@ mod tests {
         }
     }
 
+    /// A backup that is restored on the registered machine has the same disk and probe results.
+    #[test]
+    fn known_issue_clone_with_the_address_of_the_original_takes_its_id() {
+        let request = build_request(REGISTERED, 3, &[(REGISTERED, 3)]);
+        let shows = get_result(&request, ThisProcess, ThisProcess) == "Admitted";
+        assert!(
+            shows,
+            "known issue no longer shows: the clone is refused; remove it from the README and invert this test"
+        );
+    }
+
     /// The same history arises if the request was granted and the machine then replaced.
     #[test]
     fn known_issue_empty_disk_with_a_refused_request_for_an_older_generation_stays_refused() {

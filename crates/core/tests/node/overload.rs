@@ -193,6 +193,19 @@ fn slow_consumer_slows_only_its_own_timelines_and_stops_none() {
 }
 
 #[test]
+fn known_issue_slow_consumer_slows_no_writer_below_8_mib_per_second() {
+    let mut fleet = Fleet::start(vec![Timeline::default()]);
+    fleet.has_slow_consumer = true;
+    fleet.run_steps(10_000, 0..1);
+    let start_bytes = fleet.sum_committed_bytes(0..1);
+    fleet.run_steps(2000, 0..1);
+    assert!(
+        fleet.sum_committed_bytes(0..1) - start_bytes > 14 << 20,
+        "known issue no longer shows: the writer's rate keeps falling; remove it from the README and invert this test"
+    );
+}
+
+#[test]
 fn quiet_session_never_waits_for_heavy_ones_of_any_tenant() {
     for has_slow_consumer in [false, true] {
         let mut fleet = start_fleet([(1, 0), (1, 1), (1, 2), (1, 3), (2, 4)]);

@@ -296,3 +296,21 @@ fn view_shows_only_the_selected_timelines_of_its_tenant() {
         (vec![2.into(), 4.into()], catalog.get_version())
     );
 }
+
+/// A tombstone has no tenant.
+#[test]
+fn known_issue_tenant_learns_that_a_named_timeline_of_another_was_deleted() {
+    let mut catalog = build_catalog(3, 3, 1, 0);
+    let (deleted, unused) = (1.into(), 2.into());
+    let request = TimelineRequest {
+        tenant: TenantId(8),
+        ..TimelineRequest::new(deleted)
+    };
+    create_timelines(&mut catalog, &[request]).unwrap();
+    (catalog.apply_changes([Change::DeleteTimeline(deleted)])).unwrap();
+    let mut view = CatalogView::new(&catalog, Some(TenantId(7)));
+    assert!(
+        view.select_timeline(deleted) && !view.select_timeline(unused),
+        "known issue no longer shows: a foreign deleted id answers as an unused one; remove it from the README and invert this test"
+    );
+}

@@ -387,3 +387,19 @@ fn server_exits_in_time_although_the_other_server_of_its_shards_does_not_return(
         simulation.run_until_quiescent();
     }
 }
+
+/// The second server exits at its timeout, which leaves every shard without a server.
+#[test]
+fn known_issue_server_gets_no_exit_permit_while_all_others_restart_slowly() {
+    let mut simulation = Simulation::new(0, 2);
+    let timeout_steps = EXIT_PERMIT_TIMEOUT.as_secs() * STEPS_PER_SECOND;
+    simulation.min_restart_steps = timeout_steps;
+    for process in simulation.processes.values_mut() {
+        process.termination_step = Some(simulation.step);
+    }
+    (0..timeout_steps).for_each(|_| simulation.run_step());
+    assert!(
+        simulation.processes.len() == 1 && simulation.start_steps.len() == 1,
+        "known issue no longer shows: the last server does not reach its timeout; remove it from the README and invert this test"
+    );
+}
