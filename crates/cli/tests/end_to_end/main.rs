@@ -22,6 +22,7 @@ mod foreign_reports;
 mod guide;
 pub mod guide_code;
 mod health;
+mod issue_list;
 mod log_bench;
 mod main_job;
 mod memory;

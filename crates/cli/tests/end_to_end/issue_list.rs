@@ -1,0 +1,35 @@
+//! The README's known issues are exactly those that a test shows.
+
+use std::collections::BTreeSet;
+use std::fs::read_to_string;
+use std::path::Path;
+
+#[test]
+fn readme_lists_every_expected_failure_and_no_other() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let mut tested_names = BTreeSet::new();
+    for entry in walkdir::WalkDir::new(root.join("crates"))
+        .into_iter()
+        .flatten()
+    {
+        if entry
+            .path()
+            .extension()
+            .is_some_and(|extension| extension == "rs")
+        {
+            let source = read_to_string(entry.path()).unwrap();
+            let definitions = source.split(concat!("fn known", "_issue_")).skip(1);
+            tested_names.extend(definitions.map(|text| text.split('(').next().unwrap().to_owned()));
+        }
+    }
+    let readme = read_to_string(root.join("README.md")).unwrap();
+    let (_, section) = readme.split_once("## Known issues").unwrap();
+    let lines = section.lines().filter(|line| line.starts_with("- "));
+    let lists = lines.map(|line| line.rsplit_once("* ").unwrap().1);
+    let names = lists.flat_map(|list| list.split(", "));
+    let listed_names = names
+        .map(|name| name.trim_matches('`').to_owned())
+        .collect();
+    let difference = Vec::from_iter(tested_names.symmetric_difference(&listed_names));
+    assert!(difference.is_empty(), "{difference:?}");
+}
