@@ -39,3 +39,16 @@ fn limited_slow_frames_may_complete_in_every_second_period() {
         [true, true, false, false, true]
     );
 }
+
+#[test]
+fn known_issue_peer_frame_that_needs_half_a_minute_always_counts_as_silence() {
+    let count_silent_seconds = |start: u64| {
+        let ages = (start..start + 30).map(Duration::from_secs);
+        ages.filter(|&age| is_slow_frame_silence(age)).count()
+    };
+    let shows = (0..120).all(|start| count_silent_seconds(start) >= 10);
+    assert!(
+        shows,
+        "known issue no longer shows: such a frame can complete; remove it from the README and invert this test"
+    );
+}

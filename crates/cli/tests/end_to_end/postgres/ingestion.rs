@@ -102,7 +102,10 @@ async fn first_ingest_after_a_failover_commits_while_catalog_reads_hang() {
         .get_version();
     let store_directory = fixture.cluster.get_settings().directory.join("store");
     let path = store_directory.join(format_batch_key(CatalogVersion(version.0 + 1)));
-    read_output(Command::new("mkfifo").arg(path)).await.unwrap();
+    read_output(Command::new("mkfifo").arg(&path))
+        .await
+        .unwrap();
+    let _fifo = FifoGuard(path);
 
     let arguments = [
         "ingest",
@@ -115,4 +118,21 @@ async fn first_ingest_after_a_failover_commits_while_catalog_reads_hang() {
     fixture.ingest = ChildProcess::spawn(command, &log_path).unwrap();
     fixture.primary = standby;
     fixture.insert_rows(1).await;
+}
+
+/// Unblocks a FIFO when it is dropped. The test's own catalog client may be opening it, and the runtime
+/// waits for that thread at its end.
+struct FifoGuard(std::path::PathBuf);
+
+impl Drop for FifoGuard {
+    fn drop(&mut self) {
+        // The writer stays open, so that no later call blocks either.
+        std::mem::forget(
+            std::fs::File::options()
+                .read(true)
+                .write(true)
+                .open(&self.0),
+        );
+        _ = std::fs::remove_file(&self.0);
+    }
 }
