@@ -40,6 +40,7 @@ pub struct ObjectVerifier {
     is_trusted: AtomicBool,
     /// Whether a round was denied since the last verified one.
     is_denied: AtomicBool,
+    has_match: AtomicBool,
     /// Whether this process has found the node's earlier writes in its store.
     pub(super) has_checked_history: AtomicBool,
     pub(super) recent_segments: RecentSegments,
@@ -68,6 +69,7 @@ impl ObjectVerifier {
             catalog,
             is_trusted: is_trusted.into(),
             is_denied: AtomicBool::default(),
+            has_match: AtomicBool::default(),
             has_checked_history: false.into(),
             recent_segments: RecentSegments::new(),
             seed: rand::random(),
@@ -122,7 +124,7 @@ impl ObjectVerifier {
 
     /// Returns whether any verifier has found the object of the last round.
     pub(super) fn has_matching_node(&self) -> bool {
-        !self.preferred_nodes.lock().is_empty()
+        self.has_match.load(Relaxed)
     }
 
     pub(super) fn is_verifier(&self, spec: &NodeSpec) -> bool {
@@ -218,6 +220,7 @@ impl ObjectVerifier {
             }
         }
         let result = outcome.ok().flatten().unwrap_or(round.finish_round());
+        self.has_match.store(!matching_nodes.is_empty(), Relaxed);
         // After a failure, a connection may be half-open.
         matching_nodes.retain(|_| result == VerificationResult::Verified);
         (self.clients.lock()).retain(|(node, _), _| matching_nodes.contains(node));
@@ -373,6 +376,15 @@ mod tests {
             shows,
             "known issue no longer shows: the object is refused; remove it from the README and invert this test"
         );
+    }
+
+    #[tokio::test]
+    async fn one_untrusted_match_beside_a_dead_node_is_remembered() {
+        let mocks = [0, 1_000_000].map(|delay_ms| build_mock(delay_ms, true, false));
+        let (verifier, object, _directory) = start_fleet(false, mocks).await;
+        let result = verifier.run_round(&object, ROUND_TIMEOUT).await;
+        assert_eq!(result, VerificationResult::Unanswered);
+        assert!(verifier.has_matching_node());
     }
 
     #[tokio::test]
