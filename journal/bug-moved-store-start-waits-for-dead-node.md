@@ -1,6 +1,6 @@
 # After a bucket move, a rebooted log node did not start beside a dead node
 
-**Found by.** A model tester of the last fixes, by reading.
+**Found by.** A model tester of the last fixes.
 
 **Symptom.** The node waited for three quarters of the log nodes instead of one.
 

@@ -42,7 +42,11 @@ pub(super) async fn hide_trimmed_segment(fixture: &mut Fixture) {
     }
     let key = format_segment_key(fixture.spec.id, fixture.spec.segment_size.get_index(lsn));
     let store_directory = fixture.cluster.get_settings().directory.join("store");
-    fs::remove_file(store_directory.join(key)).unwrap();
+    // A link to itself fails every read, as an outage does. A starting node takes a missing segment
+    // for a restored bucket, and exits.
+    let (path, link) = (store_directory.join(key), store_directory.join("link"));
+    std::os::unix::fs::symlink(&path, &link).unwrap();
+    fs::rename(link, path).unwrap();
     // A log node also serves trimmed bytes from its memory.
     fixture.kill_nodes(&[1, 2, 3].map(get_log_node));
     fixture.cluster.start_nodes().await.unwrap();
