@@ -6,10 +6,15 @@
 
 **Cause.** Only the call that opened the session had the flag.
 
-**Fix.** Every reply has a `session_id`. The flag alone cannot be repaired: a publisher without timelines that got the first reply, and one
-with timelines that did not, send the broker the same two calls.
+**Fix.** The flag is in a session's first successful reply, so a quota error no longer consumes it, and in the replies to seven repetitions
+of that call. Every reply also has a `session_id`. The id alone was the first fix, and left publishers of 0.4.0 with the fault.
 
-**Cost.** A publisher must compare the id, or publish everything after a failed call. One that reads only the flag still has the fault. The
-Rust client does not use this call.
+**Cost.** A publisher whose whole state is that one call publishes it up to eight times. Without the bound it would never stop. The Rust
+client does not use this call.
 
-**Test.** `session_id_shows_a_restart_after_the_first_reply_was_lost` in `broker`.
+**Test.** `repeated_publish_repeats_is_new_session_a_bounded_number_of_times`, `is_new_session_outlasts_a_quota_error` and
+`session_id_shows_a_restart_after_the_first_reply_was_lost` in `broker`.
+
+**Open.** A publisher that reads only the flag, and goes on to another call after a lost reply. The broker cannot repair that: a publisher
+that got the reply and has only the second call's timelines, and one with more timelines that did not, send the same two calls. The test is
+`known_issue_failed_publish_that_is_not_repeated_loses_is_new_session`.

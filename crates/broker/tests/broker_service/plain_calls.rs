@@ -277,21 +277,48 @@ async fn watched_timeline_counts_as_five_registrations_until_its_watch_ends() {
     }
 }
 
-#[tokio::test]
-async fn known_issue_repeated_publish_does_not_repeat_is_new_session() {
-    let broker = TestBroker::start_plaintext();
+/// Returns the reply's `is_new_session`.
+async fn send_publication(broker: &TestBroker, request: PublishRequest) -> tonic::Result<bool> {
     let mut stub = broker.create_stub(&Transport::default());
-    let request = create_publish_request(1, TIMELINE, 1);
-    let lost_response = stub.publish(request.clone()).await.unwrap();
-    assert!(lost_response.get_ref().is_new_session);
-    let shows = !stub
-        .publish(request)
-        .await
-        .unwrap()
-        .get_ref()
-        .is_new_session;
+    Ok(stub.publish(request).await?.get_ref().is_new_session)
+}
+
+#[tokio::test]
+async fn repeated_publish_repeats_is_new_session_a_bounded_number_of_times() {
+    let broker = TestBroker::start_plaintext();
+    let mut request = create_publish_request(1, TIMELINE, 1);
+    for timeline in (100..120).map(TimelineId::from) {
+        (request.reports).extend(create_publish_request(1, timeline, 1).reports);
+    }
+    for index in 0..10 {
+        let is_new_session = send_publication(&broker, request.clone()).await.unwrap();
+        assert_eq!(is_new_session, index < 8, "call {index}");
+    }
+}
+
+#[tokio::test]
+async fn is_new_session_outlasts_a_quota_error() {
+    let settings = walbroker_broker::RouterSettings {
+        max_registrations: 1,
+        ..Default::default()
+    };
+    let broker = TestBroker::start(Transport::default(), settings);
+    let mut request = create_publish_request(1, TIMELINE, 1);
+    (request.reports).extend(create_publish_request(1, 7.into(), 1).reports);
+    let result = send_publication(&broker, request.clone()).await;
+    assert_refused(result, Code::ResourceExhausted, "max_registrations");
+    request.reports.clear();
+    assert!(send_publication(&broker, request).await.unwrap());
+}
+
+#[tokio::test]
+async fn known_issue_failed_publish_that_is_not_repeated_loses_is_new_session() {
+    let broker = TestBroker::start_plaintext();
+    let publish_lsn = |lsn| send_publication(&broker, create_publish_request(1, TIMELINE, lsn));
+    // The publisher does not receive this reply.
+    assert!(publish_lsn(1).await.unwrap());
     assert!(
-        shows,
-        "known issue no longer shows: the repetition has the flag; remove it from the README and invert this test"
+        !publish_lsn(2).await.unwrap(),
+        "known issue no longer shows: the next call has the flag; remove it from the README and invert this test"
     );
 }

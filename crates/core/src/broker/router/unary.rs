@@ -1,10 +1,15 @@
 //! Publishing without a stream, for clients that keep no handles.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use super::{Router, SessionError, SessionId};
 use crate::broker::rows::{RowWriter, Version};
 use crate::broker::{ClientMessage, Participant, Registration, Reporter};
 use crate::progress::{NodeLoad, Progress};
 use crate::{ClusterId, Instant, TenantId, TimelineId};
+
+/// Ends the loop of a publisher whose whole state is the call that opened its session.
+const MAX_NEW_SESSION_REPLY_COUNT: u8 = 8;
 
 /// A self-contained batch of one node's reports.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,16 +25,52 @@ pub struct Publication {
     pub load: Option<NodeLoad>,
 }
 
+impl Publication {
+    /// Omits what a repetition may change: the order of `reports`, `sequence` and `load`.
+    fn compute_digest(&self) -> u64 {
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        (self.reports.iter().map(|report| hasher.hash_one(report))).fold(
+            hasher.hash_one(&self.withdrawn_timelines),
+            u64::wrapping_add,
+        )
+    }
+}
+
+/// The replies that have reported a session as new. Any of them may have been lost.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct NewSessionReplies {
+    count: u8,
+    /// Of the publication that they answered.
+    digest: u64,
+}
+
+impl NewSessionReplies {
+    /// Returns whether a successful reply to `publication` reports the session as new.
+    fn record_reply(&mut self, publication: &Publication) -> bool {
+        if self.count == MAX_NEW_SESSION_REPLY_COUNT {
+            return false;
+        }
+        let digest = publication.compute_digest();
+        let is_new = self.count == 0 || self.digest == digest;
+        let count = match is_new {
+            true => self.count + 1,
+            false => MAX_NEW_SESSION_REPLY_COUNT,
+        };
+        *self = Self { count, digest };
+        is_new
+    }
+}
+
 impl Router {
     /// Applies `publication` in a session that expires unless the node publishes again. Returns
-    /// whether the session is new. If a quota refuses a timeline, the other reports still apply.
+    /// true for the session's first successful publication and its repetitions. If a quota refuses a
+    /// timeline, the other reports still apply.
     pub fn handle_publication(
         &mut self,
         now: Instant,
         publication: &Publication,
     ) -> Result<bool, SessionError> {
-        let existing_id = self.find_unary_session(publication);
-        let id = match existing_id {
+        let id = match self.find_unary_session(publication) {
             Some(id) => id,
             None => self.open_unary_session(now, publication)?,
         };
@@ -39,7 +80,7 @@ impl Router {
                 self.get_free_handles(id).push(handle);
             }
         }
-        let mut result = Ok(existing_id.is_none());
+        let mut result = Ok(());
         let mut writer = RowWriter::default();
         let sequence = publication.sequence;
         for &(timeline, progress) in &publication.reports {
@@ -57,7 +98,9 @@ impl Router {
             load: publication.load,
             ..ClientMessage::default()
         };
-        self.handle_message(now, id, &message).and(result)
+        self.handle_message(now, id, &message).and(result)?;
+        let replies = &mut self.sessions[id.index.into()].new_session_replies;
+        Ok(replies.record_reply(publication))
     }
 
     /// Returns a number that no other session of this router has, if `publication` has a session.
