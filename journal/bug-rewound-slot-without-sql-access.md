@@ -7,7 +7,9 @@ confirmed commit is lost.
 
 **Cause.** PostgreSQL saves a moved slot only at a checkpoint. Copying a slot saves it at once, but needs SQL.
 
-**Fix.** None: open. A physical replication connection can request no checkpoint except with a base backup, and a refusal would
-break a role that version 0.4.0 documents. Run `CHECKPOINT` after `init`, or grant access to the database `postgres`.
+**Fix.** After moving a permanent slot back, the command sends `BASE_BACKUP (CHECKPOINT 'fast')`, which any replication role may.
+It disconnects at the first result, which follows the checkpoint.
 
-**Test.** `known_issue_crash_undoes_the_slot_position_of_a_role_without_sql_access`.
+**Cost.** One immediate checkpoint, and an aborted backup in the server's log.
+
+**Test.** `postgres::slots::init_rewinds_the_slot_for_a_role_that_may_only_replicate`.

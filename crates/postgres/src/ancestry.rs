@@ -8,7 +8,9 @@ use walbroker_core::catalog::TimelineSpec;
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::PostgresError;
+use crate::history_digests::has_segment_digest;
 use crate::lineage::Lineage;
+use crate::names::SlotName;
 use crate::records::{ends_in_switch_padding, has_broken_link, has_complete_record};
 use crate::server::Server;
 
@@ -80,6 +82,63 @@ impl<'a> Ancestry<'a> {
         Ok(false)
     }
 
+    /// Returns the end of the WAL below `lsn`, and the timeline that holds it.
+    fn find_shared_end(&self, lsn: Lsn) -> Result<(&TimelineSpec, Lsn), PostgresError> {
+        (self.members.iter())
+            .map(|member| (&member.spec, member.end_lsn.min(lsn)))
+            .filter(|&(spec, end_lsn)| end_lsn >= spec.start_lsn)
+            .max_by_key(|&(spec, end_lsn)| (end_lsn > spec.start_lsn, end_lsn))
+            .ok_or(PostgresError::NotDescendant(self.timeline))
+    }
+
+    /// Returns the segment that holds the byte before `end_lsn`, with zeros from that LSN on.
+    async fn read_last_segment(
+        &self,
+        spec: &TimelineSpec,
+        end_lsn: Lsn,
+    ) -> Result<Vec<u8>, PostgresError> {
+        let range = spec.segment_size.round_down(Lsn(end_lsn.0 - 1))..end_lsn;
+        let mut segment = Vec::from(self.client.get_reader().read_range(spec.id, range).await?);
+        segment.resize(spec.segment_size.to_bytes() as usize, 0);
+        Ok(segment)
+    }
+
+    /// Returns the start of the last segment below `lsn`, if `server` has removed it and nothing
+    /// shows that it was the timeline's. [`Self::verify_server`] then checks only record positions,
+    /// which two servers with one PostgreSQL timeline number can share.
+    pub(crate) async fn find_unverified_segment(
+        &self,
+        server: &mut Server,
+        lsn: Lsn,
+    ) -> Result<Option<Lsn>, PostgresError> {
+        let (spec, end_lsn) = self.find_shared_end(lsn)?;
+        if end_lsn == spec.start_lsn {
+            return Ok(None);
+        }
+        let header_lsn = spec.segment_size.round_down(Lsn(end_lsn.0 - 1));
+        match server.require_wal(header_lsn).await {
+            Err(PostgresError::WalRemoved(_)) => {}
+            result => return result.map(|()| None),
+        }
+        // Each of these slots is created after a comparison, and has retained all WAL since. The
+        // successor's is read last, because it replaces the failover's.
+        let successor = (self.timeline).with_postgres_timeline(server.source.postgres_timeline);
+        for slot in [
+            SlotName::Ingest(self.timeline),
+            SlotName::Failover(self.timeline),
+            SlotName::Ingest(successor),
+        ] {
+            let boundary_lsn = header_lsn + spec.segment_size.to_bytes();
+            if server.is_wal_retained(slot, boundary_lsn).await? {
+                return Ok(None);
+            }
+        }
+        let number = server.source.postgres_timeline;
+        let content = server.connection.read_history_content(number).await?;
+        let segment = self.read_last_segment(spec, end_lsn).await?;
+        Ok((!has_segment_digest(&content, &segment)).then_some(header_lsn))
+    }
+
     /// Compares the last segment that `server` shares below `lsn`, and returns the segment boundary
     /// from which it must supply the WAL of a successor.
     pub(crate) async fn verify_server(
@@ -87,11 +146,7 @@ impl<'a> Ancestry<'a> {
         server: &mut Server,
         lsn: Lsn,
     ) -> Result<Lsn, PostgresError> {
-        let (spec, end_lsn) = (self.members.iter())
-            .map(|member| (&member.spec, member.end_lsn.min(lsn)))
-            .filter(|&(spec, end_lsn)| end_lsn >= spec.start_lsn)
-            .max_by_key(|&(spec, end_lsn)| (end_lsn > spec.start_lsn, end_lsn))
-            .ok_or(PostgresError::NotDescendant(self.timeline))?;
+        let (spec, end_lsn) = self.find_shared_end(lsn)?;
         let start_lsn = spec.segment_size.round_down(end_lsn);
         let next_segment_lsn = start_lsn + spec.segment_size.to_bytes();
         let start_lsn = match server
@@ -115,8 +170,8 @@ impl<'a> Ancestry<'a> {
         Ok(start_lsn)
     }
 
-    /// Checks that the server's WAL from `boundary_lsn` on continues the log up to `end_lsn`. That
-    /// is the only evidence if the server has removed the segment before this boundary.
+    /// Checks that the server's WAL from `boundary_lsn` on continues the log up to `end_lsn`, if
+    /// the server has removed the segment before this boundary.
     async fn verify_continuation(
         &self,
         server: &mut Server,
@@ -138,9 +193,7 @@ impl<'a> Ancestry<'a> {
             Err(PostgresError::WalRemoved(_)) => return Ok(()),
             result => result?,
         };
-        let reader = self.client.get_reader();
-        let mut wal = Vec::from(reader.read_range(spec.id, header_lsn..end_lsn).await?);
-        wal.resize(segment_bytes as usize, 0);
+        let mut wal = self.read_last_segment(spec, end_lsn).await?;
         wal.extend(continuation);
         if has_broken_link(self.client, spec, header_lsn, &wal, boundary_lsn).await? {
             return Err(PostgresError::Diverged(boundary_lsn));

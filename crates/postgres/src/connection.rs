@@ -4,7 +4,7 @@
 //! module uses the message and SCRAM code beneath it.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, BytesMut};
 use fallible_iterator::FallibleIterator;
@@ -196,6 +196,27 @@ impl Connection {
                 Message::RowDescription(_) | Message::CommandComplete(_) => {}
                 Message::ReadyForQuery(_) => return Ok(columns),
                 _ => return Err(build_protocol_error("a query result")),
+            }
+        }
+    }
+
+    /// Runs `command` until its first result begins, through about `timeout` of silence. The
+    /// connection accepts no further command.
+    pub(crate) async fn wait_for_first_result(
+        &mut self,
+        command: &str,
+        timeout: Duration,
+    ) -> Result<(), PostgresError> {
+        self.writer
+            .send_message(|buffer| frontend::query(command, buffer))
+            .await?;
+        let start_time = Instant::now();
+        loop {
+            match self.reader.read_message().await {
+                Err(PostgresError::Connection(error))
+                    if error.kind() == io::ErrorKind::TimedOut
+                        && start_time.elapsed() < timeout => {}
+                result => return result.map(drop),
             }
         }
     }

@@ -86,6 +86,8 @@ pub enum PostgresError {
         switch_lsn: Lsn,
         end_lsn: Lsn,
     },
+    #[error("the server has removed the WAL segment at LSN {}, and nothing shows that it replayed the timeline's: recover a base backup with this version's `walbroker postgres restore-wal`, or with a wal_keep_size that retains that segment", format_lsn(*.0))]
+    UnverifiedSegment(Lsn),
     #[error("cannot fail over to this standby: {0}")]
     UnfitStandby(&'static str),
     #[error("the timeline is sealed at LSN {}, but the standby's replay stands at LSN {}, so it was not promoted: check its log and restore_command, which it does not run while it streams from primary_conninfo, and repeat the failover", format_lsn(*end_lsn), format_lsn(*replay_lsn))]

@@ -231,9 +231,11 @@ async fn compare_standby_wal(
         let ancestry = Ancestry::load_from(client, spec.id, lsn).await?;
         let verification = async {
             let retained_lsn = ancestry.verify_server(&mut server, lsn).await?;
-            let end_lsn = ancestry.get_end_lsn();
-            if retained_lsn >= end_lsn {
-                require_last_segment(client, &mut server, spec, end_lsn).await?;
+            // A standby that is behind is compared again before its promotion.
+            if retained_lsn >= ancestry.get_end_lsn()
+                && let Some(lsn) = ancestry.find_unverified_segment(&mut server, lsn).await?
+            {
+                return Err(PostgresError::WalRemoved(lsn));
             }
             Ok(retained_lsn)
         };
@@ -246,26 +248,6 @@ async fn compare_standby_wal(
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-}
-
-/// The comparison skips a complete last segment that the standby has removed, but only that segment
-/// tells two promoted servers with one timeline number apart. The failover's slot shows that an
-/// earlier comparison has succeeded.
-async fn require_last_segment(
-    client: &Client,
-    server: &mut Server,
-    spec: &TimelineSpec,
-    end_lsn: Lsn,
-) -> Result<(), PostgresError> {
-    let link = client.get_catalog_client().get_catalog().get_link(spec.id);
-    let slot = SlotName::Failover(spec.id);
-    if link.is_some_and(|link| end_lsn > link.switch_lsn)
-        && server.connection.read_slot(slot).await? == SlotState::Missing
-    {
-        let lsn = spec.segment_size.round_down(Lsn(end_lsn.0 - 1));
-        server.require_wal(lsn).await?;
-    }
-    Ok(())
 }
 
 /// Checks the standby's PostgreSQL timeline, and returns the LSN up to which it can send the WAL

@@ -11,6 +11,7 @@ mod digests;
 mod error;
 mod failover;
 mod history;
+mod history_digests;
 mod ingest;
 mod lineage;
 mod names;

@@ -115,7 +115,7 @@ pub(crate) async fn read_seal_promise(
 
 /// Returns whether a replica has promised a sealed term, or `None` if too few answer. The seal may be
 /// incomplete. A complete one is in every quorum, so this waits for no further replica.
-async fn poll_seal_promise(client: &Client, spec: &TimelineSpec) -> Option<bool> {
+pub(crate) async fn poll_seal_promise(client: &Client, spec: &TimelineSpec) -> Option<bool> {
     let reader = client.get_reader();
     let get_state = async |node| (node, reader.get_replica_state(node, spec.id).await);
     let mut answers: FuturesUnordered<_> = spec.membership.iter_nodes().map(get_state).collect();
@@ -145,7 +145,8 @@ pub(crate) struct Successor<'a> {
 }
 
 impl Successor<'_> {
-    /// Creates the server's slot, timeline and link. Repeating it returns the same timeline.
+    /// Creates the server's slot, timeline and link. A repeated failover returns the same timeline.
+    /// A repeated `init` only names it, because it cannot tell the server from a copy.
     ///
     /// No error drops that slot: a repetition needs its WAL, and an overlapping command may succeed.
     pub(crate) async fn link_server(
@@ -180,6 +181,9 @@ impl Successor<'_> {
             {
                 self.client.seal_timeline(ancestor.id).await?;
             }
+        }
+        if !self.may_seal && !was_unknown {
+            return Err(PostgresError::AlreadyInitialized(timeline));
         }
         Ok(spec)
     }
@@ -240,9 +244,7 @@ impl Successor<'_> {
         if !is_sealed {
             check_catalog_writes(client, &self.predecessor).await?;
         }
-        if self.may_seal {
-            check_standby_names(&mut server.connection, self.slots.settings).await?;
-        }
+        check_standby_names(&mut server.connection, self.slots.settings).await?;
         self.create_slot(server, timeline, retained_lsn).await?;
         let creation = async {
             self.slots.drop_slots(&failover_slots).await?;
@@ -278,6 +280,9 @@ impl Successor<'_> {
                 switch_lsn,
                 end_lsn: ancestry.get_end_lsn(),
             });
+        }
+        if let Some(lsn) = ancestry.find_unverified_segment(server, switch_lsn).await? {
+            return Err(PostgresError::UnverifiedSegment(lsn));
         }
         Ok(start_lsn)
     }
@@ -326,11 +331,11 @@ impl Successor<'_> {
             Err(PostgresError::Diverged(_)) => return Err(PostgresError::NumberInUse(spec.id)),
             result => result?,
         }
-        // An ingested timeline needs no repetition of `init`, and this server may be a copy.
-        if !self.may_seal && end_lsn > spec.start_lsn {
-            return Err(PostgresError::AlreadyInitialized(spec.id));
-        }
         if !has_slot {
+            // A slot on what may be a copy would retain its WAL forever.
+            if !self.may_seal {
+                return Err(PostgresError::AlreadyInitialized(spec.id));
+            }
             self.create_slot(server, spec.id, spec.segment_size.round_down(end_lsn))
                 .await?;
         }

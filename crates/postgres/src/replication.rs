@@ -16,6 +16,9 @@ use crate::{PostgresError, WalSource, format_lsn};
 /// PostgreSQL's timestamps count from 2000-01-01.
 const POSTGRES_EPOCH: Duration = Duration::from_secs(946_684_800);
 
+/// The server sends nothing during a checkpoint.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(600);
+
 /// The start LSN, the server's end LSN and its clock.
 const WAL_HEADER_BYTES: usize = 24;
 
@@ -65,16 +68,27 @@ impl Connection {
 
     /// Returns the ancestors of the server's timeline `number`.
     pub(crate) async fn read_history(&mut self, number: u32) -> Result<History, PostgresError> {
+        let content = self.read_history_content(number).await?;
+        History::parse(&content).ok_or_else(|| {
+            PostgresError::Protocol(format!("TIMELINE_HISTORY returned {content:?}"))
+        })
+    }
+
+    /// Returns the history file of timeline `number`, or an empty string if the server has none.
+    pub(crate) async fn read_history_content(
+        &mut self,
+        number: u32,
+    ) -> Result<String, PostgresError> {
         if number == 1 {
-            return Ok(History::default());
+            return Ok(String::new());
         }
         let row = match self.query_row(&format!("TIMELINE_HISTORY {number}")).await {
             // A base backup without WAL omits the file.
-            Err(error) if error.is_missing_file() => return Ok(History::default()),
+            Err(error) if error.is_missing_file() => return Ok(String::new()),
             result => result?,
         };
-        let history = row.get(1).and_then(|content| History::parse(content));
-        history.ok_or_else(|| PostgresError::Protocol(format!("TIMELINE_HISTORY returned {row:?}")))
+        let content = row.get(1).cloned();
+        content.ok_or_else(|| PostgresError::Protocol(format!("TIMELINE_HISTORY returned {row:?}")))
     }
 
     pub(crate) async fn is_in_recovery(&mut self) -> Result<bool, PostgresError> {
@@ -112,6 +126,14 @@ impl Connection {
         }
         let command = format!("DROP_REPLICATION_SLOT {slot}");
         self.query_row(&command).await.map(drop)
+    }
+
+    /// Waits for an immediate checkpoint, which saves every slot. A replication connection can request
+    /// one only as the start of a base backup, which the end of this connection aborts.
+    pub(crate) async fn request_checkpoint(mut self) -> Result<(), PostgresError> {
+        let command = "BASE_BACKUP (LABEL 'walbroker checkpoint', CHECKPOINT 'fast', WAIT false)";
+        self.wait_for_first_result(command, CHECKPOINT_TIMEOUT)
+            .await
     }
 
     pub(crate) async fn start_replication(

@@ -11,9 +11,10 @@ use walbroker_core::catalog::{CatalogError, TimelineSpec};
 use walbroker_core::{Lsn, TimelineId};
 use walbroker_remote_store::StoreError;
 
+use crate::history_digests::replace_segment_digests;
 use crate::lineage::{Entry, Lineage, look_up_timeline};
 use crate::names::{parse_history_name, parse_timeline_number};
-use crate::promotion::has_seal_promise;
+use crate::promotion::{has_seal_promise, poll_seal_promise};
 use crate::records::{build_segment_header, find_divergence, has_page_address, has_valid_record};
 use crate::{PostgresError, PrefetchDirectory, WalFileName, WalSource};
 
@@ -66,7 +67,9 @@ pub async fn read_wal_file(
         return Err(ClientError::from(CatalogError::UnknownTimeline(timeline)).into());
     }
     if let Some(number) = parse_history_name(name) {
-        let content = read_history_file(client, timeline.with_postgres_timeline(number)).await?;
+        let owner = timeline.with_postgres_timeline(number);
+        let content =
+            read_history_file(client, owner, &data_directory.join("pg_wal"), name).await?;
         return Ok(content.map(WalFile::Content));
     }
     let owner = timeline.with_postgres_timeline(parse_timeline_number(name)?);
@@ -109,12 +112,10 @@ pub async fn read_wal_file(
 async fn is_link_pending(client: &Client, timeline: TimelineId) -> Result<bool, PostgresError> {
     let mut lineage = Lineage::default();
     lineage.load_relatives(client, timeline).await?;
-    Ok(find_sealed_end(client, &lineage).await.is_some())
-}
-
-async fn find_sealed_end(client: &Client, lineage: &Lineage) -> Option<TimelineSpec> {
-    let newest = lineage.iter_specs().next_back()?;
-    has_seal_promise(client, newest).await.then_some(*newest)
+    Ok(match lineage.iter_specs().next_back() {
+        Some(newest) => has_seal_promise(client, newest).await,
+        None => false,
+    })
 }
 
 /// PostgreSQL replaces its own file at `local_path` with the result, and may have replayed more of it
@@ -156,10 +157,12 @@ async fn read_segment(
     }
     let mut lineage = Lineage::default();
     let next = lineage.load_relatives(client, spec.id).await?;
-    // A successor needs a seal, so only then can an outdated store hide one.
+    // A successor needs a seal, so an outdated store can hide one unless a quorum denies the seal.
     if client.get_catalog_client().find_store().is_some()
-        && let Some(newest) = find_sealed_end(client, &lineage).await
-        && client.is_known_to_replicas(&newest, next, timeout).await?
+        && let Some(newest) = lineage.iter_specs().next_back()
+        && poll_seal_promise(client, newest).await != Some(false)
+        // Any node can look it up, and the replicas of `spec` have just answered.
+        && client.is_known_to_replicas(spec, next, timeout).await?
     {
         return Err(PostgresError::OutdatedStore(next));
     }
@@ -262,15 +265,26 @@ fn build_abandoned_header(
 async fn read_history_file(
     client: &Client,
     timeline: TimelineId,
+    wal_directory: &Path,
+    name: &str,
 ) -> Result<Option<Bytes>, PostgresError> {
-    // PostgreSQL's search for the latest timeline ends at the first missing file. With this one it
-    // continues, and refuses to recover into the deleted timeline.
-    if let Entry::Deleted = look_up_timeline(client, timeline).await? {
-        return Ok(Some(format!("# timeline {timeline} is deleted\n").into()));
-    }
+    let spec = match look_up_timeline(client, timeline).await? {
+        Entry::Live(spec) => spec,
+        // PostgreSQL's search for the latest timeline ends at the first missing file. With this one it
+        // continues, and refuses to recover into the deleted timeline.
+        Entry::Deleted => return Ok(Some(format!("# timeline {timeline} is deleted\n").into())),
+        Entry::Unknown => return Ok(None),
+    };
     let mut lineage = Lineage::default();
     lineage.load_ancestors(client, timeline).await?;
-    let content = lineage.build_history(timeline).to_string();
+    let mut content = lineage.build_history(timeline).to_string();
+    // Only the server knows the ancestors of a lineage's first timeline.
+    if content.is_empty()
+        && let Some(local) = read_optional_file(&wal_directory.join(name))?
+    {
+        content = String::from_utf8_lossy(&local).into_owned();
+    }
+    let content = replace_segment_digests(&content, wal_directory, spec.segment_size);
     Ok((!content.is_empty()).then(|| content.into()))
 }
 

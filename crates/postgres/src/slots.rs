@@ -76,6 +76,7 @@ impl<'a> SlotManager<'a> {
         }
         if !server.is_wal_retained(slot, lsn).await? {
             self.rewind_slot(&mut server, slot, lsn).await?;
+            server.connection.request_checkpoint().await?;
         }
         Ok(())
     }
@@ -139,7 +140,7 @@ impl<'a> SlotManager<'a> {
             Err(error @ (PostgresError::Server { .. } | PostgresError::Authentication(_)))
                 if !error.is_slot_conflict() =>
             {
-                tracing::warn!(%slot, %error, "the slot's position is saved only at the next checkpoint");
+                tracing::info!(%slot, %error, "saving the slot's position needs a checkpoint");
                 Ok(false)
             }
             Err(error) => Err(error),

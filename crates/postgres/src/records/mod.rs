@@ -8,12 +8,13 @@ use walbroker_core::catalog::TimelineSpec;
 use walbroker_core::{Lsn, SegmentSize};
 
 pub(crate) use self::segments::{
-    build_segment_header, find_divergence, has_broken_link, has_page_address, has_valid_record,
+    build_segment_header, find_divergence, has_broken_link, has_continuation_flag,
+    has_page_address, has_valid_record,
 };
 use crate::PostgresError;
 
 /// The header of a segment's first page. Its last field is the page size.
-const SEGMENT_HEADER_BYTES: u64 = 40;
+pub(crate) const SEGMENT_HEADER_BYTES: u64 = 40;
 const PAGE_HEADER_BYTES: u64 = 24;
 
 /// The size of `xl_tot_len`, a record's first field, and of the page size.

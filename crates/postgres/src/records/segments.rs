@@ -6,8 +6,8 @@ use walbroker_core::Lsn;
 use walbroker_core::catalog::TimelineSpec;
 
 use super::{
-    FIELD_BYTES, NextRecord, PAGE_ADDRESS_OFFSET, PAGE_FLAGS_OFFSET, PAGE_REMAINDER_OFFSET,
-    RecordReader, SEGMENT_HEADER_BYTES, SEGMENT_HEADER_FLAG,
+    CONTINUATION_FLAG, FIELD_BYTES, NextRecord, PAGE_ADDRESS_OFFSET, PAGE_FLAGS_OFFSET,
+    PAGE_REMAINDER_OFFSET, RecordReader, SEGMENT_HEADER_BYTES, SEGMENT_HEADER_FLAG,
 };
 use crate::PostgresError;
 
@@ -132,6 +132,12 @@ fn read_valid_link(record: &[u8]) -> Option<u64> {
 pub(crate) fn has_page_address(file: &[u8], lsn: Lsn) -> bool {
     file.len() >= SEGMENT_HEADER_BYTES as usize
         && file[PAGE_ADDRESS_OFFSET as usize..].starts_with(&lsn.0.to_ne_bytes())
+}
+
+/// Returns whether the page with `header` starts inside a record.
+pub(crate) fn has_continuation_flag(header: &[u8]) -> bool {
+    let flags = header[PAGE_FLAGS_OFFSET as usize..].first_chunk();
+    flags.is_some_and(|&flags| u16::from_ne_bytes(flags) & CONTINUATION_FLAG != 0)
 }
 
 /// Returns the header of a segment at `lsn` that continues no record. `template` is another segment

@@ -1,7 +1,8 @@
 //! Servers that leave a lineage before its newest timeline, or before that timeline has a record.
 
 use walbroker_client::Client;
-use walbroker_core::catalog::CatalogScope;
+use walbroker_core::catalog::{Catalog, CatalogScope, Change, TimelineLink, TimelineRequest};
+use walbroker_core::{NodeId, TimelineId};
 use walbroker_harness::cluster::Signal;
 use walbroker_harness::postgres::read_output;
 use walbroker_postgres::{PostgresError, format_lsn, read_wal_file};
@@ -33,6 +34,7 @@ async fn branch_before_promotion(row_count: u32) {
     complete_recovery(&mut backup).await;
     let command = fixture.build_init_command(&backup, &[]);
     expect_failure(command, "has confirmed WAL up to").await;
+    enable_synchronous_ingest(&mut backup).await;
     let timeline = fixture.run_init(&backup, &["--branch"]).await;
     fixture.attach_primary(backup, &timeline).await;
     fixture.insert_rows(5).await;
@@ -71,6 +73,7 @@ async fn empty_branch_at_a_segment_boundary_hides_the_abandoned_commits() {
     );
     backup.append_settings(&settings).unwrap();
     complete_recovery(&mut backup).await;
+    enable_synchronous_ingest(&mut backup).await;
     fixture.run_init(&backup, &["--branch"]).await;
     assert_eq!(recover_rows(later, "").await, "100");
 }
@@ -137,12 +140,9 @@ async fn segment_of_a_deleted_timeline_is_not_the_end_of_the_log() {
     }
 }
 
-#[tokio::test]
-#[ignore = "needs PostgreSQL"]
-async fn store_from_before_a_failover_does_not_end_the_log() {
-    let mut fixture = Fixture::start().await;
-    let standby = fixture.start_standby("standby", "").await;
-    fixture.insert_rows(1).await;
+/// Returns a client of a copy of the store's catalog. Like every client but an administrator, it
+/// receives no batch from the nodes.
+async fn connect_to_catalog_copy(fixture: &Fixture) -> Client {
     let copy_path = fixture.cluster.get_directory().join("copy");
     let catalog_path = fixture
         .cluster
@@ -153,29 +153,78 @@ async fn store_from_before_a_failover_does_not_end_the_log() {
     let mut command = std::process::Command::new("cp");
     command.arg("-a").args([&catalog_path, &copy_path]);
     read_output(&mut command).await.unwrap();
-    let predecessor = fixture.spec.id;
-    fixture.run_failover(&standby).await;
-
-    // Like every client but an administrator, this one receives no batch from the nodes.
     let mut settings = fixture.cluster.get_store_settings();
     settings.store = Some(copy_path.display().to_string());
     let store = RemoteStore::open_existing(&settings).unwrap();
     let catalog = CatalogClient::open(store, CatalogScope::All, None)
         .await
         .unwrap();
-    let client = Client::new(fixture.client.get_transport().clone(), catalog, TIMEOUT);
-    let end_lsn = client
-        .get_reader()
-        .get_commit_lsn(predecessor)
-        .await
-        .unwrap();
+    Client::new(fixture.client.get_transport().clone(), catalog, TIMEOUT)
+}
+
+async fn expect_outdated_store(fixture: &Fixture, client: &Client, timeline: TimelineId) {
+    let end_lsn = client.get_reader().get_commit_lsn(timeline).await.unwrap();
+    let directory = fixture.cluster.get_directory();
     for index in [0, 1] {
         let name = format_file_name(end_lsn.0 / SEGMENT_BYTES + index);
-        let result = read_wal_file(&client, predecessor, &name, &copy_path, TIMEOUT).await;
+        let result = read_wal_file(client, timeline, &name, directory, TIMEOUT).await;
         let error = result.err();
         assert!(
             matches!(error, Some(PostgresError::OutdatedStore(_))),
             "{error:?}"
         );
     }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn store_from_before_a_failover_does_not_end_the_log() {
+    let mut fixture = Fixture::start().await;
+    let standby = fixture.start_standby("standby", "").await;
+    fixture.insert_rows(1).await;
+    let client = connect_to_catalog_copy(&fixture).await;
+    let predecessor = fixture.spec.id;
+    fixture.run_failover(&standby).await;
+    expect_outdated_store(&fixture, &client, predecessor).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn outdated_store_is_detected_without_a_quorum_of_its_newest_timeline() {
+    let mut fixture =
+        Fixture::start_with_cluster(&["init"], |settings| settings.log_node_count = 6).await;
+    let first = fixture.spec;
+    let switch_lsn = fixture.client.seal_timeline(first.id).await.unwrap();
+    let is_unused = |node: &NodeId| !first.membership.members.contains(node);
+    let members = Vec::from_iter((1..=6).map(NodeId).filter(is_unused));
+    let create_successor = async |number| {
+        let timeline = first.id.with_postgres_timeline(number);
+        let request = TimelineRequest {
+            segment_size: first.segment_size,
+            start_lsn: first.segment_size.round_down(switch_lsn),
+            consumer: Some(first.consumer),
+            members: members.first_chunk().copied(),
+            ..TimelineRequest::new(timeline)
+        };
+        let link = TimelineLink {
+            predecessor: first.id.with_postgres_timeline(number - 1),
+            switch_lsn,
+        };
+        let plan_changes = |catalog: &Catalog| {
+            Ok(vec![
+                Change::CreateTimeline(catalog.place_timelines(std::slice::from_ref(&request))?[0]),
+                Change::LinkTimeline { timeline, link },
+            ])
+        };
+        let catalog = fixture.client.get_catalog_client();
+        catalog.commit_changes(plan_changes).await.unwrap();
+        fixture.client.seal_timeline(timeline).await.unwrap();
+    };
+    create_successor(2).await;
+    let client = connect_to_catalog_copy(&fixture).await;
+    create_successor(3).await;
+    fixture.kill_nodes(&Vec::from_iter(
+        members.iter().map(|node| get_log_node(node.0)),
+    ));
+    expect_outdated_store(&fixture, &client, first.id).await;
 }

@@ -9,7 +9,7 @@ use walbroker_client::Client;
 use walbroker_core::catalog::TimelineSpec;
 use walbroker_core::progress::Progress;
 use walbroker_core::{Lsn, NodeId, SegmentIndex};
-use walbroker_harness::cluster::{ChildProcess, NodeName, Signal};
+use walbroker_harness::cluster::{ChildProcess, ClusterSettings, NodeName, Signal};
 use walbroker_harness::postgres::{LocalPostgres, PASSWORD, read_output};
 use walbroker_postgres::format_lsn;
 use walbroker_remote_store::keys::format_segment_key;
@@ -79,6 +79,16 @@ pub(super) async fn complete_recovery(server: &mut LocalPostgres) {
         .unwrap();
 }
 
+/// Makes the commits of the running `server` wait for `ingest`.
+pub(super) async fn enable_synchronous_ingest(server: &mut LocalPostgres) {
+    server
+        .append_settings("synchronous_standby_names = 'walbroker'")
+        .unwrap();
+    server.run_query("SELECT pg_reload_conf()").await.unwrap();
+    let condition = "current_setting('synchronous_standby_names') = 'walbroker'";
+    server.wait_for_condition(condition).await.unwrap();
+}
+
 pub(super) fn get_log_node(id: u32) -> NodeName {
     NodeName::LogNode(NodeId(id))
 }
@@ -97,9 +107,19 @@ impl Fixture {
     }
 
     pub(super) async fn start_with(init_arguments: &[&str], log_node_arguments: &[&str]) -> Self {
+        Self::start_with_cluster(init_arguments, |settings| {
+            (settings.log_node_arguments).extend(log_node_arguments.iter().map(|&it| it.into()));
+        })
+        .await
+    }
+
+    pub(super) async fn start_with_cluster(
+        init_arguments: &[&str],
+        configure_cluster: impl FnOnce(&mut ClusterSettings),
+    ) -> Self {
         let mut cluster = TestCluster::create(|settings| {
             (settings.page_server_count, settings.store) = (0, None);
-            (settings.log_node_arguments).extend(log_node_arguments.iter().map(|&it| it.into()));
+            configure_cluster(settings);
         })
         .await;
         // The server's user runs the binary and reads the store.
@@ -182,10 +202,7 @@ impl Fixture {
             .find_timeline(timeline.parse().unwrap())
             .await
             .unwrap();
-        server
-            .append_settings("synchronous_standby_names = 'walbroker'")
-            .unwrap();
-        server.run_query("SELECT pg_reload_conf()").await.unwrap();
+        enable_synchronous_ingest(&mut server).await;
         let condition = "count(*) = 1 FROM pg_stat_replication WHERE sync_state = 'sync'";
         server.wait_for_condition(condition).await.unwrap();
         self.primary = server;

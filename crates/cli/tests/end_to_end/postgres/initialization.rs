@@ -5,10 +5,11 @@ use std::process::Command;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use walbroker_harness::cluster::Signal;
-use walbroker_harness::postgres::{PASSWORD, read_output};
+use walbroker_harness::postgres::{LocalPostgres, PASSWORD, read_output};
 
 use super::fixture::*;
 use super::operations::*;
+use super::promotions::recover_rows;
 use crate::support::expect_failure;
 
 #[tokio::test]
@@ -104,11 +105,12 @@ async fn interrupted_init_leaves_no_slot_and_names_its_timeline() {
     fixture.fence_timeline().await;
     complete_recovery(&mut backup).await;
     let expected = fixture.spec.id.with_postgres_timeline(2).to_string();
+    enable_synchronous_ingest(&mut backup).await;
     assert_eq!(fixture.run_init(&backup, &[]).await, expected);
 }
 
-/// Asserts that `init` on a copy of the stopped primary's data directory needs `--independent`.
-async fn expect_refusal_of_copy(mut fixture: Fixture) {
+/// Stops the primary, and starts a copy of its data directory.
+async fn start_copy(fixture: &mut Fixture) -> LocalPostgres {
     let mut copy = fixture.create_named_backup("copy", "standby.signal").await;
     fixture.primary.stop_server(Signal::INT).await.unwrap();
     std::fs::remove_dir_all(&copy.data_directory).unwrap();
@@ -120,6 +122,12 @@ async fn expect_refusal_of_copy(mut fixture: Fixture) {
     copy.append_settings(&format!("port = {}", copy.port))
         .unwrap();
     copy.start_server().await.unwrap();
+    copy
+}
+
+/// Asserts that `init` on a copy of the stopped primary's data directory needs `--independent`.
+async fn expect_refusal_of_copy(mut fixture: Fixture) {
+    let copy = start_copy(&mut fixture).await;
     expect_failure(
         fixture.build_init_command(&copy, &[]),
         "already has timeline",
@@ -141,7 +149,8 @@ async fn start_promoted_primary() -> Fixture {
     let mut fixture = Fixture::start().await;
     let standby = fixture.start_standby("standby", "").await;
     let timeline = fixture.run_failover(&standby).await;
-    assert_eq!(fixture.run_init(&standby, &[]).await, timeline);
+    let command = fixture.build_init_command(&standby, &[]);
+    expect_failure(command, &format!("already has timeline {timeline}")).await;
     fixture.attach_primary(standby, &timeline).await;
     fixture.insert_rows(1).await;
     fixture
@@ -178,4 +187,54 @@ async fn init_refuses_a_fenced_primary_while_the_replicas_are_unreachable() {
     let command = build_primary_command(&fixture.cluster, &fixture.primary, &["init"]);
     expect_failure(command, &fixture.spec.id.to_string()).await;
     assert_eq!(list_slots(&fixture.primary).await, "");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn init_refuses_a_copy_of_a_promoted_server_whose_timeline_is_empty() {
+    let mut fixture = Fixture::start().await;
+    let standby = fixture.start_standby("standby", "").await;
+    fixture.run_failover(&standby).await;
+    fixture.primary = standby;
+    expect_refusal_of_copy(fixture).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn repeated_failover_to_a_copy_loses_no_commit() {
+    let mut fixture = Fixture::start().await;
+    let backup = fixture.create_backup("recovery.signal").await;
+    let standby = fixture.start_standby("standby", "").await;
+    let predecessor = fixture.spec;
+    let timeline = fixture.run_failover(&standby).await;
+    fixture.attach_primary(standby, &timeline).await;
+    fixture.insert_rows(1).await;
+    let copy = start_copy(&mut fixture).await;
+
+    fixture.spec = predecessor;
+    assert_eq!(fixture.run_failover(&copy).await, timeline);
+    let mut original = std::mem::replace(&mut fixture.primary, copy);
+    fixture.restart_ingest();
+    fixture.insert_rows(1).await;
+    original.start_server().await.unwrap();
+    expect_failure(fixture.build_ingest_command(&original), "has diverged").await;
+    fixture.spec = predecessor;
+    let command = fixture.build_failover_command(&original);
+    expect_failure(command, "from another promoted server").await;
+    fixture.insert_rows(1).await;
+    assert_eq!(recover_rows(backup, "").await, "3");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn init_refuses_a_promoted_server_that_commits_asynchronously() {
+    let mut fixture = Fixture::start().await;
+    let mut backup = fixture.create_backup("recovery.signal").await;
+    fixture.insert_rows(1).await;
+    fixture.fence_timeline().await;
+    complete_recovery(&mut backup).await;
+    let command = fixture.build_init_command(&backup, &[]);
+    expect_failure(command, "synchronous_standby_names").await;
+    enable_synchronous_ingest(&mut backup).await;
+    fixture.run_init(&backup, &[]).await;
 }

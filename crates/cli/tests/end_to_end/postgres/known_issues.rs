@@ -3,14 +3,11 @@
 use std::time::{Duration, Instant};
 
 use walbroker_harness::cluster::Signal;
-use walbroker_harness::postgres::read_output;
 
 use super::fixture::*;
 use super::ingestion::hide_trimmed_segment;
 use super::operations::*;
 use super::promotions::{count_rows, recover_rows};
-use super::slots::run_init_as_replicator;
-use super::unlinked::start_standby_with_equal_record_positions;
 use crate::support::{TIMEOUT, wait_until};
 
 #[tokio::test]
@@ -108,35 +105,5 @@ async fn known_issue_standby_with_archive_mode_always_archives_a_padded_segment(
     assert!(
         shows,
         "known issue no longer shows: the standby does not archive the incomplete segment; remove it from the README and invert this test"
-    );
-}
-
-#[tokio::test]
-#[ignore = "needs PostgreSQL"]
-async fn known_issue_crash_undoes_the_slot_position_of_a_role_without_sql_access() {
-    let mut fixture = Fixture::start().await;
-    let (mut server, _) = run_init_as_replicator(&mut fixture).await;
-    let expression = "(SELECT restart_lsn FROM pg_replication_slots)";
-    let rewound_lsn = query_lsn(&server, expression).await;
-    crash_and_restart(&mut server).await;
-    let shows = query_lsn(&server, expression).await > rewound_lsn + SEGMENT_BYTES;
-    assert!(
-        shows,
-        "known issue no longer shows: the slot keeps its position in a crash; remove it from the README and invert this test"
-    );
-}
-
-#[tokio::test]
-#[ignore = "needs PostgreSQL"]
-async fn known_issue_failover_accepts_another_server_with_equal_record_positions() {
-    let mut fixture = Fixture::start().await;
-    let unlinked = start_standby_with_equal_record_positions(&mut fixture).await;
-    unlinked.run_query("SELECT pg_promote()").await.unwrap();
-
-    let result = read_output(&mut fixture.build_failover_command(&unlinked)).await;
-    let shows = result.is_ok() && count_rows(&unlinked).await == "100";
-    assert!(
-        shows,
-        "known issue no longer shows: failover to a server that lacks a commit returns {result:?}; remove it from the README and invert this test"
     );
 }

@@ -243,6 +243,7 @@ async fn standby_releases_the_log_and_takes_over() {
     )
     .await;
 
+    enable_synchronous_ingest(&mut standby).await;
     let timeline = read_output(&mut build_primary_command(
         &fixture.cluster,
         &standby,

@@ -197,6 +197,7 @@ async fn server_without_every_commit_is_linked_only_on_request() {
     clone.run_query("SELECT pg_promote()").await.unwrap();
     fixture.insert_rows(100).await;
 
+    enable_synchronous_ingest(&mut clone).await;
     let build_init_command = |flags: &[&str]| {
         build_primary_command(
             &fixture.cluster,

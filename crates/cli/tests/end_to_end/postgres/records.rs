@@ -139,6 +139,7 @@ async fn log_that_ends_in_switch_padding_has_a_successor() {
     fixture.fence_timeline().await;
 
     complete_recovery(&mut backup).await;
+    enable_synchronous_ingest(&mut backup).await;
     let timeline = fixture.run_init(&backup, &[]).await;
     fixture.attach_primary(backup, &timeline).await;
     fixture.insert_rows(1).await;

@@ -78,7 +78,7 @@ async fn slot_of_init_keeps_its_position_in_a_crash() {
 }
 
 /// Returns a promoted server and its timeline, for which a role without SQL access has rewound the slot.
-pub(super) async fn run_init_as_replicator(fixture: &mut Fixture) -> (LocalPostgres, String) {
+async fn run_init_as_replicator(fixture: &mut Fixture) -> (LocalPostgres, String) {
     let sql = format!(
         "CREATE ROLE replicator REPLICATION LOGIN PASSWORD '{}'; REVOKE CONNECT ON DATABASE postgres FROM PUBLIC",
         walbroker_harness::postgres::PASSWORD
@@ -98,7 +98,6 @@ pub(super) async fn run_init_as_replicator(fixture: &mut Fixture) -> (LocalPostg
 async fn init_rewinds_the_slot_for_a_role_that_may_only_replicate() {
     let mut fixture = Fixture::start().await;
     let (standby, timeline) = run_init_as_replicator(&mut fixture).await;
-    standby.run_query("CHECKPOINT").await.unwrap();
     commit_after_crash(fixture, standby, &timeline).await;
 }
 

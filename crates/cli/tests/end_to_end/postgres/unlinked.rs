@@ -1,5 +1,6 @@
 //! Servers that a failover has promoted but not linked, and the standbys that stream from them.
 
+use walbroker_core::Lsn;
 use walbroker_harness::cluster::Signal;
 use walbroker_harness::postgres::LocalPostgres;
 
@@ -135,9 +136,7 @@ async fn switch_wal_at_fixed_offset(server: &LocalPostgres) -> String {
 
 /// Returns a standby that has the number of the fixture's timeline but lacks its commit. It has removed
 /// the timeline's last segment, whose last record starts at the same LSN as its own.
-pub(super) async fn start_standby_with_equal_record_positions(
-    fixture: &mut Fixture,
-) -> LocalPostgres {
+async fn start_standby_with_equal_record_positions(fixture: &mut Fixture) -> LocalPostgres {
     let mut unlinked = fixture.create_backup("recovery.signal").await;
     let linked = fixture.start_standby("linked", "").await;
     fixture.insert_rows(100).await;
@@ -179,4 +178,49 @@ async fn failover_refuses_a_standby_that_has_removed_the_last_segment() {
         .open_writer(fixture.spec.id)
         .await
         .unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn promoted_server_with_equal_record_positions_is_not_linked() {
+    let mut fixture = Fixture::start().await;
+    let unlinked = start_standby_with_equal_record_positions(&mut fixture).await;
+    unlinked.run_query("SELECT pg_promote()").await.unwrap();
+    let expected_message = "nothing shows that it replayed";
+    expect_failure(fixture.build_failover_command(&unlinked), expected_message).await;
+    fixture.fence_timeline().await;
+    expect_failure(fixture.build_init_command(&unlinked, &[]), expected_message).await;
+    assert_eq!(list_slots(&unlinked).await, "");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn recovered_server_that_has_removed_the_last_segment_is_linked() {
+    let mut fixture = Fixture::start().await;
+    let mut backups = Vec::new();
+    for name in ["first", "second", "third"] {
+        backups.push(fixture.create_named_backup(name, "recovery.signal").await);
+    }
+    // After its last complete record, the log has this many segments of an incomplete one.
+    for (mut backup, segment_count) in backups.into_iter().zip([12, 0, 0]) {
+        fixture.insert_rows(1).await;
+        let switch_lsn = query_lsn(&fixture.primary, "pg_switch_wal()").await;
+        let boundary_lsn = Lsn(switch_lsn.0.next_multiple_of(SEGMENT_BYTES));
+        wait_until("the segment is committed", async || {
+            let commit_lsn = fixture.client.get_reader().get_commit_lsn(fixture.spec.id);
+            commit_lsn.await.unwrap() >= boundary_lsn
+        })
+        .await;
+        if segment_count > 0 {
+            let byte_count = segment_count * SEGMENT_BYTES;
+            fixture.write_unconfirmed_record(byte_count).await;
+            fixture.crash_primary_at(boundary_lsn + byte_count).await;
+        }
+        fixture.fence_timeline().await;
+        complete_recovery(&mut backup).await;
+        enable_synchronous_ingest(&mut backup).await;
+        let timeline = fixture.run_init(&backup, &[]).await;
+        fixture.attach_primary(backup, &timeline).await;
+    }
+    wait_for_rows(&mut fixture.primary, 3).await;
 }
