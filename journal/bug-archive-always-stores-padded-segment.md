@@ -1,4 +1,4 @@
-# A standby with `archive_mode = always` archives padded segments (open)
+# A standby with `archive_mode = always` archives padded segments
 
 **Found by.** A model tester of the operator's tools.
 
@@ -7,8 +7,15 @@ forever. walbroker's log is intact.
 
 **Cause.** PostgreSQL marks every restored file for archiving, after `restore_command` has exited.
 
-**Why it is not fixed.** `restore-wal` could only withhold the incomplete segment. Exit code 1 would let a promotion drop
-acknowledged commits. Exit code 200 would stop a streaming standby at the moment its primary fails. Both are worse, so neither was
-built. The manual lists the setting under its limits.
+**Fix.** After a miss, PostgreSQL opens the same name in `pg_wal`, and does not mark that file. So with this setting `restore-wal`
+syncs the padded segment there, and exits with 1. Replay and promotion still see every commit. It writes in place, because a WAL
+sender keeps the file open. A segment with a switch record counts as complete, and a history file is returned for archiving only once.
+The setting comes from `postgres -C`, once per start of the server.
 
-**Test.** `postgres::known_issues::known_issue_standby_with_archive_mode_always_archives_a_padded_segment`.
+**Cost.** With this setting, nothing wakes the standby's WAL senders for an incomplete segment, so a cascading standby without its own
+`restore_command` can lag by its `wal_receiver_status_interval`. With any setting, a poll that finds new WAL parses the segment's record headers.
+
+**Rejected.** Exit code 1 alone would let a promotion drop acknowledged commits. Exit code 200 would stop a streaming standby at the
+moment its primary fails.
+
+**Test.** The three in `postgres::archiving`.

@@ -10,10 +10,14 @@ trimmed part from the store.
 **Fix.** `ingest` keeps an XXH3-128 of each MiB that it has appended or verified. It reads the timeline only where it has no hash,
 or the primary's differs.
 
+A new `ingest` has no hashes. If a chunk is unreadable for 0.5 s, it continues from the last segment with a commit, abort or prepare
+record. That record has the time in microseconds, so a server that was rolled back cannot have written it again.
+
 **Cost.** One hash of all WAL, and at most 4 MiB of memory. The effect on throughput was not measured.
 
-**Test.** `postgres::ingestion::commits_resume_after_a_crash_without_the_stored_segments`.
+**Test.** In `postgres::ingestion`: `commits_resume_after_a_crash_without_the_stored_segments`,
+`new_ingest_resumes_after_a_crash_without_the_stored_segments` and `new_ingest_refuses_a_diverged_copy_without_the_stored_segments`.
 
-**Rejected or open.** An `ingest` that started after the last checkpoint lacks the earlier hashes, and still waits:
-`known_issue_new_ingest_needs_the_store_after_a_crash_of_the_primary`. Skipping that WAL would accept a primary that was rolled
-back.
+**Open.** A new `ingest` still waits if the untrimmed WAL has no such record: `known_issue_new_ingest_needs_the_store_after_a_crash_of_the_primary`.
+Take a primary that has crashed, and a snapshot of it that has rewritten the trimmed WAL with other rows of the same size. Their slots and
+their untrimmed WAL are equal, so only the store tells them apart. A fix needs the hashes on a disk, and `ingest` has no state directory.

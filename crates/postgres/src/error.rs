@@ -36,6 +36,8 @@ pub enum PostgresError {
     InsecureConnection(String),
     #[error("cannot read {}: {cause}", path.display())]
     ReadFile { path: PathBuf, cause: io::Error },
+    #[error("cannot write {}: {cause}", path.display())]
+    WriteFile { path: PathBuf, cause: io::Error },
     #[error("unsupported wal_segment_size: {0}")]
     SegmentSize(SegmentSizeError),
     #[error("timeline {timeline} holds the WAL of {}, not of {actual}; `walbroker postgres init` creates a timeline for a primary", WalSource::from(*timeline))]
@@ -147,6 +149,10 @@ pub enum PostgresError {
         "the log nodes have timeline {0}, which the catalog in --store lacks: if that bucket is a copy or was restored, use --nodes"
     )]
     OutdatedStore(TimelineId),
+    #[error(
+        "the standby has replayed WAL that timeline {0} abandons: start it again, which discards that WAL unless its pages are on disk; if PostgreSQL then refuses to start, use pg_rewind or a new base backup"
+    )]
+    RejectedTimeline(TimelineId),
     #[error("invalid WAL file name {0:?}")]
     InvalidFileName(String),
     #[error("WAL file {name} precedes the timeline's start at LSN {}: take the base backup after `walbroker postgres init`", format_lsn(*start_lsn))]

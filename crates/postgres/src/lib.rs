@@ -4,7 +4,9 @@
 //! [`read_wal_file`] serves its `restore_command`, [`fail_over`] promotes a real standby, and
 //! [`report_restart_point`] publishes what that standby has checkpointed.
 
+mod ancestor_segments;
 mod ancestry;
+mod archiving;
 mod certificates;
 mod connection;
 mod digests;
@@ -18,6 +20,7 @@ mod names;
 mod prefetch;
 mod promotion;
 mod records;
+mod recovery_target;
 mod replication;
 mod restore;
 mod server;

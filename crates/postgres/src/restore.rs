@@ -11,11 +11,15 @@ use walbroker_core::catalog::{CatalogError, TimelineSpec};
 use walbroker_core::{Lsn, TimelineId};
 use walbroker_remote_store::StoreError;
 
+use crate::ancestor_segments::write_ancestor_segments;
 use crate::history_digests::replace_segment_digests;
 use crate::lineage::{Entry, Lineage, look_up_timeline};
 use crate::names::{parse_history_name, parse_timeline_number};
 use crate::promotion::{has_seal_promise, poll_seal_promise};
-use crate::records::{build_segment_header, find_divergence, has_page_address, has_valid_record};
+use crate::records::{
+    build_segment_header, find_divergence, has_page_address, has_switch_record, has_valid_record,
+};
+use crate::recovery_target::{check_segment_request, record_history_request};
 use crate::{PostgresError, PrefetchDirectory, WalFileName, WalSource};
 
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -70,8 +74,12 @@ pub async fn read_wal_file(
         let owner = timeline.with_postgres_timeline(number);
         let content =
             read_history_file(client, owner, &data_directory.join("pg_wal"), name).await?;
+        if content.is_some() {
+            record_history_request(data_directory, number);
+        }
         return Ok(content.map(WalFile::Content));
     }
+    check_segment_request(client, timeline, name, data_directory).await?;
     let owner = timeline.with_postgres_timeline(parse_timeline_number(name)?);
     let start_time = Instant::now();
     let spec = loop {
@@ -147,6 +155,7 @@ async fn read_segment(
         return Err(PostgresError::Diverged(lsn));
     }
     if prefix.len() == segment_bytes {
+        write_ancestor_segments(client, spec, range.start, &prefix, &local_path).await?;
         return Ok(Some(WalFile::Complete(
             prefix,
             format_segment_name(spec, range.end),
@@ -187,6 +196,21 @@ async fn read_segment(
             }
         }
         None => {}
+    }
+    // An earlier call has written them if the server's own file reaches the switch LSN.
+    if switch_lsn > Some(range.start + known.len() as u64) {
+        write_ancestor_segments(client, spec, range.start, &prefix, &local_path).await?;
+    }
+    // The padding is then the real content, and the server asks for this segment no more.
+    if prefix.len() > known.len()
+        && has_switch_record(client, spec, range.start, prefix.clone()).await?
+    {
+        let mut segment = Vec::from(prefix);
+        segment.resize(segment_bytes, 0);
+        return Ok(Some(WalFile::Complete(
+            segment.into(),
+            format_segment_name(spec, range.end),
+        )));
     }
     let mut segment = match local.starts_with(&prefix) {
         true if local.len() == segment_bytes => return Ok(Some(WalFile::Unchanged(local_path))),
@@ -392,7 +416,7 @@ fn check_data_directory(directory: &Path, timeline: TimelineId) -> Result<(), Po
     .check_timeline(timeline)
 }
 
-fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>, PostgresError> {
+pub(crate) fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>, PostgresError> {
     match std::fs::read(path) {
         Ok(content) => Ok(Some(content)),
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
@@ -401,4 +425,10 @@ fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>, PostgresError> {
             cause,
         }),
     }
+}
+
+/// Writes a file in the server's `base/pgsql_tmp`, which may not exist yet.
+pub(crate) fn write_temporary_file(path: &Path, content: &str) -> io::Result<()> {
+    path.parent().map_or(Ok(()), std::fs::create_dir_all)?;
+    std::fs::write(path, content)
 }

@@ -1,6 +1,7 @@
 //! An identified server, and the comparison of its WAL with a timeline.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use walbroker_client::Client;
@@ -11,8 +12,13 @@ use crate::connection::Connection;
 use crate::digests::{CHUNK_BYTES, WalDigests};
 use crate::history::History;
 use crate::names::SlotName;
+use crate::records::find_timestamped_segment;
 use crate::replication::{SlotState, SlotUse};
 use crate::{PostgresError, PrimarySettings, WalSource};
+
+/// How long a comparison waits for a chunk, which may need the store, before it also looks for later
+/// evidence. It must be below `wal_sender_timeout`.
+const CHUNK_READ_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A replication connection, and the state of its server when it opened.
 pub(crate) struct Server {
@@ -192,6 +198,7 @@ impl Server {
         end_lsn: Lsn,
     ) -> Result<Bytes, PostgresError> {
         let (mut received, mut actual) = (Bytes::new(), Vec::new());
+        let mut comparison_lsn = *lsn;
         while *lsn < end_lsn {
             // LSN 0 confirms nothing, and only postpones `wal_sender_timeout`.
             self.connection.writer.send_status(Lsn(0), false).await?;
@@ -206,17 +213,59 @@ impl Server {
                 let part = received.split_to(received.len().min(byte_count - actual.len()));
                 actual.extend_from_slice(&part);
             }
-            if digests.find_digest(range.clone()) != Some(xxh3_128(&actual)) {
-                let reader = client.get_reader();
-                let expected = reader.read_range(timeline, range.clone()).await?;
-                let mut pairs = actual.iter().zip(&expected);
-                if let Some(offset) = pairs.position(|(left, right)| left != right) {
-                    return Err(PostgresError::Diverged(range.start + offset as u64));
+            if range.start >= comparison_lsn
+                && digests.find_digest(range.clone()) != Some(xxh3_128(&actual))
+            {
+                match compare_chunk(client, timeline, range.clone(), &actual, end_lsn).await? {
+                    ChunkComparison::Equal => digests.record_data(range.start, &actual),
+                    ChunkComparison::ResumeAt(lsn) => comparison_lsn = lsn,
                 }
-                digests.record_data(range.start, &actual);
             }
             *lsn = range.end;
         }
         Ok(received)
+    }
+}
+
+enum ChunkComparison {
+    Equal,
+    /// The chunk is unavailable, but the WAL from this LSN on has a transaction's timestamp. A server
+    /// that diverged earlier cannot have written that record, so comparing from here is enough.
+    ResumeAt(Lsn),
+}
+
+/// Compares `actual` with `range` of `timeline`, in a comparison that continues up to `end_lsn`.
+async fn compare_chunk(
+    client: &Client,
+    timeline: TimelineId,
+    range: Range<Lsn>,
+    actual: &[u8],
+    end_lsn: Lsn,
+) -> Result<ChunkComparison, PostgresError> {
+    let mut read_error = None;
+    let read = async {
+        let result = client
+            .get_reader()
+            .read_range(timeline, range.clone())
+            .await;
+        result.map_err(|error| read_error = Some(error))
+    };
+    let search = async {
+        tokio::time::sleep(CHUNK_READ_TIMEOUT).await;
+        let spec = client.find_timeline(timeline).await?;
+        find_timestamped_segment(client, &spec, range.end..end_lsn).await
+    };
+    let expected = tokio::select! {
+        Ok(expected) = read => expected,
+        Ok(Some(lsn)) = search => return Ok(ChunkComparison::ResumeAt(lsn)),
+        else => return Err(read_error.expect("the read has failed").into()),
+    };
+    match actual
+        .iter()
+        .zip(&expected)
+        .position(|(left, right)| left != right)
+    {
+        Some(offset) => Err(PostgresError::Diverged(range.start + offset as u64)),
+        None => Ok(ChunkComparison::Equal),
     }
 }

@@ -36,8 +36,9 @@ pub(crate) enum Command {
     Ingest(IngestArguments),
     /// Fetch one WAL file, as restore_command
     ///
-    /// The exit code is 1 only if the file is beyond the end of the log. After any failure it is
-    /// 200, which makes PostgreSQL abort recovery instead of ending it early.
+    /// The exit code is 1 only if the file is beyond the end of the log, or was written to pg_wal because
+    /// archive_mode is always. After any failure it is 200,
+    /// which makes PostgreSQL abort recovery instead of ending it early.
     RestoreWal(RestoreArguments),
     /// Report a standby's restart point as durable, as archive_cleanup_command
     ReportDurable(ReportArguments),
@@ -128,6 +129,12 @@ pub(crate) struct FailoverArguments {
 #[error("the log has no file {0}")]
 struct MissingFile(String);
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0} can still change, so it is written to pg_wal, where archive_mode = always does not archive it"
+)]
+struct UnarchivedFile(String);
+
 /// Returns whether PostgreSQL runs this process as its `restore_command`. It inspects the raw
 /// arguments, because a usage error must not look like the end of the log either.
 fn is_restore_command() -> bool {
@@ -143,7 +150,8 @@ fn is_restore_command() -> bool {
 
 /// Returns the exit code for `error` if this process is a `restore_command`.
 pub(crate) fn find_restore_exit_code(error: &anyhow::Error) -> Option<ExitCode> {
-    (is_restore_command() && !error.is::<MissingFile>()).then_some(FATAL_RESTORE_CODE.into())
+    let is_miss = error.is::<MissingFile>() || error.is::<UnarchivedFile>();
+    (is_restore_command() && !is_miss).then_some(FATAL_RESTORE_CODE.into())
 }
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
@@ -265,7 +273,13 @@ async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
             .await
     })
     .await?;
-    let file = content.ok_or(MissingFile(file_name))?;
+    let file = content.ok_or_else(|| MissingFile(file_name.clone()))?;
+    if file
+        .write_unarchived(&file_name, &output_path, data_directory)
+        .with_context(|| format!("cannot write pg_wal/{file_name}"))?
+    {
+        return Err(UnarchivedFile(file_name).into());
+    }
     if let (WalFile::Complete(_, next_name), Some(directory)) = (&file, directory) {
         let mut command = std::process::Command::new("/proc/self/exe");
         command

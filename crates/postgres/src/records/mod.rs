@@ -2,6 +2,8 @@
 
 mod segments;
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use walbroker_client::Client;
 use walbroker_core::catalog::TimelineSpec;
@@ -36,6 +38,11 @@ const RECORD_KIND_OFFSET: u64 = 16;
 
 /// `XLOG_SWITCH` and `RM_XLOG_ID`.
 const SWITCH_KIND: [u8; 2] = [0x40, 0];
+
+/// `RM_XACT_ID`, `XLOG_XACT_OPMASK` and `XLOG_XACT_ABORT_PREPARED`.
+const TRANSACTION_MANAGER: u8 = 1;
+const TRANSACTION_OPERATION_MASK: u8 = 0x70;
+const MAX_TIMESTAMPED_OPERATION: u8 = 0x40;
 
 const READ_BYTES: u64 = 256 << 10;
 
@@ -176,6 +183,33 @@ impl<'a> RecordReader<'a> {
         Ok(None)
     }
 
+    /// Returns whether `is_match` holds for the `xl_info` and `xl_rmid` of a complete record that
+    /// starts in the segment at `header_lsn`.
+    async fn has_record_kind(
+        &mut self,
+        header_lsn: Lsn,
+        is_match: impl Fn([u8; 2]) -> bool,
+    ) -> Result<bool, PostgresError> {
+        let Some((layout, mut lsn)) = self.skip_continuation(header_lsn).await? else {
+            return Ok(false);
+        };
+        while layout.segment_size.round_down(lsn) == header_lsn {
+            match self.find_next_record(layout, lsn).await? {
+                NextRecord::Padding => return Ok(is_match(SWITCH_KIND)),
+                NextRecord::Incomplete => break,
+                NextRecord::Complete { start_lsn, end_lsn } => {
+                    let kind_lsn = layout.find_record_end(start_lsn, RECORD_KIND_OFFSET);
+                    let kind = self.read_field(layout.skip_header(kind_lsn)).await?;
+                    if kind.is_some_and(&is_match) {
+                        return Ok(true);
+                    }
+                    lsn = end_lsn;
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Finds the first record that a server replays after `lsn`, where another record ends.
     async fn find_next_record(
         &mut self,
@@ -224,24 +258,50 @@ pub async fn ends_in_switch_padding(
     spec: &TimelineSpec,
     end_lsn: Lsn,
 ) -> Result<bool, PostgresError> {
-    let mut reader = RecordReader::new(client, spec, end_lsn);
     let header_lsn = spec.segment_size.round_down(end_lsn);
-    let Some((layout, mut lsn)) = reader.skip_continuation(header_lsn).await? else {
-        return Ok(false);
+    let mut reader = RecordReader::new(client, spec, end_lsn);
+    reader
+        .has_record_kind(header_lsn, |kind| kind == SWITCH_KIND)
+        .await
+}
+
+/// Like [`ends_in_switch_padding`], for the `prefix` of the segment at `header_lsn`.
+pub(crate) async fn has_switch_record(
+    client: &Client,
+    spec: &TimelineSpec,
+    header_lsn: Lsn,
+    prefix: Bytes,
+) -> Result<bool, PostgresError> {
+    let mut reader = RecordReader::new(client, spec, header_lsn + prefix.len() as u64);
+    let is_segment = has_page_address(&prefix, header_lsn);
+    (reader.buffer_lsn, reader.buffer) = (header_lsn, prefix);
+    Ok(is_segment
+        && reader
+            .has_record_kind(header_lsn, |kind| kind == SWITCH_KIND)
+            .await?)
+}
+
+/// Returns the last segment boundary in `range` whose segment has the end of a transaction below
+/// `range.end`. That record holds the time in microseconds.
+pub(crate) async fn find_timestamped_segment(
+    client: &Client,
+    spec: &TimelineSpec,
+    range: Range<Lsn>,
+) -> Result<Option<Lsn>, PostgresError> {
+    let has_timestamp = |[info, manager]: [u8; 2]| {
+        manager == TRANSACTION_MANAGER
+            && info & TRANSACTION_OPERATION_MASK <= MAX_TIMESTAMPED_OPERATION
     };
-    loop {
-        match reader.find_next_record(layout, lsn).await? {
-            NextRecord::Padding => return Ok(true),
-            NextRecord::Incomplete => return Ok(false),
-            NextRecord::Complete { start_lsn, end_lsn } => {
-                let kind_lsn = layout.find_record_end(start_lsn, RECORD_KIND_OFFSET);
-                if reader.read_field(layout.skip_header(kind_lsn)).await? == Some(SWITCH_KIND) {
-                    return Ok(true);
-                }
-                lsn = end_lsn;
-            }
+    let mut reader = RecordReader::new(client, spec, range.end);
+    let segment_bytes = spec.segment_size.to_bytes();
+    for index in (range.start.0.div_ceil(segment_bytes)..range.end.0.div_ceil(segment_bytes)).rev()
+    {
+        let header_lsn = Lsn(index * segment_bytes);
+        if reader.has_record_kind(header_lsn, has_timestamp).await? {
+            return Ok(Some(header_lsn));
         }
     }
+    Ok(None)
 }
 
 #[cfg(test)]

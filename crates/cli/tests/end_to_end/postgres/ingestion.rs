@@ -3,14 +3,15 @@
 use std::fs;
 use std::process::Command;
 
-use walbroker_core::CatalogVersion;
+use walbroker_core::{CatalogVersion, Lsn};
 use walbroker_harness::cluster::ChildProcess;
 use walbroker_harness::postgres::read_output;
 use walbroker_remote_store::keys::{format_batch_key, format_segment_key};
 
 use super::fixture::*;
+use super::initialization::start_copy;
 use super::operations::*;
-use crate::support::wait_until;
+use crate::support::{expect_failure, wait_until};
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
@@ -31,9 +32,15 @@ async fn commits_resume_after_a_crash_without_the_stored_segments() {
 
 /// Writes a segment after the primary's last checkpoint, and makes it unreadable once the log nodes
 /// have trimmed it.
-pub(super) async fn hide_trimmed_segment(fixture: &mut Fixture) {
+async fn hide_trimmed_segment(fixture: &mut Fixture) {
     fixture.insert_rows(60_000).await;
     let lsn = fixture.spec.start_lsn + 2 * SEGMENT_BYTES;
+    hide_segment(fixture, lsn).await;
+    fixture.insert_rows(1).await;
+}
+
+/// Makes the segment at `lsn` unreadable once the log nodes have trimmed it.
+pub(super) async fn hide_segment(fixture: &mut Fixture, lsn: Lsn) {
     for node in fixture.spec.membership.members {
         wait_until("the segment is trimmed", async || {
             fixture.get_progress(node).await.start_lsn > lsn
@@ -50,6 +57,33 @@ pub(super) async fn hide_trimmed_segment(fixture: &mut Fixture) {
     // A log node also serves trimmed bytes from its memory.
     fixture.kill_nodes(&[1, 2, 3].map(get_log_node));
     fixture.cluster.start_nodes().await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn new_ingest_resumes_after_a_crash_without_the_stored_segments() {
+    let mut fixture = Fixture::start_with(&["init"], &[]).await;
+    hide_trimmed_segment(&mut fixture).await;
+    fixture.ingest.kill_process().unwrap();
+    crash_and_restart(&mut fixture.primary).await;
+    fixture.restart_ingest();
+    fixture.insert_rows(1).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn new_ingest_refuses_a_diverged_copy_without_the_stored_segments() {
+    let mut fixture = Fixture::start_with(&["init"], &[]).await;
+    let copy = start_copy(&mut fixture).await;
+    let divergence_lsn = query_lsn(&copy, "pg_current_wal_flush_lsn()").await;
+    fixture.primary.start_server().await.unwrap();
+    fixture.insert_rows(60_000).await;
+    for row_count in [60_000, 1000] {
+        insert_local_rows(&copy, row_count).await;
+    }
+    let header_lsn = fixture.spec.segment_size.round_down(divergence_lsn);
+    hide_segment(&mut fixture, header_lsn).await;
+    expect_failure(fixture.build_ingest_command(&copy), "has diverged").await;
     fixture.insert_rows(1).await;
 }
 

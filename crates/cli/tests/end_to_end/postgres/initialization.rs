@@ -110,7 +110,7 @@ async fn interrupted_init_leaves_no_slot_and_names_its_timeline() {
 }
 
 /// Stops the primary, and starts a copy of its data directory.
-async fn start_copy(fixture: &mut Fixture) -> LocalPostgres {
+pub(super) async fn start_copy(fixture: &mut Fixture) -> LocalPostgres {
     let mut copy = fixture.create_named_backup("copy", "standby.signal").await;
     fixture.primary.stop_server(Signal::INT).await.unwrap();
     std::fs::remove_dir_all(&copy.data_directory).unwrap();

@@ -1,6 +1,7 @@
 //! `walbroker postgres` with a real server. These tests need `pg_config` on `PATH`:
 //! `cargo test --test end_to_end postgres:: -- --ignored`.
 
+mod archiving;
 mod branches;
 mod certificates;
 mod fixture;

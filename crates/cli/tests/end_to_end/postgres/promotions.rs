@@ -5,6 +5,7 @@ use walbroker_harness::cluster::Signal;
 use walbroker_harness::postgres::{LocalPostgres, read_output};
 
 use super::fixture::*;
+use super::operations::{crash_and_restart, wait_for_rows};
 use crate::support::expect_failure;
 
 pub(super) async fn count_rows(server: &LocalPostgres) -> String {
@@ -255,4 +256,43 @@ async fn promoted_standby_is_no_longer_the_consumer() {
         .find_timeline(timeline.parse().unwrap())
         .await;
     assert_eq!(spec.unwrap().consumer, ConsumerSpec::NONE);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn recovery_follows_promotions_with_a_prepared_transaction() {
+    let mut fixture = Fixture::start().await;
+    let primary = &mut fixture.primary;
+    primary
+        .append_settings("max_prepared_transactions = 2")
+        .unwrap();
+    crash_and_restart(primary).await;
+    let mut backups = Vec::new();
+    for name in ["first", "second", "last"] {
+        backups.push(fixture.create_named_backup(name, "recovery.signal").await);
+    }
+    let last = backups.pop().unwrap();
+    // Its copy of the segment ends before the prepared transactions.
+    let mut standby = fixture.start_standby("standby", "").await;
+    fixture.insert_rows(1).await;
+    wait_for_rows(&mut standby, 1).await;
+    standby.stop_server(Signal::INT).await.unwrap();
+    for (index, mut backup) in backups.into_iter().enumerate() {
+        let sql =
+            format!("BEGIN; INSERT INTO transfers VALUES (0, 0, 0); PREPARE TRANSACTION '{index}'");
+        fixture.primary.run_query(&sql).await.unwrap();
+        fixture.fence_timeline().await;
+        complete_recovery(&mut backup).await;
+        enable_synchronous_ingest(&mut backup).await;
+        let timeline = fixture.run_init(&backup, &[]).await;
+        fixture.attach_primary(backup, &timeline).await;
+    }
+    for sql in ["COMMIT PREPARED '0'", "COMMIT PREPARED '1'"] {
+        fixture.primary.run_query(sql).await.unwrap();
+    }
+    standby.start_server().await.unwrap();
+    wait_for_rows(&mut standby, 3).await;
+    // The backup receives the segment of the promotions as a complete one.
+    fixture.insert_rows(30_000).await;
+    assert_eq!(recover_rows(last, "").await, "30003");
 }

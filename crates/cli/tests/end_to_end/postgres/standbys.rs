@@ -4,6 +4,7 @@ use std::process::Stdio;
 
 use walbroker_core::TimelineId;
 use walbroker_harness::cluster::Signal;
+use walbroker_harness::postgres::LocalPostgres;
 
 use super::fixture::*;
 use super::operations::*;
@@ -147,17 +148,34 @@ async fn second_failover_in_one_segment_needs_no_partial_file() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn restarted_standby_does_not_replay_what_it_received_beyond_the_promotion() {
-    restart_standby_with_abandoned_wal(None).await;
+    restart_standby_with_abandoned_wal(None, "SELECT").await;
 }
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn restarted_standby_does_not_replay_an_abandoned_record_that_spans_segments() {
-    restart_standby_with_abandoned_wal(Some(2 * SEGMENT_BYTES)).await;
+    restart_standby_with_abandoned_wal(Some(2 * SEGMENT_BYTES), "SELECT").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn restarted_standby_stops_at_a_promotion_segments_beyond_the_sealed_end() {
+    let sql = "SELECT pg_logical_emit_message(true, '', repeat('x', 3000000))";
+    restart_standby_with_abandoned_wal(None, sql).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn restarted_standby_stops_at_a_promotion_at_a_segment_boundary() {
+    restart_standby_with_abandoned_wal(None, "SELECT pg_switch_wal()").await;
 }
 
 /// The abandoned WAL is a record of `first_record_bytes`, if that is set, and then 50 rows.
-async fn restart_standby_with_abandoned_wal(first_record_bytes: Option<u64>) {
+/// `last_shared_sql` writes the WAL before it.
+async fn restart_standby_with_abandoned_wal(
+    first_record_bytes: Option<u64>,
+    last_shared_sql: &str,
+) {
     let mut fixture = Fixture::start().await;
     let mut first = fixture.start_streaming_standby("first").await;
     let mut second = fixture.start_streaming_standby("second").await;
@@ -170,6 +188,11 @@ async fn restart_standby_with_abandoned_wal(first_record_bytes: Option<u64>) {
     second.wait_for_condition(condition).await.unwrap();
     insert_local_rows(&fixture.primary, 1).await;
     wait_for_rows(&mut first, 102).await;
+    let sql = format!("SET synchronous_commit = local; {last_shared_sql}");
+    fixture.primary.run_query(&sql).await.unwrap();
+    let lsn = query_lsn(&fixture.primary, "pg_current_wal_flush_lsn()").await;
+    let condition = format!("pg_last_wal_replay_lsn() - '0/0' >= {}", lsn.0);
+    first.wait_for_condition(&condition).await.unwrap();
     first.stop_server(Signal::INT).await.unwrap();
     if let Some(byte_count) = first_record_bytes {
         fixture.write_unconfirmed_record(byte_count).await;
@@ -236,4 +259,40 @@ async fn failover_with_one_free_wal_sender_seals_nothing() {
     for mut client in clients {
         client.wait().unwrap();
     }
+}
+
+/// Returns a standby that has replayed one row beyond a failover, and that `restore-wal` has stopped.
+/// With `writes_pages`, it has that row on disk.
+pub(super) async fn fail_over_behind_standby(
+    fixture: &mut Fixture,
+    writes_pages: bool,
+) -> LocalPostgres {
+    let first = fixture.start_standby("first", "").await;
+    let settings = format_upstream_setting(&fixture.primary) + "\nbgwriter_lru_maxpages = 0";
+    let mut second = fixture.start_standby("second", &settings).await;
+    fixture.insert_rows(100).await;
+    fixture.ingest.kill_process().unwrap();
+    insert_local_rows(&fixture.primary, 1).await;
+    wait_for_rows(&mut second, 101).await;
+    fixture.primary.stop_server(Signal::QUIT).await.unwrap();
+    if writes_pages {
+        second.stop_server(Signal::INT).await.unwrap();
+        second.start_server().await.unwrap();
+    }
+    let timeline = fixture.run_failover(&first).await;
+    fixture.attach_primary(first, &timeline).await;
+    fixture.insert_rows(50).await;
+    wait_for_log_message(&second, &format!("WAL that timeline {timeline} abandons")).await;
+    let lock_path = second.data_directory.join("postmaster.pid");
+    wait_until("the standby has stopped", async || !lock_path.exists()).await;
+    second
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn standby_ahead_of_the_promoted_one_stops_and_follows_after_a_restart() {
+    let mut fixture = Fixture::start().await;
+    let mut standby = fail_over_behind_standby(&mut fixture, false).await;
+    standby.start_server().await.unwrap();
+    wait_for_rows(&mut standby, 150).await;
 }

@@ -1,0 +1,111 @@
+//! Keeps incomplete segments out of the archive of a server with `archive_mode = always`.
+//!
+//! That server archives every file that its `restore_command` returns. After a miss it reads the
+//! file of that name in `pg_wal`, without archiving it. So a file that can still change is written
+//! there, and reported as missing.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+use std::process::Command;
+
+use crate::WalFile;
+use crate::names::parse_history_name;
+use crate::restore::write_temporary_file;
+
+/// Caches `archive_mode`, which changes only at a restart. A restart also removes this file.
+const MODE_PATH: &str = "base/pgsql_tmp/pgsql_tmp_walbroker_archive_mode";
+
+impl WalFile {
+    /// Writes the content to `pg_wal/{name}` and returns true, if the server in `data_directory` would
+    /// wrongly archive it from `output_path`. The caller must then report a missing file.
+    pub fn write_unarchived(
+        &self,
+        name: &str,
+        output_path: &Path,
+        data_directory: &Path,
+    ) -> io::Result<bool> {
+        let wal_directory = data_directory.join("pg_wal");
+        let may_change = match self {
+            Self::Complete(..) => false,
+            // The archive needs one copy of a history file, whose comments vary.
+            _ if parse_history_name(name).is_some() => {
+                output_path.ends_with("RECOVERYHISTORY") && has_archive_status(&wal_directory, name)
+            }
+            _ => output_path.ends_with("RECOVERYXLOG"),
+        };
+        if !may_change || !may_archive_in_recovery(data_directory) {
+            return Ok(false);
+        }
+        if let Self::Content(content) = self {
+            write_local_file(&wal_directory, name, content)?;
+        }
+        Ok(true)
+    }
+}
+
+pub(crate) fn has_archive_status(wal_directory: &Path, name: &str) -> bool {
+    let get_path = |status| wal_directory.join(format!("archive_status/{name}.{status}"));
+    get_path("ready").exists() || get_path("done").exists()
+}
+
+/// Durably writes the file `name`. A segment that exists is overwritten in place.
+pub(crate) fn write_local_file(wal_directory: &Path, name: &str, content: &[u8]) -> io::Result<()> {
+    let path = wal_directory.join(name);
+    // A WAL sender keeps its segment open, so a new inode would make it send the old padding.
+    let is_update = parse_history_name(name).is_none()
+        && fs::metadata(&path).is_ok_and(|metadata| metadata.len() == content.len() as u64);
+    // PostgreSQL removes files with this prefix after a crash.
+    let temporary_path = wal_directory.join("xlogtemp.walbroker");
+    let mut file = match is_update {
+        true => File::options().write(true).open(&path)?,
+        false => File::create(&temporary_path)?,
+    };
+    file.write_all(content)?;
+    file.sync_all()?;
+    if !is_update {
+        fs::rename(temporary_path, path)?;
+        File::open(wal_directory)?.sync_all()?;
+    }
+    Ok(())
+}
+
+/// An unknown setting counts as `always`, because every server reads `pg_wal` after a miss.
+fn may_archive_in_recovery(data_directory: &Path) -> bool {
+    let Ok(command_line) = fs::read_to_string(data_directory.join("postmaster.opts")) else {
+        return false;
+    };
+    let path = data_directory.join(MODE_PATH);
+    let cached_mode = fs::read_to_string(&path)
+        .ok()
+        .filter(|mode| mode.ends_with('\n'));
+    let mode = cached_mode.or_else(|| {
+        query_archive_mode(&command_line, data_directory)
+            .inspect(|mode| _ = write_temporary_file(&path, mode))
+    });
+    !matches!(mode.as_deref(), Some("on\n" | "off\n"))
+}
+
+/// Runs the server's `command_line`, whose format is `PROGRAM "ARGUMENT"...`, with `-C`, which only
+/// prints a setting.
+fn query_archive_mode(command_line: &str, data_directory: &Path) -> Option<String> {
+    // A relative -D or PGDATA refers to the directory in which the server was started.
+    [&[][..], &["-D", "."]]
+        .into_iter()
+        .find_map(|directory_arguments| {
+            let mut words = command_line
+                .trim_end()
+                .split(" \"")
+                .map(|word| word.strip_suffix('"').unwrap_or(word));
+            let output = Command::new(words.next()?)
+                .args(["-C", "archive_mode"])
+                .args(words)
+                .args(directory_arguments)
+                .current_dir(data_directory)
+                .output()
+                .ok()?;
+            String::from_utf8(output.stdout)
+                .ok()
+                .filter(|_| output.status.success())
+        })
+}
