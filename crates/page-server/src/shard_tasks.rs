@@ -142,7 +142,7 @@ impl Worker {
             .catalog
             .get_catalog()
             .get_consumer_node(consumer);
-        let view = if is_served && owner != Some(self.shared.node) {
+        let mut view = if is_served && owner != Some(self.shared.node) {
             store.poll_view(&known, manifest_hint).await?
         } else {
             store.load_usable_view(&known, manifest_hint).await?
@@ -150,8 +150,10 @@ impl Worker {
         // A staging clone's checkpoints hold pages that this fleet's log lacks.
         if view.get_manifest_number() > known.get_manifest_number()
             && let Some(manifest) = view.get_manifest_reference()
+            && !self.shared.verifier.require_no_denial(&manifest).await?
         {
-            self.shared.verifier.require_no_denial(&manifest).await?;
+            let key = manifest.key;
+            view = (view.inherit_trust(&known)).ok_or(StoreError::Unverified { key })?;
         }
         // The event loop frees the changes that `view` covers, so they must be in the cache first.
         if is_served && !view.iter_positions().eq(known.iter_positions()) {

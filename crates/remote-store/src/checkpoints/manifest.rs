@@ -32,7 +32,8 @@ pub struct Claimant {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Manifest {
-    /// Random, so that two attempts with otherwise equal content cannot both win.
+    /// Random for each attempt to claim, so that two with otherwise equal content cannot both win. The
+    /// claim's later manifests repeat it, except those of versions up to 0.4.0.
     pub(super) nonce: [u8; 8],
     pub(super) claimant: Claimant,
     /// Oldest first.

@@ -23,6 +23,8 @@ pub struct ShardView {
     pub(super) shard: ShardId,
     pub(super) manifest_number: u64,
     pub(super) manifest_digest: ObjectDigest,
+    /// The nonce of the manifest, or of an earlier one with the same runs.
+    pub(super) claim_nonce: Option<[u8; 8]>,
     pub(super) catalog_version: CatalogVersion,
     /// Oldest first. The newest holds the shard's timelines and their positions.
     pub(super) runs: Vec<Arc<Run>>,
@@ -118,6 +120,7 @@ impl ShardView {
             shard,
             manifest_number: 0,
             manifest_digest: ObjectDigest::default(),
+            claim_nonce: None,
             catalog_version: CatalogVersion::default(),
             runs: Vec::new(),
         }
@@ -132,9 +135,23 @@ impl ShardView {
             shard,
             manifest_number: stored.number,
             manifest_digest: stored.digest,
+            claim_nonce: Some(stored.manifest.nonce),
             catalog_version: stored.manifest.claimant.catalog_version,
             runs,
         }
+    }
+
+    /// Returns this view if its pages provably come from the same log as those of `trusted`: one claim
+    /// has written both, or they have the same runs. A clone's server needs a claim of its own.
+    pub fn inherit_trust(self, trusted: &Self) -> Option<Self> {
+        let [runs, trusted_runs] =
+            [&self, trusted].map(|view| view.runs.iter().map(|run| &run.reference));
+        let claim_nonce = trusted.claim_nonce;
+        // A clone's claim has the same runs too, so its nonce must not become trusted.
+        (self.claim_nonce == claim_nonce || runs.eq(trusted_runs)).then_some(Self {
+            claim_nonce,
+            ..self
+        })
     }
 
     /// Returns the view's manifest, or `None` for a shard without one.

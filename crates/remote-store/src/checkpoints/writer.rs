@@ -121,6 +121,7 @@ impl ShardWriter {
         let view = ShardView {
             manifest_number: claim,
             manifest_digest: object.digest,
+            claim_nonce: Some(manifest.nonce),
             catalog_version: claimant.catalog_version,
             ..latest
         };
@@ -278,7 +279,7 @@ impl ShardWriter {
             return Err(CheckpointError::Fenced);
         }
         let manifest = Manifest {
-            nonce: rand::random(),
+            nonce: (chain_end.view.claim_nonce).expect("a claim has a manifest"),
             claimant: chain_end.claimant,
             runs: runs.iter().map(|run| run.reference.clone()).collect(),
         };
@@ -294,6 +295,7 @@ impl ShardWriter {
             shard: self.objects.shard,
             manifest_number,
             manifest_digest: object.digest,
+            claim_nonce: Some(manifest.nonce),
             catalog_version: chain_end.claimant.catalog_version,
             runs,
         };

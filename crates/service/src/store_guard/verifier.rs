@@ -368,14 +368,10 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn known_issue_manifest_of_a_clone_is_accepted_while_no_log_node_answers() {
+    async fn read_object_is_not_confirmed_while_no_log_node_answers() {
         let mocks = (0..3).map(|_| build_mock(1_000_000, false, true));
         let (verifier, object, _directory) = start_fleet(true, mocks).await;
-        let shows = verifier.require_no_denial(&object).await.is_ok();
-        assert!(
-            shows,
-            "known issue no longer shows: the object is refused; remove it from the README and invert this test"
-        );
+        assert!(!verifier.require_no_denial(&object).await.unwrap());
     }
 
     #[tokio::test]

@@ -1,9 +1,11 @@
 //! Page servers: reads, checkpoints and shard moves.
 
 mod checkpoints;
+mod cloned_store;
 mod fixture;
 mod followers;
 mod reads;
 mod restarts;
 mod shard_moves;
+mod shard_writer;
 mod store_faults;

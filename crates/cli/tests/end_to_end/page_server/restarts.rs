@@ -13,7 +13,7 @@ use super::fixture::{Fixture, create_cluster};
 use crate::support::wait_until;
 
 /// Returns the number of lagging timelines in each shard that `node` has loaded, or `None` if it is down.
-async fn fetch_lags(fixture: &Fixture, node: NodeId) -> Option<HashMap<u32, u32>> {
+pub(super) async fn fetch_lags(fixture: &Fixture, node: NodeId) -> Option<HashMap<u32, u32>> {
     let address = fixture
         .cluster
         .get_node(NodeName::PageServer(node))

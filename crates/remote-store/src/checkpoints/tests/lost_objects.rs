@@ -320,3 +320,18 @@ async fn cross_check_resumes_after_the_parts_that_have_passed() {
         assert_eq!(writer.verify_last_commit().await.is_ok(), expected);
     }
 }
+
+#[tokio::test]
+async fn trust_extends_to_checkpoints_of_the_same_claim_but_not_through_another_claim() {
+    let (fixture, empty) = (Fixture::with_cluster().await, ShardView::new(SHARD));
+    let writer = fixture.claim_usable_view().await;
+    let unconfirmed = fixture.find_latest().await.inherit_trust(&empty).unwrap();
+    let confirmed = write_pages(&writer, 1, 1).await;
+    assert!(confirmed.clone().inherit_trust(&unconfirmed).is_none());
+    write_pages(&writer, 1, 2).await;
+    let trusted = fixture.find_latest().await.inherit_trust(&confirmed);
+    let clone_writer = fixture.claim_usable_view().await;
+    let trusted = fixture.find_latest().await.inherit_trust(&trusted.unwrap());
+    let diverged = write_pages(&clone_writer, 1, 3).await;
+    assert!(diverged.inherit_trust(&trusted.unwrap()).is_none());
+}
