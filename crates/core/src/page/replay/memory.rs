@@ -165,6 +165,13 @@ impl Replay {
         Checkpoint { timelines }
     }
 
+    /// Returns whether a timeline of `shard` is below a position that it had reached before a discard.
+    pub(in crate::page) fn has_unreplayed_changes(&self, shard: ShardId) -> bool {
+        (self.shards[&shard].timelines.iter())
+            .map(|id| &self.timelines[id])
+            .any(|timeline| timeline.position.lsn < timeline.discarded_lsn)
+    }
+
     /// Records that some server has created a manifest of `shard`, which ends a stall.
     pub(in crate::page) fn record_manifest(&mut self, shard: ShardId) {
         let shard = self.shards.get_mut(&shard).expect(SHARD_INVARIANT);

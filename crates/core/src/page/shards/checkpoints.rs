@@ -24,8 +24,25 @@ pub enum CheckpointStatus {
 }
 
 impl<V: CheckpointView> ShardTable<V> {
-    /// Requests a checkpoint of all that is applied to `shard` at the first call under a claim.
+    /// Requests a checkpoint of all that has been applied to `shard` by the first call. That includes
+    /// discarded changes, so it waits until they are replayed.
     pub fn poll_checkpoint_request(
+        &mut self,
+        shard: ShardId,
+        request: &mut CheckpointRequest,
+    ) -> CheckpointStatus {
+        // A discard ends the claim, so none has followed a ticket of the current one.
+        if let Some(claim) = self.slots.get(&shard).and_then(Slot::get_claim)
+            && request.0.is_none_or(|(requested, _)| requested != claim)
+            && self.replay.has_unreplayed_changes(shard)
+        {
+            return CheckpointStatus::Pending;
+        }
+        self.poll_applied_checkpoint(shard, request)
+    }
+
+    /// Requests a checkpoint of all that is applied to `shard` at the first call under a claim.
+    fn poll_applied_checkpoint(
         &mut self,
         shard: ShardId,
         request: &mut CheckpointRequest,
@@ -55,7 +72,7 @@ impl<V: CheckpointView> ShardTable<V> {
         for (shard, _) in Vec::from_iter(self.iter_served_shards(true)) {
             if self.get_role(shard) == Some(Role::Owner) {
                 let mut request = self.slots[&shard].final_checkpoint;
-                are_committed &= self.poll_checkpoint_request(shard, &mut request)
+                are_committed &= self.poll_applied_checkpoint(shard, &mut request)
                     == CheckpointStatus::Committed;
                 self.get_slot_mut(shard).final_checkpoint = request;
             }

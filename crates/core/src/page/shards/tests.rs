@@ -166,6 +166,41 @@ fn discarded_changes_are_replayed_whatever_became_of_the_pending_checkpoint() {
 }
 
 #[test]
+fn requested_checkpoint_covers_changes_that_are_discarded_meanwhile() {
+    let (mut fleet, mut request) = (Fleet::new(true), CheckpointRequest::default());
+    let mut poll_request = |fleet: &mut Fleet| {
+        (fleet.servers[0].table).poll_checkpoint_request(fleet.shard, &mut request)
+    };
+    fleet.replace_timeline(1);
+    fleet.run_servers(0..1, 50);
+    for page_number in 0..PAGE_COUNT {
+        fleet.append_update(page_number, 2, &[1; 8000]);
+    }
+    fleet.deliver_other_record(0);
+    fleet.deliver_bytes(0, MEMORY_LIMIT_BYTES);
+    let applied_lsn = fleet.verify_page(0, 0, 1).unwrap();
+    for _ in 0..120 {
+        assert_eq!(poll_request(&mut fleet), CheckpointStatus::Pending);
+        fleet.advance_time(Duration::from_millis(100));
+        fleet.handle_tick(0);
+    }
+    assert_eq!(fleet.verify_page(0, 0, 0), Some(0));
+    // The store returns before the log nodes send the discarded changes again.
+    let is_committed = (0..100).any(|round| {
+        fleet.advance_time(Duration::from_millis(100));
+        fleet.handle_tick(0);
+        fleet.execute_task(0);
+        fleet.deliver_event(0);
+        if round >= 10 {
+            fleet.deliver_bytes(0, 16 << 10);
+        }
+        poll_request(&mut fleet) == CheckpointStatus::Committed
+    });
+    assert!(is_committed);
+    assert!(fleet.manifest.position.unwrap().lsn >= Lsn(applied_lsn as u64));
+}
+
+#[test]
 fn server_that_was_paused_streams_the_gap_only_for_shards_that_it_still_serves() {
     let mut fleet = Fleet::new(true);
     fleet.assign_shard(2);
