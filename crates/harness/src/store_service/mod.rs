@@ -159,6 +159,11 @@ impl StoreService {
             .objects
     }
 
+    /// Removes an object, as a lifecycle rule would, and returns whether it existed.
+    pub fn remove_object(&self, key: &str) -> bool {
+        self.state.objects.remove_object(key).is_some()
+    }
+
     /// Inverts a bit in the last byte of an object, as a fault of the store's own disks would.
     pub fn corrupt_object(&self, key: &str) -> io::Result<()> {
         let objects = &self.state.objects;

@@ -24,15 +24,16 @@ const MAX_PART_RETRY_COUNT: usize = 8;
 
 impl RemoteStore {
     /// Like [`Self::load_view`], but if the last manifest names a missing run, the view has that
-    /// manifest's number and the runs of [`Self::find_complete_view`].
+    /// manifest's number and the runs of [`Self::find_complete_view`]. While listings fail, the view
+    /// may be the last before a gap in the chain, which is a valid base too.
     pub async fn load_usable_view(
         &self,
         known: &ShardView,
         manifest_hint: u64,
     ) -> Result<ShardView, StoreError> {
         let shard = known.shard;
-        let latest = self.find_confirmed_manifest(shard, known.manifest_number, manifest_hint);
-        let Some(latest) = latest.await? else {
+        let latest = self.find_chain_end(shard, known.manifest_number, manifest_hint);
+        let (Some(latest), _) = latest.await? else {
             return Ok(known.clone());
         };
         let key = match self.load_indexes(known, Some(latest.clone())).await {

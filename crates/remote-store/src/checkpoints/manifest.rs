@@ -76,11 +76,30 @@ impl RemoteStore {
         known: u64,
         hint: u64,
     ) -> Result<Option<StoredManifest>, StoreError> {
+        let (latest, listing) = self.find_chain_end(shard, known, hint).await?;
+        listing.map(|()| latest)
+    }
+
+    /// Like [`Self::find_confirmed_manifest`], but it returns the outcome of the listing separately.
+    pub(super) async fn find_chain_end(
+        &self,
+        shard: ShardId,
+        known: u64,
+        hint: u64,
+    ) -> Result<(Option<StoredManifest>, Result<(), StoreError>), StoreError> {
         let mut latest = self.find_latest_manifest(shard, known, hint).await?;
         loop {
             let number = latest.as_ref().map_or(known, |stored| stored.number);
-            let Some(listed) = self.find_listed_manifest(shard, number).await? else {
-                return Ok(latest);
+            let listed = match self.find_listed_manifest(shard, number).await {
+                Ok(Some(listed)) => listed,
+                Ok(None) => return Ok((latest, Ok(()))),
+                Err(error) => {
+                    let next_key = format_manifest_key(shard, number + 1);
+                    if self.confirm_absence(&next_key).await? {
+                        return Ok((latest, Err(error)));
+                    }
+                    number + 1
+                }
             };
             latest = self.find_latest_manifest(shard, listed - 1, 0).await?;
             if latest.is_none() {

@@ -5,7 +5,7 @@ mod verification;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tokio::sync::{Mutex, MutexGuard, watch};
+use tokio::sync::{Mutex, MutexGuard, OnceCell, watch};
 use walbroker_core::CatalogVersion;
 use walbroker_core::page::{Checkpoint, plan_compaction};
 
@@ -75,6 +75,8 @@ pub struct ShardWriter {
     last_commit: watch::Sender<ShardView>,
     /// Held for a cross-check. It is locked before `chain_end`.
     verified_manifest: Mutex<VerifiedManifest>,
+    /// Set once a listing has shown that the claim is not in a gap of the chain.
+    chain_end_confirmation: OnceCell<()>,
 }
 
 impl ShardWriter {
@@ -97,12 +99,17 @@ impl ShardWriter {
             context,
         });
         let store = &objects.store;
-        // A claim in a gap of the chain would succeed, and then delete the runs of later manifests.
+        // A claim in a gap of the chain would succeed. Without a listing, `confirm_chain_end` guards it.
         let require_last = async {
             let successor = store.find_listed_manifest(shard, latest.manifest_number);
-            (successor.await?).map_or(Ok(()), |_| Err(CheckpointError::Fenced))
+            let next_key = format_manifest_key(shard, claim);
+            match successor.await {
+                Ok(None) => Ok(true),
+                Err(_) if !store.has_object(&next_key).await? => Ok(false),
+                _ => Err(CheckpointError::Fenced),
+            }
         };
-        tokio::try_join!(require_last, objects.wait_for_manifest(&latest))?;
+        let (is_listed, ()) = tokio::try_join!(require_last, objects.wait_for_manifest(&latest))?;
         let manifest = Manifest {
             nonce: rand::random(),
             claimant,
@@ -140,6 +147,7 @@ impl ShardWriter {
             active_runs: parking_lot::Mutex::default(),
             last_commit: watch::Sender::new(view.clone()),
             verified_manifest: Mutex::default(),
+            chain_end_confirmation: OnceCell::new_with(is_listed.then_some(())),
         };
         Ok((writer, view))
     }
@@ -222,6 +230,7 @@ impl ShardWriter {
     /// It is safe however late the deletions take effect, and after fencing: every later manifest
     /// holds only runs of this writer's last one, active runs and runs with ids from `next_run` on.
     pub async fn delete_unused_objects(&self) -> Result<(), CheckpointError> {
+        self.confirm_chain_end().await?;
         let (view, next_run, mut used_runs) = {
             let chain_end = self.lock_chain_end().await?;
             (

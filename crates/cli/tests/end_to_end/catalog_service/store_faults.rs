@@ -6,7 +6,7 @@ use walbroker_client::{Client, ClientSettings};
 use walbroker_core::NodeId;
 use walbroker_core::catalog::TimelineRequest;
 use walbroker_harness::cluster::{FIRST_PAGE_SERVER_ID, NodeName};
-use walbroker_harness::store_service::{FaultRule, RequestMethod, StoreFault};
+use walbroker_harness::store_service::{FaultRule, StoreFault};
 
 use super::fixture::{Fixture, write_page};
 use crate::support::{TIMEOUT, TestCluster, create_timelines, wait_until};
@@ -152,36 +152,5 @@ async fn known_issue_warm_restart_exits_while_the_store_denies_its_write_counter
     assert!(
         shows,
         "known issue no longer shows: the log node waits for its counter; remove it from the README and invert this test"
-    );
-}
-
-/// Only a listing shows that a claim does not land in a gap of the shard's manifests.
-#[tokio::test]
-async fn known_issue_page_server_loads_no_shard_while_listings_fail() {
-    let mut fixture = Fixture::start(|_| ()).await;
-    let name = NodeName::PageServer(NodeId(FIRST_PAGE_SERVER_ID));
-    let node = fixture.cluster.get_node_mut(name);
-    node.kill_process().unwrap();
-    fixture.store.add_fault(FaultRule {
-        methods: vec![RequestMethod::List],
-        ..FaultRule::new(StoreFault::Refusal)
-    });
-    node.start_process().unwrap();
-    wait_until(
-        "the registered server lists a shard's manifests",
-        async || {
-            let records = fixture.store.take_records();
-            (records.iter())
-                .any(|record| record.fault.is_some() && record.key.contains("/manifests"))
-        },
-    )
-    .await;
-    let readiness = fixture.cluster.wait_until_ready(name);
-    let shows = tokio::time::timeout(Duration::from_secs(10), readiness)
-        .await
-        .is_err();
-    assert!(
-        shows,
-        "known issue no longer shows: the page server is ready without listings; remove it from the README and invert this test"
     );
 }

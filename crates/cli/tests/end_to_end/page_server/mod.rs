@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod cloned_store;
+mod failed_listings;
 mod fixture;
 mod followers;
 mod reads;

@@ -70,10 +70,30 @@ impl ShardWriter {
     /// Waits until the runs that `view` has replaced may be deleted. In a restored store, the deletion
     /// would remove runs that the restored chain needs.
     pub(super) async fn wait_for_deletion(&self, view: &ShardView) -> Result<(), CheckpointError> {
+        self.confirm_chain_end().await?;
         if self.verified_manifest.lock().await.number < view.manifest_number {
             self.verify_last_commit().await?;
         }
         self.objects.wait_for_manifest(view).await
+    }
+
+    /// Fails unless a listing has shown no manifest beyond this writer's. A claim that was made while
+    /// listings failed may be in a gap of the chain, and the manifests after it may name any run.
+    pub(super) async fn confirm_chain_end(&self) -> Result<(), CheckpointError> {
+        let ShardStore { store, shard, .. } = &*self.objects;
+        let list_successors = || async {
+            loop {
+                let number = self.last_commit.borrow().manifest_number;
+                let Some(listed) = store.find_listed_manifest(*shard, number).await? else {
+                    return Ok(());
+                };
+                if listed > self.lock_chain_end().await?.view.manifest_number {
+                    return Err(CheckpointError::Fenced);
+                }
+            }
+        };
+        let confirmation = self.chain_end_confirmation.get_or_try_init(list_successors);
+        confirmation.await.copied()
     }
 
     async fn commit_complete_runs(&self, missing_key: &str) -> Result<(), CheckpointError> {
