@@ -255,11 +255,16 @@ impl PeerMonitor {
     }
 
     /// Returns whether some peer answers or may still return, so that it could serve this server's shards.
+    /// One that was not lost when this server got SIGTERM may be restarting, and gets the whole timeout.
     pub fn has_live_peer(&self) -> bool {
-        self.neighbours
-            .peers
-            .iter()
-            .any(|&peer| self.get_state(peer) != ServerState::Lost)
+        let wait_time = (self.round.own_reply.exit_timeout).map_or(Duration::ZERO, |timeout| {
+            EXIT_PERMIT_TIMEOUT.saturating_sub(timeout)
+        });
+        let round_count = EVICTION_ROUND_COUNT + wait_time.div_duration_f64(PROBE_INTERVAL) as u32;
+        self.neighbours.peers.iter().any(|&peer| {
+            self.get_state(peer) != ServerState::Lost
+                || self.silent_peers.contains(&peer) && !self.is_silent_for(peer, round_count)
+        })
     }
 
     fn record_replies(&mut self, peers: &BTreeSet<NodeId>, replies: &BTreeMap<NodeId, ProbeReply>) {

@@ -388,6 +388,28 @@ fn server_exits_in_time_although_the_other_server_of_its_shards_does_not_return(
     }
 }
 
+/// The driver exits without a permit as soon as its monitor has no live peer.
+#[test]
+fn last_server_waits_for_a_restart_that_outlasts_the_eviction_timeout() {
+    for seed in iter_seeds() {
+        let mut simulation = Simulation::new(seed, 2);
+        let (peer, _) = simulation.processes.pop_first().unwrap();
+        let restart_steps = u64::from(EVICTION_ROUND_COUNT + 2) * STEPS_PER_SECOND;
+        (simulation.start_steps).insert(peer, simulation.step + restart_steps);
+        let node = simulation.draw_server();
+        simulation
+            .processes
+            .get_mut(&node)
+            .unwrap()
+            .termination_step = Some(simulation.step);
+        while let Some(process) = simulation.processes.get(&node) {
+            assert!(process.monitor.has_live_peer(), "seed {seed}");
+            simulation.run_step();
+            simulation.check_invariants();
+        }
+    }
+}
+
 /// The second server exits at its timeout, which leaves every shard without a server.
 #[test]
 fn known_issue_server_gets_no_exit_permit_while_all_others_restart_slowly() {
