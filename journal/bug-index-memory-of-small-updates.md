@@ -10,10 +10,16 @@
 plus their distinct LSNs. A run above 131,072 pages stores them packed. What the lists take beyond 0.5% of the stored size comes out of `cache_size`.
 The case now peaks at 227 MiB.
 
+Packing alone left scattered pages unbounded: 20,000,000 of them, beside a 2 MiB cache, took a server to 244 MiB against a stated 184 MiB.
+The lists only save requests, so they now have a budget of 7/8 of `cache_size`, which loads, checkpoints and unfinished merges share. A run that
+needs over half of the free budget has no lists, like those of 0.3.0, and a merge reads its page numbers from the store 2 MiB at a time. That
+workload now peaks at 156 MiB. Loading lists on demand would have cost the same requests, and made every lookup asynchronous.
+
 **Cost.** Large indexes shrink the cache. Release 0.4.0 reads a large new run as one without page lists, which costs it store requests.
+A run without lists is not prefetched, an uncached read requests its block even if that lacks the page, and a merge reads it twice. After such
+a merge, one pass over the cache keeps its entries current. A read that precedes the pass, or that follows a checkpoint without lists, may
+fetch a cached page again. A load still holds a run's stored lists briefly, before it drops them.
 
-**Still open.** The lists stay in memory, so beyond 7/8 of `cache_size` they exceed the formula. At 3 bytes for each page, counted twice for merges, that takes about
-150,000 scattered small pages for each MiB of cache. A bound needs lists that are loaded on demand, and so asynchronous lookups in replay and merges. That was not attempted.
-
-**Test.** `small_updates_of_many_pages_keep_small_indexes_through_a_merge_and_a_load`, `large_indexes_displace_cached_pages` and
-`known_issue_indexes_larger_than_the_cache_exceed_the_stated_memory`.
+**Test.** `small_updates_of_many_pages_keep_small_indexes_through_a_merge_and_a_load`, `large_indexes_displace_cached_pages`,
+`indexes_larger_than_the_cache_stay_within_the_stated_memory`, `page_lists_stay_within_their_budget_through_checkpoints_merges_and_loads` and
+`only_current_entries_stay_current_after_a_merge_without_page_lists`.

@@ -10,9 +10,9 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::task::coop::consume_budget;
 use walbroker_core::Lsn;
-use walbroker_core::page::{Checkpoint, DeltaMerger, PAGE_SIZE, has_page_image};
-use walbroker_remote_store::StoreError;
+use walbroker_core::page::{Checkpoint, CheckpointView, DeltaMerger, PAGE_SIZE, has_page_image};
 use walbroker_remote_store::checkpoints::{PageContent, PageKey, ShardView};
+use walbroker_remote_store::{RemoteStore, StoreError};
 
 /// An estimate of an entry's slot, its share of the hash table and its allocations' headers.
 const ENTRY_OVERHEAD_BYTES: usize = 192;
@@ -89,6 +89,12 @@ impl PageCache {
         )
     }
 
+    /// Limits the page lists of the runs in `store` to the memory that this cache can give up.
+    pub(crate) fn limit_indexes(&self, store: &RemoteStore) {
+        let total_bytes = self.1.lock().total_bytes;
+        (store.get_page_list_budget()).set_limit(total_bytes - total_bytes / MIN_CAPACITY_DIVISOR);
+    }
+
     pub(crate) fn create_index_reservation(&self) -> IndexReservation<'_> {
         IndexReservation {
             cache: self,
@@ -148,6 +154,20 @@ impl PageCache {
         }
     }
 
+    /// Raises the LSN of each entry that is current in `view` to the view's position, so that it stays
+    /// current in a view that knows only the positions of runs.
+    pub(crate) async fn advance_current_pages(&self, view: &ShardView) {
+        for (page, content) in self.0.iter() {
+            if let Some(position) = view.find_position(page.timeline)
+                && content.lsn >= view.find_page_lsn(page)
+            {
+                let lsn = position.lsn;
+                self.insert_page(page, PageContent { lsn, ..content });
+            }
+            consume_budget().await;
+        }
+    }
+
     /// Updates the entries of the pages in `changes`, which has all changes since `base`. A page whose
     /// earlier content is only in the store is skipped.
     pub(crate) async fn apply_changes(&self, base: &ShardView, changes: &Checkpoint) {
@@ -191,7 +211,7 @@ mod tests {
     use walbroker_remote_store::checkpoints::{
         Claimant, ShardWriter, TransferBudget, WriteContext,
     };
-    use walbroker_remote_store::{ObjectReference, RemoteStore, StoreSettings};
+    use walbroker_remote_store::{ObjectReference, StoreSettings};
 
     use super::*;
 
@@ -230,8 +250,12 @@ mod tests {
         }
     }
 
-    async fn claim_shard(directory: &tempfile::TempDir) -> (ShardWriter, ShardView) {
+    async fn claim_shard(
+        directory: &tempfile::TempDir,
+        cache: &PageCache,
+    ) -> (ShardWriter, ShardView) {
         let store = RemoteStore::open(&StoreSettings::from_directory(directory.path())).unwrap();
+        cache.limit_indexes(&store);
         let catalog_version = CatalogVersion(1);
         let claimant = Claimant {
             node: NodeId(1),
@@ -244,10 +268,10 @@ mod tests {
     }
 
     /// Returns the memory of a full cache and of the index of 100,000 scattered one-byte updates.
-    async fn measure_memory_bytes(cache_bytes: u64) -> u64 {
+    async fn measure_memory_bytes(cache_bytes: u64) -> (u64, u64) {
         let directory = tempfile::tempdir().unwrap();
-        let (writer, _) = claim_shard(&directory).await;
         let (cache, mut changes) = (PageCache::new(cache_bytes), create_changes(0..1));
+        let (writer, _) = claim_shard(&directory, &cache).await;
         for page_number in (0..100_000_000).step_by(1000) {
             (changes.timelines[0].pages).push_patch(page_number, 0, &[1], Lsn(1));
             let page = PageKey {
@@ -262,28 +286,54 @@ mod tests {
         reservation.set_size(index_bytes);
         let page_bytes = cache.get_memory_bytes() as u64;
         drop(reservation);
-        assert!(index_bytes > 0 && cache.0.capacity() >= cache_bytes);
-        page_bytes + index_bytes
+        assert!(cache.0.capacity() >= cache_bytes);
+        (page_bytes, index_bytes)
     }
 
     #[tokio::test]
     async fn large_indexes_displace_cached_pages() {
-        assert!(measure_memory_bytes(1 << 20).await <= 1 << 20);
+        let (page_bytes, index_bytes) = measure_memory_bytes(1 << 20).await;
+        assert!(index_bytes > 0 && page_bytes + index_bytes <= 1 << 20);
     }
 
     #[tokio::test]
-    async fn known_issue_indexes_larger_than_the_cache_exceed_the_stated_memory() {
-        let shows = measure_memory_bytes(256 << 10).await > 256 << 10;
-        assert!(
-            shows,
-            "known issue no longer shows: indexes stay within cache_size; remove it from the README and invert this test"
-        );
+    async fn indexes_larger_than_the_cache_stay_within_the_stated_memory() {
+        let (page_bytes, index_bytes) = measure_memory_bytes(256 << 10).await;
+        assert!(page_bytes + index_bytes <= 256 << 10);
+    }
+
+    #[tokio::test]
+    async fn only_current_entries_stay_current_after_a_merge_without_page_lists() {
+        let (directory, cache) = (tempfile::tempdir().unwrap(), PageCache::new(256 << 10));
+        let (writer, mut previous) = claim_shard(&directory, &cache).await;
+        for lsn in 1..=9 {
+            let mut changes = create_changes(lsn - 1..lsn);
+            for page_number in (lsn as u32..5_000_000).step_by(1000) {
+                (changes.timelines[0].pages).push_patch(page_number, 0, &[1], Lsn(lsn));
+            }
+            let commit = writer.write_checkpoint(&changes, CatalogVersion(1));
+            previous = commit.await.unwrap();
+        }
+        // Every checkpoint changes page 0, and only the first changes page 1.
+        let pages = [0, 1].map(|page_number| PageKey {
+            timeline: TimelineId::default(),
+            page_number,
+        });
+        for page in pages {
+            cache.insert_page(page, ContentBuilder::default().build_content(Lsn(1), &[]));
+        }
+        let merged = writer.compact_runs(false).await.unwrap().unwrap().view;
+        let is_current = |page| cache.get_page(page).unwrap().lsn >= merged.find_page_lsn(page);
+        assert!(merged.has_imprecise_merge(&previous));
+        assert_eq!(pages.map(is_current), [false, false]);
+        cache.advance_current_pages(&previous).await;
+        assert_eq!(pages.map(is_current), [false, true]);
     }
 
     #[tokio::test]
     async fn entry_is_exact_after_overlapping_skipped_and_reordered_changes() {
         let (directory, catalog_version) = (tempfile::tempdir().unwrap(), CatalogVersion(1));
-        let (writer, view) = claim_shard(&directory).await;
+        let (writer, view) = claim_shard(&directory, &PageCache::new(1 << 20)).await;
         let mut views = vec![view];
         for lsn in 0..END_LSN {
             let changes = create_changes(lsn..lsn + 1);

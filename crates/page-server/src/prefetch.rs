@@ -40,6 +40,9 @@ pub(crate) async fn maintain_cache(
         if view.get_manifest_number() != previous.get_manifest_number() {
             index_memory.set_size(view.compute_excess_index_bytes());
         }
+        if view.has_imprecise_merge(&previous) {
+            shared.page_cache.advance_current_pages(&previous).await;
+        }
         remove_deleted_pages(&shared, &previous, &view);
         previous = view.clone();
         let mut release = views.clone();

@@ -66,6 +66,8 @@ impl Shared {
         background: Handle,
     ) -> Self {
         let metrics = Metrics::new(&mut context.metrics.lock());
+        let page_cache = PageCache::new(memory.cache_bytes);
+        page_cache.limit_indexes(catalog.get_store());
         Self {
             node,
             generation,
@@ -73,7 +75,7 @@ impl Shared {
             catalog,
             verifier,
             metrics,
-            page_cache: PageCache::new(memory.cache_bytes),
+            page_cache,
             is_stalled: AtomicBool::new(false),
             lacks_sources: AtomicBool::new(false),
             is_isolated: AtomicBool::new(false),

@@ -26,6 +26,7 @@ use self::budget::{
     MAX_SMALL_BODY_BYTES, MAX_WAIT_COUNT, RETRY_TIMEOUT_FACTOR, RequestBudgets, RequestKind,
 };
 use crate::blocking::run_blocking;
+use crate::checkpoints::PageListBudget;
 use crate::connections::ConnectionPools;
 use crate::directory::list_files;
 use crate::directory_threads::DirectoryThreads;
@@ -90,6 +91,7 @@ struct Shared {
     expected_version: AtomicU64,
     is_location_confirmed: AtomicBool,
     suspension: Suspension,
+    page_list_budget: PageListBudget,
     /// Set once the store has passed the checks that precede the first conditional create.
     validation: OnceCell<()>,
     pending_uploads: PendingUploads,
@@ -151,6 +153,7 @@ impl RemoteStore {
             expected_version: AtomicU64::default(),
             is_location_confirmed: AtomicBool::default(),
             suspension: Suspension::default(),
+            page_list_budget: PageListBudget::default(),
             validation: OnceCell::new(),
             pending_uploads: PendingUploads::default(),
         };
@@ -190,6 +193,11 @@ impl RemoteStore {
     /// Returns the state that this handle shares with the task that checks the store.
     pub fn get_suspension(&self) -> &Suspension {
         &self.shared.suspension
+    }
+
+    /// Returns the memory budget of the runs that this handle and its clones load or write.
+    pub fn get_page_list_budget(&self) -> &PageListBudget {
+        &self.shared.page_list_budget
     }
 
     /// Refuses writes, deletions and reads of the log and the chain until the store proves to hold

@@ -2,18 +2,16 @@
 
 use std::sync::Arc;
 
-use backon::Retryable;
-use itertools::Itertools;
 use tokio::task::coop::consume_budget;
 use walbroker_core::page::{CheckpointView, PAGE_SIZE, ReplayPosition, has_page_image};
 
 use super::batch::PageBatch;
 use super::block::PageKey;
-use super::run::{PageLists, Run};
-use super::run_writer::{BACKOFF, RunWriter};
-use super::view::{PageIterator, ShardView};
+use super::page_cursor::PageCursor;
+use super::run::Run;
+use super::run_writer::RunWriter;
+use super::view::ShardView;
 use super::writer::CheckpointError;
-use crate::StoreError;
 
 impl RunWriter {
     /// Merges the runs of `inputs`. `get_latest` returns the last committed view, whose later runs are in
@@ -30,15 +28,9 @@ impl RunWriter {
         let latest = get_latest();
         let mut positions: Vec<ReplayPosition> = inputs.iter_positions().cloned().collect();
         positions.retain(|position| latest.find_position(position.timeline).is_some());
-        let mut lists = Vec::new();
-        for run in &inputs.runs {
-            lists.push(self.list_pages(run).await?);
-        }
         let timelines = Vec::from_iter(positions.iter().map(|position| position.timeline));
-        let pages = lists.into_iter().kmerge().dedup();
-        let pages: PageIterator =
-            Box::new(pages.filter(move |page| timelines.binary_search(&page.timeline).is_ok()));
-        let mut pages = pages.peekable();
+        let mut pages = PageCursor::new(inputs);
+        let mut next_page = pages.read_next_page(&self.objects).await?;
         loop {
             let (mut batch, latest) = (PageBatch::new(inputs.clone()), get_latest());
             let is_last_input = |run: &Arc<Run>| {
@@ -52,9 +44,10 @@ impl RunWriter {
                 .splitn(2, is_last_input)
                 .nth(1)
                 .expect("the inputs stay in the view");
-            while let Some(page) = pages.next_if(|_| !batch.is_full()) {
+            while let Some(page) = next_page.filter(|_| !batch.is_full()) {
                 consume_budget().await;
-                if has_image(later_runs, page) {
+                next_page = pages.read_next_page(&self.objects).await?;
+                if timelines.binary_search(&page.timeline).is_err() || has_image(later_runs, page) {
                     continue;
                 }
                 let cached = self
@@ -86,34 +79,11 @@ impl RunWriter {
                 }
                 Ok(part)
             };
-            if pages.peek().is_none() {
+            if next_page.is_none() {
                 return self.finish_run(part.await?, positions).await;
             }
             self.upload_part(part);
         }
-    }
-
-    async fn list_pages<'a>(&self, run: &'a Run) -> Result<PageIterator<'a>, StoreError> {
-        let PageLists::Absent = run.page_lists else {
-            return Ok(Box::new(run.iter_listed_pages()));
-        };
-        let (store, shard, mut pages) = (&self.objects.store, self.objects.shard, Vec::new());
-        for entries in run
-            .index
-            .blocks
-            .chunk_by(|left, right| left.part == right.part)
-        {
-            let part_bytes = entries[entries.len() - 1].range.end as usize;
-            let _reservation = self.objects.budget.reserve_bytes(part_bytes).await;
-            let read = (|| store.read_blocks(shard, run.reference.id, entries))
-                .retry(BACKOFF)
-                .when(StoreError::is_transient)
-                .notify(|error, _| self.objects.context.report_retry(error));
-            for block in read.await? {
-                pages.extend(block.entries.iter().map(|(page, _)| *page));
-            }
-        }
-        Ok(Box::new(pages.into_iter()))
     }
 }
 

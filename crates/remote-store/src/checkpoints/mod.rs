@@ -7,8 +7,10 @@
 mod batch;
 mod block;
 mod completeness;
+mod list_budget;
 mod manifest;
 mod merge;
+mod page_cursor;
 mod page_list;
 mod part;
 mod run;
@@ -21,6 +23,7 @@ mod writer;
 
 pub use batch::{PageBatch, PageContent};
 pub use block::PageKey;
+pub use list_budget::PageListBudget;
 pub use manifest::Claimant;
 pub use run_writer::{TransferBudget, WriteContext};
 pub use view::{PageIterator, ShardView};

@@ -1,4 +1,4 @@
-//! The pages of one timeline in one run, packed, because a server keeps all such lists in memory.
+//! The pages of one timeline in one run, packed, because a server keeps such lists in memory.
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ pub(super) const MAX_CHUNK_PAGE_COUNT: usize = 1024;
 ///
 /// An entry is `(gap * lsns.len() + lsn_index) * 2 + is_image` in `entry_bytes` little-endian bytes.
 /// `gap` counts the absent pages since `first_page`, so adjacent pages of one checkpoint take no space.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct PageChunk {
     first_page: u32,
     page_count: u16,
@@ -45,6 +45,10 @@ impl PageChunk {
             lsns,
             entries: entries.into(),
         }
+    }
+
+    pub(super) fn compute_memory_bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&*self.lsns) + self.entries.len()
     }
 
     fn is_valid(&self) -> bool {
@@ -116,8 +120,7 @@ impl PageList {
     }
 
     pub(super) fn compute_memory_bytes(&self) -> usize {
-        let get_bytes = |chunk: &PageChunk| size_of_val(&*chunk.lsns) + chunk.entries.len();
-        size_of_val(&*self.0) + self.0.iter().map(get_bytes).sum::<usize>()
+        self.0.iter().map(PageChunk::compute_memory_bytes).sum()
     }
 }
 

@@ -7,6 +7,7 @@ use walbroker_core::page::ReplayPosition;
 use walbroker_core::{Lsn, ShardId, TimelineId};
 
 use super::block::PageKey;
+use super::list_budget::ListReservation;
 use super::page_list::PageList;
 use crate::envelope::Envelope;
 use crate::keys::CHECKPOINTS_PREFIX;
@@ -112,7 +113,7 @@ pub(super) struct PageVersion {
 /// Follows the [`RunIndex`] in its envelope, where versions up to 0.3.0 ignore it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum PageLists {
-    /// The run was written by a version up to 0.3.0.
+    /// The run was written by a version up to 0.3.0, or its lists exceed the memory budget.
     Absent,
     /// The pages of each of [`RunIndex::timelines`], in ascending order. Never part of a [`Run`].
     Version1(Vec<Vec<PageVersion>>),
@@ -153,9 +154,14 @@ pub(super) struct Run {
     pub(super) reference: RunReference,
     pub(super) index: RunIndex,
     pub(super) page_lists: PageLists,
+    pub(super) _list_reservation: Option<ListReservation>,
 }
 
 impl Run {
+    pub(super) fn has_page_lists(&self) -> bool {
+        !matches!(self.page_lists, PageLists::Absent)
+    }
+
     /// Returns `None` if the run has no delta of `page`.
     pub(super) fn find_version(&self, page: PageKey) -> Option<PageVersion> {
         let timeline_index = self.index.find_timeline_index(page.timeline)?;
@@ -204,10 +210,16 @@ impl RemoteStore {
             .await?;
         let (index, extension) = INDEX_ENVELOPE.decode_prefix::<RunIndex>(&key, &part.data)?;
         let page_lists = PageLists::from_encoded(extension, index.timelines.len());
+        let lists = page_lists.get_lists().iter();
+        let reservation = self.get_page_list_budget().create_reservation().add_lists(
+            lists.map(PageList::compute_memory_bytes).sum(),
+            index.timelines.iter().map(|entry| entry.byte_count).sum(),
+        );
         Ok(Run {
             reference,
             index,
-            page_lists,
+            page_lists: (reservation.as_ref()).map_or(PageLists::Absent, |_| page_lists),
+            _list_reservation: reservation,
         })
     }
 }

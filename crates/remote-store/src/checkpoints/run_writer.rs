@@ -14,7 +14,8 @@ use walbroker_core::page::{Checkpoint, ReplayPosition};
 
 use super::batch::{PageBatch, PageContent};
 use super::block::PageKey;
-use super::page_list::PageList;
+use super::list_budget::ListReservation;
+use super::page_list::{PageChunk, PageList};
 use super::part::{PART_BYTES, PartBuilder, PartIndex};
 use super::run::{INDEX_ENVELOPE, PageLists, Run, RunId, RunIndex, RunReference, TimelineEntry};
 use super::transfer_window::TransferWindow;
@@ -162,12 +163,15 @@ pub(super) struct RunWriter {
     part_count: u32,
     uploads: JoinSet<Result<PartIndex, CheckpointError>>,
     stored_parts: Vec<PartIndex>,
+    /// `None` once the page lists have exceeded their budget. The chunks of `stored_parts` are then empty.
+    list_reservation: Option<ListReservation>,
 }
 
 impl RunWriter {
     /// `is_base` states that the shard has no older run.
     pub(super) fn new(objects: Arc<ShardStore>, id: RunId, is_base: bool) -> Self {
         Self {
+            list_reservation: Some(objects.store.get_page_list_budget().create_reservation()),
             objects,
             id,
             is_base,
@@ -276,9 +280,12 @@ impl RunWriter {
         }
         let (part_index, mut data) = last_part.builder.finish_part();
         let (part_number, index_start) = (part_index.number, data.len() as u64);
-        self.stored_parts.push(part_index);
+        self.record_part(part_index);
         let (index, page_lists) = build_index(self.stored_parts, positions);
-        let unpacked_lists = page_lists.to_version1();
+        let (unpacked_lists, page_lists) = match self.list_reservation {
+            Some(_) => (page_lists.to_version1(), page_lists),
+            None => (None, PageLists::Absent),
+        };
         let stored_lists = unpacked_lists.as_ref().unwrap_or(&page_lists);
         INDEX_ENVELOPE.append_value(&(&index, stored_lists), &mut data);
         drop(unpacked_lists);
@@ -293,7 +300,27 @@ impl RunWriter {
             reference,
             index,
             page_lists,
+            _list_reservation: self.list_reservation,
         })
+    }
+
+    fn record_part(&mut self, part: PartIndex) {
+        let chunks = part.pages.iter();
+        let list_bytes = (chunks.clone())
+            .map(|(_, chunk, _)| chunk.compute_memory_bytes())
+            .sum();
+        let stored_bytes = chunks.map(|(.., byte_count)| byte_count).sum();
+        let previous = self.list_reservation.take();
+        let cleared_count = (previous.as_ref()).map_or(self.stored_parts.len(), |_| 0);
+        self.list_reservation =
+            previous.and_then(|reservation| reservation.add_lists(list_bytes, stored_bytes));
+        self.stored_parts.push(part);
+        if self.list_reservation.is_none() {
+            let parts = self.stored_parts[cleared_count..].iter_mut();
+            for (_, chunk, _) in parts.flat_map(|part| &mut part.pages) {
+                *chunk = PageChunk::default();
+            }
+        }
     }
 
     fn record_upload(
@@ -301,7 +328,7 @@ impl RunWriter {
         result: Result<Result<PartIndex, CheckpointError>, JoinError>,
     ) -> Result<(), CheckpointError> {
         match result {
-            Ok(part) => self.stored_parts.push(part?),
+            Ok(part) => self.record_part(part?),
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             // The runtime is shutting down, which ends the claim.
             Err(_) => return Err(CheckpointError::Fenced),

@@ -207,6 +207,14 @@ impl ShardView {
         version.map_or(Lsn(0), |version| version.lsn)
     }
 
+    /// Returns whether [`Self::find_page_lsn`] may be higher than in `previous` for unchanged pages,
+    /// because an input or the output of a merge lacks page lists.
+    pub fn has_imprecise_merge(&self, previous: &Self) -> bool {
+        let mut inputs = previous.iter_runs_outside(self).peekable();
+        inputs.peek().is_some()
+            && (inputs.chain(self.iter_runs_outside(previous))).any(|run| !run.has_page_lists())
+    }
+
     /// Iterates in ascending order over the pages that have changed since `previous`. It omits those
     /// of deleted timelines, and of runs without page lists.
     pub fn iter_changed_pages<'a>(&'a self, previous: &'a Self) -> PageIterator<'a> {
