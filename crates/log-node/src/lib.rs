@@ -130,6 +130,9 @@ async fn run_incarnation(
             catalog.clone(),
             Some(history),
         );
+        if inputs.needs_store_confirmation(settings) {
+            guard.mark_disk_empty();
+        }
         let early_routes = add_catalog_services(
             Routes::new(guard.create_service()).accept_framed(session_routes.framed),
             &catalog,
@@ -139,15 +142,7 @@ async fn run_incarnation(
         );
         let mut server =
             NodeServer::start(transport, listener, cluster, registration, early_routes);
-        match startup::recover_node(
-            settings,
-            &context.transport,
-            &server,
-            &address,
-            inputs,
-            &mut guard,
-        )
-        .await
+        match startup::recover_node(settings, context, &server, &address, inputs, &mut guard).await
         {
             Ok(recovered) => Ok((server, guard, recovered)),
             Err(error) => {

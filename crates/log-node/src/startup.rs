@@ -1,7 +1,7 @@
 //! Opening the disk and the catalog, and taking a generation if the disk may be old.
 
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,11 +17,10 @@ use walbroker_core::{ClusterId, Generation};
 use walbroker_log_store::{
     LogStore, LogStoreSettings, OsFileSystem, Recovery, Verification, read_identity,
 };
-use walbroker_proto::Transport;
 use walbroker_remote_store::{
     CatalogClient, HistoryFile, RemoteStore, read_tail_substitution, retry_transient,
 };
-use walbroker_service::{LocalHistory, NodeServer, StoreGuard};
+use walbroker_service::{LocalHistory, NodeServer, ServiceContext, StoreGuard};
 
 use crate::LogNodeSettings;
 use crate::disk::{Disk, measure_usage};
@@ -55,10 +54,21 @@ pub(crate) struct StartupInputs {
     is_store_recovered: bool,
 }
 
+impl StartupInputs {
+    /// Returns whether the disk has never served. With `replace_generation`, the operator vouches for the store.
+    pub(crate) fn needs_store_confirmation(&self, settings: &LogNodeSettings) -> bool {
+        let catalog = self.catalog.get_catalog();
+        let is_replacing = (catalog.get_node(settings.fleet.id))
+            .is_some_and(|spec| Some(spec.generation.0) == settings.fleet.replace_generation);
+        let is_empty = |disk: &OpenedDisk| disk.store.get_incarnation().generation == Generation(0);
+        !is_replacing && self.disk.as_ref().is_none_or(is_empty)
+    }
+}
+
 /// Restores the node. A verified restart sends no request to the object store.
 pub(crate) async fn recover_node(
     settings: &LogNodeSettings,
-    transport: &Transport,
+    context: &ServiceContext,
     server: &NodeServer,
     address: &str,
     inputs: StartupInputs,
@@ -81,22 +91,17 @@ pub(crate) async fn recover_node(
     let mut verification = DiskVerification::from(&recovery.verification);
     let registered_address = (catalog.get_catalog().get_node(id)).map(|spec| spec.address.clone());
     let flag_path = get_cache_directory(settings).join(UNCONFIRMED_FLAG_NAME);
-    let is_catalog_unconfirmed = flag_path.try_exists()?;
+    let mut is_catalog_unconfirmed = flag_path.try_exists()?;
     let history = match store.get_incarnation().generation {
         Generation(0) => LocalHistory::Empty,
         _ if is_catalog_unconfirmed => LocalHistory::WithoutCatalog,
         _ => LocalHistory::Complete,
     };
-    if is_catalog_unconfirmed
+    let needs_check = is_catalog_unconfirmed
         || verification != DiskVerification::Verified
-        || registered_address.as_deref() != Some(address)
-    {
+        || registered_address.as_deref() != Some(address);
+    if needs_check {
         guard.check_before_commit(address, history).await?;
-    }
-    if is_catalog_unconfirmed {
-        std::fs::remove_file(&flag_path)?;
-        // A flag that reappeared after a power loss would discard a cache that a recovery needs.
-        File::open(get_cache_directory(settings))?.sync_all()?;
     }
     let file = RegistrationFile::new(data_directory, id);
     let disk = DiskState {
@@ -115,7 +120,7 @@ pub(crate) async fn recover_node(
         .await;
     // A later version could remove the node, and delete its replicas without a comparison.
     let first_catalog = catalog.get_catalog();
-    report_lost_commits(transport, &catalog, id, &recovery.state).await?;
+    report_lost_commits(&context.transport, &catalog, id, &recovery.state).await?;
     let new_generation = registration?;
     let mut identity = NodeIdentity {
         cluster,
@@ -123,8 +128,28 @@ pub(crate) async fn recover_node(
         incarnation: store.get_incarnation(),
     };
     identity.incarnation.generation = new_generation.unwrap_or(identity.incarnation.generation);
+    // A registration and a load without a cache apply batches that no other node has verified.
+    let deletes_replica = recovery.state.timelines.iter().any(|stored| {
+        let spec = first_catalog.get_timeline(stored.timeline);
+        spec.is_none_or(|spec| !spec.membership.contains(id))
+    });
+    if needs_check && deletes_replica && !guard.has_matching_node() {
+        create_flag(&flag_path)?;
+        is_catalog_unconfirmed = true;
+        tracing::warn!(
+            "waiting for another log node to confirm the object store, whose catalog deletes replicas of this node"
+        );
+        // Nodes that are started in turn would otherwise wait for each other.
+        context.readiness.set_ready(true);
+        guard.wait_for_matching_node().await?;
+    }
     if new_generation.is_some() {
         guard.confirm_new_location().await?;
+    }
+    if is_catalog_unconfirmed {
+        std::fs::remove_file(&flag_path)?;
+        // A flag that reappeared after a power loss would discard a cache that a recovery needs.
+        File::open(get_cache_directory(settings))?.sync_all()?;
     }
     if let Verification::Unverified(reason) = &recovery.verification {
         tracing::info!(%reason, "taking a new disk generation");
@@ -217,8 +242,7 @@ pub(crate) async fn open_inputs(
             .find_follower()
             .is_some_and(|follower| !follower.is_cached)
     {
-        File::create(&flag_path)
-            .with_context(|| format!("cannot create {}", flag_path.display()))?;
+        create_flag(&flag_path)?;
     }
     let cluster = catalog.get_catalog().get_cluster_id();
     if let Some(disk) = disk.as_ref().filter(|disk| disk.cluster != cluster) {
@@ -233,6 +257,10 @@ pub(crate) async fn open_inputs(
         disk,
         is_store_recovered: recovered.is_some(),
     })
+}
+
+fn create_flag(path: &Path) -> anyhow::Result<File> {
+    File::create(path).with_context(|| format!("cannot create {}", path.display()))
 }
 
 /// A store that the disk has used (`is_confirmed`) neither fails nor blocks a start while it is down.

@@ -1,5 +1,6 @@
 //! Copies of the store, a store that is restored from a backup, and the procedures for both.
 
+mod changed_copies;
 mod fleet_starts;
 mod late_clone;
 mod mock_verifier;

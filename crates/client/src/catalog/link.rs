@@ -133,7 +133,7 @@ fn encode_status(status: &ChainStatus) -> ChainUpdate {
         first_relayed_version: status.first_relayed_version.0,
         relayed_byte_count: status.relayed_byte_count,
         is_isolated: status.is_isolated,
-        is_store_failing: status.is_store_failing,
+        is_store_failing: Some(status.is_store_failing),
         ..ChainUpdate::default()
     }
 }
@@ -160,6 +160,23 @@ async fn decode_update(update: ChainUpdate) -> Result<LinkMessage, Status> {
         first_relayed_version: CatalogVersion(update.first_relayed_version),
         relayed_byte_count: update.relayed_byte_count,
         is_isolated: update.is_isolated,
-        is_store_failing: update.is_store_failing,
+        // A node of version 0.4.0 does not report a failing store, so it must not block a batch.
+        is_store_failing: update.is_store_failing.unwrap_or(true),
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_node_that_reports_a_working_store_can_block_a_batch() {
+        let current = encode_status(&ChainStatus::default());
+        for (update, expected) in [(current, false), (ChainUpdate::default(), true)] {
+            let Ok(LinkMessage::Status(status)) = decode_update(update).await else {
+                panic!("the update is a status");
+            };
+            assert_eq!(status.is_store_failing, expected);
+        }
+    }
 }

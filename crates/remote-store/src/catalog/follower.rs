@@ -173,6 +173,19 @@ impl CatalogFollower {
         self.version_source.get_or_init(|| source);
     }
 
+    /// See [`CatalogChain::set_store_confirmed`].
+    pub fn set_store_confirmed(&self, is_confirmed: bool) {
+        self.send_input(move |driver| driver.chain.set_store_confirmed(is_confirmed));
+    }
+
+    /// See [`CatalogChain::build_unverified_catalog`].
+    pub async fn build_unverified_catalog(&self) -> Result<Arc<Catalog>, StoreError> {
+        self.send_request(usize::MAX, |driver, _, reply| {
+            drop(reply.send(Ok(driver.chain.build_unverified_catalog())))
+        })
+        .await
+    }
+
     /// Returns `None` for a client.
     pub fn get_node(&self) -> Option<NodeId> {
         self.node.get().copied()

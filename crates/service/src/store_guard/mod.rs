@@ -13,13 +13,14 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use tokio::time::{Instant, sleep, timeout};
 use walbroker_client::internal::Clock;
-use walbroker_core::catalog::CatalogPosition;
+use walbroker_core::catalog::{CatalogPosition, NodeSpec};
 use walbroker_core::health::Cause;
+use walbroker_core::progress::NodeRole;
 use walbroker_core::store_verification::{
     CHECK_INTERVAL, COUNTER_SLOT_COUNT, CheckResult, StoreMonitor, StoreState, VerificationResult,
     plan_counter,
 };
-use walbroker_core::{Backoff, NodeId};
+use walbroker_core::{Backoff, Generation, NodeId};
 use walbroker_proto::Transport;
 use walbroker_proto::v1::object_verification_server::ObjectVerificationServer;
 use walbroker_remote_store::{
@@ -40,6 +41,8 @@ const STARTUP_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a node at a new address waits for a verifier. It may be a clone on a copied store, whose
 /// new generation would displace the original as soon as it opened a session.
 const NEW_ADDRESS_TIMEOUT: Duration = Duration::from_secs(5);
+/// A timeline needs this many log nodes.
+const MIN_LOG_NODE_COUNT: usize = 3;
 const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 const SEGMENT_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -79,10 +82,12 @@ impl StoreGuard {
         file: Option<HistoryFile>,
     ) -> Self {
         let is_trusted = file.as_ref().is_some_and(|file| !file.has_other_settings());
-        let clock = Clock::start();
+        let (clock, store) = (Clock::start(), catalog.get_store().clone());
+        let verifier = Arc::new(ObjectVerifier::new(node, transport, catalog, is_trusted));
+        verifier.set_store_confirmed(is_trusted);
         Self {
-            store: catalog.get_store().clone(),
-            verifier: Arc::new(ObjectVerifier::new(node, transport, catalog, is_trusted)),
+            store,
+            verifier,
             verified_counter: file.as_ref().and_then(HistoryFile::get_write_counter),
             expected_segment: file.as_ref().and_then(HistoryFile::get_expected_segment),
             file,
@@ -103,10 +108,23 @@ impl StoreGuard {
         ObjectVerificationServer::from_arc(self.get_verifier())
     }
 
+    /// Makes a log node with an empty disk distrust its store, which may be an outdated copy, until a
+    /// node with a history or over three quarters of the log nodes confirm it. The call precedes the
+    /// node's services. It exempts the first nodes of a cluster, which cannot hold a timeline yet.
+    pub fn mark_disk_empty(&self) {
+        let catalog = self.verifier.catalog.get_catalog();
+        let has_started =
+            |spec: &&NodeSpec| spec.role == NodeRole::LogNode && spec.generation > Generation(0);
+        if catalog.iter_nodes().filter(has_started).count() >= MIN_LOG_NODE_COUNT {
+            self.verifier.is_trusted.store(false, Relaxed);
+            self.verifier.has_empty_disk.store(true, Relaxed);
+            self.verifier.set_store_confirmed(false);
+        }
+    }
+
     /// Fails if the store is known to be wrong. A starting node calls it before it commits to the
-    /// catalog, which would tie it to a copy. A node without a disk has no history that could
-    /// reveal one, so it waits for a verifier. So does an empty disk at its node's registered
-    /// address. At a new one it cannot: its verifiers may all be waiting at unregistered addresses.
+    /// catalog, which would fork a copy. A node that distrusts its store waits for a verifier. One with
+    /// a history and a new address cannot: its verifiers may all be waiting at unregistered addresses.
     pub async fn check_before_commit(
         &mut self,
         address: &str,
@@ -116,23 +134,30 @@ impl StoreGuard {
         let spec = catalog.get_node(self.verifier.node);
         let has_moved = spec.is_some_and(|spec| spec.address != address);
         let needs_verifier =
-            self.file.is_none() || (history == LocalHistory::Empty && spec.is_some() && !has_moved);
+            !self.verifier.is_trusted() && (history == LocalHistory::Empty || !has_moved);
         let mut remaining =
             NEW_ADDRESS_TIMEOUT * u32::from(has_moved || history == LocalHistory::WithoutCatalog);
         let mut min_timeout = STARTUP_TIMEOUT;
         loop {
             let start_time = Instant::now();
             match self.run_check(remaining.max(min_timeout)).await {
-                (Ok(()), _) => return Ok(()),
+                (Ok(()), _) => break,
                 (Err(error @ StoreError::Unverified { .. }), _) if needs_verifier => {
-                    tracing::warn!(%error, "waiting for a log node to confirm the object store");
+                    // After a move of the store beside a dead node, no node is trusted.
+                    if self.file.is_some() && self.verifier.has_matching_node() {
+                        break;
+                    }
+                    let remedy = self.verifier.has_empty_disk.load(Relaxed).then_some(
+                        "start a log node that has its disk. If no disk is left, start a registered one with --replace-generation and its generation from `walbroker node list`",
+                    );
+                    tracing::warn!(%error, remedy, "waiting for a log node to confirm the object store");
                     min_timeout = ROUND_TIMEOUT.min(2 * min_timeout);
                     self.refresh_verifiers().await;
                 }
                 (Err(StoreError::Unverified { .. }), _) => {
                     remaining = remaining.saturating_sub(start_time.elapsed() + STARTUP_TIMEOUT);
                     if remaining.is_zero() {
-                        return Ok(());
+                        break;
                     }
                 }
                 (Err(error), _) if error.is_transient() => {
@@ -143,16 +168,28 @@ impl StoreGuard {
             }
             sleep(STARTUP_TIMEOUT).await;
         }
+        self.verifier.has_empty_disk.store(false, Relaxed);
+        Ok(())
     }
 
     /// Under new store settings, waits until another log node uses this store, or fails if it is wrong.
     /// A log node calls it before it uses a new generation: it may be a clone on a copy, whose first
     /// session would displace the original. Its replicas need a peer for their verification anyway.
     pub async fn confirm_new_location(&mut self) -> Result<(), StoreError> {
-        if self.verifier.is_trusted() || self.verifier.has_matching_node() {
+        if self.verifier.is_trusted() || self.has_matching_node() {
             return Ok(());
         }
         tracing::warn!("waiting for another log node to confirm the new store location");
+        self.wait_for_matching_node().await
+    }
+
+    /// Returns whether the last check has found another log node that uses this store.
+    pub fn has_matching_node(&self) -> bool {
+        self.verifier.has_matching_node()
+    }
+
+    /// Waits for [`Self::has_matching_node`], or fails if the store is wrong.
+    pub async fn wait_for_matching_node(&mut self) -> Result<(), StoreError> {
         loop {
             match self.run_check(ROUND_TIMEOUT).await {
                 (Ok(()), _) => return Ok(()),
@@ -168,10 +205,12 @@ impl StoreGuard {
         }
     }
 
-    /// The verifiers may have registered new addresses.
+    /// The verifiers may have registered new addresses, in batches that this node must not apply yet.
     async fn refresh_verifiers(&self) {
-        if let Err(error) = self.verifier.catalog.refresh_for_registration().await {
-            tracing::warn!(%error, "cannot refresh the addresses of the log nodes");
+        if let Some(follower) = self.verifier.catalog.find_follower() {
+            let catalog = follower.build_unverified_catalog().await.ok();
+            *self.verifier.unverified_catalog.lock() = catalog;
+            follower.request_refresh();
         }
     }
 
@@ -298,6 +337,7 @@ impl StoreGuard {
             .iter_nodes()
             .any(|spec| self.verifier.is_verifier(spec))
         {
+            self.verifier.set_store_confirmed(true);
             return Ok(());
         }
         let round_timeout = verifier_timeout + start_time.elapsed();

@@ -66,6 +66,7 @@ impl ObjectVerification for ObjectVerifier {
         Ok(Response::new(VerifyObjectResponse {
             has_object,
             is_trusted,
+            has_empty_disk: self.has_empty_disk.load(Relaxed),
         }))
     }
 }

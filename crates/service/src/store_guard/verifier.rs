@@ -1,5 +1,6 @@
 //! Asks log nodes to find this process's objects in their own store.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -18,8 +19,8 @@ use walbroker_core::store_verification::{
     HEDGE_SETTINGS, VerificationResult, VerificationRound, VerifierReply,
 };
 use walbroker_core::{NodeId, TimelineId};
-use walbroker_proto::v1::VerifyObjectRequest;
 use walbroker_proto::v1::object_verification_client::ObjectVerificationClient;
+use walbroker_proto::v1::{VerifyObjectRequest, VerifyObjectResponse};
 use walbroker_proto::{Identity, Transport};
 use walbroker_remote_store::{CatalogClient, ObjectReference, StoreError};
 
@@ -37,7 +38,11 @@ pub struct ObjectVerifier {
     pub(super) node: NodeId,
     pub(super) transport: Transport,
     pub(super) catalog: CatalogClient,
-    is_trusted: AtomicBool,
+    pub(super) is_trusted: AtomicBool,
+    /// Set until a node with a history has confirmed the store of this empty disk.
+    pub(super) has_empty_disk: AtomicBool,
+    /// Supplies the addresses that the verifiers have registered in unverified batches.
+    pub(super) unverified_catalog: Mutex<Option<Arc<Catalog>>>,
     /// Whether a round was denied since the last verified one.
     is_denied: AtomicBool,
     has_match: AtomicBool,
@@ -68,6 +73,8 @@ impl ObjectVerifier {
             transport,
             catalog,
             is_trusted: is_trusted.into(),
+            has_empty_disk: AtomicBool::default(),
+            unverified_catalog: Mutex::default(),
             is_denied: AtomicBool::default(),
             has_match: AtomicBool::default(),
             has_checked_history: false.into(),
@@ -122,9 +129,23 @@ impl ObjectVerifier {
         self.is_trusted.load(Relaxed)
     }
 
-    /// Returns whether any verifier has found the object of the last round.
+    /// Returns whether a verifier with a history has found the object of the last round.
     pub(super) fn has_matching_node(&self) -> bool {
         self.has_match.load(Relaxed)
+    }
+
+    /// While `is_confirmed` is false, the node's own store verifies no catalog batch.
+    pub(super) fn set_store_confirmed(&self, is_confirmed: bool) {
+        if let Some(follower) = self.catalog.find_follower() {
+            follower.set_store_confirmed(is_confirmed);
+        }
+    }
+
+    fn get_latest_catalog(&self) -> Arc<Catalog> {
+        let (catalog, mut unverified) =
+            (self.catalog.get_catalog(), self.unverified_catalog.lock());
+        unverified.take_if(|unverified| unverified.get_version() <= catalog.get_version());
+        unverified.clone().unwrap_or(catalog)
     }
 
     pub(super) fn is_verifier(&self, spec: &NodeSpec) -> bool {
@@ -158,7 +179,7 @@ impl ObjectVerifier {
         object: &ObjectReference,
         round_timeout: Duration,
     ) -> VerificationResult {
-        let (catalog, start_time) = (self.catalog.get_catalog(), self.clock.now());
+        let (catalog, start_time) = (self.get_latest_catalog(), self.clock.now());
         let mut nodes = self.list_verifiers(&catalog);
         let hedge_delay =
             (self.hedging.lock().get_hedge_delay()).min(round_timeout / MIN_VERIFIER_COUNT);
@@ -172,6 +193,7 @@ impl ObjectVerifier {
         let is_awaited = |node: &NodeId| !self.hedging.lock().is_silent(start_time, node);
         let mut awaited_nodes = Vec::from_iter(nodes.iter().map(|spec| spec.id).filter(is_awaited));
         let (mut called_nodes, mut matching_nodes) = (Vec::new(), Vec::new());
+        let mut has_match = false;
         let collect_replies = async {
             let (mut calls, mut new_call_count) =
                 (FuturesUnordered::new(), round.get_required_count());
@@ -192,8 +214,13 @@ impl ObjectVerifier {
                     continue;
                 };
                 awaited_nodes.retain(|&other| other != node);
-                if let Some(reply) = reply {
-                    matching_nodes.extend(reply.has_object.then_some(node));
+                if let Some(response) = reply {
+                    matching_nodes.extend(response.has_object.then_some(node));
+                    has_match |= response.has_object && !response.has_empty_disk;
+                    let reply = VerifierReply {
+                        has_object: response.has_object,
+                        is_trusted: response.is_trusted,
+                    };
                     if let Some(result) = round.record_reply(reply) {
                         return Some(result);
                     }
@@ -212,6 +239,8 @@ impl ObjectVerifier {
             }
         };
         let outcome = timeout(round_timeout, collect_replies).await;
+        // A shorter round may have missed a denial.
+        let is_complete = outcome.is_ok() || round_timeout >= ROUND_TIMEOUT;
         if outcome.is_err() && round_timeout >= ROUND_TIMEOUT {
             for node in called_nodes {
                 self.hedging
@@ -220,7 +249,15 @@ impl ObjectVerifier {
             }
         }
         let result = outcome.ok().flatten().unwrap_or(round.finish_round());
-        self.has_match.store(!matching_nodes.is_empty(), Relaxed);
+        let has_match = match result {
+            VerificationResult::Verified => true,
+            VerificationResult::Denied => false,
+            VerificationResult::Unanswered => has_match,
+        };
+        self.has_match.store(has_match, Relaxed);
+        if !self.is_trusted() && (is_complete || result != VerificationResult::Unanswered) {
+            self.set_store_confirmed(has_match);
+        }
         // After a failure, a connection may be half-open.
         matching_nodes.retain(|_| result == VerificationResult::Verified);
         (self.clients.lock()).retain(|(node, _), _| matching_nodes.contains(node));
@@ -242,7 +279,7 @@ impl ObjectVerifier {
         &self,
         spec: &NodeSpec,
         request: VerifyObjectRequest,
-    ) -> Option<VerifierReply> {
+    ) -> Option<VerifyObjectResponse> {
         let start_time = self.clock.now();
         let response = self.get_client(spec)?.verify_object(request).await;
         let (now, mut hedging) = (self.clock.now(), self.hedging.lock());
@@ -251,10 +288,7 @@ impl ObjectVerifier {
             return None;
         };
         hedging.record_answer(now, start_time, spec.id, spec.id);
-        Some(VerifierReply {
-            has_object: response.get_ref().has_object,
-            is_trusted: response.get_ref().is_trusted,
-        })
+        Some(response.into_inner())
     }
 
     fn get_client(&self, spec: &NodeSpec) -> Option<ObjectVerificationClient<Channel>> {
@@ -275,7 +309,6 @@ mod tests {
     use tonic::{Request, Response, Status};
     use walbroker_core::catalog::{CatalogScope, Change, NodeRegistration};
     use walbroker_proto::Routes;
-    use walbroker_proto::v1::VerifyObjectResponse;
     use walbroker_proto::v1::object_verification_server::{
         ObjectVerification, ObjectVerificationServer,
     };
@@ -303,6 +336,7 @@ mod tests {
             VerifyObjectResponse {
                 has_object,
                 is_trusted,
+                has_empty_disk: false,
             },
         )
     }

@@ -1,10 +1,10 @@
 //! What a log node's start needs from its store, and what it records first.
 
-use walbroker_core::catalog::{CatalogScope, Change, ConsumerSpec};
-use walbroker_remote_store::CatalogClient;
+use walbroker_core::catalog::ConsumerSpec;
 
 use super::recovery::*;
 use super::*;
+use crate::support::build_command;
 
 #[tokio::test]
 async fn warm_restart_serves_while_the_directory_of_its_store_is_absent() {
@@ -99,56 +99,81 @@ async fn empty_disk_registers_only_once_a_log_node_answers() {
     cluster.wait_until_ready(LOG_NODES[0]).await.unwrap();
 }
 
-#[tokio::test]
-async fn known_issue_empty_disks_confirm_an_outdated_copy_to_each_other() {
-    let (mut cluster, copy) = prepare_outdated_move().await;
-    let batch_count = count_batches(&copy);
-    let second_node = cluster.get_node_mut(LOG_NODES[1]);
-    second_node.wipe_disk().unwrap();
-    second_node.start_process().unwrap();
-    let has_started = cluster.start_node(LOG_NODES[0]).await.is_ok();
-    let shows = has_started && count_batches(&copy) > batch_count;
-    assert!(
-        shows,
-        "known issue no longer shows: empty disks fork an outdated copy; remove it from the README and invert this test"
-    );
+/// Starts `names`, and waits until each has run a check after all have started. None may change `copy`.
+async fn expect_unconfirmed_starts(cluster: &mut TestCluster, names: &[NodeName], copy: &Path) {
+    let batch_count = count_batches(copy);
+    for &name in names {
+        cluster.get_node_mut(name).start_process().unwrap();
+    }
+    for &name in names.iter().chain(names) {
+        let count_warnings = || {
+            let log = std::fs::read_to_string(&cluster.get_node(name).log_path).unwrap();
+            log.matches("waiting for a log node to confirm").count()
+        };
+        let first_count = count_warnings();
+        wait_until("the node waits for a verifier", async || {
+            assert_eq!(count_batches(copy), batch_count);
+            count_warnings() >= first_count + 2
+        })
+        .await;
+    }
 }
 
 #[tokio::test]
-async fn node_without_its_catalog_cache_applies_no_deletion_from_a_changed_copy() {
-    let (mut cluster, client, store) = start_log_nodes(&[]).await;
-    let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
-    log.extend_to(&client, 0).await;
-    let has_log = async || {
-        let state = client
-            .get_reader()
-            .get_replica_state(NodeId(1), log.timeline)
-            .await;
-        state.is_ok_and(|state| state.progress.flush_lsn.0 == log.content.len() as u64)
-    };
-    wait_until("the replica has the log", has_log).await;
-    cluster.stop_node(LOG_NODES[0]).await.unwrap();
-    let copy = copy_store(&cluster, &store, "copy").await;
-    let remote = RemoteStore::open(&StoreSettings::from_directory(&copy)).unwrap();
-    let catalog = CatalogClient::open(remote, CatalogScope::All, None)
-        .await
-        .unwrap();
-    let deletion = vec![Change::DeleteTimeline(log.timeline)];
-    catalog.commit_unconditionally(deletion).await.unwrap();
-    let directory = &cluster.get_node(LOG_NODES[0]).data_directory;
-    std::fs::remove_file(directory.join("catalog/all.catalog")).unwrap();
-    set_store(&mut cluster, &LOG_NODES[..1], &copy);
-    // The second start finds the cache that the first has written.
-    for _ in 0..2 {
-        let start = cluster.get_node(LOG_NODES[0]).build_command();
-        expect_failure(start, copy.to_str().unwrap()).await;
-    }
+async fn empty_disks_do_not_confirm_an_outdated_copy_to_each_other() {
+    let (mut cluster, copy) = prepare_outdated_move().await;
+    cluster.get_node_mut(LOG_NODES[1]).wipe_disk().unwrap();
+    expect_unconfirmed_starts(&mut cluster, &LOG_NODES[..2], &copy).await;
+}
 
-    // No peer can supply the log again.
-    for &name in &LOG_NODES[1..] {
-        cluster.get_node_mut(name).kill_process().unwrap();
+#[tokio::test]
+async fn empty_disk_with_a_new_address_or_id_waits_until_the_operator_vouches_for_the_store() {
+    let (mut cluster, copy) = prepare_outdated_move().await;
+    let new_node = NodeName::LogNode(NodeId(9));
+    cluster.add_node(new_node, "rack-9").unwrap();
+    set_store(&mut cluster, &[new_node], &copy);
+    cluster.get_node_mut(LOG_NODES[0]).address = cluster.allocate_address().unwrap();
+    expect_unconfirmed_starts(&mut cluster, &[LOG_NODES[0], new_node], &copy).await;
+
+    let node = cluster.get_node_mut(LOG_NODES[1]);
+    node.wipe_disk().unwrap();
+    node.arguments.push("--replace-generation=1".into());
+    cluster.start_node(LOG_NODES[1]).await.unwrap();
+    for name in [LOG_NODES[0], new_node] {
+        cluster.wait_until_ready(name).await.unwrap();
     }
-    set_store(&mut cluster, &LOG_NODES[..1], &store);
-    cluster.start_node(LOG_NODES[0]).await.unwrap();
-    wait_until("the replica still has the log", has_log).await;
+}
+
+#[tokio::test]
+async fn rebooted_disk_that_predates_an_outdated_copy_does_not_register_on_it() {
+    let (mut cluster, client, store) = start_log_nodes(&[]).await;
+    cluster.stop_node(LOG_NODES[2]).await.unwrap();
+    let copy = copy_store(&cluster, &store, "copy").await;
+    create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
+    cluster.stop_nodes().await.unwrap();
+    set_store(&mut cluster, &LOG_NODES, &copy);
+    std::fs::remove_dir_all(&cluster.get_node(LOG_NODES[2]).runtime_directory).unwrap();
+    expect_unconfirmed_starts(&mut cluster, &LOG_NODES[2..], &copy).await;
+}
+
+#[tokio::test]
+async fn empty_disk_starts_on_a_moved_store_beside_a_dead_node() {
+    let (mut cluster, _, store) = start_log_nodes(&[]).await;
+    cluster.stop_nodes().await.unwrap();
+    let copy = copy_store(&cluster, &store, "copy").await;
+    set_store(&mut cluster, &LOG_NODES, &copy);
+    cluster.get_node_mut(LOG_NODES[1]).wipe_disk().unwrap();
+    for &name in &LOG_NODES[..2] {
+        cluster.start_node(name).await.unwrap();
+    }
+    let address = cluster.get_node(LOG_NODES[0]).address.to_string();
+    let arguments = [
+        "timeline",
+        "create",
+        "--no-consumer",
+        "--timeout=90s",
+        "--nodes",
+        &address,
+    ];
+    expect_success(build_command(cluster.get_directory(), &arguments), b"").await;
 }

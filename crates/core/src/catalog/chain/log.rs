@@ -25,6 +25,8 @@ pub(super) struct ChainLog {
     /// `None` for a client.
     pub(super) node: Option<NodeId>,
     pub(super) actions: Vec<ChainAction>,
+    /// See [`super::CatalogChain::set_store_confirmed`].
+    pub(super) is_store_confirmed: bool,
     /// The log node whose earlier processes may have left an unverified batch in the store.
     restarted_node: Option<NodeId>,
     nonce: u64,
@@ -46,6 +48,7 @@ impl ChainLog {
             restarted_node,
             node: None,
             actions: Vec::new(),
+            is_store_confirmed: true,
             nonce,
             planned_count: 0,
             head,
@@ -59,6 +62,15 @@ impl ChainLog {
 
     pub(super) fn get_head(&self) -> &Arc<Catalog> {
         &self.head
+    }
+
+    pub(super) fn build_unverified_catalog(&self) -> Arc<Catalog> {
+        let mut catalog = self.head.clone();
+        for (stored, _) in &self.pending {
+            (Arc::make_mut(&mut catalog).apply_batches(std::slice::from_ref(&stored.batch)))
+                .expect("the pending batches follow the head");
+        }
+        catalog
     }
 
     /// Returns the version of the last pending batch, or else that of the head.

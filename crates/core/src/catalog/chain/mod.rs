@@ -143,6 +143,17 @@ impl CatalogChain {
         self.log.node = Some(node);
     }
 
+    /// While `is_confirmed` is false, only a node that has verified a batch vouches for it. Any number of
+    /// nodes may have been started on a copy of the store, and they would verify each other.
+    pub fn set_store_confirmed(&mut self, is_confirmed: bool) {
+        self.log.is_store_confirmed = is_confirmed;
+    }
+
+    /// Returns the head with the pending batches, as a client of this process's store would load it.
+    pub fn build_unverified_catalog(&self) -> Arc<Catalog> {
+        self.log.build_unverified_catalog()
+    }
+
     /// Returns the latest version on which the process may act.
     pub fn get_head(&self) -> &Arc<Catalog> {
         self.log.get_head()

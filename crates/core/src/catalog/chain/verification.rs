@@ -46,6 +46,9 @@ pub(super) fn verify_batches<'a>(
             }
         }
     }
+    if !log.is_store_confirmed {
+        verifiers.clear();
+    }
     let mut matched_versions =
         Vec::from_iter(verifiers.values().map(|verifier| verifier.matched_version));
     matched_versions.sort_unstable();
