@@ -100,11 +100,38 @@ impl Client {
         Self::connect_with_scope(settings, CatalogScope::All, query).await
     }
 
-    /// Like [`Self::connect`], but if no node can bring its catalog up to date, it accepts an outdated
+    /// Like [`Self::connect`], but if the catalog cannot be brought up to date, it accepts an outdated
     /// one and also returns the cause.
     #[doc(hidden)]
     pub async fn connect_for_diagnosis(
         settings: &ClientSettings,
+    ) -> Result<(Self, Option<ClientError>), ClientError> {
+        let query = CatalogQuery {
+            accepts_outdated_listing: true,
+            ..CatalogQuery::default()
+        };
+        let (client, cause) = Self::connect_with_fallback(settings, query).await?;
+        let store_error = client.catalog.compare_with_nodes().await.err();
+        Ok((client, cause.or(store_error.map(Into::into))))
+    }
+
+    /// Like [`Self::connect`], but if no node can verify its store's catalog, it accepts that of a node
+    /// which runs alone and also returns the cause. The caller may only print that catalog.
+    #[doc(hidden)]
+    pub async fn connect_for_listing(
+        settings: &ClientSettings,
+    ) -> Result<(Self, Option<ClientError>), ClientError> {
+        let query = CatalogQuery {
+            accepts_unverified_listing: true,
+            ..CatalogQuery::default()
+        };
+        Self::connect_with_fallback(settings, query).await
+    }
+
+    /// Repeats a listing that the nodes have failed with the options of `query`.
+    async fn connect_with_fallback(
+        settings: &ClientSettings,
+        mut query: CatalogQuery,
     ) -> Result<(Self, Option<ClientError>), ClientError> {
         let has_nodes = !settings.nodes.is_empty();
         if has_nodes {
@@ -115,11 +142,7 @@ impl Client {
             Err(error) if has_nodes => error,
             result => return Ok((result?, None)),
         };
-        let query = CatalogQuery {
-            has_all_timelines: true,
-            accepts_outdated_listing: true,
-            ..CatalogQuery::default()
-        };
+        query.has_all_timelines = true;
         let client = Self::connect_with_scope(settings, CatalogScope::All, query).await?;
         Ok((client, Some(cause)))
     }

@@ -20,6 +20,7 @@ use walbroker_core::{NodeId, TimelineId};
 use walbroker_proto::Transport;
 use walbroker_remote_store::{CatalogClient, StoreError};
 
+use crate::page_handover::wait_for_page_handover;
 use crate::{Clock, LogReader, ReplicaError};
 
 /// Bounds how long a frozen node delays a round.
@@ -46,6 +47,7 @@ enum SilentNodePolicy {
 
 /// Changes the fleet. It needs write access to the catalog and an administrator's certificate.
 pub struct FleetClient {
+    transport: Transport,
     catalog: CatalogClient,
     reader: LogReader,
     limits: MoveLimits,
@@ -55,7 +57,8 @@ impl FleetClient {
     /// Creates a client in a tokio runtime. `catalog` must hold every timeline.
     pub fn new(transport: Transport, catalog: CatalogClient, limits: MoveLimits) -> Self {
         Self {
-            reader: LogReader::start(transport, catalog.clone(), PROBE_TIMEOUT),
+            reader: LogReader::start(transport.clone(), catalog.clone(), PROBE_TIMEOUT),
+            transport,
             catalog,
             limits,
         }
@@ -112,6 +115,14 @@ impl FleetClient {
         report_progress: impl FnMut(&FleetProgress),
     ) -> Result<FleetProgress, FleetError> {
         let progress = self.run_drain(nodes, policy, report_progress).await?;
+        // A drained page server follows its shards, but a removed one drops them.
+        wait_for_page_handover(
+            &self.transport,
+            &self.catalog,
+            nodes,
+            self.limits.stall_timeout,
+        )
+        .await?;
         self.catalog
             .set_node_states(nodes, NodeState::Removed)
             .await?;

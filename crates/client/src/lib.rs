@@ -7,6 +7,7 @@ mod consumer;
 mod error;
 pub mod fleet;
 mod pacer;
+mod page_handover;
 mod page_reader;
 pub mod progress;
 mod reader;

@@ -120,10 +120,7 @@ async fn run_incarnation(
             tracing::warn!(%error, "cannot record the format version of data_directory");
         }
         let (transport, catalog) = (context.transport.clone(), inputs.catalog.clone());
-        let (cluster, address) = (
-            catalog.get_catalog().get_cluster_id(),
-            registration.address.clone(),
-        );
+        let address = registration.address.clone();
         let mut guard = StoreGuard::new(
             settings.fleet.id,
             transport.clone(),
@@ -141,7 +138,7 @@ async fn run_incarnation(
             settings.fleet.id,
         );
         let mut server =
-            NodeServer::start(transport, listener, cluster, registration, early_routes);
+            NodeServer::start(transport, listener, catalog, registration, early_routes);
         match startup::recover_node(settings, context, &server, &address, inputs, &mut guard).await
         {
             Ok(recovered) => Ok((server, guard, recovered)),

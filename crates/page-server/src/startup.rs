@@ -91,7 +91,6 @@ pub async fn run_page_server(
     });
     let starting = async {
         let catalog = opening.await??;
-        let cluster = catalog.get_catalog().get_cluster_id();
         let early_routes = {
             // The links to other nodes must not wait for the event loop.
             let _runtime_guard = background.enter();
@@ -109,7 +108,7 @@ pub async fn run_page_server(
             NodeServer::start(
                 transport.clone(),
                 listener,
-                cluster,
+                catalog.clone(),
                 registration,
                 early_routes,
             )

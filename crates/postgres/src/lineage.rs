@@ -6,6 +6,7 @@ use std::iter::successors;
 use walbroker_client::{Client, ClientError};
 use walbroker_core::catalog::{CatalogError, TimelineLink, TimelineSpec};
 use walbroker_core::{Lsn, TimelineId};
+use walbroker_remote_store::StoreError;
 
 use crate::PostgresError;
 use crate::history::History;
@@ -25,6 +26,10 @@ pub(crate) async fn look_up_timeline(
         Ok(spec) => Ok(Entry::Live(spec)),
         Err(ClientError::Catalog(CatalogError::DeletedTimeline(_))) => Ok(Entry::Deleted),
         Err(ClientError::Catalog(CatalogError::UnknownTimeline(_))) => Ok(Entry::Unknown),
+        // A recovery from the bucket alone must find the end of its lineage.
+        Err(ClientError::Store(error)) if matches!(*error, StoreError::UnconfirmedDenial(_)) => {
+            Ok(Entry::Unknown)
+        }
         Err(error) => Err(error),
     }
 }

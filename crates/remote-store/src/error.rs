@@ -77,6 +77,10 @@ pub enum StoreError {
     )]
     NotInitialized { store: String },
     #[error(
+        "the object store's catalog has no timeline {0}, but no node answers to confirm that it is current"
+    )]
+    UnconfirmedDenial(walbroker_core::TimelineId),
+    #[error(
         "the object store {store} lacks version {version} of the catalog of cluster {cluster} as this node has applied it. {WRONG_STORE_REMEDY}"
     )]
     WrongStore {
@@ -123,6 +127,7 @@ impl StoreError {
                 | Self::Suspended { .. }
                 | Self::Conflict { .. }
                 | Self::UnconfirmedAbsence { .. }
+                | Self::UnconfirmedDenial(_)
                 | Self::Unverified { .. }
                 | Self::WritesSuspended(_)
                 | Self::Contention { .. }

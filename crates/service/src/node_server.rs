@@ -4,19 +4,29 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::seq::SliceRandom;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status};
+use walbroker_core::NodeId;
 use walbroker_core::admission::ProbeResult;
-use walbroker_core::catalog::NodeRegistration;
-use walbroker_core::{ClusterId, NodeId};
+use walbroker_core::catalog::{Catalog, NodeRegistration, NodeSpec, NodeState};
 use walbroker_proto::v1::node_client::NodeClient;
-use walbroker_proto::v1::{IdentifyProcessRequest, IdentifyProcessResponse, node_server};
-use walbroker_proto::{DeferredRoutes, Routes, Transport, TransportError};
+use walbroker_proto::v1::{
+    IdentifyPeerRequest, IdentifyProcessRequest, IdentifyProcessResponse, node_server,
+};
+use walbroker_proto::{DeferredRoutes, Identity, Routes, Transport, TransportError};
+use walbroker_remote_store::CatalogClient;
 
 /// A process that is silent for this long counts as hung. It allows one retransmitted SYN.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// It delays a start only while all the asked peers are silent.
+const PEER_PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_PROBING_PEER_COUNT: usize = 5;
 
 /// Dropping it closes the listener and every connection.
 pub struct NodeServer {
@@ -34,19 +44,20 @@ impl NodeServer {
     pub fn start(
         transport: Transport,
         listener: TcpListener,
-        cluster: ClusterId,
+        catalog: CatalogClient,
         registration: NodeRegistration,
         early_routes: Routes,
     ) -> Self {
         let service = IdentityService {
             transport: transport.clone(),
             response: IdentifyProcessResponse {
-                cluster: Some(cluster.into()),
+                cluster: Some(catalog.get_catalog().get_cluster_id().into()),
                 node: registration.id.0,
                 process: rand::random(),
                 is_stalled: false,
             },
             is_stalled: Arc::default(),
+            catalog,
         };
         let is_bound_address = (listener.local_addr())
             .is_ok_and(|address| address.to_string() == registration.address);
@@ -104,19 +115,39 @@ impl NodeServer {
         if self.is_bound_address && address == self.registration.address {
             return ProbeResult::ThisProcess;
         }
-        let request = async {
-            let channel = self.service.transport.create_node_channel(address);
-            let mut client = NodeClient::new(channel.ok()?);
-            Some(client.identify_process(IdentifyProcessRequest {}).await)
-        };
+        self.classify_answer(self.service.identify_address(address).await)
+    }
+
+    /// Finds whom other nodes reach at the registered address of this node.
+    pub(crate) async fn probe_through_peers(&self, catalog: &Catalog) -> ProbeResult {
+        let node = self.registration.id;
+        let is_peer = |spec: &&NodeSpec| spec.id != node && spec.state != NodeState::Removed;
+        let mut peers = Vec::from_iter(catalog.iter_nodes().filter(is_peer));
+        peers.shuffle(&mut rand::rng());
+        let mut calls = FuturesUnordered::new();
+        for spec in peers.into_iter().take(MAX_PROBING_PEER_COUNT) {
+            calls.push(async move {
+                let identity = Identity::from_node(spec.role, spec.id);
+                let channel = (self.service.transport).create_lazy_channel(&spec.address, identity);
+                let mut client = NodeClient::new(channel.ok()?);
+                let call = client.identify_peer(IdentifyPeerRequest { node: node.0 });
+                timeout(PEER_PROBE_TIMEOUT, call).await.ok()?.ok()
+            });
+        }
+        while let Some(answer) = calls.next().await {
+            if answer.is_some() {
+                return self.classify_answer(answer.map(Response::into_inner));
+            }
+        }
+        ProbeResult::Silent
+    }
+
+    fn classify_answer(&self, answer: Option<IdentifyProcessResponse>) -> ProbeResult {
         let own = &self.service.response;
-        match tokio::time::timeout(PROBE_TIMEOUT, request).await {
-            Ok(Some(Ok(response))) => match response.into_inner() {
-                answer if answer.process == own.process => ProbeResult::ThisProcess,
-                answer if answer.cluster != own.cluster => ProbeResult::Foreign,
-                answer if answer.is_stalled => ProbeResult::Silent,
-                answer => ProbeResult::Node(NodeId(answer.node)),
-            },
+        match answer {
+            Some(answer) if answer.process == own.process => ProbeResult::ThisProcess,
+            Some(answer) if answer.cluster != own.cluster => ProbeResult::Foreign,
+            Some(answer) if !answer.is_stalled => ProbeResult::Node(NodeId(answer.node)),
             _ => ProbeResult::Silent,
         }
     }
@@ -127,10 +158,44 @@ struct IdentityService {
     transport: Transport,
     response: IdentifyProcessResponse,
     is_stalled: Arc<AtomicBool>,
+    catalog: CatalogClient,
+}
+
+impl IdentityService {
+    async fn identify_address(&self, address: &str) -> Option<IdentifyProcessResponse> {
+        let mut client = NodeClient::new(self.transport.create_node_channel(address).ok()?);
+        let call = client.identify_process(IdentifyProcessRequest {});
+        Some(timeout(PROBE_TIMEOUT, call).await.ok()?.ok()?.into_inner())
+    }
 }
 
 #[tonic::async_trait]
 impl node_server::Node for IdentityService {
+    async fn identify_peer(
+        &self,
+        request: Request<IdentifyPeerRequest>,
+    ) -> Result<Response<IdentifyProcessResponse>, Status> {
+        let (node, catalog) = (NodeId(request.get_ref().node), self.catalog.get_catalog());
+        let identity = self.transport.get_identity(&request)?;
+        if ![
+            Identity::Unrestricted,
+            Identity::LogNode(node),
+            Identity::PageServer(node),
+        ]
+        .contains(&identity)
+        {
+            return Err(Status::permission_denied(format!(
+                "{identity} is not node {node}"
+            )));
+        }
+        let spec =
+            (catalog.require_node(node)).map_err(|error| Status::not_found(error.to_string()))?;
+        let answer = self.identify_address(&spec.address).await;
+        answer
+            .map(Response::new)
+            .ok_or_else(|| Status::unavailable(format!("no node answers at {}", spec.address)))
+    }
+
     async fn identify_process(
         &self,
         request: Request<IdentifyProcessRequest>,

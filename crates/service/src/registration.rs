@@ -44,6 +44,15 @@ impl NodeServer {
             loop {
                 current = retry_transient(|| catalog.refresh_for_registration()).await?;
                 current.plan_batch([registration.clone()])?;
+                if let Some(generation) = request.find_undecided_generation(&current) {
+                    let (node, version) = (self.registration.id, current.get_version());
+                    let read = || {
+                        catalog
+                            .get_store()
+                            .read_node_history(node, version, generation)
+                    };
+                    request.cancel_refused_commits(&retry_transient(read).await?);
+                }
                 let probes = self.probe_addresses(&current).await;
                 let request_count = request.disk.history.requests.len();
                 let plan = request.plan_commit(&current, probes);
@@ -81,11 +90,17 @@ impl NodeServer {
     async fn probe_addresses(&self, catalog: &Catalog) -> ProbeResults {
         let address = &self.registration.address;
         let advertised = self.probe_address(address).await;
-        let registered = match catalog.get_node(self.registration.id) {
+        let mut registered = match catalog.get_node(self.registration.id) {
             Some(spec) if spec.address == *address => advertised,
             Some(spec) => self.probe_address(&spec.address).await,
             None => ProbeResult::Silent,
         };
+        // A clone that has the address of its original reaches only itself there.
+        if registered == ProbeResult::ThisProcess
+            && self.probe_through_peers(catalog).await == ProbeResult::Node(self.registration.id)
+        {
+            registered = ProbeResult::Node(self.registration.id);
+        }
         ProbeResults {
             advertised,
             registered,
@@ -107,3 +122,6 @@ impl NodeServer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -13,7 +13,7 @@ use walbroker_core::{NodeId, RackKey};
 use walbroker_proto::Transport;
 use walbroker_remote_store::CatalogClient;
 
-use crate::catalog::open_catalog;
+use crate::catalog::{open_catalog, read_catalog};
 use crate::output::{OutputArguments, format_optional, format_role, format_table};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -102,10 +102,9 @@ struct NodeRow<'a> {
 
 pub(crate) async fn run_node_command(command: NodeCommand) -> anyhow::Result<()> {
     match command {
-        NodeCommand::List(arguments) => print_nodes(
-            &arguments.open_client().await?.get_catalog(),
-            arguments.output,
-        ),
+        NodeCommand::List(arguments) => {
+            print_nodes(&*read_catalog(&arguments.client).await?, arguments.output)
+        }
         NodeCommand::Activate { selection, catalog } => {
             Transport::new(&catalog.client.transport)?.require_administrator()?;
             let client = catalog.open_client().await?;

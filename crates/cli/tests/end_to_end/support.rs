@@ -234,3 +234,15 @@ pub async fn expect_failure(command: Command, expected_message: &str) {
         "expected {expected_message:?} in:\n{message}"
     );
 }
+
+/// Returns the output of a command that must succeed and log `expected_message`.
+pub async fn expect_warning(command: std::process::Command, expected_message: &str) -> String {
+    let mut command = tokio::process::Command::from(command);
+    let output = command.kill_on_drop(true).output().await.unwrap();
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.success() && log.contains(expected_message),
+        "{log}"
+    );
+    String::from_utf8(output.stdout).unwrap()
+}

@@ -8,9 +8,9 @@ use rand::seq::SliceRandom;
 use tonic::Status;
 use walbroker_core::CatalogVersion;
 use walbroker_core::catalog::{Catalog, NodeState};
-use walbroker_proto::Transport;
 use walbroker_proto::v1::WatchCatalogRequest;
 use walbroker_proto::v1::catalog_client::CatalogClient as GrpcClient;
+use walbroker_proto::{Identity, Transport};
 use walbroker_remote_store::{CatalogClient, CatalogVersionSource};
 
 use super::calls::{NodeCaller, Target};
@@ -30,6 +30,8 @@ impl CatalogVersionSource for NodeCaller {
         let nodes = (catalog.iter_nodes()).filter(|spec| spec.state != NodeState::Removed);
         let mut targets = Vec::from_iter(nodes.map(Target::from));
         targets.shuffle(&mut rand::rng());
+        // A firewall may admit a writer only to the log nodes.
+        targets.sort_by_key(|target| matches!(target.identity, Some(Identity::PageServer(_))));
         targets.truncate(MAX_TARGET_COUNT);
         let start_call = move |channel| async move {
             let request = WatchCatalogRequest {

@@ -320,6 +320,7 @@ impl Watcher {
             query.min_version = query.min_version.max(other.min_version);
             query.needs_latest |= other.needs_latest;
             query.accepts_outdated_listing |= other.accepts_outdated_listing;
+            query.accepts_unverified_listing |= other.accepts_unverified_listing;
         }
         query.timelines.sort_unstable();
         query.timelines.dedup();
@@ -333,6 +334,7 @@ impl Watcher {
             use_stored_format: true,
             accepts_batch_prefixes: true,
             accepts_outdated_listing: query.accepts_outdated_listing,
+            accepts_unverified_listing: query.accepts_unverified_listing,
         }
     }
 

@@ -53,14 +53,16 @@ impl Catalog {
 
     /// Iterates in id order over the tombstones that are not archived.
     pub fn iter_tombstones(&self) -> impl ExactSizeIterator<Item = TimelineId> {
-        self.tombstones.iter().copied()
+        self.tombstones.keys().copied()
     }
 
     /// Returns a copy for planning changes, in which the archived `timelines` have tombstones.
     #[must_use]
     pub fn with_archived_tombstones(&self, timelines: Vec<TimelineId>) -> Self {
         let mut catalog = self.clone();
-        catalog.tombstones.extend(timelines);
+        for timeline in timelines {
+            catalog.tombstones.entry(timeline).or_default();
+        }
         catalog
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use imbl::{ordmap, ordset};
+use imbl::ordmap;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
@@ -10,7 +10,7 @@ use super::{
     Archival, Catalog, CatalogPosition, CatalogScope, ExtensionChanges, FollowerTable,
     MAX_TOMBSTONE_COUNT, NodeSpec, ShardSpec, TimelineSpec,
 };
-use crate::{BatchId, CatalogVersion, ClusterId, ShardId, TimelineId};
+use crate::{BatchId, CatalogVersion, ClusterId, ShardId, TenantId, TimelineId};
 
 /// The entries that changed from `base_version` to `version`. A snapshot is a batch whose
 /// `base_version` is 0.
@@ -34,6 +34,10 @@ pub struct Batch {
     /// [`Catalog::get_recovery_version`], if it has changed. Version 0.4.0 ignores it.
     #[serde(skip)]
     pub recovery_version: Option<CatalogVersion>,
+    /// The tenant of each of `removed_timelines`. It is empty if `base_version` has all those
+    /// timelines. Version 0.4.0 ignores it.
+    #[serde(skip)]
+    pub tombstone_tenants: Vec<Option<TenantId>>,
 }
 
 /// What is stored after the body of a [`Batch`], where version 0.2.0 ignores it. A batch of that
@@ -164,10 +168,16 @@ impl Catalog {
                 None => batch.removed_timelines.push(timeline),
             }
         }
+        let mut needs_tenants = false;
         for item in previous.tombstones.diff(&self.tombstones) {
-            if let ordset::DiffItem::Add(timeline) = item {
-                batch.removed_timelines.push(*timeline);
+            if let ordmap::DiffItem::Add(&timeline, tenant) = item {
+                batch.removed_timelines.push(timeline);
+                needs_tenants |= tenant.is_some() && previous.get_timeline(timeline).is_none();
             }
+        }
+        if needs_tenants {
+            let get_tenant = |timeline| *self.tombstones.get(timeline)?;
+            batch.tombstone_tenants = batch.removed_timelines.iter().map(get_tenant).collect();
         }
         batch
     }
@@ -204,11 +214,12 @@ impl Catalog {
                 next.put_timeline(*spec);
             }
             next.extension.apply_changes(&batch.extension.changes);
-            for &timeline in &batch.removed_timelines {
+            for (index, &timeline) in batch.removed_timelines.iter().enumerate() {
                 if batch.extension.is_scoped {
                     next.remove_timeline(timeline);
                 } else {
-                    next.put_tombstone(timeline);
+                    let tenant = batch.tombstone_tenants.get(index).copied().flatten();
+                    next.put_tombstone(timeline, tenant);
                 }
             }
             if let Some(archival) = &batch.extension.archival {

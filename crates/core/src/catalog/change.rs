@@ -153,7 +153,7 @@ impl Catalog {
             Change::DeletePredecessor(timeline) => {
                 if !self.is_deleted(timeline) {
                     let is_postgres = self.require_timeline(timeline)?.is_postgres();
-                    self.put_tombstone(timeline);
+                    self.put_tombstone(timeline, None);
                     if is_postgres {
                         self.update_lineage_gaps(timeline);
                     }

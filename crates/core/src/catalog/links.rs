@@ -40,7 +40,7 @@ impl TimelineId {
     }
 
     /// Returns a range that contains every id of this lineage.
-    fn get_lineage_range(self) -> RangeInclusive<Self> {
+    pub(super) fn get_lineage_range(self) -> RangeInclusive<Self> {
         self.with_postgres_timeline(0)..=self.with_postgres_timeline(u32::MAX)
     }
 

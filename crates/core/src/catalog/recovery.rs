@@ -70,8 +70,8 @@ impl Catalog {
                 next.put_timeline(*spec);
             }
         }
-        for &timeline in &known.tombstones {
-            next.put_tombstone(timeline);
+        for (&timeline, &tenant) in &known.tombstones {
+            next.put_tombstone(timeline, tenant);
         }
         // After a commit on the restored chain, each history has timelines that the other lacks.
         let links = (self.extension.links.iter()).chain(&known.extension.links);

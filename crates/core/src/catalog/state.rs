@@ -3,8 +3,8 @@
 use std::iter::once;
 use std::sync::Arc;
 
+use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
-use imbl::{OrdMap, OrdSet};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +13,7 @@ use super::{
     ConsumerSpec, FollowerTable, NodeSpec, NodeState, ShardSpec, TimelineSpec, TombstoneArchive,
 };
 use crate::progress::NodeRole;
-use crate::{BatchId, CatalogVersion, ClusterId, NodeId, ShardId, TimelineId};
+use crate::{BatchId, CatalogVersion, ClusterId, NodeId, ShardId, TenantId, TimelineId};
 
 /// Which timelines a [`Catalog`] holds. Every scope holds all nodes and shards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,7 +64,8 @@ pub struct Catalog {
     pub(super) nodes: OrdMap<NodeId, NodeSpec>,
     pub(super) shards: OrdMap<ShardId, ShardSpec>,
     pub(super) followers: Arc<FollowerTable>,
-    pub(super) tombstones: OrdSet<TimelineId>,
+    /// Each with its tenant, which a snapshot of version 0.4.0 lacks.
+    pub(super) tombstones: OrdMap<TimelineId, Option<TenantId>>,
     /// A version, and its [`super::BatchExtension::content_version`].
     pub(super) last_recovery: Option<(CatalogVersion, CatalogVersion)>,
     pub(super) recovery_version: CatalogVersion,
@@ -223,7 +224,7 @@ impl Catalog {
     /// Returns whether `timeline` has a tombstone that is not archived. Node and fleet scopes hold
     /// no tombstones.
     pub fn is_deleted(&self, timeline: TimelineId) -> bool {
-        self.tombstones.contains(&timeline)
+        self.tombstones.contains_key(&timeline)
     }
 
     /// Returns the number of timelines in scope.
@@ -316,11 +317,17 @@ impl Catalog {
         }
     }
 
-    pub(super) fn put_tombstone(&mut self, timeline: TimelineId) {
+    /// `tenant` is needed only if the catalog has never held the timeline.
+    pub(super) fn put_tombstone(&mut self, timeline: TimelineId, tenant: Option<TenantId>) {
+        if self.scope.includes_id(timeline) {
+            let tenant = self
+                .get_timeline(timeline)
+                .map(|spec| spec.tenant)
+                .or(tenant);
+            let entry = self.tombstones.entry(timeline).or_default();
+            *entry = entry.or(tenant);
+        }
         self.remove_timeline(timeline);
         self.extension.remove_timeline(timeline);
-        if self.scope.includes_id(timeline) {
-            self.tombstones.insert(timeline);
-        }
     }
 }

@@ -123,7 +123,6 @@ impl CatalogView {
             let was_visible = self.is_visible(&previous, timeline);
             let is_selected = match &self.selection {
                 Some(selection) => selection.contains(&timeline),
-                // A tombstone has no tenant, so only the deletion of a visible timeline is shown.
                 None => was_visible || self.is_visible(source, timeline),
             };
             if is_selected {
@@ -165,14 +164,24 @@ impl CatalogView {
         spec.is_some_and(|spec| self.tenant.is_none_or(|tenant| tenant == spec.tenant))
     }
 
+    /// A tombstone without a tenant is hidden from all tenants, as an archived one is.
+    fn is_deletion_visible(&self, timeline: TimelineId) -> bool {
+        let source = &self.source;
+        let Some(tenant) = self.tenant else {
+            return source.is_deleted(timeline) || source.is_lineage_gap(timeline);
+        };
+        source.tombstones.get(&timeline) == Some(&self.tenant)
+            || source.is_lineage_gap(timeline)
+                && (source.timelines.range(timeline.get_lineage_range()))
+                    .any(|(id, spec)| id.has_lineage_of(timeline) && spec.tenant == tenant)
+    }
+
     /// Adds `timeline` or its tombstone to the next batch, and returns false if it has neither.
     fn report_timeline(&mut self, timeline: TimelineId, was_visible: bool) -> bool {
         let source = &self.source;
         // The tombstone of a timeline that was visible may already be archived.
-        let is_known = self.is_visible(source, timeline)
-            || was_visible
-            || source.is_deleted(timeline)
-            || source.is_lineage_gap(timeline);
+        let is_known =
+            self.is_visible(source, timeline) || was_visible || self.is_deletion_visible(timeline);
         if is_known {
             self.unsent.insert(timeline);
             self.visible

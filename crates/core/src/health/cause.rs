@@ -119,6 +119,9 @@ define_causes! {
     StoreUnconfirmed, "store_unconfirmed", Degraded,
     "the node's uploads and checkpoints do not count, because no other log node verifies them",
     "Start the log nodes that are down. In an upgrade from 0.3.0, upgrade a second one.";
+    CatalogUnverified, "catalog_unverified", Degraded,
+    "the node applies no catalog change, because too few other nodes find the next one in their object stores",
+    "Start the nodes that are down, restore their access to the store, and check that all nodes use one bucket.";
     StoreSlow, "store_slow", Degraded,
     "the object store is slower than the writers, which are slowed to its rate",
     "Raise the bandwidth to the store, or add log nodes.";

@@ -10,8 +10,10 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::PutOptions;
 use walbroker_core::catalog::chain::{BatchRead, CommitInputs, ReadEnd, StoredBatch};
-use walbroker_core::catalog::{Batch, BatchError, Catalog, CatalogPosition, CatalogScope};
-use walbroker_core::{CatalogVersion, ClusterId, TimelineId};
+use walbroker_core::catalog::{
+    Batch, BatchError, Catalog, CatalogPosition, CatalogScope, NodeSpec,
+};
+use walbroker_core::{CatalogVersion, ClusterId, Generation, NodeId, TimelineId};
 
 use super::format::{HEADER_BYTES, decode_batch, decode_position, encode_batch};
 use crate::absence::ABSENCE_DELAYS;
@@ -269,6 +271,35 @@ impl RemoteStore {
     ) -> Result<bool, StoreError> {
         let batches = self.read_batches_after(version).await?;
         Ok((batches.iter()).any(|batch| batch.removed_timelines.contains(&timeline)))
+    }
+
+    /// Returns the entries that `node` has had up to `version`, back to one below `min_generation`. It
+    /// reads every batch since then.
+    pub async fn read_node_history(
+        &self,
+        node: NodeId,
+        version: CatalogVersion,
+        min_generation: Generation,
+    ) -> Result<Vec<NodeSpec>, StoreError> {
+        let mut batches = stream::iter((1..=version.0).rev())
+            .map(|version| self.read_existing_batch(CatalogVersion(version)))
+            .buffered(MAX_PARALLEL_READS as usize);
+        let mut entries = Vec::<NodeSpec>::new();
+        while entries
+            .last()
+            .is_none_or(|spec| spec.generation >= min_generation)
+            && let Some(stored) = batches.try_next().await?
+        {
+            entries.extend(
+                stored
+                    .batch
+                    .nodes
+                    .iter()
+                    .find(|spec| spec.id == node)
+                    .cloned(),
+            );
+        }
+        Ok(entries)
     }
 
     /// Returns every batch after `version` that existed when the call began.

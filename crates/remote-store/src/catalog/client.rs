@@ -164,9 +164,6 @@ impl CatalogClient {
         &self,
         timelines: &[TimelineId],
     ) -> Result<Arc<Catalog>, StoreError> {
-        let is_known = |catalog: &Catalog, timeline| {
-            catalog.get_timeline(timeline).is_some() || catalog.is_deleted(timeline)
-        };
         let catalog = self.get_catalog();
         let mut timelines = timelines.to_vec();
         timelines.retain(|&timeline| !is_known(&catalog, timeline));
@@ -200,11 +197,28 @@ impl CatalogClient {
         .await
     }
 
+    /// Updates a catalog from the store, and fails if a node has a version that the store lacks. Returns
+    /// false if no node has answered, so that the catalog rests on the store alone.
+    pub async fn compare_with_nodes(&self) -> Result<bool, StoreError> {
+        let Some(follower) = self.find_follower() else {
+            return Ok(true);
+        };
+        let is_confirmed = follower.confirm_head_with_nodes().await?;
+        follower.publish_head().await?;
+        Ok(is_confirmed)
+    }
+
     async fn run_query(&self, query: CatalogQuery) -> Result<Arc<Catalog>, StoreError> {
         match &self.source {
-            Source::Store(follower) => {
-                follower.confirm_head_with_nodes().await?;
-                follower.publish_head().await?;
+            Source::Store(_) => {
+                let (is_confirmed, catalog) =
+                    (self.compare_with_nodes().await?, self.get_catalog());
+                let mut timelines = query.timelines.into_iter();
+                if !is_confirmed
+                    && let Some(timeline) = timelines.find(|&id| !is_known(&catalog, id))
+                {
+                    return Err(StoreError::UnconfirmedDenial(timeline));
+                }
             }
             Source::Nodes(nodes) => nodes.send_query(query).await?,
         }
@@ -326,4 +340,8 @@ impl CatalogClient {
             }
         }
     }
+}
+
+fn is_known(catalog: &Catalog, timeline: TimelineId) -> bool {
+    catalog.get_timeline(timeline).is_some() || catalog.is_deleted(timeline)
 }

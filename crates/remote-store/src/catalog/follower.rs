@@ -241,23 +241,27 @@ impl CatalogFollower {
     }
 
     /// Like [`Self::confirm_head`], but also fails if a node has a version that the store denies.
-    pub(super) async fn confirm_head_with_nodes(&self) -> Result<(), StoreError> {
+    /// Returns false if the cluster has nodes and none has answered.
+    pub(super) async fn confirm_head_with_nodes(&self) -> Result<bool, StoreError> {
         // A confirmation already waits for the versions of the relay's sources.
         let Some(source) = (self.version_source.get()).filter(|_| !self.get_health().has_source)
         else {
-            return self.confirm_head().await;
+            return self.confirm_head().await.map(|()| true);
         };
         let head = self.get_head();
         let ((), version) =
             tokio::try_join!(self.confirm_head(), source.find_version(&head).map(Ok))?;
-        let version = version.unwrap_or_default();
+        let Some(version) = version else {
+            return Ok(head.iter_nodes().next().is_none());
+        };
         self.wait_for_version(version).await.map_err(|error| {
             StoreError::CatalogUnavailable(format!(
                 "a node has catalog version {version}, which the object store {} does not return. \
                  Its answers are wrong, or it is an outdated copy or restored from a backup ({error})",
                 self.store.get_location()
             ))
-        })
+        })?;
+        Ok(true)
     }
 
     pub(super) fn start_confirmation(

@@ -28,10 +28,11 @@ pub fn encode_batch(batch: &Batch) -> Bytes {
     );
     let consumer_versions = &batch.extension.changes.consumer_versions;
     match batch.recovery_version {
-        version if !consumer_versions.is_empty() => {
+        version if !(consumer_versions.is_empty() && batch.tombstone_tenants.is_empty()) => {
             let later_sections = (
                 (SECTION_VERSION, version),
                 (SECTION_VERSION, consumer_versions),
+                (SECTION_VERSION, &batch.tombstone_tenants),
             );
             BATCH_ENVELOPE.encode_value(&(id, batch, sections, later_sections))
         }
@@ -49,6 +50,7 @@ pub fn decode_batch(key: &str, encoded: &[u8]) -> Result<Batch, StoreError> {
     batch.trailer = take_section(key, &mut rest)?;
     batch.recovery_version = take_section(key, &mut rest)?;
     batch.extension.changes.consumer_versions = take_section(key, &mut rest)?;
+    batch.tombstone_tenants = take_section(key, &mut rest)?;
     Ok(batch)
 }
 
@@ -107,6 +109,13 @@ mod tests {
         assert_eq!(decode_batch("key", &encode_batch(&batch)).unwrap(), batch);
     }
 
+    #[test]
+    fn tombstone_tenants_are_stored() {
+        let batch = build_snapshot(&[1]);
+        assert!(matches!(batch.tombstone_tenants[..], [Some(_)]));
+        assert_eq!(decode_batch("key", &encode_batch(&batch)).unwrap(), batch);
+    }
+
     fn build_snapshot(ids: &[u128]) -> Batch {
         let mut catalog = Catalog::new(1.into());
         let registrations = (0..4).map(|id| NodeRegistration {
@@ -157,6 +166,8 @@ mod tests {
             let extension_offset = BATCH_ENVELOPE.encode_value(&([0u8; 16], &batch)).len() - 8;
             let sections = (SECTION_VERSION, &batch.extension);
             let trailer_offset = BATCH_ENVELOPE.encode_value(&([0u8; 16], &batch, sections)).len() - 8;
+            let last_section = postcard::to_stdvec(&(SECTION_VERSION, &batch.tombstone_tenants))?;
+            let last_section_offset = encoded.len() - 8 - last_section.len();
             let offset = index.index(encoded.len());
             prop_assert!(decode_batch("key", &encoded[..offset]).is_err());
             encoded[offset] ^= mask;
@@ -172,10 +183,10 @@ mod tests {
                 }
                 Err(error) => {
                     let is_version_error = matches!(error, StoreError::UnsupportedVersion { .. });
-                    let is_version_field = (4..8).contains(&offset) || [extension_offset, trailer_offset].contains(&offset);
+                    let is_version_field = (4..8).contains(&offset) || [extension_offset, trailer_offset, last_section_offset].contains(&offset);
                     prop_assert!(is_version_error || !is_version_field);
                     // A damaged length moves the start of the next section.
-                    prop_assert!(!is_version_error || (4..=trailer_offset).contains(&offset));
+                    prop_assert!(!is_version_error || (4..=last_section_offset).contains(&offset));
                 }
             }
         }

@@ -34,6 +34,8 @@ pub struct CatalogQuery {
     pub has_all_timelines: bool,
     /// Whether those timelines may come from a node that knows that it lacks a version.
     pub accepts_outdated_listing: bool,
+    /// Whether they may come from the store of a node that has no peer to verify it.
+    pub accepts_unverified_listing: bool,
     pub min_version: CatalogVersion,
     /// Whether the catalog must include every change committed before the query.
     pub needs_latest: bool,

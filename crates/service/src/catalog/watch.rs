@@ -10,7 +10,6 @@ use rustc_hash::FxHashSet;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::{Status, Streaming};
-use walbroker_core::catalog::chain::CatalogChain;
 use walbroker_core::catalog::{Catalog, CatalogView};
 use walbroker_core::flow::Reservation;
 use walbroker_core::{CatalogVersion, TimelineId};
@@ -82,6 +81,7 @@ impl CatalogService {
             view: Some(CatalogView::new(&head, tenant)),
             heads,
             head,
+            unverified_catalog: None,
             use_stored_format: None,
             accepts_batch_prefixes: false,
             unsent_update: None,
@@ -121,6 +121,8 @@ struct Watch {
     heads: watch::Receiver<Arc<Catalog>>,
     /// The source of `view`.
     head: Arc<Catalog>,
+    /// Replaces all later heads, which may belong to another history.
+    unverified_catalog: Option<Arc<Catalog>>,
     /// `None` only while another thread works on it.
     view: Option<CatalogView>,
     /// `None` until the first request.
@@ -222,6 +224,7 @@ impl Watch {
     /// Returns an estimate of the number of changed timelines.
     async fn follow_head(&mut self) -> usize {
         let head = self.heads.borrow_and_update().clone();
+        let head = self.unverified_catalog.clone().unwrap_or(head);
         let previous = std::mem::replace(&mut self.head, head.clone());
         if Arc::ptr_eq(&head, &previous) {
             return 0;
@@ -264,7 +267,8 @@ impl Watch {
             && !request.needs_latest
             && !request.accepts_outdated_listing
         {
-            confirm_listing(&self.follower).await.map_err(to_status)?;
+            let listing = confirm_listing(&self.follower, request.accepts_unverified_listing);
+            self.unverified_catalog = listing.await.map_err(to_status)?;
         }
         self.follow_head().await;
         let work_size = if has_all { usize::MAX } else { timelines.len() };
@@ -379,12 +383,22 @@ impl Watch {
 
 /// Confirms the head, but does not fail for a store outage alone: the node's peers then still relay
 /// every version, and clients must be able to connect.
-async fn confirm_listing(follower: &CatalogFollower) -> Result<(), StoreError> {
+/// Returns the store's catalog instead if `accepts_unverified` and no other node can verify it.
+async fn confirm_listing(
+    follower: &CatalogFollower,
+    accepts_unverified: bool,
+) -> Result<Option<Arc<Catalog>>, StoreError> {
     _ = timeout(LISTING_STORE_TIMEOUT, follower.confirm_head()).await;
-    let version = follower
-        .query_chain(CatalogChain::get_known_version)
+    let (version, is_alone) = follower
+        .query_chain(|chain| (chain.get_known_version(), chain.has_read_store_alone()))
         .await?;
-    follower.wait_for_version(version).await
+    if accepts_unverified && is_alone {
+        let catalog = follower.build_unverified_catalog().await?;
+        if catalog.get_version() >= version {
+            return Ok(Some(catalog));
+        }
+    }
+    follower.wait_for_version(version).await.map(|()| None)
 }
 
 fn describe_gap(min_version: CatalogVersion, version: CatalogVersion) -> String {

@@ -190,6 +190,10 @@ impl HealthMonitor {
             .clone()
             .into_iter()
             .collect();
+        let follower = self.catalog.find_follower();
+        if let Some(version) = follower.and_then(|it| it.get_health().overdue_version) {
+            (facts.conditions).push((Cause::CatalogUnverified, format!("version {version}")));
+        }
         let (findings, timeline_findings) = diagnose_process(&facts);
         let findings = findings.into_iter().map(|it| it.with_node(self.node));
         self.health.set_findings(findings.collect());

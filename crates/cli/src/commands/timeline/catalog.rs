@@ -11,7 +11,7 @@ use walbroker_core::catalog::{
 use walbroker_core::{Lsn, NodeId, SegmentSize, TenantId, TimelineId};
 use walbroker_remote_store::MAX_CHANGES_PER_COMMIT;
 
-use crate::catalog::{open_catalog, open_catalog_as_administrator};
+use crate::catalog::{open_catalog_as_administrator, read_catalog};
 use crate::output::{OutputArguments, format_optional, format_table};
 
 #[derive(clap::Args)]
@@ -174,7 +174,7 @@ pub(super) async fn create_timelines(arguments: CreateArguments) -> anyhow::Resu
 }
 
 pub(super) async fn list_timelines(arguments: ListArguments) -> anyhow::Result<()> {
-    let catalog = open_catalog(&arguments.client).await?.get_catalog();
+    let catalog = read_catalog(&arguments.client).await?;
     if let Some(node) = arguments.node {
         ensure!(
             catalog.get_node(node).is_some(),

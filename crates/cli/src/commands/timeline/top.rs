@@ -47,7 +47,10 @@ struct Ranking {
 }
 
 pub(super) async fn print_ranking(arguments: Arguments) -> anyhow::Result<()> {
-    let client = Client::connect(&arguments.client).await?;
+    let (client, catalog_error) = Client::connect_for_diagnosis(&arguments.client).await?;
+    if let Some(error) = catalog_error {
+        eprintln!("warning: the catalog may be outdated: {error}");
+    }
     let catalog = client.get_catalog_client().get_catalog();
     let request = ListWorstTimelinesRequest {
         cluster: catalog.get_cluster_id().to_string(),

@@ -3,9 +3,8 @@
 use std::path::PathBuf;
 
 use tokio::time::timeout;
-use walbroker_client::{Client, ClientError, ClientSettings, WriterOptions};
+use walbroker_client::{Client, ClientSettings, WriterOptions};
 use walbroker_core::TimelineId;
-use walbroker_core::catalog::CatalogError;
 use walbroker_core::protocol::Refusal;
 use walbroker_core::writer::{WriterError, WriterEvent};
 use walbroker_harness::faults::disk::snapshot_directory;
@@ -16,7 +15,8 @@ use walbroker_remote_store::{CatalogClient, CatalogScope, RemoteStore, StoreSett
 
 use super::fixture::Fixture;
 use crate::support::{
-    TIMEOUT, TestCluster, build_command, create_timelines, expect_failure, wait_until,
+    TIMEOUT, TestCluster, build_command, create_timelines, expect_failure, expect_warning,
+    wait_until,
 };
 
 const ABSENT_TIMELINE: TimelineId = TimelineId { high: 0, low: 1 };
@@ -39,22 +39,26 @@ async fn create_timeline_after_copy() -> (TestCluster, PathBuf, TimelineId) {
 }
 
 #[tokio::test]
-async fn known_issue_store_client_denies_a_timeline_that_its_store_hides_while_no_node_answers() {
+async fn store_client_denies_no_timeline_while_no_node_answers() {
     let (mut cluster, copy, timeline) = create_timeline_after_copy().await;
     cluster.stop_nodes().await.unwrap();
     let settings = ClientSettings::new(StoreSettings::from_directory(&copy));
-    let result = Client::connect(&settings)
-        .await
-        .unwrap()
-        .find_timeline(timeline)
-        .await;
-    let shows = matches!(
-        result,
-        Err(ClientError::Catalog(CatalogError::UnknownTimeline(_)))
-    );
+    let client = Client::connect(&settings).await.unwrap();
+    let error = client.find_timeline(timeline).await.unwrap_err();
+    assert!(error.is_transient(), "{error}");
+}
+
+/// Listings must work while all nodes are down.
+#[tokio::test]
+async fn known_issue_listing_omits_a_timeline_that_the_store_hides_while_no_node_answers() {
+    let (mut cluster, copy, timeline) = create_timeline_after_copy().await;
+    cluster.stop_nodes().await.unwrap();
+    let arguments = ["timeline", "list", "--store", copy.to_str().unwrap()];
+    let command = build_command(cluster.get_directory(), &arguments);
+    let listing = expect_warning(command, "no node answers").await;
     assert!(
-        shows,
-        "known issue no longer shows: the lookup does not deny the timeline; remove it from the README and invert this test"
+        !listing.contains(&timeline.to_string()),
+        "known issue no longer shows: the listing has the timeline; remove it from the README and invert this test"
     );
 }
 
@@ -88,6 +92,12 @@ async fn store_client_neither_denies_nor_omits_a_timeline_that_only_the_nodes_sh
         "outdated copy",
     )
     .await;
+    let status = cluster
+        .run_command(&["status", "--store", arguments[3]])
+        .await;
+    assert!(status.contains("outdated copy"), "{status}");
+    let command = cluster.build_command(&["timeline", "top", "--store", arguments[3]]);
+    expect_warning(command, "outdated copy").await;
 }
 
 #[tokio::test]

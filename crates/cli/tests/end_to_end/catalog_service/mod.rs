@@ -2,6 +2,7 @@
 
 pub mod fixture;
 mod lookups;
+mod removals;
 mod store_faults;
 
 use std::time::Duration;

@@ -5,7 +5,7 @@ use walbroker_remote_store::HistoryFile;
 
 use super::recovery::*;
 use super::*;
-use crate::support::build_command;
+use crate::support::{build_command, expect_warning};
 
 fn change_addresses(cluster: &mut TestCluster, names: &[NodeName]) {
     for &name in names {
@@ -105,15 +105,29 @@ async fn status_through_a_lone_node_shows_its_outdated_catalog_with_a_warning() 
 }
 
 #[tokio::test]
-async fn known_issue_lone_node_that_has_missed_a_change_lists_no_timelines() {
-    let (_cluster, command) = build_lone_node_command(&["timeline", "list"]).await;
-    let output = tokio::process::Command::from(command)
-        .output()
-        .await
-        .unwrap();
+async fn lone_node_lists_the_timelines_of_its_store_and_reports_the_unverified_batch() {
+    let (cluster, command) = build_lone_node_command(&["timeline", "list", "--json"]).await;
+    let listing = expect_warning(command, "the object store of one node").await;
+    let timelines: Vec<serde_json::Value> = serde_json::from_str(&listing).unwrap();
+    assert_eq!(timelines.len(), 2);
+    wait_until("status names the batch", async || {
+        let status = cluster.run_json_command(&["status"]).await;
+        status["findings"]
+            .to_string()
+            .contains("catalog_unverified")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn known_issue_client_with_a_listing_cannot_connect_to_a_lone_node_that_has_missed_a_change()
+{
+    let (cluster, _) = build_lone_node_command(&[]).await;
+    let settings =
+        walbroker_client::ClientSettings::from_nodes([cluster.get_node(LOG_NODES[2]).address]);
+    let result = Client::connect(&settings).await;
     assert!(
-        !output.status.success()
-            && String::from_utf8_lossy(&output.stderr).contains("no answer within"),
-        "known issue no longer shows: a lone node lists timelines; remove it from the README and invert this test"
+        result.is_err_and(|error| error.to_string().contains("no answer within")),
+        "known issue no longer shows: the client connects; remove it from the README and invert this test"
     );
 }

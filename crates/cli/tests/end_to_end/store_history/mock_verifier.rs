@@ -19,6 +19,7 @@ impl ObjectVerification for MockVerifier {
         _: Request<VerifyObjectRequest>,
     ) -> Result<Response<VerifyObjectResponse>, Status> {
         Ok(Response::new(VerifyObjectResponse {
+            has_empty_disk: false,
             has_object: true,
             is_trusted: true,
         }))

@@ -114,6 +114,8 @@ pub struct ChainHealth {
     pub accepts_proposals: bool,
     /// The peers of its links are late in verifying a batch, so the driver should open more links.
     pub needs_verifier: bool,
+    /// The first pending version, once it has waited for so long that requests fail.
+    pub overdue_version: Option<CatalogVersion>,
 }
 
 /// The chain, as one process knows it. After any inputs, and at [`Self::get_deadline`], the driver
@@ -154,6 +156,11 @@ impl CatalogChain {
         self.log.build_unverified_catalog()
     }
 
+    /// Returns whether the process has read its store's chain to the end, and has no link to a node.
+    pub fn has_read_store_alone(&self) -> bool {
+        self.reader.has_found_end() && !self.relay.has_verifier()
+    }
+
     /// Returns the latest version on which the process may act.
     pub fn get_head(&self) -> &Arc<Catalog> {
         self.log.get_head()
@@ -189,6 +196,8 @@ impl CatalogChain {
             is_current: has_source || self.reader.has_found_end(),
             accepts_proposals: !has_failed && self.committer.is_prompt(now, &self.log),
             needs_verifier: self.log.needs_verifier(now),
+            overdue_version: (self.log.is_pending_for(now, VERIFICATION_TIMEOUT))
+                .then(|| self.get_head().get_version().next()),
         }
     }
 

@@ -115,6 +115,10 @@ impl Relay {
         sources.filter_map(|(&id, link)| Some((id, link.status.as_ref()?)))
     }
 
+    pub(super) fn has_verifier(&self) -> bool {
+        self.links.values().any(|link| link.is_verifier)
+    }
+
     pub(super) fn has_source(&self) -> bool {
         self.iter_sources().any(|(_, status)| !status.is_isolated)
     }

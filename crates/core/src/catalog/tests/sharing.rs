@@ -297,20 +297,27 @@ fn view_shows_only_the_selected_timelines_of_its_tenant() {
     );
 }
 
-/// A tombstone has no tenant.
 #[test]
-fn known_issue_tenant_learns_that_a_named_timeline_of_another_was_deleted() {
+fn only_its_own_tenant_learns_that_a_named_timeline_was_deleted() {
     let mut catalog = build_catalog(3, 3, 1, 0);
-    let (deleted, unused) = (1.into(), 2.into());
+    let deleted = 1.into();
     let request = TimelineRequest {
         tenant: TenantId(8),
         ..TimelineRequest::new(deleted)
     };
     create_timelines(&mut catalog, &[request]).unwrap();
-    (catalog.apply_changes([Change::DeleteTimeline(deleted)])).unwrap();
-    let mut view = CatalogView::new(&catalog, Some(TenantId(7)));
-    assert!(
-        view.select_timeline(deleted) && !view.select_timeline(unused),
-        "known issue no longer shows: a foreign deleted id answers as an unused one; remove it from the README and invert this test"
-    );
+    let deletion = catalog.plan_batch([Change::DeleteTimeline(deleted)]);
+    catalog.apply_batches(&[deletion.unwrap()]).unwrap();
+    let from_snapshot = catalog.restrict_scope(CatalogScope::All);
+    for catalog in [catalog, from_snapshot] {
+        let answers = [Some(7), Some(8), None].map(|tenant| {
+            let mut view = CatalogView::new(&catalog, tenant.map(TenantId));
+            let is_known = view.select_timeline(deleted);
+            (
+                is_known,
+                view.take_batch(true).unwrap().removed_timelines.len(),
+            )
+        });
+        assert_eq!(answers, [(false, 0), (true, 1), (true, 1)]);
+    }
 }

@@ -1,0 +1,117 @@
+use std::sync::atomic::Ordering::Relaxed;
+
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+use walbroker_core::NodeId;
+use walbroker_core::admission::AdmissionError;
+use walbroker_core::catalog::{CatalogScope, NodeRegistration};
+use walbroker_core::progress::NodeRole;
+use walbroker_proto::{Routes, Transport};
+use walbroker_remote_store::{RemoteStore, StoreSettings, initialize_cluster};
+
+use super::*;
+
+async fn open_catalog(directory: &TempDir) -> CatalogClient {
+    let store = RemoteStore::open(&StoreSettings::from_directory(directory)).unwrap();
+    initialize_cluster(&store).await.unwrap();
+    (CatalogClient::open(store, CatalogScope::All, None).await).unwrap()
+}
+
+async fn start_server(catalog: &CatalogClient, id: u32) -> NodeServer {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let registration = NodeRegistration {
+        id: NodeId(id),
+        role: NodeRole::LogNode,
+        rack: "rack".to_owned(),
+        address: listener.local_addr().unwrap().to_string(),
+    };
+    let (transport, routes) = (Transport::default(), Routes::default());
+    NodeServer::start(transport, listener, catalog.clone(), registration, routes)
+}
+
+async fn add_generation(catalog: &CatalogClient, server: &NodeServer) {
+    let registration = server.registration.clone();
+    catalog.register_generation(registration).await.unwrap();
+}
+
+async fn find_refusal(
+    server: &NodeServer,
+    catalog: &CatalogClient,
+    disk: DiskState,
+) -> Option<AdmissionError> {
+    let settings = FleetSettings {
+        id: server.registration.id,
+        rack: server.registration.rack.clone(),
+        advertise: None,
+        skip_advertise_check: false,
+        replace_generation: None,
+        brokers: Vec::new(),
+        batch_interval: Duration::ZERO,
+    };
+    let result = server.register_node(catalog, &settings, disk, |_| Ok(()));
+    result.await.err().map(|error| error.downcast().unwrap())
+}
+
+#[tokio::test]
+async fn request_of_an_empty_disk_for_an_older_generation_counts_only_if_it_was_granted() {
+    for is_granted in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let catalog = open_catalog(&directory).await;
+        let server = start_server(&catalog, 1).await;
+        let rival = start_server(&catalog, 1).await;
+        rival.get_stall_flag().store(true, Relaxed);
+        for winner in [&rival, if is_granted { &server } else { &rival }, &rival] {
+            add_generation(&catalog, winner).await;
+        }
+        let mut disk = DiskState::default();
+        disk.history.requests = vec![(server.registration.address.clone(), Generation(2))];
+        match (is_granted, find_refusal(&server, &catalog, disk).await) {
+            (false, None) | (true, Some(AdmissionError::Superseded(_))) => {}
+            result => panic!("{result:?}"),
+        }
+    }
+}
+
+/// Two catalogs of one cluster model an address that leads the clone to itself, and the peer to the original.
+async fn register_clone(reaches_peer: bool) -> Option<AdmissionError> {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let fleet_catalog = open_catalog(&directories[0]).await;
+    let [source, target] = directories
+        .each_ref()
+        .map(|it| it.path().join("catalog/batches"));
+    std::fs::create_dir_all(&target).unwrap();
+    for entry in std::fs::read_dir(source).unwrap().map(Result::unwrap) {
+        std::fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
+    }
+    let clone_catalog = open_catalog(&directories[1]).await;
+    let original = start_server(&fleet_catalog, 1).await;
+    let peer = start_server(&fleet_catalog, 2).await;
+    let clone = start_server(&clone_catalog, 1).await;
+    add_generation(&fleet_catalog, &original).await;
+    add_generation(&clone_catalog, &clone).await;
+    let silent_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut registration = peer.registration.clone();
+    if !reaches_peer {
+        registration.address = silent_listener.local_addr().unwrap().to_string();
+    }
+    clone_catalog.register_node(registration).await.unwrap();
+    find_refusal(&clone, &clone_catalog, DiskState::default()).await
+}
+
+#[tokio::test]
+async fn clone_with_the_address_of_the_original_is_refused() {
+    let refusal = register_clone(true).await;
+    assert!(
+        matches!(refusal, Some(AdmissionError::IdInUse(_))),
+        "{refusal:?}"
+    );
+}
+
+/// A backup that is restored on the registered machine, and starts first, has the same inputs.
+#[tokio::test]
+async fn known_issue_clone_with_the_address_of_the_original_takes_its_id_if_it_reaches_no_node() {
+    assert!(
+        register_clone(false).await.is_none(),
+        "known issue no longer shows: the clone is refused; remove it from the README and invert this test"
+    );
+}
