@@ -18,7 +18,6 @@ node.
 **Test.** `clone_that_reaches_the_original_late_displaces_no_node`. `rebooted_fleet_starts_on_a_moved_store` shows that the wait
 ends.
 
-**Remainder.** A clone with its original's address and store has the inputs of a restored backup:
-`known_issue_clone_with_the_address_of_the_original_takes_its_id`. By reading, a late clone also still displaces its original if
+**Remainder.** By reading, a late clone still displaces its original if
 its unchanged store name leads to the copy, or if a second clone confirms the copy.
 A cluster's first node records its settings only at its second check, so a clone from its first minute counts as unchanged.

@@ -6,8 +6,11 @@
 - **Cause:** A node applies no batch that no other node has verified, and refuses a listing while it knows that it lacks a
   version.
 - **Fix:** After that failure, `status` asks with `accepts_outdated_listing`, and shows the node's catalog with a warning.
-- **Cost:** `status --nodes` opens one more watch. In this state it answers only after its timeout.
-- **Test:** `status_through_a_lone_node_shows_its_outdated_catalog_with_a_warning`.
-- **Not fixed:** Listings still fail, as does `Client::connect` with `nodes`. A lone node sees the same store whether the batch is
-  in the bucket or only in a changed copy, so either listing could be wrong. Applying the batch, as 0.4.0 did, can delete data.
-  `known_issue_lone_node_that_has_missed_a_change_lists_no_timelines`.
+  The listing commands ask with `accepts_unverified_listing`. A node without any link then includes the pending batches of its store,
+  without applying them, and the command warns.
+- **Cost:** With `--nodes`, these commands open one more watch. In this state they answer only after their timeout.
+- **Tests:** `status_through_a_lone_node_shows_its_outdated_catalog_with_a_warning`,
+  `lone_node_lists_the_timelines_of_its_store_and_reports_the_unverified_batch`.
+- **Not fixed:** `Client::connect` with `nodes` still fails. A lone node sees the same store whether the batch is in the bucket or only
+  in a changed copy, so either catalog could be wrong, and a program acts on it.
+  `known_issue_client_with_a_listing_cannot_connect_to_a_lone_node_that_has_missed_a_change`.
