@@ -83,7 +83,7 @@ struct CatalogService {
     store: String,
     encoder: Arc<UpdateEncoder>,
     /// Has an entry for each tenant that has watched, and one for all other callers.
-    watch_permits: Mutex<FxHashMap<Option<TenantId>, Arc<Semaphore>>>,
+    watch_permits: Mutex<FxHashMap<Option<TenantId>, watch::TenantPermits>>,
     total_watch_permits: Arc<Semaphore>,
     proposal_permits: Arc<Semaphore>,
 }
@@ -195,5 +195,50 @@ impl CatalogRelay for CatalogService {
         };
         self.start_change(change.unwrap_or_default(), route)
             .map(Response::new)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use walbroker_client::{Client, ClientSettings};
+    use walbroker_core::catalog::CatalogScope;
+    use walbroker_core::flow::MemoryOwner;
+    use walbroker_remote_store::{RemoteStore, initialize_cluster};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn listing_is_answered_while_idle_watches_fill_the_callers_memory_share() {
+        let (directory, transport) = (tempfile::tempdir().unwrap(), Transport::default());
+        let settings = StoreSettings::from_directory(&directory);
+        let store = RemoteStore::open(&settings).unwrap();
+        initialize_cluster(&store).await.unwrap();
+        let catalog = (CatalogClient::open(store, CatalogScope::All, None).await).unwrap();
+        let routes = add_catalog_services(
+            Routes::default(),
+            &catalog,
+            &transport,
+            &settings,
+            NodeId(1),
+        );
+        let (budget, account) = (
+            transport.get_memory_budget(),
+            Account::Catalog(MemoryOwner::Operator),
+        );
+        let reservation = budget
+            .try_reserve(account, budget.get_limit(account) / 2)
+            .unwrap();
+        assert!(!reservation.has_capacity());
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let settings = ClientSettings {
+            timeout: Duration::from_secs(60),
+            ..ClientSettings::from_nodes([listener.local_addr().unwrap()])
+        };
+        let shutdown = std::future::pending();
+        tokio::spawn(async move { transport.serve_routes(listener, routes, shutdown).await });
+        let _idle_client = Client::connect(&settings).await.unwrap();
+        Client::connect(&settings).await.unwrap();
     }
 }

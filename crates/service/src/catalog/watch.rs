@@ -8,7 +8,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, stream};
 use rustc_hash::FxHashSet;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tonic::{Status, Streaming};
 use walbroker_core::catalog::{Catalog, CatalogView};
 use walbroker_core::flow::Reservation;
@@ -38,6 +38,14 @@ const MAX_UPDATE_RESERVATION_BYTES: usize = 8 << 20;
 const MAX_BATCH_PREFIX_BYTES: usize = 32 << 10;
 const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(10);
 
+/// What the watches of one tenant share.
+#[derive(Clone)]
+pub(super) struct TenantPermits {
+    watches: Arc<Semaphore>,
+    /// Admits one update beyond the tenant's memory share, which its idle watches may fill indefinitely.
+    excess_update: Arc<Semaphore>,
+}
+
 impl CatalogService {
     pub(super) fn start_watch(
         &self,
@@ -54,7 +62,10 @@ impl CatalogService {
             _ => None,
         };
         let limit = tenant.map_or(MAX_WATCH_COUNT, |_| MAX_TENANT_WATCH_COUNT);
-        let create_permits = || Arc::new(Semaphore::new(limit));
+        let create_permits = || TenantPermits {
+            watches: Arc::new(Semaphore::new(limit)),
+            excess_update: Arc::new(Semaphore::new(1)),
+        };
         let own_permits = (self.watch_permits.lock().entry(tenant))
             .or_insert_with(create_permits)
             .clone();
@@ -66,7 +77,7 @@ impl CatalogService {
         let head = heads.borrow_and_update().clone();
         let watch = Watch {
             _permits: [
-                acquire_permit(own_permits, limit)?,
+                acquire_permit(own_permits.watches, limit)?,
                 acquire_permit(self.total_watch_permits.clone(), MAX_WATCH_COUNT)?,
             ],
             follower: self.follower.clone(),
@@ -78,6 +89,8 @@ impl CatalogService {
             .boxed(),
             selection_memory: self.create_reservation(identity),
             update_memory: self.create_reservation(identity),
+            excess_update: own_permits.excess_update,
+            excess_permit: None,
             view: Some(CatalogView::new(&head, tenant)),
             heads,
             head,
@@ -118,6 +131,9 @@ struct Watch {
     selection_memory: Reservation,
     /// Held until the transport asks for the next update.
     update_memory: Reservation,
+    excess_update: Arc<Semaphore>,
+    /// Held as long as `update_memory`.
+    excess_permit: Option<OwnedSemaphorePermit>,
     heads: watch::Receiver<Arc<Catalog>>,
     /// The source of `view`.
     head: Arc<Catalog>,
@@ -161,7 +177,7 @@ impl Watch {
     }
 
     async fn wait_for_update(&mut self) -> Result<CatalogUpdate, Status> {
-        self.update_memory.set_size(0);
+        self.release_update();
         if self.use_stored_format.is_none() {
             let request = timeout(FIRST_REQUEST_TIMEOUT, self.requests.next()).await;
             let request = request
@@ -178,7 +194,7 @@ impl Watch {
                 self.heartbeat_time = Instant::now() + HEARTBEAT_INTERVAL;
                 return Ok(update);
             }
-            self.update_memory.set_size(0);
+            self.release_update();
             let confirmation = self.confirmation.as_mut().map(|(_, result)| result);
             tokio::select! {
                 _ = self.heads.changed() => {}
@@ -207,12 +223,21 @@ impl Watch {
     /// Waits until the memory budget admits work on `work_size` timelines.
     async fn take_view(&mut self, work_size: usize) -> CatalogView {
         if work_size > MAX_INLINE_TIMELINES && self.update_memory.get_size() == 0 {
-            while !self.update_memory.has_capacity() {
-                sleep(MEMORY_RETRY_DELAY).await;
+            while !self.update_memory.has_capacity() && self.excess_permit.is_none() {
+                let permit = timeout(
+                    MEMORY_RETRY_DELAY,
+                    self.excess_update.clone().acquire_owned(),
+                );
+                self.excess_permit = permit.await.ok().and_then(Result::ok);
             }
             self.reserve_update(work_size);
         }
         self.view.take().expect("one operation runs at a time")
+    }
+
+    fn release_update(&mut self) {
+        self.update_memory.set_size(0);
+        self.excess_permit = None;
     }
 
     fn reserve_update(&mut self, timeline_count: usize) {

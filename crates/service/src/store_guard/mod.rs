@@ -133,8 +133,7 @@ impl StoreGuard {
         let catalog = self.verifier.catalog.get_catalog();
         let spec = catalog.get_node(self.verifier.node);
         let has_moved = spec.is_some_and(|spec| spec.address != address);
-        let needs_verifier =
-            !self.verifier.is_trusted() && (history == LocalHistory::Empty || !has_moved);
+        let needs_verifier = !self.verifier.is_trusted() && history == LocalHistory::Empty;
         let mut remaining =
             NEW_ADDRESS_TIMEOUT * u32::from(has_moved || history == LocalHistory::WithoutCatalog);
         let mut min_timeout = STARTUP_TIMEOUT;
@@ -169,6 +168,9 @@ impl StoreGuard {
             sleep(STARTUP_TIMEOUT).await;
         }
         self.verifier.has_empty_disk.store(false, Relaxed);
+        if history != LocalHistory::Empty && !has_moved {
+            self.confirm_new_location().await?;
+        }
         Ok(())
     }
 

@@ -152,8 +152,15 @@ async fn rebooted_disk_that_predates_an_outdated_copy_does_not_register_on_it() 
     create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
     cluster.stop_nodes().await.unwrap();
     set_store(&mut cluster, &LOG_NODES, &copy);
-    std::fs::remove_dir_all(&cluster.get_node(LOG_NODES[2]).runtime_directory).unwrap();
-    expect_unconfirmed_starts(&mut cluster, &LOG_NODES[2..], &copy).await;
+    let (node, batch_count) = (cluster.get_node_mut(LOG_NODES[2]), count_batches(&copy));
+    std::fs::remove_dir_all(&node.runtime_directory).unwrap();
+    node.start_process().unwrap();
+    wait_until("the node waits for a verifier", async || {
+        let log = std::fs::read_to_string(&node.log_path).unwrap();
+        log.contains("confirm the new store location")
+    })
+    .await;
+    assert_eq!(count_batches(&copy), batch_count);
 }
 
 #[tokio::test]
