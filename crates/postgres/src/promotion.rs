@@ -182,6 +182,11 @@ impl Successor<'_> {
                 self.client.seal_timeline(ancestor.id).await?;
             }
         }
+        // A former primary still has the slots of its sealed timelines, which would retain all WAL.
+        let old_slots = (server.history.0.iter())
+            .map(|&(number, _)| timeline.with_postgres_timeline(number))
+            .flat_map(|ancestor| [SlotName::Ingest(ancestor), SlotName::Replacement(ancestor)]);
+        self.slots.drop_slots(&Vec::from_iter(old_slots)).await?;
         if !self.may_seal && !was_unknown {
             return Err(PostgresError::AlreadyInitialized(timeline));
         }

@@ -1,20 +1,25 @@
-//! Detects a standby that has rejected the newest timeline, because it has replayed beyond the switch.
+//! Detects a standby that has replayed beyond the switch to the timeline that it would follow.
 //!
-//! PostgreSQL only logs that, and keeps answering queries. The order of its requests shows it: once it
+//! A running one only logs that, and keeps answering queries. The order of its requests shows it: once it
 //! has accepted a history file, it first asks for each segment on the newest timeline that covers it.
 
 use std::fs;
 use std::path::Path;
 
 use walbroker_client::Client;
-use walbroker_core::TimelineId;
+use walbroker_core::{Lsn, TimelineId};
 
+use crate::history::History;
 use crate::lineage::{Entry, Lineage, look_up_timeline};
-use crate::restore::write_temporary_file;
+use crate::restore::{read_optional_file, write_temporary_file};
 use crate::{PostgresError, WalFileName};
 
 /// Holds the number of the last history file, until the next request for a segment or a restart.
 const HISTORY_NUMBER_PATH: &str = "base/pgsql_tmp/pgsql_tmp_walbroker_history_number";
+
+/// The offsets of `checkPoint` and `checkPointCopy.ThisTimeLineID` in `pg_control`.
+const CHECKPOINT_LSN_OFFSET: usize = 32;
+const CHECKPOINT_TIMELINE_OFFSET: usize = 48;
 
 /// Records that the server in `data_directory` receives the history file of timeline `number`.
 pub(crate) fn record_history_request(data_directory: &Path, number: u32) {
@@ -57,4 +62,33 @@ pub(crate) async fn check_segment_request(
         }
     }
     Ok(())
+}
+
+/// Renames a standby's own history file `name`, which the lineage lacks, if its checkpoint is beyond
+/// the switch. A crash during a promotion leaves such a file, with which the standby cannot start.
+pub(crate) fn rename_abandoned_history(
+    data_directory: &Path,
+    name: &str,
+) -> Result<(), PostgresError> {
+    let path = data_directory.join("pg_wal").join(name);
+    if data_directory.join("standby.signal").exists()
+        && let Some(content) = read_optional_file(&path)?
+        && let Some(history) = History::parse(&String::from_utf8_lossy(&content))
+        && let Some(control) = read_optional_file(&data_directory.join("global/pg_control"))?
+        && let Some((number, checkpoint_lsn)) = parse_checkpoint(&control)
+        && history
+            .find_switch_lsn(number)
+            .is_some_and(|lsn| lsn <= checkpoint_lsn)
+    {
+        fs::rename(&path, path.with_extension("abandoned"))
+            .map_err(|cause| PostgresError::WriteFile { path, cause })?;
+    }
+    Ok(())
+}
+
+/// Returns the PostgreSQL timeline and the LSN of the checkpoint in the `control` file.
+fn parse_checkpoint(control: &[u8]) -> Option<(u32, Lsn)> {
+    let number = u32::from_ne_bytes(*control.get(CHECKPOINT_TIMELINE_OFFSET..)?.first_chunk()?);
+    let lsn = u64::from_ne_bytes(*control.get(CHECKPOINT_LSN_OFFSET..)?.first_chunk()?);
+    Some((number, Lsn(lsn)))
 }

@@ -19,7 +19,9 @@ use crate::promotion::{has_seal_promise, poll_seal_promise};
 use crate::records::{
     build_segment_header, find_divergence, has_page_address, has_switch_record, has_valid_record,
 };
-use crate::recovery_target::{check_segment_request, record_history_request};
+use crate::recovery_target::{
+    check_segment_request, record_history_request, rename_abandoned_history,
+};
 use crate::{PostgresError, PrefetchDirectory, WalFileName, WalSource};
 
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -74,8 +76,9 @@ pub async fn read_wal_file(
         let owner = timeline.with_postgres_timeline(number);
         let content =
             read_history_file(client, owner, &data_directory.join("pg_wal"), name).await?;
-        if content.is_some() {
-            record_history_request(data_directory, number);
+        match content {
+            Some(_) => record_history_request(data_directory, number),
+            None => rename_abandoned_history(data_directory, name)?,
         }
         return Ok(content.map(WalFile::Content));
     }

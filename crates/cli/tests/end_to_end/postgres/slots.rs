@@ -177,3 +177,26 @@ async fn failover_retains_wal_despite_the_idle_slot_of_an_earlier_attempt() {
     fixture.attach_primary(standby, &timeline).await;
     fixture.insert_rows(1).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_to_a_former_primary_drops_its_old_slot() {
+    let mut fixture = Fixture::start().await;
+    let mut server = fixture.start_standby("standby", "").await;
+    let command = fixture.format_shell_command("restore-wal", "%f %p --timeout 90s");
+    fixture.primary.stop_server(Signal::INT).await.unwrap();
+    fixture.run_failover(&server).await;
+    std::mem::swap(&mut fixture.primary, &mut server);
+    fixture.restart_ingest();
+    fixture.insert_rows(1).await;
+
+    let settings = format!("restore_command = {command}\nwal_retrieve_retry_interval = '200ms'");
+    server.append_settings(&settings).unwrap();
+    server.write_file("primary/standby.signal", b"").unwrap();
+    server.start_server().await.unwrap();
+    let timeline = fixture.run_failover(&server).await;
+    assert_eq!(list_slots(&server).await, format!("walbroker_{timeline}"));
+    fixture.attach_primary(server, &timeline).await;
+    fixture.insert_rows(1).await;
+    wait_for_rows(&mut fixture.primary, 2).await;
+}

@@ -3,6 +3,7 @@
 use walbroker_core::Lsn;
 use walbroker_harness::cluster::Signal;
 use walbroker_harness::postgres::LocalPostgres;
+use walbroker_postgres::format_lsn;
 
 use super::fixture::*;
 use super::operations::*;
@@ -92,6 +93,16 @@ async fn server_does_not_adopt_a_timeline_that_it_cannot_be_compared_with() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn standby_that_crashes_during_its_promotion_can_be_promoted_again() {
+    repeat_crashed_promotion(false).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn standby_that_crashes_after_writing_its_history_file_can_be_promoted_again() {
+    repeat_crashed_promotion(true).await;
+}
+
+async fn repeat_crashed_promotion(has_history_file: bool) {
     let mut fixture = Fixture::start().await;
     let mut standby = fixture.start_standby("standby", "").await;
     fixture.insert_rows(1).await;
@@ -106,6 +117,11 @@ async fn standby_that_crashes_during_its_promotion_can_be_promoted_again() {
     standby.run_query(&sql).await.unwrap();
     std::fs::remove_file(standby.data_directory.join("standby.signal")).unwrap();
     crash_and_restart(&mut standby).await;
+    if has_history_file {
+        let content = format!("1\t{}\tno recovery target specified\n", format_lsn(end_lsn));
+        let name = "standby/pg_wal/00000002.history";
+        standby.write_file(name, content.as_bytes()).unwrap();
+    }
 
     expect_failure(fixture.build_init_command(&standby, &[]), "which is sealed").await;
     let command = fixture.build_failover_command(&standby);
