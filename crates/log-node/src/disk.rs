@@ -67,6 +67,7 @@ pub(crate) struct Disk {
     write_duration: Duration,
     shared: Arc<SharedStore>,
     budget_bytes: u64,
+    reported_peak_bytes: u64,
     batches: SyncSender<Vec<WriteOperation>>,
     results: mpsc::UnboundedReceiver<WriteResult>,
 }
@@ -93,6 +94,7 @@ impl Disk {
             write_duration: Duration::ZERO,
             shared,
             budget_bytes,
+            reported_peak_bytes: 0,
             batches,
             results,
         }
@@ -138,6 +140,13 @@ impl Disk {
 
     pub(crate) fn get_usage(&self) -> DiskUsage {
         measure_usage(&self.reader, self.budget_bytes)
+    }
+
+    /// Returns the peak size of the files, if it exceeds the budget and every earlier result.
+    pub(crate) fn take_excessive_peak(&mut self) -> Option<u64> {
+        let peak_bytes = self.reader.get_usage().peak_bytes;
+        let previous_bytes = std::mem::replace(&mut self.reported_peak_bytes, peak_bytes);
+        (peak_bytes > previous_bytes.max(self.budget_bytes)).then_some(peak_bytes)
     }
 }
 

@@ -252,6 +252,9 @@ impl EventLoop {
             .handle_tick(self.clock.now(), self.disk.get_usage());
         (self.metrics)
             .record_statistics(&self.node.get_statistics(), &self.disk.reader.get_usage());
+        if let Some(peak_bytes) = self.disk.take_excessive_peak() {
+            (self.context.event_log).record_event(&Event::DiskBudgetExceeded { peak_bytes });
+        }
     }
 
     fn read_sessions(&mut self) {

@@ -25,6 +25,8 @@ pub(crate) struct Directory {
     pub(crate) path: PathBuf,
     /// The total size of all log files and run files.
     pub(crate) file_bytes: AtomicU64,
+    /// The highest `file_bytes` after any write.
+    pub(crate) peak_file_bytes: AtomicU64,
     pub(crate) written_bytes: AtomicU64,
     file_sizes: Mutex<FxHashMap<FileId, u64>>,
     read_handles: Mutex<FxHashMap<(FileId, OpenMode), ReadHandle>>,
@@ -49,6 +51,7 @@ impl Directory {
             file_system,
             path,
             file_bytes: AtomicU64::new(file_sizes.values().sum()),
+            peak_file_bytes: AtomicU64::new(0),
             written_bytes: AtomicU64::new(0),
             file_sizes: Mutex::new(file_sizes),
             read_handles: Mutex::default(),
@@ -183,7 +186,8 @@ impl Directory {
         let size = sizes.entry(id).or_default();
         let growth = minimum_size.saturating_sub(*size);
         *size += growth;
-        self.file_bytes.fetch_add(growth, Relaxed);
+        let file_bytes = self.file_bytes.fetch_add(growth, Relaxed) + growth;
+        self.peak_file_bytes.fetch_max(file_bytes, Relaxed);
     }
 }
 

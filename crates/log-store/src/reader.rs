@@ -26,6 +26,8 @@ const PREFETCH_SIZE: u64 = 64 << 10;
 pub struct Usage {
     /// The total size of the store's files.
     pub used_bytes: u64,
+    /// The highest total size of the log files and run files after any write since the store was opened.
+    pub peak_bytes: u64,
     /// The total length of all timelines.
     pub live_bytes: u64,
     /// The free space of the file system, refreshed about once a second.
@@ -79,6 +81,7 @@ impl LogReader {
         Usage {
             used_bytes: shared.directory.file_bytes.load(Relaxed)
                 + shared.manifest_bytes.load(Relaxed),
+            peak_bytes: shared.directory.peak_file_bytes.load(Relaxed),
             live_bytes: shared.live_bytes.load(Relaxed),
             available_bytes: shared.available_bytes.load(Relaxed),
             written_bytes: shared.directory.written_bytes.load(Relaxed),

@@ -107,6 +107,30 @@ fn corrupt_byte(path: &Path, offset: u64) {
 }
 
 #[tokio::test]
+async fn peak_above_the_disk_budget_is_recorded() {
+    let mut cluster = TestCluster::create(|settings| {
+        (settings.record_events, settings.page_server_count) = (true, 0);
+        settings.log_node_arguments = vec!["--disk-budget=256MiB".into()];
+    })
+    .await;
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    create_log(&client, ABSENT_CONSUMER, 1 << 20, 40 << 20).await;
+    cluster.stop_nodes().await.unwrap();
+    let node = cluster.get_node_mut(NodeName::LogNode(NODES[0]));
+    let path = node.event_log_path.clone().unwrap();
+    let has_excess = async || {
+        std::fs::read_to_string(&path)
+            .unwrap()
+            .contains("disk_budget_exceeded")
+    };
+    assert!(!has_excess().await);
+    *node.arguments.last_mut().unwrap() = "--disk-budget=32MiB".into();
+    cluster.start_nodes().await.unwrap();
+    wait_until("the node records its peak", has_excess).await;
+}
+
+#[tokio::test]
 async fn truncated_and_corrupt_tail_objects_are_copied_from_a_peer() {
     let mut cluster = create_cluster().await;
     cluster.start_nodes().await.unwrap();

@@ -216,6 +216,10 @@ pub enum Event {
         timeline: TimelineId,
         alarm: Alarm,
     },
+    /// The log's files have reached a new peak above `disk_budget`, however briefly.
+    DiskBudgetExceeded {
+        peak_bytes: u64,
+    },
 }
 
 /// The state of the disk, as the driver measures it.

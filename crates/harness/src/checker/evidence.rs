@@ -20,6 +20,8 @@ pub(super) struct Evidence {
     /// Two recorded times that differ by at most this may be in either order.
     pub(super) clock_error: Micros,
     pub(super) run_events: Vec<(Micros, RunEvent)>,
+    /// The sizes above their disk budget that log nodes have recorded.
+    pub(super) disk_peaks: Vec<(Micros, NodeId, u64)>,
     pub(super) offered_count: u64,
     pub(super) offer_lags: Vec<Lag>,
     /// In the order of the plan.

@@ -26,16 +26,17 @@ pub(super) fn check_fleet(evidence: &Evidence, windows: &Windows, tally: &mut Ta
         }
     }
     if let Some(budget) = evidence.plan.scenario.fleet.disk_budget {
-        for (time, sample) in evidence
-            .iter_resource_samples()
-            .filter(|(_, sample)| sample.disk_bytes > budget.0)
-        {
+        let samples = (evidence.iter_resource_samples())
+            .map(|(time, sample)| (time, sample.process.to_string(), sample.disk_bytes));
+        let peaks = (evidence.disk_peaks.iter())
+            .map(|&(time, node, bytes)| (time, format!("node {node}"), bytes));
+        for (time, name, bytes) in samples.chain(peaks).filter(|(.., bytes)| *bytes > budget.0) {
             let time = windows.format_time(time);
             violations.add_violation(
                 DiskBudgetExceeded,
                 format_args!(
-                    "{} used {} bytes at {time}, with a budget of {}",
-                    sample.process, sample.disk_bytes, budget.0
+                    "{name} used {bytes} bytes at {time}, with a budget of {}",
+                    budget.0
                 ),
             );
         }

@@ -270,27 +270,3 @@ fn write_configuration(directory: &Path, fleet: &Fleet, role: Role) -> Result<Ve
     std::fs::write(&path, table.to_string())?;
     Ok(vec![format!("--config={}", path.display())])
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn known_issue_disk_use_between_two_samples_is_not_seen() {
-        let directory = tempfile::tempdir().unwrap();
-        let sample_disk_bytes = || {
-            let (process, path) = (to_process_id(NodeName::Broker(1)), directory.path().into());
-            let sample = build_sample(process, std::process::id(), Default::default(), Some(path));
-            sample.unwrap().disk_bytes
-        };
-        let path = directory.path().join("file");
-        let first_bytes = sample_disk_bytes();
-        std::fs::write(&path, vec![1; 1 << 20]).unwrap();
-        std::fs::remove_file(&path).unwrap();
-        let shows = first_bytes.max(sample_disk_bytes()) < 1 << 20;
-        assert!(
-            shows,
-            "known issue no longer shows: a sample has the peak disk use; remove it from the README and invert this test"
-        );
-    }
-}

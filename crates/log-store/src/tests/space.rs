@@ -77,6 +77,25 @@ fn idle_store_frees_files_that_a_few_live_bytes_share() {
 }
 
 #[test]
+fn peak_outlasts_the_deletion_of_files() {
+    let mut fixture = create_fixture();
+    for timeline in 0..20 {
+        fixture.append_bytes([timeline], 100_000);
+    }
+    for timeline in 0..20 {
+        trim_timeline(&mut fixture, timeline, 10);
+    }
+    fixture.finish_compaction(Activity::Idle);
+    let usage = fixture.get_store().get_usage();
+    let disk_peak_bytes = fixture.file_system.lock_disk().peak_used_bytes;
+    assert!(usage.used_bytes < 1_000_000, "{usage:?}");
+    assert!(
+        (2_000_000..=disk_peak_bytes).contains(&usage.peak_bytes),
+        "{usage:?}"
+    );
+}
+
+#[test]
 fn promptly_trimmed_bytes_are_not_rewritten() {
     for (timeline_count, length, retained_length) in [(4, 50_000, 200_000), (50, 3000, 0)] {
         let mut fixture = create_fixture();

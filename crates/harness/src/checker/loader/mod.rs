@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 use serde::de::DeserializeOwned;
-use walbroker_core::{Lsn, TimelineId};
+use walbroker_core::{Lsn, NodeId, TimelineId};
 use walbroker_service::EventRecord;
 
 use super::evidence::{Evidence, Lag, ManifestCommit, StoreEvidence, TimelineEvidence};
@@ -26,6 +26,7 @@ struct Loader<'a> {
     plan: &'a Plan,
     timelines: Vec<Mutex<TimelineEvidence>>,
     run_events: Mutex<Vec<(Micros, RunEvent)>>,
+    disk_peaks: Mutex<Vec<(Micros, NodeId, u64)>>,
     offered_count: Mutex<u64>,
     offer_lags: Mutex<Vec<Lag>>,
     manifest_commits: Mutex<Vec<ManifestCommit>>,
@@ -97,6 +98,7 @@ pub(super) fn load_evidence(directory: &Path, overrides: &[String]) -> Result<Ev
         plan: &plan,
         timelines: timelines.collect(),
         run_events: Mutex::default(),
+        disk_peaks: Mutex::default(),
         offered_count: Mutex::default(),
         offer_lags: Mutex::default(),
         manifest_commits: Mutex::default(),
@@ -122,6 +124,7 @@ pub(super) fn load_evidence(directory: &Path, overrides: &[String]) -> Result<Ev
         is_external: manifest.is_external,
         clock_error: 2 * clock_error,
         run_events: loader.run_events.into_inner(),
+        disk_peaks: loader.disk_peaks.into_inner(),
         offered_count: loader.offered_count.into_inner(),
         offer_lags: loader.offer_lags.into_inner(),
         timelines,

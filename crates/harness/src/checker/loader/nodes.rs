@@ -64,6 +64,9 @@ impl Loader<'_> {
             Event::AlarmRaised { timeline, alarm } => self.update_timeline(timeline, |timeline| {
                 timeline.alarms.push((node, alarm.to_string()))
             }),
+            Event::DiskBudgetExceeded { peak_bytes } => {
+                self.disk_peaks.lock().push((time, node, peak_bytes))
+            }
             _ => {}
         })
     }

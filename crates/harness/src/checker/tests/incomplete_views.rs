@@ -75,3 +75,20 @@ fn bandwidth_cap_far_above_the_load_excuses_nothing() {
         });
     }
 }
+
+#[test]
+fn disk_use_between_two_samples_is_a_violation() {
+    let directory = tempfile::tempdir().unwrap();
+    write_evidence(directory.path(), SCENARIO_TEXT);
+    let peak_bytes = (32 << 20) + 1;
+    let event = walbroker_core::log_node::Event::DiskBudgetExceeded { peak_bytes };
+    let line = serde_json::json!({"wall_ns": 0, "monotonic_ns": START_TIME * 1000, "event": event});
+    std::fs::write(directory.path().join("log-node-1.jsonl"), line.to_string()).unwrap();
+    let violations = crate::checker::check_run(directory.path(), &[])
+        .unwrap()
+        .violations;
+    assert_eq!(
+        Vec::from_iter(violations.iter_kinds()),
+        [ViolationKind::DiskBudgetExceeded]
+    );
+}
