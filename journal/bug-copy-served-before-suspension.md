@@ -3,13 +3,14 @@
 - **Found by** a model tester of the object store paths.
 - **Symptom.** For up to a minute, a log node whose store name led to a clone's bucket returned the clone's bytes for trimmed log.
 - **Cause.** A read checked only the checksums that travel with the object.
-- **Fix.** A read also yields the digest of those checksums. Unless the process has already verified that digest, by its upload, a
-  comparison or an earlier read, it cross-checks it before it serves the bytes. A denial fails the read and starts a check of the
-  store.
-- **Cost.** By construction, not measured: the first read of a segment takes one more call and store round trip, with a small GET
-  on one or two peers. The cache has 65,536 slots, in 512 KiB. If every peer hangs, a read waits up to 6 s for them.
-- **Tests.** `node_serves_no_segment_of_a_diverged_copy_before_it_is_suspended`.
-- **Still open.** A denial needs two peers. With fewer, the node serves what it reads:
-  `known_issue_node_serves_a_diverged_copy_while_no_peer_answers`. Waiting would make trimmed log unreadable on a lone replica. A
-  durable digest of each trimmed segment would close it, and was not tried. Reads of tail objects are not cross-checked: a clone
-  would have to reuse the node's generation, boot count and sequence number.
+- **Fix.** A read also yields the digest of those checksums. The node serves the bytes only if `segment-digests` on its disk has that
+  digest, from an upload, a comparison or an earlier read, or if other log nodes confirm it. Tail objects have no such digest, so each
+  process starts their ids at a random number: a clone's bucket cannot have other bytes under the same key.
+- **Cost.** By construction, not measured: the first read of an unrecorded segment takes one more call and store round trip, and fails
+  while no other log node reaches the store. That affects segments which 0.4.0 trimmed, which the node never held, or which precede its
+  last 65,535. The record takes about 2 MiB of memory, 512 KiB of disk, and one unsynced write per segment.
+- **Tried.** The first fix refused only what two peers denied, so a lone node served the clone's bytes. One denied segment also marked the
+  whole verifier as failing, which failed the node's other reads and paused its cross-checks. A denial now only requests a check of the store.
+- **Tests.** `node_serves_no_segment_of_a_diverged_copy_before_it_is_suspended`,
+  `node_without_peers_serves_its_verified_segments_but_no_diverged_copy`, `denied_segment_does_not_affect_other_objects`,
+  `clone_with_the_same_incarnation_uses_other_tail_ids`.

@@ -14,6 +14,4 @@ gets both for its own timelines, without the detail.
 
 **Test.** End-to-end `stalled_stream_is_shown_only_on_its_own_timeline` and `failing_reads_are_shown_until_the_segment_returns`.
 
-**Open.** A missing segment that nothing reads is no finding: every node sends and receives the same requests and answers with and
-without it. `store verify` finds it. The test is `known_issue_lost_segment_that_nobody_reads_is_no_finding`. The stalled page server
-also resubscribes without a backoff, about 65 times a second.
+**Open.** The stalled page server resubscribes without a backoff, about 65 times a second.

@@ -13,3 +13,8 @@
 
 Advancing the counter before each trim was rejected on paper: it adds store latencies to every upload, and would reuse a counter's
 slot within the delay of a late PUT. Bytes that were trimmed before the restore are lost in any design.
+
+The loss of a node's newest segment cannot be told from a restore. In one run, a backup precedes the upload and is restored just after
+it. In another, only that segment is deleted then. The store and every disk are equal, and the first run must refuse the start. An object
+written after each sample would shorten that period to a second, but not end it, and was not built:
+`known_issue_loss_of_the_newest_segment_counts_as_a_restore`.

@@ -3,16 +3,18 @@
 - **Found by** a model developer, by reading.
 - **Symptom.** A replica held the last copy of a segment that the store had lost after its peers' trim. It discarded that copy if
   its store failed or was suspended during catch-up, or if it moved away.
-- **Cause.** Catch-up never waited for a failing store, and the end of a move ignored what the leaving replica held.
-- **Fix.** Catch-up waits while all peers are alive and the writer's bytes commit within 1 s. A move waits until the leaving
-  replica has trimmed, and so compared, its complete segments below the joining replica's start.
-- **Cost.** Such a replica stays behind, and after a reboot unverified, until its store works. If a peer then fails, commits wait
-  for its whole catch-up. A move from a node that cannot compare takes up to `UPLOAD_PROMISE` longer.
-- **Tried.** The first version watched only the donor's commits. Tail recovery advances those, so a writer that was cut off from one
-  peer stayed blocked. A writer that has committed nothing in its term therefore counts as needing this replica.
-- **Tests.** `replica_keeps_an_uncompared_segment_while_its_peers_commit_without_it`, and the unit test
-  `move_waits_until_the_leaving_replica_has_compared_its_complete_segments`. The simulation's operator does not wait for the
-  leaving replica.
-- **Still open.** `known_issue_replica_discards_an_uncompared_segment_when_commits_need_it` and
-  `known_issue_move_ends_beside_a_leaving_replica_that_cannot_compare`. Both need a log store that keeps a detached range of a
-  timeline, which was not tried.
+- **Cause.** A log is one contiguous range, so catch-up could only wait or discard. The end of a move ignored what the leaving replica
+  held. A crash also lost `confirmed_lsn`, after which catch-up truncated committed segments that the donor's history no longer reached.
+- **Fix.** Catch-up waits while the peers commit without the replica, and a move waits up to 30 s for its comparison. After that, the
+  node copies the uncompared segments to `detached/`, and keeps their tail objects. It compares them every second, uploads a missing
+  one, and removes those that match. `--recover-store` uploads them too. A moved replica's segment that is not known to be committed is
+  uploaded only if a member's history proves it. A replica stores `confirmed_lsn` once it covers another segment.
+- **Cost.** By construction, not measured: up to one more metadata write per segment and replica. Detaching copies the segments once,
+  which delays catch-up, and they keep their part of the disk budget. A disk without space for one segment below 15/16 of its budget
+  waits for its store. The log store's scrubber does not cover these files.
+- **Limits.** A replica that crashes before a peer has confirmed a segment's commit cannot prove it later, and truncates it. The end of
+  `node drain` does not wait for an empty `detached/`, so destroying that disk is a disk loss.
+- **Tried.** The first wait watched only the donor's commits. Tail recovery advances those, so a writer that was cut off from one
+  peer stayed blocked. A writer that has committed nothing in its term therefore counts as needing this replica. Detaching alone passed
+  the simulation but lost the segment on real processes, whose second writer had pruned the history.
+- **Tests.** `comparison.rs` in the simulation, and `store_history/detachment.rs` on real processes.

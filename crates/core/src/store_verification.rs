@@ -29,7 +29,7 @@ const STARTUP_DURATION: Duration = Duration::from_secs(30);
 const DENYING_MISS_COUNT: usize = 2;
 
 /// The length and checksum of an object, as a read of a few of its bytes reveals them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ObjectDigest {
     pub byte_count: u64,
     pub checksum: u64,
@@ -110,6 +110,11 @@ impl VerificationRound {
         } else {
             VerificationResult::Unanswered
         }
+    }
+
+    /// Returns whether any verifier has missed the object.
+    pub fn has_miss(&self) -> bool {
+        self.miss_count > 0
     }
 
     fn has_trusted_store(&self) -> bool {

@@ -17,10 +17,14 @@ fn is_own_name(name: &str) -> bool {
     [
         "catalog",
         "damaged",
+        "detached",
+        "erasure",
         "identity",
+        "incomplete-timelines",
         "manifest",
         "registration",
         "reserve",
+        "segment-digests",
         "store-history",
     ]
     .contains(&stem)

@@ -11,6 +11,7 @@ use tokio::sync::mpsc;
 use walbroker_core::log_node::DiskUsage;
 use walbroker_core::storage::WriteOperation;
 use walbroker_log_store::{LogReader, LogRepairer, LogStore, StoreError};
+use walbroker_remote_store::DetachedFiles;
 
 /// A node whose write lasts this long yields its id to a replacement, as a silent one does.
 const HANG_TIMEOUT: Duration = Duration::from_secs(10);
@@ -58,6 +59,7 @@ impl InlineWrite {
 /// Writes one batch at a time.
 pub(crate) struct Disk {
     pub(crate) reader: LogReader,
+    pub(crate) detached: Arc<DetachedFiles>,
     pub(crate) repairer: LogRepairer,
     /// Set while a write has lasted for [`HANG_TIMEOUT`].
     pub(crate) stall_flag: Arc<AtomicBool>,
@@ -73,7 +75,7 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    pub(crate) fn start(store: LogStore, budget_bytes: u64) -> Self {
+    pub(crate) fn start(store: LogStore, detached: DetachedFiles, budget_bytes: u64) -> Self {
         let (reader, repairer) = (store.create_reader(), store.create_repairer());
         let (batches, batch_receiver) = sync_channel(1);
         let (result_sender, results) = mpsc::unbounded_channel();
@@ -87,6 +89,7 @@ impl Disk {
             .expect("the process can start a thread");
         Self {
             reader,
+            detached: Arc::new(detached),
             repairer,
             stall_flag: Arc::default(),
             last_write_time: Instant::now(),
@@ -139,7 +142,7 @@ impl Disk {
     }
 
     pub(crate) fn get_usage(&self) -> DiskUsage {
-        measure_usage(&self.reader, self.budget_bytes)
+        measure_usage(&self.reader, &self.detached, self.budget_bytes)
     }
 
     /// Returns the peak size of the files, if it exceeds the budget and every earlier result.
@@ -151,12 +154,17 @@ impl Disk {
 }
 
 /// Lowers the budget if other programs have left the file system less space than that.
-pub(crate) fn measure_usage(reader: &LogReader, budget_bytes: u64) -> DiskUsage {
-    let usage = reader.get_usage();
+pub(crate) fn measure_usage(
+    reader: &LogReader,
+    detached: &DetachedFiles,
+    budget_bytes: u64,
+) -> DiskUsage {
+    let (usage, detached_bytes) = (reader.get_usage(), detached.get_byte_count());
+    let used_bytes = usage.used_bytes + detached_bytes;
     DiskUsage {
-        used_bytes: usage.used_bytes,
-        live_bytes: usage.live_bytes,
-        budget_bytes: budget_bytes.min(usage.used_bytes.saturating_add(usage.available_bytes)),
+        used_bytes,
+        live_bytes: usage.live_bytes + detached_bytes,
+        budget_bytes: budget_bytes.min(used_bytes.saturating_add(usage.available_bytes)),
         compaction_debt: usage.compaction_debt,
     }
 }

@@ -22,7 +22,7 @@ use walbroker_core::protocol::{Request, SessionRole};
 use walbroker_core::{Instant, TimelineId};
 use walbroker_log_store::StoreError;
 use walbroker_proto::log::{BatchItem, ServerEvent, SessionServer};
-use walbroker_remote_store::CatalogClient;
+use walbroker_remote_store::{CatalogClient, DigestFile};
 use walbroker_service::{Inspection, ObjectVerifier, ServiceContext};
 
 use crate::LogNodeSettings;
@@ -31,6 +31,7 @@ use crate::health::HealthHooks;
 use crate::metrics::Metrics;
 use crate::read_ahead::Prefetcher;
 use crate::removed_disk::{NodeRemoved, is_node_removed};
+use crate::segment_scrubber::{SegmentRequest, SegmentScrubber};
 use crate::startup::RecoveredNode;
 use crate::tasks::{ReadBatch, Storage};
 
@@ -65,6 +66,7 @@ pub(crate) struct EventLoop {
     publications: Vec<(TimelineId, Progress)>,
     publication_time: Instant,
     health: HealthHooks,
+    segment_requests: Option<mpsc::Receiver<SegmentRequest>>,
     tick_time: tokio::time::Instant,
     timer: Option<Pin<Box<Sleep>>>,
     pacer: Pacer,
@@ -98,6 +100,7 @@ impl EventLoop {
             incarnation,
         } = identity;
         node.set_tenant_limits(settings.tenant_rate_limit.clone().unwrap_or_default());
+        node.set_tail_seed(rand::random());
         node.set_memory_budget(context.transport.get_memory_budget().clone());
         let options = node.get_session_options();
         let reporter = Some(Reporter {
@@ -126,6 +129,8 @@ impl EventLoop {
             storage: Storage::new(
                 identity,
                 disk.reader.clone(),
+                disk.detached.clone(),
+                DigestFile::open(&settings.data_directory),
                 catalog.clone(),
                 context.transport.clone(),
                 verifier,
@@ -134,6 +139,7 @@ impl EventLoop {
             catalog,
             catalog_versions,
             health: HealthHooks::new(settings, metrics.health.clone(), inspections),
+            segment_requests: None,
             disk,
             tasks: JoinSet::new(),
             read_batch: ReadBatch::default(),
@@ -147,6 +153,26 @@ impl EventLoop {
             peer_reply_deadline: tokio::time::Instant::now() + PEER_REPLY_TIMEOUT,
             drain_start_time: None,
         })
+    }
+
+    /// Returns the task that compares detached segments, and looks for missing ones.
+    pub(crate) fn create_segment_checks(
+        &mut self,
+        settings: &LogNodeSettings,
+    ) -> impl Future<Output = ()> + use<> {
+        let (sender, receiver) = mpsc::channel(1);
+        self.segment_requests = Some(receiver);
+        let (storage, problems) = (self.storage.clone(), &self.health.problems);
+        let scrubber = SegmentScrubber::new(
+            self.catalog.clone(),
+            settings.data_directory.clone(),
+            sender,
+        );
+        futures::future::join(
+            storage.compare_detached_segments(problems.clone(), settings.measure_max_log_bytes()),
+            scrubber.scrub_segments(problems.clone()),
+        )
+        .map(drop)
     }
 
     pub(crate) fn set_stall_flag(&mut self, flag: Arc<AtomicBool>) {
@@ -245,6 +271,9 @@ impl EventLoop {
             .set_store_suspended(self.storage.is_store_suspended());
         for session in self.sessions.close_stalled_sessions() {
             self.node.close_session(SessionId(session));
+        }
+        if let Some(Ok(request)) = self.segment_requests.as_mut().map(mpsc::Receiver::try_recv) {
+            _ = request.send(self.node.list_trimmed_segments());
         }
         self.prefetcher.handle_tick(self.clock.now());
         self.disk.publish_stall(self.node.is_writing());
@@ -349,8 +378,13 @@ impl EventLoop {
             Action::VerifySegment(written) => {
                 self.start_task(|storage| storage.verify_segment(written))
             }
-            Action::CompareSegment { plan, segment } => {
-                self.start_task(|storage| storage.compare_segment(plan, segment))
+            Action::CompareSegment {
+                plan,
+                segment,
+                may_delegate,
+            } => self.start_task(|storage| storage.compare_segment(plan, segment, may_delegate)),
+            Action::DetachSegments(segments) => {
+                self.start_task(|storage| storage.detach_segments(*segments))
             }
             Action::Offload { tail, plans } => {
                 self.start_task(|storage| storage.offload_tails(tail, plans))

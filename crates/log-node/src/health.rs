@@ -1,13 +1,17 @@
 //! The event loop's part in health reports, and the metrics of what writers experience.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::sync::mpsc;
 use walbroker_client::internal::Clock;
-use walbroker_core::Instant;
-use walbroker_core::health::{LogNodeFacts, ProcessFacts};
+use walbroker_core::health::{Cause, LogNodeFacts, ProcessFacts};
 use walbroker_core::log_node::{LogNode, RefusalCounts};
+use walbroker_core::{Instant, TimelineId};
 use walbroker_service::{Inspection, add_metric};
 
 use crate::LogNodeSettings;
@@ -43,7 +47,18 @@ impl HealthMetrics {
     }
 }
 
+/// What the tasks beside the event loop have found, by cause and timeline.
+#[derive(Clone, Default)]
+pub(crate) struct TaskProblems(Arc<Mutex<BTreeMap<Cause, BTreeMap<TimelineId, String>>>>);
+
+impl TaskProblems {
+    pub(crate) fn set_problems(&self, cause: Cause, details: BTreeMap<TimelineId, String>) {
+        self.0.lock().insert(cause, details);
+    }
+}
+
 pub(crate) struct HealthHooks {
+    pub(crate) problems: TaskProblems,
     pub(crate) inspections: mpsc::Receiver<Inspection>,
     metrics: HealthMetrics,
     configured_budget_bytes: u64,
@@ -60,6 +75,7 @@ impl HealthHooks {
         inspections: mpsc::Receiver<Inspection>,
     ) -> Self {
         Self {
+            problems: TaskProblems::default(),
             inspections,
             metrics,
             configured_budget_bytes: settings.measure_max_log_bytes(),
@@ -99,11 +115,17 @@ impl HealthHooks {
         let exported = std::mem::replace(&mut self.exported_refusals, counts);
         (metrics.refused_appends).inc_by(counts.retention_count - exported.retention_count);
         (metrics.delayed_appends).inc_by(counts.backpressure_count - exported.backpressure_count);
-        let facts = LogNodeFacts {
+        let mut facts = LogNodeFacts {
             configured_budget_bytes: self.configured_budget_bytes,
             tails: query.needs_tails.then(|| node.list_tail_references()),
             ..node.inspect_health(now, &query.timelines)
         };
+        for (&cause, details) in self.problems.0.lock().iter() {
+            let problems = details
+                .iter()
+                .map(|(&timeline, detail)| (timeline, cause, detail.clone()));
+            facts.replica_problems.extend(problems);
+        }
         _ = query.reply.send(ProcessFacts {
             log_node: Some(facts),
             ..ProcessFacts::default()

@@ -14,6 +14,7 @@ mod registration_file;
 mod removed_disk;
 mod replacement;
 mod segment_reader;
+mod segment_scrubber;
 mod settings;
 mod startup;
 mod store_recovery;
@@ -186,6 +187,10 @@ async fn run_incarnation(
         sessions,
         inspections,
     )?;
+    let segment_checks = event_loop.create_segment_checks(settings);
+    let _segment_task = AbortOnDropHandle::new(tokio::spawn(
+        (context.shutdown.clone()).run_until_cancelled_owned(segment_checks),
+    ));
     event_loop.set_stall_flag(server.get_stall_flag());
     server.set_routes(session_routes.grpc.add_service(health_service));
     context.readiness.set_ready(true);

@@ -11,14 +11,15 @@ use walbroker_client::internal::Clock;
 use walbroker_core::admission::DiskState;
 use walbroker_core::catalog::CatalogScope;
 use walbroker_core::log_node::{
-    DiskVerification, LogNode, NodeIdentity, Startup, read_catalog_position,
+    DiskVerification, LogNode, NodeIdentity, Startup, TailSubstitution, read_catalog_position,
 };
 use walbroker_core::{ClusterId, Generation};
 use walbroker_log_store::{
     LogStore, LogStoreSettings, OsFileSystem, Recovery, Verification, read_identity,
 };
 use walbroker_remote_store::{
-    CatalogClient, HistoryFile, RemoteStore, read_tail_substitution, retry_transient,
+    CatalogClient, DetachedFiles, HistoryFile, RemoteStore, read_tail_substitution,
+    retry_transient, write_initial_extents,
 };
 use walbroker_service::{LocalHistory, NodeServer, ServiceContext, StoreGuard};
 
@@ -156,7 +157,8 @@ pub(crate) async fn recover_node(
     }
 
     let clock = Clock::start();
-    let disk_usage = measure_usage(&store.create_reader(), budget_bytes);
+    let detached = DetachedFiles::open(data_directory)?;
+    let disk_usage = measure_usage(&store.create_reader(), &detached, budget_bytes);
     if settings.disk_budget.is_some() && disk_usage.budget_bytes < budget_bytes {
         tracing::warn!(
             disk_budget = budget_bytes,
@@ -165,6 +167,12 @@ pub(crate) async fn recover_node(
         );
     }
     let mut stored = recovery.state;
+    // A node with a full disk must start, and the recovery below reports malformed metadata.
+    if let Ok(extents) = TailSubstitution::from_extents(&stored)
+        && let Err(error) = write_initial_extents(&get_cache_directory(settings), &extents)
+    {
+        tracing::warn!(%error, "cannot record the extents of data_directory");
+    }
     if inputs.is_store_recovered {
         read_tail_substitution(&get_cache_directory(settings))
             .context("repeat --recover-store on this node")?
@@ -205,7 +213,7 @@ pub(crate) async fn recover_node(
         node,
         identity,
         clock,
-        disk: Disk::start(store, budget_bytes),
+        disk: Disk::start(store, detached, budget_bytes),
         catalog,
     })
 }

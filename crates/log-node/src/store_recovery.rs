@@ -18,8 +18,9 @@ use walbroker_core::{CatalogVersion, Lsn, NodeId, SegmentIndex, TimelineId};
 use walbroker_log_store::LogReader;
 use walbroker_remote_store::keys::format_segment_prefix;
 use walbroker_remote_store::{
-    HistoryFile, RemoteStore, StoreError, StoredObject, read_cached_catalog, retry_transient,
-    write_cached_catalog, write_tail_substitution,
+    CreateOutcome, DetachedFiles, HistoryFile, RemoteStore, StoreError, StoredObject,
+    read_cached_catalog, read_initial_extents, retry_transient, write_cached_catalog,
+    write_incomplete_timelines, write_tail_substitution,
 };
 
 use crate::LogNodeSettings;
@@ -69,7 +70,13 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
     {
         disk.store.mark_damaged()?;
     }
-    let (substitution, tails) = tails::inspect_tails(&store, node, &disk.recovery.state).await?;
+    let (substitution, tails) = tails::inspect_tails(
+        &store,
+        node,
+        &disk.recovery.state,
+        read_initial_extents(&cache_directory),
+    )
+    .await?;
     substitution.replace_extents(&mut disk.recovery.state)?;
     write_tail_substitution(&cache_directory, &substitution)?;
     let replicas = exchange_summaries(&store, node, &catalog, &disk.recovery.state).await?;
@@ -80,6 +87,10 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
         reader: disk.store.create_reader(),
         upload_permits: Semaphore::new(MAX_PARALLEL_UPLOADS),
     };
+    let detached = DetachedFiles::open(&settings.data_directory)?;
+    let uploaded_segment_count = uploader
+        .recover_detached_segments(&catalog, &detached)
+        .await;
     let results: Vec<_> = stream::iter(&replicas)
         .map(|replica| uploader.recover_replica(replica))
         .buffered(MAX_PARALLEL_TIMELINES)
@@ -87,12 +98,19 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
         .await?;
     let mut recovery = StoreRecovery {
         catalog_version: catalog.get_version(),
+        uploaded_segment_count,
         ..StoreRecovery::default()
     };
     for (replica, (segment_count, ranges)) in replicas.iter().zip(results) {
         recovery.uploaded_segment_count += segment_count;
         (recovery.missing_ranges).extend(ranges.into_iter().map(|range| (replica.spec.id, range)));
     }
+    let timelines = recovery
+        .missing_ranges
+        .iter()
+        .map(|(timeline, _)| *timeline)
+        .collect();
+    write_incomplete_timelines(&settings.data_directory, &timelines).await?;
     // Last, because the node trims again as soon as it accepts the store.
     let position = catalog.get_position();
     write_cached_catalog(cache_directory, scope, catalog).await?;
@@ -176,6 +194,33 @@ struct Uploader {
 }
 
 impl Uploader {
+    /// Returns the number of uploaded segments. The files stay, so the running node repeats a failed
+    /// upload, and handles the segments that only a peer can prove committed.
+    async fn recover_detached_segments(&self, catalog: &Catalog, files: &DetachedFiles) -> usize {
+        let mut segment_count = 0;
+        for file in files.list_files() {
+            let (timeline, segments) = (file.segments.timeline, &file.segments);
+            let end_index = segments.segment_size.get_index(segments.uploaded_lsn);
+            let is_needed =
+                |&index: &_| index < end_index && catalog.get_timeline(timeline).is_some();
+            for index in segments.iter_segments().filter(is_needed) {
+                let upload = retry_transient(|| async {
+                    let data = files
+                        .read_segment(&self.store, self.node, &file, index)
+                        .await?;
+                    self.store.upload_segment(timeline, index, data).await
+                });
+                match upload.await {
+                    Ok(outcome) => segment_count += usize::from(outcome == CreateOutcome::Created),
+                    Err(error) => {
+                        tracing::warn!(%timeline, %index, %error, "cannot upload a detached segment")
+                    }
+                }
+            }
+        }
+        segment_count
+    }
+
     /// Returns the number of uploaded segments, and the missing ranges.
     async fn recover_replica(
         &self,

@@ -1,5 +1,6 @@
 //! Reads, uploads and tail objects: the actions that wait for the disk or the object store.
 
+mod detached;
 mod segments;
 
 use std::collections::BTreeSet;
@@ -16,7 +17,7 @@ use walbroker_core::storage::{DeletionIntent, TailId};
 use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
 use walbroker_log_store::LogReader;
 use walbroker_proto::Transport;
-use walbroker_remote_store::{CatalogClient, RemoteStore, StoreError};
+use walbroker_remote_store::{CatalogClient, DetachedFiles, DigestFile, RemoteStore, StoreError};
 use walbroker_service::ObjectVerifier;
 
 use crate::peer_reader::{PeerReader, read_from_peers};
@@ -62,6 +63,7 @@ pub(crate) struct Storage {
     node: NodeId,
     generation: Generation,
     reader: LogReader,
+    detached: Arc<DetachedFiles>,
     remote: RemoteStore,
     pub(crate) segment_reader: Arc<SegmentReader>,
     verifier: Arc<ObjectVerifier>,
@@ -80,6 +82,8 @@ impl Storage {
     pub(crate) fn new(
         identity: NodeIdentity,
         reader: LogReader,
+        detached: Arc<DetachedFiles>,
+        digests: DigestFile,
         catalog: CatalogClient,
         transport: Transport,
         verifier: Arc<ObjectVerifier>,
@@ -88,12 +92,14 @@ impl Storage {
             segment_reader: Arc::new(SegmentReader::new(
                 catalog.get_store().clone(),
                 verifier.clone(),
+                digests,
             )),
             verifier,
             peers: Arc::new(PeerReader::new(identity, catalog.clone(), transport).into()),
             node: identity.node,
             generation: identity.incarnation.generation,
             reader,
+            detached,
             remote: catalog.get_store().clone(),
             catalog,
             disk_reads: Arc::new(Semaphore::new(MAX_DISK_READ_COUNT)),
@@ -209,7 +215,7 @@ impl Storage {
     }
 
     pub(crate) async fn delete_tail(self, tail: TailId) {
-        if !self.deleting_tails.lock().await.insert(tail) {
+        if self.detached.has_tail(tail) || !self.deleting_tails.lock().await.insert(tail) {
             return;
         }
         let _permit = self.tail_deletions.acquire().await;

@@ -127,3 +127,24 @@ pub enum ReadError {
     #[error(transparent)]
     Io(io::Error),
 }
+
+#[cfg(test)]
+mod tests {
+    use rustix::io::Errno;
+
+    use super::*;
+
+    #[test]
+    fn exhausted_quota_counts_as_a_full_file_system() {
+        for (errno, expected) in [
+            (Errno::DQUOT, true),
+            (Errno::NOSPC, true),
+            (Errno::IO, false),
+        ] {
+            for wrap_error in [StoreError::from_io, StoreError::from_fatal] {
+                let error = wrap_error("write", Path::new("manifest"), errno.into());
+                assert_eq!(error.is_out_of_space(), expected, "{error}");
+            }
+        }
+    }
+}

@@ -180,3 +180,17 @@ impl HistoryFile {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unreadable_history_counts_as_absent() {
+        let directory = tempfile::tempdir().unwrap();
+        // Address 0 is not mapped, so the read fails with EIO.
+        std::os::unix::fs::symlink("/proc/self/mem", directory.path().join(FILE_NAME)).unwrap();
+        let file = HistoryFile::open(directory.path(), &StoreSettings::default()).unwrap();
+        assert_eq!(file.get_write_counter(), None);
+    }
+}

@@ -26,6 +26,8 @@ mod connections;
 #[cfg(test)]
 mod credential_tests;
 mod deletion;
+mod detached_files;
+mod digest_file;
 mod digests;
 mod directory;
 mod directory_threads;
@@ -42,6 +44,7 @@ mod permissions;
 mod probes;
 mod replica_summaries;
 mod retry;
+mod segment_gaps;
 mod segments;
 mod settings;
 mod store;
@@ -57,14 +60,19 @@ pub use catalog::{
     CatalogVersionSource, CommitOutcome, MAX_CHANGES_PER_COMMIT, decode_batch, encode_batch,
     initialize_cluster, read_cached_catalog, write_cached_catalog,
 };
+pub use detached_files::{DetachedFile, DetachedFiles};
+pub use digest_file::DigestFile;
 pub use digests::ObjectReference;
 pub use error::StoreError;
 pub use history_file::HistoryFile;
 pub use permissions::{make_directory_private, make_path_private};
 pub use retry::retry_transient;
+pub use segment_gaps::{read_incomplete_timelines, write_incomplete_timelines};
 pub use segments::compute_segment_digest;
 pub use settings::{StoreCredentials, StoreSettings};
 pub use store::{CreateOutcome, RemoteStore, StoredObject};
 pub use suspension::Suspension;
-pub use tail_index::{read_tail_substitution, write_tail_substitution};
+pub use tail_index::{
+    read_initial_extents, read_tail_substitution, write_initial_extents, write_tail_substitution,
+};
 pub use walbroker_core::catalog::CatalogScope;

@@ -35,7 +35,8 @@ impl Suspension {
         self.is_check_requested.swap(false, Relaxed)
     }
 
-    pub(crate) fn request_check(&self) {
+    /// Asks for an early check of the store.
+    pub fn request_check(&self) {
         self.is_check_requested.store(true, Relaxed);
     }
 

@@ -23,6 +23,7 @@ const SUBSTITUTION_ENVELOPE: Envelope = Envelope {
     version: 1,
 };
 const SUBSTITUTION_FILE_NAME: &str = "tail-substitution";
+const INITIAL_EXTENTS_FILE_NAME: &str = "initial-extents";
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 /// The offset of the index, and a checksum.
 const FOOTER_BYTES: u64 = 16;
@@ -71,17 +72,47 @@ pub fn write_tail_substitution(
     directory: &Path,
     substitution: &TailSubstitution,
 ) -> Result<(), StoreError> {
-    let path = directory.join(SUBSTITUTION_FILE_NAME);
+    write_substitution(directory, SUBSTITUTION_FILE_NAME, substitution)
+}
+
+/// Inverts [`write_tail_substitution`]. A recovery by version 0.4.0 has written none.
+pub fn read_tail_substitution(directory: &Path) -> Result<TailSubstitution, StoreError> {
+    read_substitution(directory, SUBSTITUTION_FILE_NAME)
+}
+
+/// Records `extents` at a disk's first start under this release, before a rewrite replaces them.
+pub fn write_initial_extents(
+    directory: &Path,
+    extents: &TailSubstitution,
+) -> Result<(), StoreError> {
+    match directory.join(INITIAL_EXTENTS_FILE_NAME).try_exists() {
+        Ok(false) => write_substitution(directory, INITIAL_EXTENTS_FILE_NAME, extents),
+        _ => Ok(()),
+    }
+}
+
+/// Inverts [`write_initial_extents`]. A missing or damaged file counts as empty.
+pub fn read_initial_extents(directory: &Path) -> TailSubstitution {
+    read_substitution(directory, INITIAL_EXTENTS_FILE_NAME)
+        .inspect_err(|error| tracing::warn!(%error, "ignoring the extents of version 0.4.0"))
+        .unwrap_or_default()
+}
+
+fn write_substitution(
+    directory: &Path,
+    name: &str,
+    substitution: &TailSubstitution,
+) -> Result<(), StoreError> {
+    let path = directory.join(name);
     replace_file(&path, &SUBSTITUTION_ENVELOPE.encode_value(substitution))
         .and_then(|_| sync_ancestors(directory))
         .map_err(|cause| StoreError::Io { path, cause })
 }
 
-/// Inverts [`write_tail_substitution`]. A recovery by version 0.4.0 has written none.
-pub fn read_tail_substitution(directory: &Path) -> Result<TailSubstitution, StoreError> {
-    let path = directory.join(SUBSTITUTION_FILE_NAME);
+fn read_substitution(directory: &Path, name: &str) -> Result<TailSubstitution, StoreError> {
+    let path = directory.join(name);
     match std::fs::read(&path) {
-        Ok(content) => SUBSTITUTION_ENVELOPE.decode_value(SUBSTITUTION_FILE_NAME, &content),
+        Ok(content) => SUBSTITUTION_ENVELOPE.decode_value(name, &content),
         Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(TailSubstitution::default()),
         Err(cause) => Err(StoreError::Io { path, cause }),
     }

@@ -41,18 +41,36 @@ impl RemoteStore {
     /// Fails with [`StoreError::LostWrites`] if the slot of `counter` has a lower value, or is
     /// confirmed to have none.
     pub async fn check_counter(&self, node: NodeId, counter: u64) -> Result<(), StoreError> {
+        let key = format_counter_key(node, counter);
         loop {
             match self.read_counter(node, counter).await? {
                 Some(stored) if stored >= counter => return Ok(()),
-                None if !self
-                    .confirm_absence(&format_counter_key(node, counter))
-                    .await? => {}
+                None if !self.confirm_absence(&key).await? => {}
+                None if !self.probe_counter_absence(node, &key).await? => {}
                 _ => {
                     let store = self.get_location().to_owned();
                     return Err(StoreError::LostWrites { store, node });
                 }
             }
         }
+    }
+
+    /// Returns whether `key` is still missing once the store has returned a new object beside it.
+    /// A restored store does return that object, while false 404s for the prefix deny it too.
+    async fn probe_counter_absence(&self, node: NodeId, key: &str) -> Result<bool, StoreError> {
+        let probe_key = format!("{PROBES_PREFIX}counters/{node}-probe");
+        // A store that refuses writes may be a restored one too.
+        if (self
+            .send_put(&probe_key, "probe".into(), PutOptions::default())
+            .await)
+            .is_ok()
+            && !self.has_object(&probe_key).await?
+        {
+            return Err(StoreError::UnconfirmedAbsence {
+                key: key.to_owned(),
+            });
+        }
+        Ok(!self.has_object(key).await?)
     }
 
     /// Overwrites the slot of `counter`.

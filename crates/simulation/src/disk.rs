@@ -8,14 +8,16 @@ use walbroker_core::admission::RegistrationHistory;
 use walbroker_core::catalog::Catalog;
 use walbroker_core::log_node::{DiskUsage, DiskVerification};
 use walbroker_core::storage::{StoredState, StoredTimeline, WriteOperation};
-use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
+use walbroker_core::{Generation, Lsn, NodeId, SegmentIndex, TimelineId};
 
+use crate::detachment::DetachedSegment;
 use crate::timeline::LogExtent;
 use crate::world::World;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Disk {
     pub(crate) logs: BTreeMap<TimelineId, LogExtent>,
+    pub(crate) detached_segments: BTreeMap<(TimelineId, SegmentIndex), DetachedSegment>,
     timeline_metadata: BTreeMap<TimelineId, Bytes>,
     node_metadata: Option<Bytes>,
     /// Discarded bytes that compaction has not freed yet.
@@ -59,7 +61,12 @@ impl Disk {
     }
 
     fn get_live_bytes(&self) -> u64 {
-        self.logs.values().map(|log| log.data.len() as u64).sum()
+        let detached = self.detached_segments.values().map(|it| it.disk_bytes);
+        self.logs
+            .values()
+            .map(|log| log.data.len() as u64)
+            .chain(detached)
+            .sum()
     }
 
     fn locate_lsn(&mut self, timeline: TimelineId, lsn: Lsn) -> (&mut LogExtent, usize) {
@@ -152,6 +159,10 @@ impl World {
             disk.apply_operation(operation);
             disk.garbage_bytes += live_bytes.saturating_sub(disk.get_live_bytes());
         }
+        self.check_disk_budget(node);
+    }
+
+    pub(crate) fn check_disk_budget(&self, node: NodeId) {
         let usage = self.get_disk_usage(node);
         assert!(
             usage.used_bytes <= usage.budget_bytes,

@@ -12,6 +12,7 @@
 
 mod checker;
 mod coverage;
+mod detachment;
 mod disk;
 mod faults;
 mod fleet;

@@ -109,6 +109,8 @@ pub(crate) enum StoreRequest {
     /// For [`World::request_verification`].
     VerifySegment(TimelineId, SegmentIndex),
     VerifyManifest(TaskId, Manifest),
+    /// Other nodes look for the digest of these bytes.
+    DelegateComparison(TimelineId, SegmentIndex, Bytes),
 }
 
 impl StoreRequest {
@@ -189,6 +191,7 @@ impl ObjectStore {
             StoreRequest::ListTails(node) => return StoreReply::Tails(self.list_tails(node)),
             StoreRequest::VerifySegment(..)
             | StoreRequest::VerifyManifest(..)
+            | StoreRequest::DelegateComparison(..)
             | StoreRequest::Probe
             | StoreRequest::CommitChanges(_) => {}
             StoreRequest::ReadManifest(task) => {

@@ -34,6 +34,12 @@ impl Simulation {
         let is_relocated = self.world.relocated_processes.contains_key(&process);
         let (reply, duration) = match request {
             VerifySegment(..) | VerifyManifest(..) => self.verify_object(process),
+            DelegateComparison(timeline, segment, ref data) => {
+                match self.world.store.segments.get(&(timeline, segment)) == Some(data) {
+                    true => self.verify_object(process),
+                    false => (StoreReply::Failure, Duration::ZERO),
+                }
+            }
             CompareSegment(timeline, segment, _) if is_relocated => {
                 match self.world.store.copied_segments.insert((timeline, segment)) {
                     true => self.verify_object(process),

@@ -1,6 +1,7 @@
 //! Copies of the store, a store that is restored from a backup, and the procedures for both.
 
 mod changed_copies;
+mod detachment;
 mod fleet_starts;
 mod late_clone;
 mod mock_verifier;
@@ -161,6 +162,15 @@ fn link_prefix(links: &Path, target: &Path, prefix: &str) {
     std::fs::create_dir_all(target.join(prefix)).unwrap();
     std::os::unix::fs::symlink(target.join(prefix), links.join("next")).unwrap();
     std::fs::rename(links.join("next"), links.join(prefix)).unwrap();
+}
+
+async fn wait_for_status_text(cluster: &TestCluster, text: &str, is_shown: bool) {
+    wait_until("the status has changed", async || {
+        let mut command = tokio::process::Command::from(cluster.build_command(&["status"]));
+        let output = command.output().await.unwrap().stdout;
+        !output.is_empty() && String::from_utf8_lossy(&output).contains(text) == is_shown
+    })
+    .await;
 }
 
 async fn recover_store(cluster: &TestCluster, name: NodeName) -> String {

@@ -137,7 +137,7 @@ impl Catalog {
 mod tests {
     use super::*;
     use crate::NodeId;
-    use crate::catalog::tests::build_catalog;
+    use crate::catalog::tests::{build_catalog, create_timelines};
     use crate::catalog::{CatalogView, Change, TimelineRequest};
 
     #[test]
@@ -165,7 +165,21 @@ mod tests {
                 switch_lsn: Lsn(17 << 20),
             },
         };
+        let mut restored = catalog.clone();
         catalog.apply_changes([build_link(second, first)]).unwrap();
+
+        // A recovery keeps the link, even if the restored chain has become the longer one.
+        for id in [1, 2] {
+            let request = TimelineRequest {
+                id: id.into(),
+                ..requests[0]
+            };
+            create_timelines(&mut restored, &[request]).unwrap();
+        }
+        restored
+            .apply_batches(&[restored.plan_recovery(&catalog)])
+            .unwrap();
+        assert_eq!(restored.get_link(second).unwrap().predecessor, first);
 
         for (changes, expected) in [
             (vec![build_link(first, second)], false),

@@ -41,6 +41,9 @@ define_causes! {
     TailMissing, "tail_missing", Critical,
     "offloaded log bytes are missing from the object store, and no peer has supplied them",
     "Check the store, start the log nodes that are down, and restore whatever was deleted under tails/. Appends still commit.";
+    SegmentMissing, "segment_missing", Critical,
+    "a trimmed segment is missing from the object store",
+    "`walbroker store verify` lists all missing objects. Restore them from a backup, or delete the timeline. Appends still commit.";
     ReadsFailing, "reads_failing", Critical,
     "reads of committed log bytes keep failing",
     "`walbroker timeline status` shows the error. Check the object store, and run `walbroker store verify`, which lists missing objects.";

@@ -17,7 +17,8 @@ use crate::{Instant, Lsn, NodeId, StreamEpoch, Term, TimelineId};
 const REPLICA_COUNT: usize = 3;
 
 /// The causes that a node's report sums over its timelines. Each timeline has its own finding.
-const REPLICA_CAUSES: [Cause; 7] = [
+const REPLICA_CAUSES: [Cause; 8] = [
+    Cause::SegmentMissing,
     Cause::ReadsFailing,
     Cause::StreamStalled,
     Cause::SegmentMismatch,

@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::DetachedSegments;
 use crate::progress::{NodeLoad, Progress};
 use crate::protocol::Alarm;
 use crate::storage::{TailId, TailListing};
@@ -77,7 +78,12 @@ pub enum Action {
     CompareSegment {
         plan: ReadPlan,
         segment: SegmentIndex,
+        /// If the store fails, it suffices that other log nodes find the digest in theirs.
+        may_delegate: bool,
     },
+    /// Copy these segments durably out of the log. Until each has been compared as for
+    /// `CompareSegment`, count the copy in [`DiskUsage`] and ignore `DeleteTail` for its objects.
+    DetachSegments(Box<DetachedSegments>),
     /// Store the concatenation of `plans` as a tail object. If a plan has a [`ReadPart::Tail`] and
     /// cannot be read, read its range from a peer, as for `Upload` and `CompareSegment`. If that
     /// fails too, store zeros for it, unless no plan is left.
@@ -147,6 +153,10 @@ pub enum Completion {
         timeline: TimelineId,
         segment: SegmentIndex,
         outcome: UploadOutcome,
+    },
+    DetachSegments {
+        timeline: TimelineId,
+        is_stored: bool,
     },
     Offload {
         tail: TailId,

@@ -3,6 +3,8 @@
 //! A large change is applied over many ticks, so that it delays no commit. A request first applies
 //! the change of its own timeline, so no client or peer sees the difference.
 
+use std::collections::BTreeSet;
+
 use rustc_hash::FxHashMap;
 
 use super::LogNode;
@@ -22,6 +24,9 @@ pub(super) const MAX_CHANGES_PER_TICK: usize = 1024;
 pub(super) struct OutdatedTimelines {
     /// The last is next, so a small change does not wait for a large one.
     timelines: Vec<TimelineId>,
+    /// The replicas that have moved away and are detaching segments. Until then, each acts like one
+    /// whose node has not yet read the catalog.
+    moved_timelines: BTreeSet<TimelineId>,
     /// The write that holds the last applied part.
     batch: BatchNumber,
     /// Whether the change includes the recovery of a restored store.
@@ -160,6 +165,11 @@ impl LogNode {
         if is_durable && !self.outdated.timelines.is_empty() {
             self.apply_outdated_timelines(MAX_CHANGES_PER_TICK);
         }
+        if is_durable {
+            for timeline in std::mem::take(&mut self.outdated.moved_timelines) {
+                self.apply_timeline(timeline);
+            }
+        }
     }
 
     /// Applies the outstanding changes of the timelines that `requests` name.
@@ -225,6 +235,16 @@ impl LogNode {
         match (spec, self.replicas.get_replica(timeline)) {
             (None, None) => return,
             (None, Some(_)) => {
+                let mut is_detached = true;
+                if catalog.get_timeline(timeline).is_some() {
+                    self.replicas.update_replica(timeline, |replica| {
+                        is_detached = replica.detach_for_move(context)
+                    });
+                }
+                if !is_detached {
+                    self.outdated.moved_timelines.insert(timeline);
+                    return;
+                }
                 let replica = self.replicas.remove_replica(timeline);
                 replica
                     .expect("the table has the replica")

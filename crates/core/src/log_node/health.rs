@@ -60,6 +60,8 @@ pub(super) struct StoreHealth {
     /// When a probe or an upload last failed.
     pub(super) failure_time: Option<Instant>,
     pub(super) is_suspended: bool,
+    /// How many suspensions have ended.
+    pub(super) resumption_count: u64,
     next_probe_time: Instant,
 }
 

@@ -133,6 +133,16 @@ impl LogNode {
         });
     }
 
+    /// Returns the segments that each replica has trimmed, unless it has trimmed none.
+    pub fn list_trimmed_segments(&self) -> Vec<(TimelineId, std::ops::Range<crate::SegmentIndex>)> {
+        let ranges = self.replicas.iter_replicas().map(|replica| {
+            let [start, end] = [replica.spec.start_lsn, replica.build_progress().start_lsn]
+                .map(|lsn| replica.spec.segment_size.get_index(lsn));
+            (replica.spec.id, start..end)
+        });
+        ranges.filter(|(_, range)| !range.is_empty()).collect()
+    }
+
     /// Returns how many appends the node has refused for retention, and delayed.
     pub fn get_refusal_counts(&self) -> RefusalCounts {
         self.context.refusal_counts

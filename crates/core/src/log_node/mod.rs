@@ -7,6 +7,7 @@ mod catalog;
 mod catch_up;
 mod chunks;
 mod context;
+mod detached_segments;
 mod disk_queue;
 mod dispatch;
 mod exclusion;
@@ -46,6 +47,7 @@ pub use self::admission::TenantLimits;
 use self::catalog::OutdatedTimelines;
 use self::catch_up::Priority;
 use self::context::Context;
+pub use self::detached_segments::{DetachedSegmentState, DetachedSegments};
 pub use self::inspection::RefusalCounts;
 pub use self::metadata::MetadataError;
 use self::metadata::{NodeMetadata, encode_metadata};
@@ -264,10 +266,25 @@ impl LogNode {
                 segment,
                 outcome,
             } => {
-                (self.context.comparisons).finish_transfer(&(timeline, segment));
+                let count = (self.context.comparisons).finish_transfer(&(timeline, segment));
+                // A result from before a suspension may describe another store.
+                let outcome = match count == Some(self.context.store.resumption_count) {
+                    true => outcome,
+                    false => UploadOutcome::Failed,
+                };
                 self.update_replica(timeline, |replica, context| {
                     replica.finish_comparison(context, segment, outcome)
                 });
+            }
+            Completion::DetachSegments {
+                timeline,
+                is_stored,
+            } => {
+                if let Some(active) = self.context.detachments.finish_transfer(&timeline) {
+                    self.update_replica(timeline, |replica, context| {
+                        replica.finish_detachment(context, active, is_stored)
+                    });
+                }
             }
             Completion::Offload {
                 tail,
@@ -286,6 +303,7 @@ impl LogNode {
     /// `--recover-store` can upload again only from the disks.
     pub fn set_store_suspended(&mut self, is_suspended: bool) {
         if std::mem::replace(&mut self.context.store.is_suspended, is_suspended) && !is_suspended {
+            self.context.store.resumption_count += 1;
             self.update_all_replicas(Replica::restart_comparisons);
         }
     }
@@ -376,6 +394,9 @@ impl LogNode {
         }
         while let Some(timeline) = self.context.comparisons.pop_admissible() {
             self.update_replica(timeline, Replica::admit_comparison);
+        }
+        while let Some(timeline) = self.context.detachments.pop_admissible() {
+            self.update_replica(timeline, Replica::admit_detachment);
         }
         // Catch-up yields the disk to commits.
         if self.context.disk.get_unsynced_bytes() <= self.context.settings.transfer_bytes / 4 {

@@ -34,6 +34,34 @@ impl TailSubstitution {
         }
     }
 
+    /// Records the extents of `stored` as sources, since objects of version 0.4.0 have no index.
+    pub fn from_extents(stored: &StoredState) -> Result<Self, MetadataError> {
+        let mut substitution = Self::default();
+        for timeline in &stored.timelines {
+            let ReplicaMetadata { extents, .. } = decode_metadata(&timeline.metadata)?;
+            if !extents.is_empty() {
+                substitution.sources.insert(timeline.timeline, extents);
+            }
+        }
+        Ok(substitution)
+    }
+
+    /// Offers those sources of `other` that are in the stored objects `tails`.
+    pub fn merge_sources(&mut self, other: Self, tails: &BTreeSet<TailId>) {
+        for (timeline, mut extents) in other.sources {
+            extents.retain(|extent| tails.contains(&extent.tail));
+            self.sources.entry(timeline).or_default().extend(extents);
+        }
+    }
+
+    /// Returns the payload size of each object that is a source.
+    pub fn list_source_sizes(&self) -> BTreeMap<TailId, u64> {
+        let extents = self.sources.values().flatten();
+        extents
+            .map(|extent| (extent.tail, extent.object_bytes))
+            .collect()
+    }
+
     /// Offers the bytes of the stored object `tail`.
     pub fn add_source(&mut self, tail: TailId, index: TailIndex) {
         let object_bytes = index.iter().map(|(_, range)| range.end - range.start).sum();

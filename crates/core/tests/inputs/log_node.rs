@@ -239,10 +239,14 @@ impl Driver<'_> {
                     segment,
                     outcome: input.take_value(),
                 },
-                Action::CompareSegment { plan, segment } => Completion::CompareSegment {
+                Action::CompareSegment { plan, segment, .. } => Completion::CompareSegment {
                     timeline: plan.timeline,
                     segment,
                     outcome: input.take_value(),
+                },
+                Action::DetachSegments(segments) => Completion::DetachSegments {
+                    timeline: segments.timeline,
+                    is_stored: input.take_value(),
                 },
                 Action::Offload { tail, .. } => Completion::Offload {
                     tail,

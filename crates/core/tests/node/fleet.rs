@@ -271,7 +271,7 @@ impl Fleet {
                     segment,
                     outcome: UploadOutcome::Stored,
                 },
-                Action::CompareSegment { plan, segment } => Completion::CompareSegment {
+                Action::CompareSegment { plan, segment, .. } => Completion::CompareSegment {
                     timeline: plan.timeline,
                     segment,
                     outcome: UploadOutcome::Stored,

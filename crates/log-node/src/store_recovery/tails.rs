@@ -18,6 +18,7 @@ pub(super) async fn inspect_tails(
     store: &RemoteStore,
     node: NodeId,
     stored: &StoredState,
+    initial_extents: TailSubstitution,
 ) -> anyhow::Result<(TailSubstitution, BTreeSet<TailId>)> {
     let mut end_offsets = BTreeMap::<_, u64>::new();
     for (range, tail, offset) in list_stored_replicas(stored)?
@@ -29,6 +30,10 @@ pub(super) async fn inspect_tails(
     }
     let prefix = format_tail_prefix(node);
     let listing = retry_transient(|| store.list_objects(&prefix)).await?;
+    let referenced_tails = BTreeSet::from_iter(end_offsets.keys().copied());
+    for (tail, payload_bytes) in initial_extents.list_source_sizes() {
+        end_offsets.entry(tail).or_insert(payload_bytes);
+    }
     let mut intact_tails = stream::iter(&end_offsets)
         .map(async |(&tail, &end_offset)| {
             let check = async || store.check_tail(node, tail, end_offset).await;
@@ -38,11 +43,12 @@ pub(super) async fn inspect_tails(
         .buffered(MAX_PARALLEL_REQUESTS)
         .try_concat()
         .await?;
-    let lost_tails = &BTreeSet::from_iter(end_offsets.into_keys()) - &intact_tails;
+    let lost_tails = &referenced_tails - &intact_tails;
     let mut substitution = TailSubstitution::new(lost_tails.clone());
     if lost_tails.is_empty() {
         return Ok((substitution, intact_tails));
     }
+    substitution.merge_sources(initial_extents, &intact_tails);
     // An object that is still referenced can also hold bytes that a merge has moved.
     let listed_tails = listing
         .iter()

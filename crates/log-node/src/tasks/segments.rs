@@ -1,8 +1,10 @@
 //! Uploading complete segments, and comparing stored ones with this node's bytes.
 
 use bytes::Bytes;
+use tokio::sync::SemaphorePermit;
 use walbroker_core::SegmentIndex;
 use walbroker_core::log_node::{Completion, ReadPlan, UploadOutcome, WrittenSegment};
+use walbroker_core::store_verification::ObjectDigest;
 use walbroker_remote_store::keys::format_segment_key;
 use walbroker_remote_store::{ObjectReference, StoreError, compute_segment_digest};
 
@@ -43,11 +45,19 @@ impl Storage {
         }
     }
 
-    pub(crate) async fn compare_segment(self, plan: ReadPlan, segment: SegmentIndex) -> Completion {
+    pub(crate) async fn compare_segment(
+        self,
+        plan: ReadPlan,
+        segment: SegmentIndex,
+        may_delegate: bool,
+    ) -> Completion {
         let timeline = plan.timeline;
-        let result = (self.match_or_store_segment(plan, segment).await).inspect_err(
-            |error| tracing::warn!(%timeline, %segment, %error, "segment comparison failed"),
-        );
+        let result = (self
+            .match_or_store_segment(plan, segment, may_delegate)
+            .await)
+            .inspect_err(
+                |error| tracing::warn!(%timeline, %segment, %error, "segment comparison failed"),
+            );
         Completion::CompareSegment {
             timeline,
             segment,
@@ -59,23 +69,36 @@ impl Storage {
         &self,
         plan: ReadPlan,
         segment: SegmentIndex,
+        may_delegate: bool,
     ) -> anyhow::Result<()> {
         let (key, byte_count) = (
             format_segment_key(plan.timeline, segment),
             plan.get_byte_count(),
         );
         // The request comes first, so that a slow or failing store costs no memory and no disk read.
-        let stored_digest = match self.remote.read_digest(&key, byte_count).await {
-            Err(StoreError::NotFound { .. } | StoreError::MissingChecksums { .. }) => None,
-            result => Some(result?),
+        let stored_digest = match self.find_stored_digest(&key, byte_count).await {
+            Err(error) if !may_delegate => return Err(error.into()),
+            result => result,
         };
-        let permit_count = byte_count.min(MAX_COMPARISON_BYTES) as u32;
-        let permits = self.comparison_bytes.acquire_many(permit_count).await?;
+        let permits = self.reserve_comparison_bytes(byte_count).await?;
+        let stored_digest = match stored_digest {
+            Err(error) if self.verifier.is_backing_off() => return Err(error.into()),
+            result => result,
+        };
         let (written, data) = self.read_segment(plan, segment).await?;
-        if stored_digest == Some(written.digest) {
-            let digest = written.digest;
-            self.segment_reader
-                .record_verified_segment(&ObjectReference { key, digest });
+        if !stored_digest
+            .as_ref()
+            .is_ok_and(|&digest| digest != Some(written.digest))
+        {
+            drop((data, permits));
+            let object = ObjectReference {
+                key,
+                digest: written.digest,
+            };
+            if let Err(error) = stored_digest {
+                (self.verifier.confirm_segment(&object).await).map_err(|_| error)?;
+            }
+            self.segment_reader.record_verified_segment(object).await;
             return Ok(());
         }
         self.store_segment(written, data).await?;
@@ -85,6 +108,26 @@ impl Storage {
             "stored an uploaded segment that this node's store did not return"
         );
         self.cross_check_segment(written).await
+    }
+
+    /// Returns `None` if the segment or its checksums are missing.
+    pub(super) async fn find_stored_digest(
+        &self,
+        key: &str,
+        byte_count: u64,
+    ) -> Result<Option<ObjectDigest>, StoreError> {
+        match self.remote.read_digest(key, byte_count).await {
+            Err(StoreError::NotFound { .. } | StoreError::MissingChecksums { .. }) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    pub(super) async fn reserve_comparison_bytes(
+        &self,
+        byte_count: u64,
+    ) -> anyhow::Result<SemaphorePermit<'_>> {
+        let permit_count = byte_count.min(MAX_COMPARISON_BYTES) as u32;
+        Ok(self.comparison_bytes.acquire_many(permit_count).await?)
     }
 
     async fn read_segment(
@@ -118,13 +161,13 @@ impl Storage {
         Ok(())
     }
 
-    async fn cross_check_segment(&self, written: WrittenSegment) -> anyhow::Result<()> {
+    pub(super) async fn cross_check_segment(&self, written: WrittenSegment) -> anyhow::Result<()> {
         let object = ObjectReference {
             key: format_segment_key(written.timeline, written.segment),
             digest: written.digest,
         };
         self.verifier.wait_for_verification(&object).await?;
-        self.segment_reader.record_verified_segment(&object);
+        self.segment_reader.record_verified_segment(object).await;
         Ok(())
     }
 }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use walbroker_core::catalog::Catalog;
@@ -46,7 +46,8 @@ impl RecentSegments {
 
 impl StoreGuard {
     /// Fails if the store has lost a sampled segment. It follows the write of a counter, which
-    /// covers the segments from then on.
+    /// covers the segments from then on. A sample whose read fails stays for the next check, because
+    /// a store that fails a few requests would never answer for all at once.
     pub(super) async fn check_recent_segments(&mut self) -> Result<(), StoreError> {
         let (verifier, store) = (self.verifier.clone(), self.store.clone());
         let samples = verifier.recent_segments.samples.lock().clone();
@@ -60,10 +61,18 @@ impl StoreGuard {
         .filter(|&segment| is_live(&catalog, segment))
         .map(|segment| (segment, format_segment_key(segment.0, segment.1)))
         .collect();
-        let results = try_join_all(segments.iter().map(|(_, key)| store.has_object(key))).await?;
-        for ((segment, key), is_stored) in segments.into_iter().zip(results) {
-            if is_stored {
-                continue;
+        let results = join_all(segments.iter().map(|(_, key)| store.has_object(key))).await;
+        let (expected_segment, mut unanswered_segments) = (self.expected_segment, Vec::new());
+        for ((segment, key), result) in segments.into_iter().zip(results) {
+            match result {
+                Ok(true) => continue,
+                Ok(false) => {}
+                // The store may have denied this one before.
+                Err(error) if expected_segment == Some(segment) => return Err(error),
+                Err(_) => {
+                    unanswered_segments.push(segment);
+                    continue;
+                }
             }
             // Before the confirmation, for which a stopping node has no time.
             self.save_expected_segment(Some(segment)).await;
@@ -79,8 +88,9 @@ impl StoreGuard {
             }
         }
         self.save_expected_segment(None).await;
-        (verifier.recent_segments.samples.lock())
-            .retain(|second, segment| samples.get(second) != Some(segment));
+        (verifier.recent_segments.samples.lock()).retain(|second, segment| {
+            samples.get(second) != Some(segment) || unanswered_segments.contains(segment)
+        });
         Ok(())
     }
 
@@ -108,5 +118,53 @@ impl StoreGuard {
         {
             tracing::warn!(%error, "cannot record the store's last segment");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use walbroker_core::NodeId;
+    use walbroker_core::catalog::{CatalogScope, ConsumerSpec, NodeRegistration, TimelineRequest};
+    use walbroker_core::progress::NodeRole;
+    use walbroker_remote_store::{CatalogClient, RemoteStore, StoreSettings, initialize_cluster};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn unreadable_sample_fails_no_check_and_is_read_again() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = RemoteStore::open(&StoreSettings::from_directory(&directory)).unwrap();
+        initialize_cluster(&store).await.unwrap();
+        let catalog = CatalogClient::open(store.clone(), CatalogScope::All, None)
+            .await
+            .unwrap();
+        for id in 1..=3 {
+            let registration = NodeRegistration {
+                id: NodeId(id),
+                role: NodeRole::LogNode,
+                rack: format!("rack-{id}"),
+                address: format!("127.0.0.1:{id}"),
+            };
+            catalog.register_node(registration).await.unwrap();
+        }
+        let request = TimelineRequest {
+            consumer: Some(ConsumerSpec::NONE),
+            ..TimelineRequest::new(1.into())
+        };
+        catalog.create_timelines(&[request]).await.unwrap();
+        let mut guard = StoreGuard::new(NodeId(1), Default::default(), catalog, None);
+        let key = format_segment_key(request.id, SegmentIndex(0));
+        guard.verifier.recent_segments.record_object(&key);
+        let path = directory.path().join(key);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        // Reads of a link to itself fail with ELOOP.
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        guard.check_recent_segments().await.unwrap();
+        std::fs::remove_file(path).unwrap();
+        let result = guard.check_recent_segments().await;
+        assert!(
+            matches!(result, Err(StoreError::LostWrites { .. })),
+            "{result:?}"
+        );
     }
 }

@@ -32,6 +32,17 @@ pub(super) const ROUND_TIMEOUT: Duration = Duration::from_secs(6);
 pub(super) const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// However short its timeout, a round reaches this many verifiers.
 const MIN_VERIFIER_COUNT: u32 = 3;
+/// A round without an answer calls every log node, so the next one for a segment waits this long.
+const SILENCE_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+struct RoundOutcome {
+    result: VerificationResult,
+    /// A verifier with a history has found the object, and the round was not denied.
+    has_match: bool,
+    has_miss: bool,
+    /// Every verifier had the time to answer.
+    is_complete: bool,
+}
 
 /// Both ends of the `ObjectVerification` service in one process.
 pub struct ObjectVerifier {
@@ -57,6 +68,8 @@ pub struct ObjectVerifier {
     preferred_nodes: Mutex<Vec<NodeId>>,
     hedging: Mutex<HedgePolicy>,
     clock: Clock,
+    /// When [`Self::confirm_segment`] last got no usable answer.
+    silence_time: Mutex<Option<Instant>>,
     /// Since when every round has failed. Meanwhile only the guard's checks start rounds.
     pub(super) failure_time: watch::Sender<Option<Instant>>,
 }
@@ -73,9 +86,9 @@ impl ObjectVerifier {
             transport,
             catalog,
             is_trusted: is_trusted.into(),
+            is_denied: AtomicBool::default(),
             has_empty_disk: AtomicBool::default(),
             unverified_catalog: Mutex::default(),
-            is_denied: AtomicBool::default(),
             has_match: AtomicBool::default(),
             has_checked_history: false.into(),
             recent_segments: RecentSegments::new(),
@@ -84,6 +97,7 @@ impl ObjectVerifier {
             preferred_nodes: Mutex::default(),
             hedging: Mutex::new(HedgePolicy::new(HEDGE_SETTINGS)),
             clock: Clock::start(),
+            silence_time: Mutex::default(),
             failure_time: watch::Sender::default(),
         }
     }
@@ -123,6 +137,33 @@ impl ObjectVerifier {
                 key: object.key.clone(),
             }),
         }
+    }
+
+    /// Succeeds if other log nodes find the segment `object` in their stores. It needs no access to
+    /// this process's store, and a denial affects no other object.
+    pub async fn confirm_segment(&self, object: &ObjectReference) -> Result<(), StoreError> {
+        if !self.is_backing_off() {
+            let round = self.ask_verifiers(object, ROUND_TIMEOUT).await;
+            // After a move of the store beside a dead node, no process may be trusted.
+            let is_unopposed = round.has_match && !round.has_miss;
+            if round.result == VerificationResult::Verified
+                || (is_unopposed && self.has_checked_history.load(Relaxed))
+            {
+                return Ok(());
+            } else if round.has_miss {
+                self.catalog.get_store().get_suspension().request_check();
+            } else {
+                *self.silence_time.lock() = Some(Instant::now());
+            }
+        }
+        Err(StoreError::Unverified {
+            key: object.key.clone(),
+        })
+    }
+
+    /// Returns whether [`Self::confirm_segment`] fails at once, because no log node has just answered.
+    pub fn is_backing_off(&self) -> bool {
+        (self.silence_time.lock()).is_some_and(|time| time.elapsed() < SILENCE_RETRY_DELAY)
     }
 
     pub(super) fn is_trusted(&self) -> bool {
@@ -173,12 +214,41 @@ impl ObjectVerifier {
         nodes
     }
 
-    /// Asks further verifiers while replies are late or insufficient, without cancelling those that are slow.
+    /// Verifies an object whose result says whether this process uses the fleet's store.
     pub(super) async fn run_round(
         &self,
         object: &ObjectReference,
         round_timeout: Duration,
     ) -> VerificationResult {
+        let RoundOutcome {
+            result,
+            has_match,
+            is_complete,
+            ..
+        } = self.ask_verifiers(object, round_timeout).await;
+        self.has_match.store(has_match, Relaxed);
+        if !self.is_trusted() && (is_complete || result != VerificationResult::Unanswered) {
+            self.set_store_confirmed(has_match);
+        }
+        if result == VerificationResult::Verified {
+            self.is_trusted.store(true, Relaxed);
+            self.is_denied.store(false, Relaxed);
+            self.failure_time
+                .send_if_modified(|time| time.take().is_some());
+        } else {
+            (self.is_denied).fetch_or(result == VerificationResult::Denied, Relaxed);
+            self.failure_time
+                .send_modify(|time| *time = time.or(Some(Instant::now())));
+        }
+        result
+    }
+
+    /// Asks further verifiers while replies are late or insufficient, without cancelling those that are slow.
+    async fn ask_verifiers(
+        &self,
+        object: &ObjectReference,
+        round_timeout: Duration,
+    ) -> RoundOutcome {
         let (catalog, start_time) = (self.get_latest_catalog(), self.clock.now());
         let mut nodes = self.list_verifiers(&catalog);
         let hedge_delay =
@@ -254,25 +324,16 @@ impl ObjectVerifier {
             VerificationResult::Denied => false,
             VerificationResult::Unanswered => has_match,
         };
-        self.has_match.store(has_match, Relaxed);
-        if !self.is_trusted() && (is_complete || result != VerificationResult::Unanswered) {
-            self.set_store_confirmed(has_match);
-        }
         // After a failure, a connection may be half-open.
         matching_nodes.retain(|_| result == VerificationResult::Verified);
         (self.clients.lock()).retain(|(node, _), _| matching_nodes.contains(node));
         *self.preferred_nodes.lock() = matching_nodes;
-        if result == VerificationResult::Verified {
-            self.is_trusted.store(true, Relaxed);
-            self.is_denied.store(false, Relaxed);
-            self.failure_time
-                .send_if_modified(|time| time.take().is_some());
-        } else {
-            (self.is_denied).fetch_or(result == VerificationResult::Denied, Relaxed);
-            self.failure_time
-                .send_modify(|time| *time = time.or(Some(Instant::now())));
+        RoundOutcome {
+            result,
+            has_match,
+            has_miss: round.has_miss(),
+            is_complete,
         }
-        result
     }
 
     async fn call_verifier(
@@ -402,10 +463,34 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn segment_is_confirmed_only_by_a_match() {
+        for (delay_ms, has_object, expected) in
+            [(0, true, true), (0, false, false), (1_000_000, true, false)]
+        {
+            let mocks = (0..3).map(|_| build_mock(delay_ms, has_object, true));
+            let (verifier, object, _directory) = start_fleet(true, mocks).await;
+            // After silence, the second call starts no round.
+            for _ in 0..2 {
+                assert_eq!(verifier.confirm_segment(&object).await.is_ok(), expected);
+            }
+        }
+    }
+
+    #[tokio::test]
     async fn read_object_is_not_confirmed_while_no_log_node_answers() {
         let mocks = (0..3).map(|_| build_mock(1_000_000, false, true));
         let (verifier, object, _directory) = start_fleet(true, mocks).await;
         assert!(!verifier.require_no_denial(&object).await.unwrap());
+    }
+
+    #[tokio::test]
+    async fn denied_segment_does_not_affect_other_objects() {
+        let mocks = (0..3).map(|_| build_mock(0, false, true));
+        let (verifier, object, _directory) = start_fleet(true, mocks).await;
+        assert!(verifier.confirm_segment(&object).await.is_err());
+        assert!(verifier.failure_time.borrow().is_none() && !verifier.is_backing_off());
+        let suspension = verifier.catalog.get_store().get_suspension();
+        assert!(suspension.take_check_request());
     }
 
     #[tokio::test]

@@ -10,9 +10,11 @@ use crate::store::{StoreReply, StoreRequest, TailObject};
 /// Reads the task's bytes, and then either completes it or sends its store request.
 pub(super) fn start_task(environment: &mut Environment<'_>, action: Action) {
     match build_request(environment, action) {
-        Ok(request @ StoreRequest::VerifySegment(..)) => environment
-            .world
-            .request_verification(environment.id, request),
+        Ok(request @ (StoreRequest::VerifySegment(..) | StoreRequest::DelegateComparison(..))) => {
+            environment
+                .world
+                .request_verification(environment.id, request)
+        }
         Ok(request) => environment
             .world
             .send_store_request(environment.id, request),
@@ -44,7 +46,11 @@ fn build_request(
             world.check_segment(timeline, segment, &data);
             Ok(StoreRequest::PutSegment(timeline, segment, data))
         }
-        Action::CompareSegment { plan, segment } => {
+        Action::CompareSegment {
+            plan,
+            segment,
+            may_delegate,
+        } => {
             let timeline = plan.timeline;
             let data =
                 (world.read_or_fetch_plan(node, &plan)).ok_or(Completion::CompareSegment {
@@ -52,8 +58,15 @@ fn build_request(
                     segment,
                     outcome: UploadOutcome::Failed,
                 })?;
-            Ok(StoreRequest::CompareSegment(timeline, segment, data))
+            Ok(match may_delegate && !world.draw_store_success(node) {
+                true => StoreRequest::DelegateComparison(timeline, segment, data),
+                false => StoreRequest::CompareSegment(timeline, segment, data),
+            })
         }
+        Action::DetachSegments(segments) => Err(Completion::DetachSegments {
+            timeline: segments.timeline,
+            is_stored: world.detach_segments(node, &segments).is_some(),
+        }),
         Action::Offload { tail, plans } => {
             let (mut data, mut ranges, mut unreadable_indexes) =
                 (Vec::new(), Vec::new(), Vec::new());
@@ -136,13 +149,15 @@ pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Opt
             segment,
             outcome,
         }),
-        (&StoreRequest::CompareSegment(timeline, segment, _), _) => {
-            Some(Completion::CompareSegment {
-                timeline,
-                segment,
-                outcome,
-            })
-        }
+        (
+            &(StoreRequest::CompareSegment(timeline, segment, _)
+            | StoreRequest::DelegateComparison(timeline, segment, _)),
+            _,
+        ) => Some(Completion::CompareSegment {
+            timeline,
+            segment,
+            outcome,
+        }),
         (&StoreRequest::PutTail(_, tail, ref object), _) => Some(Completion::Offload {
             tail,
             is_stored: is_success,

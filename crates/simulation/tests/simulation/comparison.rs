@@ -63,7 +63,10 @@ fn replica_keeps_its_bytes_and_raises_the_alarm_if_the_uploaded_segment_differs(
         simulation.corrupt_segment(TIMELINE, SegmentIndex(0));
         simulation.start_node(ABSENT_NODE);
         simulation.run_seconds(20);
-        assert_eq!(simulation.get_disk_range(ABSENT_NODE, TIMELINE), range);
+        assert!(
+            simulation.get_disk_range(ABSENT_NODE, TIMELINE) == range
+                || simulation.has_detached_segment(ABSENT_NODE, TIMELINE, SegmentIndex(0))
+        );
         assert_eq!(simulation.get_count("event.AlarmRaised"), 1);
         simulation.lose_segment(TIMELINE, SegmentIndex(0));
         simulation.check_recovery();
@@ -98,7 +101,7 @@ fn replica_keeps_an_uncompared_segment_while_its_peers_commit_without_it() {
 }
 
 #[test]
-fn known_issue_replica_discards_an_uncompared_segment_when_commits_need_it() {
+fn replica_detaches_an_uncompared_segment_when_commits_need_it() {
     for is_peer_stopped in [true, false] {
         let (mut simulation, end_lsn) = return_with_failing_store();
         let (from, to) = (WRITER, MEMBERS[0]);
@@ -108,11 +111,34 @@ fn known_issue_replica_discards_an_uncompared_segment_when_commits_need_it() {
             simulation.add_fault(Fault::Cut { from, to });
         }
         simulation.commit_bytes(10);
-        let shows = simulation.get_disk_range(ABSENT_NODE, TIMELINE).start == end_lsn;
-        assert!(
-            shows,
-            "known issue no longer shows: a needed replica discards an uncompared segment; remove it from the README and invert this test"
+        assert_eq!(
+            simulation.get_disk_range(ABSENT_NODE, TIMELINE).start,
+            end_lsn
         );
+        restore_lost_segment(simulation, end_lsn);
+    }
+}
+
+/// Removes the first segment from the store, and expects it back once `ABSENT_NODE` has a store.
+fn restore_lost_segment(mut simulation: Simulation, end_lsn: Lsn) {
+    simulation.lose_segment(TIMELINE, SegmentIndex(0));
+    simulation.remove_fault(Fault::Store(ABSENT_NODE, StoreFault::Refusal));
+    simulation.wait_for_upload(end_lsn);
+    simulation.check_recovery();
+}
+
+#[test]
+fn replica_that_has_moved_away_while_down_stores_a_lost_segment_again() {
+    for (mut simulation, end_lsn) in start_scenarios() {
+        simulation.begin_move(ABSENT_NODE);
+        simulation.wait_until(30, |simulation| {
+            !simulation
+                .get_spec(TIMELINE)
+                .membership
+                .contains(ABSENT_NODE)
+        });
+        simulation.start_node(ABSENT_NODE);
+        restore_lost_segment(simulation, end_lsn);
     }
 }
 
@@ -140,7 +166,7 @@ fn is_append_blocked(simulation: &mut Simulation, byte_count: u64) -> bool {
 }
 
 #[test]
-fn known_issue_mismatch_keeps_a_lagging_replica_out_of_the_quorum() {
+fn lagging_replica_detaches_a_mismatched_segment_and_joins_the_quorum() {
     let mut simulation = start_scenario(0);
     let end_lsn = trim_beside_absent_node(&mut simulation, 2);
     simulation.stop_node(OPERATOR, Shutdown::Crash);
@@ -148,34 +174,17 @@ fn known_issue_mismatch_keeps_a_lagging_replica_out_of_the_quorum() {
     simulation.start_node(ABSENT_NODE);
     simulation.run_seconds(20);
     simulation.stop_node(MEMBERS[0], Shutdown::Crash);
-    let shows = is_append_blocked(&mut simulation, 10);
-    simulation.lose_segment(TIMELINE, SegmentIndex(0));
-    simulation.wait_until(30, |simulation| {
-        simulation.get_committed_lsn(TIMELINE) > end_lsn
-    });
-    assert!(
-        shows,
-        "known issue no longer shows: a mismatch keeps a lagging replica out of the quorum; remove it from the README and invert this test"
-    );
+    assert!(!is_append_blocked(&mut simulation, 10));
+    simulation.run_seconds(10);
+    assert!(simulation.has_detached_segment(ABSENT_NODE, TIMELINE, SegmentIndex(0)));
+    restore_lost_segment(simulation, end_lsn);
 }
 
 #[test]
-fn known_issue_replica_without_the_store_fills_its_disk_and_leaves_the_quorum() {
+fn replica_without_the_store_trims_what_a_peer_finds_and_stays_in_the_quorum() {
     let mut simulation = start_small_disks(16 * SEGMENT_BYTES);
-    let fault = Fault::Store(MEMBERS[2], StoreFault::Refusal);
-    simulation.add_fault(fault);
+    simulation.add_fault(Fault::Store(MEMBERS[2], StoreFault::Refusal));
     simulation.stop_node(MEMBERS[1], Shutdown::Crash);
-    let is_blocked = (0..32).any(|_| is_append_blocked(&mut simulation, SEGMENT_BYTES));
-    let shows = is_blocked
-        && simulation.get_disk_range(MEMBERS[0], TIMELINE).start > Lsn(0)
-        && simulation.get_disk_range(MEMBERS[2], TIMELINE).start == Lsn(0);
-    let blocked_lsn = simulation.get_committed_lsn(TIMELINE);
-    simulation.remove_fault(fault);
-    simulation.wait_until(30, |simulation| {
-        !is_blocked || simulation.get_committed_lsn(TIMELINE) > blocked_lsn
-    });
-    assert!(
-        shows,
-        "known issue no longer shows: a replica without the store fills its disk; remove it from the README and invert this test"
-    );
+    assert!(!(0..32).any(|_| is_append_blocked(&mut simulation, SEGMENT_BYTES)));
+    simulation.check_recovery();
 }

@@ -133,9 +133,8 @@ async fn known_issue_node_without_a_disk_exits_while_the_store_hides_the_whole_c
     );
 }
 
-/// The answers equal those of a restored bucket.
 #[tokio::test]
-async fn known_issue_warm_restart_exits_while_the_store_denies_its_write_counter() {
+async fn warm_restart_is_suspended_only_while_the_store_denies_its_write_counter() {
     let mut fixture = Fixture::start(|_| ()).await;
     fixture.cluster.stop_node(FIRST_NODE).await.unwrap();
     // A reboot beside running peers records a counter before the node is ready.
@@ -147,10 +146,17 @@ async fn known_issue_warm_restart_exits_while_the_store_denies_its_write_counter
         key_prefix: "probes/counters/".to_owned(),
         ..FaultRule::new(StoreFault::FalseAbsence)
     });
-    let shows =
-        start_and_check_exit(&mut fixture.cluster, FIRST_NODE, "restored from a backup").await;
-    assert!(
-        shows,
-        "known issue no longer shows: the log node waits for its counter; remove it from the README and invert this test"
-    );
+    let log_path = fixture.cluster.get_node(FIRST_NODE).log_path.clone();
+    fixture.cluster.start_node(FIRST_NODE).await.unwrap();
+    for expected in ["cause=\"wrong_store\"", "has ended cause=\"wrong_store\""] {
+        wait_until(expected, async || {
+            let node = fixture.cluster.get_node_mut(FIRST_NODE);
+            assert!(node.check_process().is_ok(), "the node has exited");
+            std::fs::read_to_string(&log_path)
+                .unwrap()
+                .contains(expected)
+        })
+        .await;
+        fixture.store.clear_faults();
+    }
 }

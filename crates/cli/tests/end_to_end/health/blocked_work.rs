@@ -108,17 +108,11 @@ async fn failing_reads_are_shown_until_the_segment_returns() {
 }
 
 #[tokio::test]
-async fn known_issue_lost_segment_that_nobody_reads_is_no_finding() {
-    let (fixture, _) = start_with_lost_segment().await;
-    tokio::time::sleep(Duration::from_secs(15)).await;
-    let wait_for_ok = async { while fixture.run_check(&["status"]).await["health"] != "ok" {} };
-    let shows = tokio::time::timeout(crate::support::TIMEOUT, wait_for_ok)
-        .await
-        .is_ok();
-    assert!(
-        shows,
-        "known issue no longer shows: status is not ok while an unread segment is missing; remove it from the README and invert this test"
-    );
+async fn lost_segment_that_nobody_reads_is_shown_until_it_returns() {
+    let (fixture, restore_segment) = start_with_lost_segment().await;
+    fixture.wait_for_finding(Cause::SegmentMissing, None).await;
+    restore_segment();
+    fixture.wait_until_healthy().await;
 }
 
 #[tokio::test]

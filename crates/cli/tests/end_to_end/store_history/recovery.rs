@@ -266,6 +266,62 @@ async fn restore_that_keeps_every_write_counter_suspends_a_node_and_prevents_its
 }
 
 #[tokio::test]
+async fn gap_that_a_recovery_finds_is_a_finding_until_its_timeline_is_deleted() {
+    let (mut cluster, client, store) = start_log_nodes(&[]).await;
+    let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
+    log.extend_to(&client, 3).await;
+    log.wait_for_segments(&client, true).await;
+    cluster.stop_nodes().await.unwrap();
+    std::fs::remove_file(store.join(format_segment_key(log.timeline, SegmentIndex(1)))).unwrap();
+    recover_twice(&cluster, &LOG_NODES).await;
+    let directory = &cluster.get_node(LOG_NODES[0]).data_directory;
+    assert!(walbroker_remote_store::read_incomplete_timelines(directory).contains(&log.timeline));
+    cluster.start_nodes().await.unwrap();
+    wait_for_status_text(&cluster, "segment is missing", true).await;
+    let catalog = client.get_catalog_client();
+    catalog.delete_timelines(&[log.timeline]).await.unwrap();
+    wait_for_status_text(&cluster, "segment is missing", false).await;
+}
+
+/// The store then equals a backup from just before the upload.
+#[tokio::test]
+async fn known_issue_loss_of_the_newest_segment_counts_as_a_restore() {
+    let (mut cluster, client, store) = start_log_nodes(&[]).await;
+    let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
+    // A periodic check can clear a node's expected segment just before the node is killed.
+    for segment_count in 1..=10 {
+        log.extend_to(&client, segment_count).await;
+        log.wait_for_segments(&client, true).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        for name in LOG_NODES {
+            let node = cluster.get_node_mut(name);
+            node.kill_process().unwrap();
+            let history =
+                walbroker_remote_store::HistoryFile::open(&node.data_directory, &node.store);
+            if let Some((timeline, segment)) = history.unwrap().get_expected_segment() {
+                std::fs::remove_file(store.join(format_segment_key(timeline, segment))).unwrap();
+                let mut command = tokio::process::Command::from(node.build_command());
+                let output = tokio::time::timeout(
+                    crate::support::TIMEOUT,
+                    command.kill_on_drop(true).output(),
+                )
+                .await;
+                let shows = output.is_ok_and(|it| {
+                    String::from_utf8_lossy(&it.unwrap().stderr).contains(RESTORED_STORE_MESSAGE)
+                });
+                assert!(
+                    shows,
+                    "known issue no longer shows: a node starts after the loss of its newest segment; remove it from the README and invert this test"
+                );
+                return;
+            }
+            cluster.start_node(name).await.unwrap();
+        }
+    }
+    panic!("no node has recorded an expected segment");
+}
+
+#[tokio::test]
 async fn page_server_does_not_register_on_a_copy_that_the_log_nodes_refuse() {
     let (mut cluster, client, store) = start_cluster().await;
     let mut log = Log::create(&client).await;
@@ -300,8 +356,9 @@ async fn page_server_does_not_register_on_a_copy_that_the_log_nodes_refuse() {
 }
 
 /// Restores a backup whose tail objects were rewritten since. Returns the stopped cluster, its store,
-/// and the remaining logs, which have no write after the backup.
-async fn restore_backup_after_rewrite() -> (TestCluster, PathBuf, Vec<Log>) {
+/// and the remaining logs, which have no write after the backup. With `is_upgrade`, the rewrite
+/// follows the first start of disks that lack the files of this release.
+async fn restore_backup_after_rewrite(is_upgrade: bool) -> (TestCluster, PathBuf, Vec<Log>) {
     let (mut cluster, client, store) = start_log_nodes(&LOG_NODES).await;
     let (mut logs, mut writers) = (Vec::new(), Vec::new());
     for _ in 0..100 {
@@ -319,6 +376,10 @@ async fn restore_backup_after_rewrite() -> (TestCluster, PathBuf, Vec<Log>) {
     let backup = copy_store(&cluster, &store, "backup").await;
     for name in LOG_NODES {
         *cluster.get_node_mut(name).arguments.last_mut().unwrap() = "--disk-budget=64MiB".into();
+        if is_upgrade {
+            let directory = &cluster.get_node(name).data_directory;
+            std::fs::remove_file(directory.join("catalog/initial-extents")).unwrap();
+        }
     }
     cluster.start_nodes().await.unwrap();
     let deleted = logs.iter().enumerate().filter(|(index, _)| index % 10 != 0);
@@ -346,7 +407,18 @@ async fn restore_backup_after_rewrite() -> (TestCluster, PathBuf, Vec<Log>) {
 
 #[tokio::test]
 async fn bytes_that_a_rewrite_has_moved_are_recovered_from_the_tail_objects_of_the_backup() {
-    let (mut cluster, _, logs) = restore_backup_after_rewrite().await;
+    let (cluster, _, logs) = restore_backup_after_rewrite(false).await;
+    expect_complete_recovery(cluster, logs).await;
+}
+
+#[tokio::test]
+async fn bytes_rewritten_after_the_upgrade_are_recovered_from_tail_objects_without_an_index() {
+    let (cluster, store, logs) = restore_backup_after_rewrite(true).await;
+    remove_tail_indexes(&cluster, &store).await;
+    expect_complete_recovery(cluster, logs).await;
+}
+
+async fn expect_complete_recovery(mut cluster: TestCluster, logs: Vec<Log>) {
     for report in recover_twice(&cluster, &LOG_NODES).await {
         assert!(report.contains("no committed byte"), "{report}");
     }
@@ -357,9 +429,7 @@ async fn bytes_that_a_rewrite_has_moved_are_recovered_from_the_tail_objects_of_t
     }
 }
 
-#[tokio::test]
-async fn known_issue_rewritten_bytes_are_not_recovered_from_tail_objects_without_an_index() {
-    let (cluster, store, _) = restore_backup_after_rewrite().await;
+async fn remove_tail_indexes(cluster: &TestCluster, store: &Path) {
     let remote = RemoteStore::open(&cluster.get_store_settings()).unwrap();
     for object in remote.list_objects(TAILS_PREFIX).await.unwrap() {
         if parse_tail_key(&object.key).is_some() {
@@ -369,6 +439,12 @@ async fn known_issue_rewritten_bytes_are_not_recovered_from_tail_objects_without
             std::fs::write(store.join(&object.key), &content[..offset as usize]).unwrap();
         }
     }
+}
+
+#[tokio::test]
+async fn known_issue_rewritten_bytes_are_not_recovered_from_tail_objects_without_an_index() {
+    let (cluster, store, _) = restore_backup_after_rewrite(false).await;
+    remove_tail_indexes(&cluster, &store).await;
     let report = recover_store(&cluster, LOG_NODES[0]).await;
     assert!(
         report.contains("neither in the store nor on this disk"),

@@ -157,17 +157,28 @@ async fn node_serves_no_segment_of_a_diverged_copy_before_it_is_suspended() {
 }
 
 #[tokio::test]
-async fn known_issue_node_serves_a_diverged_copy_while_no_peer_answers() {
+async fn node_without_peers_serves_its_verified_segments_but_no_diverged_copy() {
     let mut fixture = Fixture::start().await;
-    for &node in &fixture.nodes[1..] {
-        let peer = fixture.cluster.get_node_mut(NodeName::LogNode(node));
-        peer.kill_process().unwrap();
+    for node in fixture.nodes {
+        let node = fixture.cluster.get_node_mut(NodeName::LogNode(node));
+        node.kill_process().unwrap();
     }
+    let (node, timeline) = (fixture.nodes[0], fixture.log.timeline);
+    fixture
+        .cluster
+        .start_node(NodeName::LogNode(node))
+        .await
+        .unwrap();
+    wait_until("the node serves the original", async || {
+        let read = fixture
+            .client
+            .get_reader()
+            .read_replica(node, timeline, Lsn(0), 100);
+        read.await
+            .is_ok_and(|reply| reply.data == fixture.log.content[..100])
+    })
+    .await;
     fixture.diverge_copy().await;
     fixture.redirect_segments(1);
-    let shows = fixture.is_copy_served().await;
-    assert!(
-        shows,
-        "known issue no longer shows: a node without peers serves a diverged copy; remove it from the README and invert this test"
-    );
+    assert!(!fixture.is_copy_served().await);
 }

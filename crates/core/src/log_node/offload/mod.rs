@@ -83,6 +83,8 @@ pub(super) struct Offloader {
     rewriter: Rewriter,
     merger: ExtentMerger,
     object_count: u64,
+    /// The sequence number before that of the first object.
+    base_sequence: u64,
     next_offload_time: Instant,
     /// `None` while a listing is in flight, and while the node has never had a tail object.
     next_listing_time: Option<Instant>,
@@ -101,6 +103,7 @@ impl Offloader {
             rewriter: Rewriter::default(),
             merger: ExtentMerger::default(),
             object_count: 0,
+            base_sequence: 0,
             next_offload_time: now,
             next_listing_time: Some(now),
             expected_tails: None,
@@ -121,6 +124,12 @@ impl Offloader {
 }
 
 impl LogNode {
+    /// Derives the ids of this process's tail objects from the random `seed`. A clone of the disk can
+    /// reach the same generation and boot count, and its bucket must have no object with such an id.
+    pub fn set_tail_seed(&mut self, seed: u64) {
+        self.offloader.base_sequence = seed >> 16;
+    }
+
     pub(super) fn maintain_tails(&mut self) {
         let now = self.context.now;
         if self.offloader.expected_tails.is_none()
@@ -259,7 +268,7 @@ impl LogNode {
         let tail = TailId {
             generation: incarnation.generation,
             boot_count: incarnation.boot_count,
-            sequence: offloader.object_count,
+            sequence: offloader.base_sequence + offloader.object_count,
         };
         let (mut object_bytes, mut plans, mut offsets) = (0, Vec::new(), Vec::new());
         for (timeline, range) in ranges {

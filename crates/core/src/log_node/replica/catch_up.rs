@@ -273,7 +273,9 @@ impl Replica {
         let lsn = state.progress.start_lsn;
         if self.acceptor.end_lsn < lsn {
             self.learn_commit(state.progress.term, lsn);
-            if self.is_awaiting_comparison(context, &state.progress) {
+            if (self.detachment.is_none() && self.is_awaiting_comparison(context, &state.progress))
+                || !self.detach_for_catch_up(context, lsn)
+            {
                 return self.queue_comparison(context);
             }
             self.reset_log(context, lsn);

@@ -2,6 +2,7 @@
 //!
 //! `uploaded_lsn` is a peer's word. That peer may use a copy of the bucket or have other bytes, and
 //! the bucket may since have been restored. The results are not stored, so a restart repeats them.
+//! Only a replica whose store fails while its disk fills lets other nodes look for its digest.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -26,8 +27,10 @@ const CATCH_UP_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(super) struct SegmentComparisons {
-    /// Every segment below it has matched, or was never held.
-    matched_lsn: Lsn,
+    /// Every segment below it has matched, is detached, or was never held.
+    pub(super) matched_lsn: Lsn,
+    /// The stored metadata confirms the commit of the segments below it.
+    saved_lsn: Lsn,
     pending: Option<Box<PendingComparisons>>,
 }
 
@@ -54,6 +57,7 @@ impl SegmentComparisons {
             matched_lsn: Lsn(lsn
                 .checked_next_multiple_of(segment_size.to_bytes())
                 .unwrap_or(lsn)),
+            saved_lsn: Lsn(lsn),
             pending: None,
         }
     }
@@ -85,9 +89,8 @@ impl Replica {
         })
     }
 
-    /// Returns whether catch-up from `donor` must wait before it replaces the log. It waits for a
-    /// slow, failing or suspended store only while the peers commit without this replica. After a
-    /// mismatch it waits in any case, because this log may be the only correct copy.
+    /// Returns whether catch-up from `donor` waits instead of detaching segments. After a mismatch,
+    /// or for a slow, failing or suspended store, it waits only while the peers commit without it.
     pub(super) fn is_awaiting_comparison(&mut self, context: &Context, donor: &Progress) -> bool {
         if !self.has_unmatched_segment() {
             return false;
@@ -95,10 +98,8 @@ impl Replica {
         let pending = self.comparisons.pending.get_or_insert_default();
         let wait_duration = context.now - *pending.wait_start_time.get_or_insert(context.now);
         let is_store_usable = !context.store.is_suspended
-            && match self.comparisons.get_failure() {
-                Some(outcome) => outcome == UploadOutcome::Mismatch,
-                None => wait_duration < CATCH_UP_WAIT_TIMEOUT,
-            };
+            && self.comparisons.get_failure().is_none()
+            && wait_duration < CATCH_UP_WAIT_TIMEOUT;
         // A writer may reach only one peer. Only its commit of its own bytes disproves that.
         let (end_lsn, commit_lsn) = match self.writer_session {
             Some(_) => (
@@ -122,8 +123,22 @@ impl Replica {
     /// Forgets all results, which may describe another store.
     pub(in crate::log_node) fn restart_comparisons(&mut self, context: &mut Context) {
         self.comparisons = SegmentComparisons::new(self.spec.segment_size, &self.log);
+        self.detachment = None;
         self.clear_resolved_mismatch();
         self.trim_log(context);
+    }
+
+    /// Leaves the segments below `lsn`, and any mismatch among them, to the driver.
+    pub(super) fn skip_comparisons(&mut self, lsn: Lsn) {
+        if lsn <= self.comparisons.matched_lsn {
+            return;
+        }
+        self.comparisons.matched_lsn = lsn;
+        if let Some(pending) = &mut self.comparisons.pending {
+            pending.matched_segments.clear();
+            (pending.cursor, pending.failure) = (SegmentIndex(0), None);
+        }
+        self.clear_resolved_mismatch();
     }
 
     pub(super) fn clear_resolved_mismatch(&mut self) {
@@ -132,6 +147,19 @@ impl Replica {
             && self.checksums.diverged_lsn <= self.get_matched_lsn()
         {
             self.clear_alarm(Alarm::SegmentMismatch);
+        }
+    }
+
+    /// Stores `confirmed_lsn` once it covers another segment. After a crash, catch-up would otherwise
+    /// truncate that segment as uncommitted if the donor's history no longer reaches it.
+    pub(super) fn save_confirmed_segments(&mut self, context: &mut Context) {
+        let lsn = self
+            .spec
+            .segment_size
+            .round_down(self.acceptor.confirmed_lsn);
+        if lsn > self.comparisons.saved_lsn.max(self.log.get_start_lsn()) {
+            self.comparisons.saved_lsn = lsn;
+            self.log.save_metadata(context);
         }
     }
 
@@ -151,8 +179,14 @@ impl Replica {
         }
         if let Some(segment) = self.find_due_comparison(context) {
             let plan = self.plan_read(self.spec.segment_size.get_range(segment));
-            (context.comparisons).start_transfer((self.spec.id, segment), 0, ());
-            (context.actions).push_back(Action::CompareSegment { plan, segment });
+            let resumption_count = context.store.resumption_count;
+            (context.comparisons).start_transfer((self.spec.id, segment), 0, resumption_count);
+            let may_delegate = self.is_under_disk_pressure(context);
+            (context.actions).push_back(Action::CompareSegment {
+                plan,
+                segment,
+                may_delegate,
+            });
             self.queue_comparison(context);
         }
     }

@@ -36,6 +36,12 @@ impl Replica {
             || self.get_retained_bytes() >= self.get_retention_limit(context, 0) / 2
     }
 
+    /// Returns whether the node has used half of its budget, or this replica half of its limit.
+    pub(super) fn is_under_disk_pressure(&self, context: &Context) -> bool {
+        context.disk_usage.used_bytes > context.disk_usage.budget_bytes / 2
+            || self.get_retained_bytes() >= self.get_retention_limit(context, 0) / 2
+    }
+
     pub(super) fn check_retention(
         &self,
         context: &Context,
@@ -114,8 +120,10 @@ impl Replica {
     }
 
     fn get_retention_limit(&self, context: &Context, added_bytes: u64) -> u64 {
-        let used_bytes =
-            context.disk_usage.used_bytes + context.disk.get_unsynced_bytes() + added_bytes;
+        let used_bytes = context.disk_usage.used_bytes
+            + context.disk.get_unsynced_bytes()
+            + context.detachments.get_active_bytes()
+            + added_bytes;
         // Below its target, the replica may be what prevents the commit or upload that frees space.
         let missing_bytes = self.get_missing_tail_bytes();
         if !self.is_verified() || missing_bytes > 0 {

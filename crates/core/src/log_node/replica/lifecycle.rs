@@ -88,6 +88,7 @@ impl Replica {
             takeover: (metadata.takeover).map(|completed| Box::new(Takeover::new(Some(completed)))),
             alarm: None,
             comparisons: SegmentComparisons::new(spec.segment_size, &log),
+            detachment: None,
             log,
             page_durable_lsn: metadata.page_durable_lsn,
             witnessed: Witness {
@@ -161,6 +162,7 @@ impl Replica {
         (context.exclusion).count_shared_timeline(&self.spec.membership, -1);
         context.exclusion.count_shared_timeline(&membership, 1);
         self.spec.membership = membership;
+        self.detachment = None;
         self.request_review();
         self.log.save_metadata(context);
         self.connect_peers(context);

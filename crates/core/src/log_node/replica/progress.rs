@@ -68,6 +68,7 @@ impl Replica {
         self.update_uploader(|uploader, view| uploader.learn_lease(context, view, progress.lease));
         self.page_durable_lsn = self.page_durable_lsn.max(progress.page_durable_lsn);
         self.learn_uploaded(context, progress.uploaded_lsn);
+        self.save_confirmed_segments(context);
         self.serve_committed(context);
     }
 

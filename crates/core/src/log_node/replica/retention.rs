@@ -96,17 +96,21 @@ impl Replica {
         self.queue_comparison(context);
         let lsn = self.get_trimmable_lsn();
         if lsn > self.log.get_start_lsn() && self.alarm.is_none() && !context.store.is_suspended {
-            // Only the bytes on the disk can be truncated.
-            self.acceptor.confirm_commit(lsn);
-            self.log.discard_prefix(context, lsn);
-            self.log.record_when_durable(
-                context,
-                Event::Trimmed {
-                    timeline: self.spec.id,
-                    lsn,
-                },
-            );
+            self.trim_prefix(context, lsn);
         }
+    }
+
+    pub(super) fn trim_prefix(&mut self, context: &mut Context, lsn: Lsn) {
+        // Only the bytes on the disk can be truncated.
+        self.acceptor.confirm_commit(lsn);
+        self.log.discard_prefix(context, lsn);
+        self.log.record_when_durable(
+            context,
+            Event::Trimmed {
+                timeline: self.spec.id,
+                lsn,
+            },
+        );
     }
 
     /// Replaces the log by an empty one at `lsn`, below which everything is committed and uploaded.

@@ -22,10 +22,9 @@ fn take_comparisons(node: &mut LogNode, now: Instant) -> Vec<u64> {
     }
 }
 
-#[test]
-fn segment_that_is_truncated_during_its_comparison_is_compared_again() {
-    let mut now = Instant::ZERO;
-    let (shared_lsn, end_lsn) = (Lsn(2 * SEGMENT_BYTES - 100), Lsn(2 * SEGMENT_BYTES));
+/// Returns a node that is comparing its two segments, and their history.
+fn start_comparisons() -> (LogNode, TermHistory) {
+    let end_lsn = Lsn(2 * SEGMENT_BYTES);
     let mut metadata = build_empty_metadata();
     metadata.acceptor.history = TermHistory::default().start_term(Term(1), Lsn(0));
     metadata.acceptor.commit_lsn = end_lsn;
@@ -38,12 +37,44 @@ fn segment_that_is_truncated_during_its_comparison_is_compared_again() {
     node.update_replica(TIMELINE, |replica, context| {
         replica.learn_uploaded(context, end_lsn)
     });
-    assert_eq!(take_comparisons(&mut node, now), [0, 1]);
+    assert_eq!(take_comparisons(&mut node, Instant::ZERO), [0, 1]);
+    (node, metadata.acceptor.history)
+}
 
+#[test]
+fn comparison_that_began_before_a_suspension_is_repeated() {
+    let (mut node, _) = start_comparisons();
+    node.set_store_suspended(true);
+    node.set_store_suspended(false);
+    let completion = Completion::CompareSegment {
+        timeline: TIMELINE,
+        segment: SegmentIndex(0),
+        outcome: UploadOutcome::Stored,
+    };
+    node.handle_completion(Instant::ZERO, completion);
+    assert_eq!(collect_comparisons(&mut node), [0]);
+}
+
+/// Returns the segments whose comparisons start within 2 s.
+fn collect_comparisons(node: &mut LogNode) -> Vec<u64> {
+    let (mut now, mut segments) = (Instant::ZERO, Vec::new());
+    for _ in 0..40 {
+        now = now + TICK_INTERVAL;
+        node.handle_tick(now, DISK_USAGE);
+        segments.extend(take_comparisons(node, now));
+    }
+    segments
+}
+
+#[test]
+fn segment_that_is_truncated_during_its_comparison_is_compared_again() {
+    let now = Instant::ZERO;
+    let (shared_lsn, end_lsn) = (Lsn(2 * SEGMENT_BYTES - 100), Lsn(2 * SEGMENT_BYTES));
+    let (mut node, history) = start_comparisons();
     let timeline = TIMELINE;
     let receive_bytes = |node: &mut LogNode, byte_count: u64| {
         let mut state = ReplicaState {
-            history: metadata.acceptor.history.start_term(Term(2), shared_lsn),
+            history: history.start_term(Term(2), shared_lsn),
             ..ReplicaState::default()
         };
         let progress = &mut state.progress;
@@ -64,11 +95,5 @@ fn segment_that_is_truncated_during_its_comparison_is_compared_again() {
     node.handle_completion(now, build_match(1));
     receive_bytes(&mut node, 100);
     node.handle_completion(now, build_match(0));
-    let mut segments = Vec::new();
-    for _ in 0..40 {
-        now = now + TICK_INTERVAL;
-        node.handle_tick(now, DISK_USAGE);
-        segments.extend(take_comparisons(&mut node, now));
-    }
-    assert_eq!(segments, [1]);
+    assert_eq!(collect_comparisons(&mut node), [1]);
 }

@@ -162,3 +162,19 @@ fn offloading_does_not_count_as_progress_while_other_files_fill_the_disk() {
     node.handle_findings(&[]);
     assert!(node.context.offloads.is_advancing(Instant::ZERO));
 }
+
+#[test]
+fn clone_with_the_same_incarnation_uses_other_tail_ids() {
+    let [original, clone] = [1 << 40, 1 << 50].map(|seed| {
+        let (mut node, _) = start_fragmented_node();
+        node.set_tail_seed(seed);
+        (0..2000).find_map(|tick_count| {
+            node.handle_tick(Instant::ZERO + TICK_INTERVAL * tick_count, DISK_USAGE);
+            std::iter::from_fn(|| node.poll_action()).find_map(|action| match action {
+                Action::Offload { tail, .. } => Some(tail),
+                _ => None,
+            })
+        })
+    });
+    assert_ne!(original.unwrap(), clone.unwrap());
+}

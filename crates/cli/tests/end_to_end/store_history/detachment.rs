@@ -1,0 +1,277 @@
+//! A log node gives up segments that it cannot compare with its store.
+
+use walbroker_core::Replacement;
+use walbroker_core::catalog::{Change, ConsumerSpec};
+use walbroker_core::progress::Progress;
+
+use super::*;
+
+const LAGGING_NODE: NodeId = NodeId(1);
+const LAGGING_NAME: NodeName = NodeName::LogNode(LAGGING_NODE);
+
+struct Fixture {
+    cluster: TestCluster,
+    client: Client,
+    log: Log,
+    writer: walbroker_client::TimelineWriter,
+    store: PathBuf,
+    /// The store of `LAGGING_NODE`.
+    links: PathBuf,
+}
+
+impl Fixture {
+    /// Commits two segments with `LAGGING_NODE`, whose store fails.
+    async fn start(log_node_count: u32) -> Self {
+        let mut cluster = TestCluster::create(|settings| {
+            (settings.store, settings.page_server_count) = (None, 0);
+            settings.log_node_count = log_node_count;
+            settings
+                .log_node_arguments
+                .push("--timeline-retention=256KiB".into());
+        })
+        .await;
+        let store = PathBuf::from(cluster.get_store_settings().store.unwrap());
+        let links = cluster.get_directory().join("links");
+        link_prefixes(&links, &store);
+        set_store(&mut cluster, &[LAGGING_NAME], &links);
+        cluster.start_nodes().await.unwrap();
+        let client = cluster.connect_client().await;
+        let request = TimelineRequest {
+            segment_size: SEGMENT_BYTES.try_into().unwrap(),
+            consumer: Some(ConsumerSpec::NONE),
+            members: Some([1, 2, 3].map(NodeId)),
+            ..TimelineRequest::new(1.into())
+        };
+        client
+            .get_catalog_client()
+            .create_timelines(&[request])
+            .await
+            .unwrap();
+        // A link to itself fails every request for a segment with ELOOP.
+        std::fs::remove_file(links.join("segments")).unwrap();
+        std::os::unix::fs::symlink("segments", links.join("segments")).unwrap();
+        let log = Log {
+            timeline: request.id,
+            content: Vec::from_iter((0..=2 * SEGMENT_BYTES).map(|_| rand::random::<u8>())),
+        };
+        cluster.stop_node(LOG_NODES[1]).await.unwrap();
+        let writer = client.open_writer(log.timeline).await.unwrap();
+        writer.append(log.content.clone()).await.unwrap();
+        cluster.start_node(LOG_NODES[1]).await.unwrap();
+        Self {
+            cluster,
+            client,
+            log,
+            writer,
+            store,
+            links,
+        }
+    }
+
+    /// Kills `LAGGING_NODE` with two uncompared segments, and lets its peers trim four.
+    async fn start_with_lagging_node(log_node_count: u32) -> Self {
+        let mut fixture = Self::start(log_node_count).await;
+        // A fetch in the same term confirms the commit of both segments.
+        fixture.kill_lagging_node();
+        let end_lsn = fixture.writer.append(vec![7]).await.unwrap();
+        fixture.log.content.push(7);
+        for node in [2, 3].map(NodeId) {
+            fixture
+                .wait_for_progress(node, |it| it.commit_lsn == end_lsn)
+                .await;
+        }
+        fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
+        fixture
+            .wait_for_progress(LAGGING_NODE, |it| it.flush_lsn == end_lsn)
+            .await;
+        fixture.kill_lagging_node();
+        fixture.log.extend_to(&fixture.client, 4).await;
+        for node in [2, 3].map(NodeId) {
+            fixture
+                .wait_for_progress(node, |it| it.start_lsn.0 == 4 * SEGMENT_BYTES)
+                .await;
+        }
+        fixture
+    }
+
+    fn kill_lagging_node(&mut self) {
+        self.cluster
+            .get_node_mut(LAGGING_NAME)
+            .kill_process()
+            .unwrap();
+    }
+
+    async fn wait_for_progress(&self, node: NodeId, condition: impl Fn(Progress) -> bool) {
+        let names = [NodeName::LogNode(node)];
+        super::recovery::wait_for_progress(&self.client, &self.log, &names, condition).await;
+    }
+
+    /// Restarts the other nodes first, whose final checks end their watch over recent segments.
+    async fn remove_first_segment(&mut self) {
+        let node_count = self.cluster.get_settings().log_node_count;
+        for node in (1..=node_count)
+            .map(NodeId)
+            .filter(|&node| node != LAGGING_NODE)
+        {
+            self.cluster
+                .stop_node(NodeName::LogNode(node))
+                .await
+                .unwrap();
+            self.cluster
+                .start_node(NodeName::LogNode(node))
+                .await
+                .unwrap();
+        }
+        std::fs::remove_file(self.get_first_segment_path()).unwrap();
+    }
+
+    fn get_first_segment_path(&self) -> PathBuf {
+        self.store
+            .join(format_segment_key(self.log.timeline, SegmentIndex(0)))
+    }
+
+    fn has_detached_files(&self) -> bool {
+        let directory = &self.cluster.get_node(LAGGING_NAME).data_directory;
+        std::fs::read_dir(directory.join("detached")).is_ok_and(|entries| entries.count() > 0)
+    }
+
+    /// Starts `LAGGING_NODE`, and commits with it while one peer is down.
+    async fn commit_with_lagging_node(&mut self) {
+        self.cluster.start_node(LAGGING_NAME).await.unwrap();
+        self.cluster.stop_node(LOG_NODES[1]).await.unwrap();
+        let writer = self.client.open_writer(self.log.timeline).await.unwrap();
+        writer.append(vec![7]).await.unwrap();
+        self.log.content.push(7);
+        self.cluster.start_node(LOG_NODES[1]).await.unwrap();
+    }
+
+    async fn wait_for_restored_segment(&self) {
+        link_prefix(&self.links, &self.store, "segments");
+        wait_until("the segment is stored, and its copy removed", async || {
+            self.get_first_segment_path().exists() && !self.has_detached_files()
+        })
+        .await;
+        self.log.verify_content(&self.client, 0).await;
+    }
+}
+
+#[tokio::test]
+async fn segment_that_catch_up_has_detached_survives_a_crash_and_replaces_a_lost_one() {
+    let mut fixture = Fixture::start_with_lagging_node(3).await;
+    fixture.remove_first_segment().await;
+    fixture.commit_with_lagging_node().await;
+    fixture.kill_lagging_node();
+    fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
+    fixture.wait_for_restored_segment().await;
+}
+
+#[tokio::test]
+async fn recovery_uploads_detached_segments() {
+    let mut fixture = Fixture::start_with_lagging_node(3).await;
+    fixture.commit_with_lagging_node().await;
+    fixture.cluster.stop_nodes().await.unwrap();
+    std::fs::remove_file(fixture.get_first_segment_path()).unwrap();
+    link_prefix(&fixture.links, &fixture.store, "segments");
+    recover_store(&fixture.cluster, LAGGING_NAME).await;
+    let stored = std::fs::read(fixture.get_first_segment_path()).unwrap();
+    assert!(stored == fixture.log.content[..SEGMENT_BYTES as usize]);
+}
+
+#[tokio::test]
+async fn detached_segment_that_differs_keeps_the_alarm_until_the_object_is_removed() {
+    let mut fixture = Fixture::start_with_lagging_node(3).await;
+    fixture.remove_first_segment().await;
+    let store = RemoteStore::open(&StoreSettings::from_directory(&fixture.store)).unwrap();
+    let data = vec![0; SEGMENT_BYTES as usize].into();
+    store
+        .upload_segment(fixture.log.timeline, SegmentIndex(0), data)
+        .await
+        .unwrap();
+    link_prefix(&fixture.links, &fixture.store, "segments");
+    fixture.commit_with_lagging_node().await;
+    assert!(fixture.has_detached_files());
+    wait_until("the status names the detached segment", async || {
+        let command = fixture.cluster.build_command(&[
+            "timeline",
+            "status",
+            &fixture.log.timeline.to_string(),
+        ]);
+        let output = tokio::process::Command::from(command)
+            .output()
+            .await
+            .unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("detached segment 0")
+    })
+    .await;
+    wait_for_status_text(&fixture.cluster, "differs from the committed log", true).await;
+    std::fs::remove_file(fixture.get_first_segment_path()).unwrap();
+    fixture.wait_for_restored_segment().await;
+    wait_for_status_text(&fixture.cluster, "differs from the committed log", false).await;
+}
+
+#[tokio::test]
+async fn replica_that_has_moved_away_keeps_its_segments_until_it_can_compare_them() {
+    let mut fixture = Fixture::start_with_lagging_node(4).await;
+    let (timeline, joining) = (fixture.log.timeline, NodeId(4));
+    let replacement = Replacement {
+        leaving: LAGGING_NODE,
+        joining,
+    };
+    let catalog = fixture.client.get_catalog_client().clone();
+    let commit = catalog.commit_changes(|_| {
+        Ok(vec![Change::BeginMove {
+            timeline,
+            replacement,
+        }])
+    });
+    let version = commit
+        .await
+        .unwrap()
+        .get_timeline(timeline)
+        .unwrap()
+        .membership
+        .version;
+    fixture
+        .wait_for_progress(joining, |it| it.is_verified)
+        .await;
+    catalog
+        .commit_unconditionally(vec![Change::FinishMove { timeline, version }])
+        .await
+        .unwrap();
+    fixture.remove_first_segment().await;
+    fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
+    wait_until("the segments are detached", async || {
+        fixture.has_detached_files()
+    })
+    .await;
+    fixture.wait_for_restored_segment().await;
+}
+
+#[tokio::test]
+async fn node_without_the_store_trims_only_segments_that_a_peer_finds() {
+    let mut fixture = Fixture::start(3).await;
+    for node in [2, 3].map(NodeId) {
+        fixture
+            .wait_for_progress(node, |it| it.start_lsn.0 == 2 * SEGMENT_BYTES)
+            .await;
+    }
+    let path = fixture.get_first_segment_path();
+    let backup_path = fixture.cluster.get_directory().join("segment");
+    std::fs::copy(&path, &backup_path).unwrap();
+    fixture.remove_first_segment().await;
+    fixture.log.extend_to(&fixture.client, 12).await;
+    fixture
+        .wait_for_progress(LAGGING_NODE, |it| it.uploaded_lsn.0 == 12 * SEGMENT_BYTES)
+        .await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    fixture
+        .wait_for_progress(LAGGING_NODE, |it| it.start_lsn == Lsn(0))
+        .await;
+    std::fs::rename(backup_path, path).unwrap();
+    fixture
+        .wait_for_progress(LAGGING_NODE, |it| it.start_lsn.0 >= 4 * SEGMENT_BYTES)
+        .await;
+    fixture.cluster.stop_node(LOG_NODES[1]).await.unwrap();
+    fixture.log.extend_to(&fixture.client, 19).await;
+    fixture.log.verify_content(&fixture.client, 0).await;
+}

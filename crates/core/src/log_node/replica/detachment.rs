@@ -1,0 +1,174 @@
+//! A replica that must give up its log first has the driver copy its uncompared segments.
+//!
+//! Catch-up and moves therefore need no store, and never discard the last copy of a segment.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::Replica;
+use crate::log_node::context::Context;
+use crate::log_node::{Action, DetachedSegments, ReadPart};
+use crate::rules::compute_reconciliation_allowance;
+use crate::{Instant, Lsn};
+
+pub(in crate::log_node) const MAX_DETACHMENT_COUNT: usize = 16;
+/// Limits one copy, unless a segment is larger, and all copies in flight.
+pub(in crate::log_node) const MAX_DETACHMENT_BYTES: u64 = 16 << 20;
+const FAILURE_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+pub(super) struct Detachment {
+    remaining_range: Range<Lsn>,
+    /// A peer has trimmed the log below it.
+    trimmable_lsn: Lsn,
+    has_moved: bool,
+    is_queued: bool,
+    retry_time: Instant,
+}
+
+/// A copy in flight.
+#[derive(Debug)]
+pub(in crate::log_node) struct ActiveDetachment {
+    range: Range<Lsn>,
+    log_version: u64,
+}
+
+impl Replica {
+    /// Continues to detach the complete segments of a log that catch-up replaces by one at
+    /// `trimmed_lsn`. Returns whether none is left.
+    pub(super) fn detach_for_catch_up(&mut self, context: &mut Context, trimmed_lsn: Lsn) -> bool {
+        if !self.has_unmatched_segment() {
+            return true;
+        }
+        let end_lsn = self.spec.segment_size.round_down(self.acceptor.commit_lsn);
+        let detachment = self.start_detachment(context, end_lsn);
+        (detachment.remaining_range.end, detachment.trimmable_lsn) =
+            (end_lsn, end_lsn.min(trimmed_lsn));
+        self.queue_detachment(context)
+    }
+
+    /// Like [`Self::detach_for_catch_up`] for a replica that has moved away. It includes bytes that
+    /// are not known to be committed, because a crash loses `commit_lsn`.
+    pub(in crate::log_node) fn detach_for_move(&mut self, context: &mut Context) -> bool {
+        let end_lsn = self.spec.segment_size.round_down(self.log.get_flush_lsn());
+        let detachment = self.start_detachment(context, end_lsn);
+        let range = &mut detachment.remaining_range;
+        // Later bytes come from the new members.
+        range.end = match std::mem::replace(&mut detachment.has_moved, true) {
+            true => range.end.min(end_lsn),
+            false => end_lsn,
+        };
+        self.queue_detachment(context)
+    }
+
+    fn start_detachment(&mut self, context: &Context, end_lsn: Lsn) -> &mut Detachment {
+        self.detachment.get_or_insert_with(|| {
+            Box::new(Detachment {
+                remaining_range: Lsn(0)..end_lsn,
+                trimmable_lsn: Lsn(0),
+                has_moved: false,
+                is_queued: false,
+                retry_time: context.now,
+            })
+        })
+    }
+
+    /// Returns whether no segment is left.
+    fn queue_detachment(&mut self, context: &mut Context) -> bool {
+        let Some(detachment) = &mut self.detachment else {
+            return true;
+        };
+        let range = &mut detachment.remaining_range;
+        range.start = range.start.max(self.comparisons.matched_lsn);
+        if !range.is_empty()
+            && context.now >= detachment.retry_time
+            && !std::mem::replace(&mut detachment.is_queued, true)
+        {
+            context.detachments.waiting.push_back(self.spec.id);
+        }
+        range.is_empty()
+    }
+
+    /// Starts one copy, for which the node has capacity, if the disk budget has space for it.
+    pub(in crate::log_node) fn admit_detachment(&mut self, context: &mut Context) {
+        let (timeline, segment_size) = (self.spec.id, self.spec.segment_size);
+        let Some(detachment) = &mut self.detachment else {
+            return;
+        };
+        detachment.is_queued = false;
+        let budget_bytes = context.disk_usage.budget_bytes;
+        let used_bytes = context.disk_usage.used_bytes
+            + context.disk.get_unsynced_bytes()
+            + context.detachments.get_active_bytes();
+        let max_bytes = (budget_bytes / 64)
+            .min(MAX_DETACHMENT_BYTES)
+            .max(segment_size.to_bytes())
+            .min(compute_reconciliation_allowance(
+                used_bytes,
+                budget_bytes,
+                0,
+            ));
+        let Range { start, end } = detachment.remaining_range;
+        let end_lsn = end.min(start + max_bytes).min(self.log.get_flush_lsn());
+        let range = start..segment_size.round_down(end_lsn);
+        if range.is_empty()
+            || start < self.comparisons.matched_lsn
+            || context.detachments.is_active(&timeline)
+        {
+            return;
+        }
+        let tail_parts = self.plan_read(range.clone()).parts.into_iter();
+        let tail_parts = tail_parts.filter_map(|part| match part {
+            ReadPart::Tail(tail, offsets) => Some((tail, offsets)),
+            _ => None,
+        });
+        let segments = DetachedSegments {
+            timeline,
+            segment_size,
+            range: range.clone(),
+            tail_parts: tail_parts.collect(),
+            disk_lsn: self.log.get_start_lsn().clamp(range.start, range.end),
+            uploaded_lsn: (self.uploader.get_uploaded_lsn()).min(self.acceptor.commit_lsn),
+            history: self.acceptor.history.clone(),
+            catalog_version: context.catalog_version,
+        };
+        let (byte_count, log_version) = (range.end - range.start, self.log.get_version());
+        let active = ActiveDetachment { range, log_version };
+        (context.detachments).start_transfer(timeline, byte_count, active);
+        (context.actions).push_back(Action::DetachSegments(Box::new(segments)));
+    }
+
+    pub(in crate::log_node) fn finish_detachment(
+        &mut self,
+        context: &mut Context,
+        ActiveDetachment { range, log_version }: ActiveDetachment,
+        is_stored: bool,
+    ) {
+        // The driver's next measurement includes the copy.
+        context.disk_usage.used_bytes += u64::from(is_stored) * (range.end - range.start);
+        let Some(detachment) = &mut self.detachment else {
+            return;
+        };
+        let remaining_range = &mut detachment.remaining_range;
+        if !is_stored || log_version != self.log.get_version() {
+            detachment.retry_time = context.now + FAILURE_RETRY_DELAY;
+        } else if range.contains(&remaining_range.start) {
+            remaining_range.start = range.end;
+            if range.end <= detachment.trimmable_lsn {
+                self.trim_detached_segments(context, range.end);
+            }
+        }
+        if self.queue_detachment(context) && self.catch_up.is_some() {
+            self.request_catch_up(context);
+        }
+    }
+
+    /// Frees the space of the copied bytes, so that a log of any size can be detached.
+    fn trim_detached_segments(&mut self, context: &mut Context, lsn: Lsn) {
+        self.skip_comparisons(lsn);
+        self.log.release_extents(context, lsn);
+        if lsn > self.log.get_start_lsn() {
+            self.trim_prefix(context, lsn);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! The segments whose digests a log node has verified, kept across restarts.
+//!
+//! The file is a ring buffer of hashes, in which a zero follows the newest. It is never synced and
+//! has no checksum: a lost or corrupt entry matches no segment, which only costs a cross-check.
+
+use std::collections::{HashSet, VecDeque};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::ObjectReference;
+
+const FILE_NAME: &str = "segment-digests";
+const ENTRY_BYTES: usize = size_of::<u64>();
+const MAX_ENTRY_COUNT: usize = 1 << 16;
+
+/// The most recently verified segments of one data directory.
+#[derive(Debug)]
+pub struct DigestFile {
+    path: PathBuf,
+    /// The hashes, and their order from the oldest.
+    entries: Mutex<(HashSet<u64>, VecDeque<u64>)>,
+    next_index: Mutex<usize>,
+}
+
+fn hash_object(object: &ObjectReference) -> u64 {
+    xxh3_64_with_seed(object.key.as_bytes(), object.digest.checksum).max(1)
+}
+
+impl DigestFile {
+    /// A missing or unreadable file counts as empty.
+    pub fn open(data_directory: &Path) -> Self {
+        let path = data_directory.join(FILE_NAME);
+        let content = std::fs::read(&path).unwrap_or_default();
+        let chunks = content.as_chunks().0.iter().take(MAX_ENTRY_COUNT);
+        let mut hashes = VecDeque::from_iter(chunks.map(|&chunk| u64::from_le_bytes(chunk)));
+        let next_index = (hashes.iter().position(|&hash| hash == 0)).unwrap_or(hashes.len());
+        hashes.rotate_left(next_index);
+        Self {
+            path,
+            entries: Mutex::new((hashes.iter().copied().collect(), hashes)),
+            next_index: Mutex::new(next_index % MAX_ENTRY_COUNT),
+        }
+    }
+
+    /// Returns whether `object` was added with the same digest.
+    pub fn has_segment(&self, object: &ObjectReference) -> bool {
+        self.entries.lock().0.contains(&hash_object(object))
+    }
+
+    /// Adds `object`, and evicts the oldest entry of a full file. It blocks for one write, after
+    /// whose failure only this process knows the entry.
+    pub fn add_segment(&self, object: &ObjectReference) -> std::io::Result<()> {
+        let hash = hash_object(object);
+        {
+            let (hashes, order) = &mut *self.entries.lock();
+            if !hashes.insert(hash) {
+                return Ok(());
+            }
+            order.push_back(hash);
+            if order.len() > MAX_ENTRY_COUNT
+                && let Some(oldest) = order.pop_front()
+            {
+                hashes.remove(&oldest);
+            }
+        }
+        let mut index = self.next_index.lock();
+        let offset = (*index * ENTRY_BYTES) as u64;
+        let mut options = File::options();
+        let file = options.create(true).write(true).open(&self.path)?;
+        file.write_all_at([hash, 0].map(u64::to_le_bytes).as_flattened(), offset)?;
+        *index = (*index + 1) % MAX_ENTRY_COUNT;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use walbroker_core::store_verification::ObjectDigest;
+
+    use super::*;
+
+    #[test]
+    fn full_file_evicts_its_oldest_entries_across_restarts() {
+        let directory = tempfile::tempdir().unwrap();
+        let build_object = |number: usize, checksum| ObjectReference {
+            key: number.to_string(),
+            digest: ObjectDigest {
+                byte_count: 1,
+                checksum,
+            },
+        };
+        let count = MAX_ENTRY_COUNT + 20;
+        for numbers in [0..5, 5..count - 10, count - 10..count] {
+            let file = DigestFile::open(directory.path());
+            numbers.for_each(|number| file.add_segment(&build_object(number, 1)).unwrap());
+        }
+        let file = DigestFile::open(directory.path());
+        let numbers = (0..count).filter(|&number| file.has_segment(&build_object(number, 1)));
+        assert!(numbers.eq(21..count));
+        assert!(!file.has_segment(&build_object(21, 2)));
+    }
+}

@@ -1,0 +1,84 @@
+//! Finds missing segments, and records on a log node's disk which timelines have one.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::path::Path;
+
+use walbroker_core::{SegmentIndex, TimelineId};
+
+use crate::blocking::run_blocking;
+use crate::catalog::replace_file;
+use crate::envelope::Envelope;
+use crate::keys::{format_segment_key, format_segment_prefix, parse_segment_key};
+use crate::{RemoteStore, StoreError};
+
+const FILE_NAME: &str = "incomplete-timelines";
+const ENVELOPE: Envelope = Envelope {
+    magic: *b"WBIT",
+    version: 1,
+};
+/// The size of one page of an S3 listing.
+const MAX_LISTED_KEY_COUNT: usize = 1000;
+
+impl RemoteStore {
+    /// Sends one listing, and removes the stored segments from the start of `segments`. Returns the
+    /// next one if its absence is confirmed.
+    pub async fn skip_stored_segments(
+        &self,
+        timeline: TimelineId,
+        segments: &mut Range<SegmentIndex>,
+    ) -> Result<Option<SegmentIndex>, StoreError> {
+        let prefix = format_segment_prefix(timeline);
+        // A directory lists in no order, so it has no pages.
+        let keys = if self.get_directory().is_some() {
+            let objects = self.list_objects(&prefix).await?;
+            objects.into_iter().map(|object| object.key).collect()
+        } else {
+            let start_key = (segments.start.0.checked_sub(1))
+                .map_or(format!("{prefix}0"), |index| {
+                    format_segment_key(timeline, SegmentIndex(index))
+                });
+            self.list_keys_after(&prefix, &start_key, MAX_LISTED_KEY_COUNT)
+                .await?
+        };
+        let listed = BTreeSet::from_iter(keys.iter().filter_map(|key| parse_segment_key(key)));
+        while listed.contains(&(timeline, segments.start)) {
+            segments.start = segments.start.next();
+        }
+        if !segments.is_empty() {
+            if self
+                .confirm_absence(&format_segment_key(timeline, segments.start))
+                .await?
+            {
+                return Ok(Some(segments.start));
+            }
+            segments.start = segments.start.next();
+        }
+        Ok(None)
+    }
+}
+
+/// A missing or damaged file counts as empty, because the next scrub finds the same timelines.
+pub fn read_incomplete_timelines(data_directory: &Path) -> BTreeSet<TimelineId> {
+    let content = std::fs::read(data_directory.join(FILE_NAME)).unwrap_or_default();
+    ENVELOPE
+        .decode_value(FILE_NAME, &content)
+        .unwrap_or_default()
+}
+
+/// Inverts [`read_incomplete_timelines`]. A power loss may leave an earlier value.
+pub async fn write_incomplete_timelines(
+    data_directory: &Path,
+    timelines: &BTreeSet<TimelineId>,
+) -> Result<(), StoreError> {
+    let (path, content) = (
+        data_directory.join(FILE_NAME),
+        ENVELOPE.encode_value(timelines),
+    );
+    run_blocking(move || {
+        replace_file(&path, &content)
+            .map(drop)
+            .map_err(|cause| StoreError::Io { path, cause })
+    })
+    .await
+}
