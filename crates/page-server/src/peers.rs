@@ -208,7 +208,7 @@ async fn probe_peers(
         .filter_map(|&peer| catalog.get_node(peer))
         .collect();
     let needs_hot_pages = !shared.page_cache.has_free_space();
-    let send_probe = |node, channel| probe_peer(catalog, node, channel, needs_hot_pages);
+    let send_probe = |node, channel| probe_peer(shared, catalog, node, channel, needs_hot_pages);
     let (mut replies, mut manifests) = (BTreeMap::new(), Vec::new());
     let mut hot_pages = Vec::new();
     for (peer, (reply, peer_manifests, peer_pages)) in
@@ -266,6 +266,7 @@ async fn probe_nodes<T, F: Future<Output = Option<T>>>(
 }
 
 async fn probe_peer(
+    shared: &Shared,
     catalog: &Catalog,
     node: NodeId,
     channel: Channel,
@@ -283,6 +284,15 @@ async fn probe_peer(
     // Another process may have taken over the address of a dead peer.
     let is_expected_node =
         response.node == node.0 && response.cluster.parse() == Ok(catalog.get_cluster_id());
+    if is_expected_node {
+        let mut nonces = shared.peer_claim_nonces.lock();
+        for (&shard, nonce) in response.shards.iter().zip(response.claim_nonces) {
+            nonces
+                .entry(ShardId(shard))
+                .or_default()
+                .insert(node, nonce);
+        }
+    }
     let manifests = (response.shards.into_iter().map(ShardId)).zip(response.manifest_numbers);
     let (generation, lags) = match response.generation {
         Some(generation) => {

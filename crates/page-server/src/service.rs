@@ -9,11 +9,12 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 use tonic::{Request, Response, Status};
+use walbroker_core::page::CheckpointView;
 use walbroker_core::{Lsn, ShardId, TenantId};
 use walbroker_proto::v1::pages_server::Pages;
 use walbroker_proto::{Identity, v1};
 use walbroker_remote_store::StoreError;
-use walbroker_remote_store::checkpoints::PageKey;
+use walbroker_remote_store::checkpoints::{PageKey, ShardView};
 
 use crate::page_loader::PageLoader;
 use crate::server::{Command, PageRead, Reply};
@@ -249,12 +250,16 @@ impl Pages for PageService {
             has_store_failure: self.shared.has_store_failure.load(Ordering::Relaxed),
             exit_timeout_ms: (self.shared.get_exit_timeout()).map(|time| time.as_millis() as u32),
             reachable_peers: reachable_peers.iter().map(|peer| peer.0).collect(),
-            shards: shards.iter().map(|(shard, _)| shard.0).collect(),
+            shards: shards.iter().map(|view| view.get_shard().0).collect(),
+            claim_nonces: shards
+                .iter()
+                .map_while(ShardView::get_claim_nonce)
+                .collect(),
             hot_pages: match request.get_ref().needs_hot_pages {
                 true => self.list_hot_pages(),
                 false => Vec::new(),
             },
-            manifest_numbers: shards.iter().map(|(_, number)| *number).collect(),
+            manifest_numbers: shards.iter().map(ShardView::get_manifest_number).collect(),
             generation: Some(self.shared.generation.0),
             shard_lags: lags
                 .into_iter()

@@ -151,6 +151,7 @@ impl Worker {
         if view.get_manifest_number() > known.get_manifest_number()
             && let Some(manifest) = view.get_manifest_reference()
             && !self.shared.verifier.require_no_denial(&manifest).await?
+            && !self.shared.is_written_by_peer(&view)
         {
             let key = manifest.key;
             view = (view.inherit_trust(&known)).ok_or(StoreError::Unverified { key })?;

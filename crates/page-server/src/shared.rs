@@ -1,17 +1,18 @@
 //! The state that the parts of a page server share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_core::page::EXIT_PERMIT_TIMEOUT;
-use walbroker_core::{Generation, NodeId};
+use walbroker_core::{Generation, NodeId, ShardId};
 use walbroker_remote_store::CatalogClient;
-use walbroker_remote_store::checkpoints::TransferBudget;
+use walbroker_remote_store::checkpoints::{ShardView, TransferBudget};
 use walbroker_service::{ObjectVerifier, ServiceContext};
 
 use crate::metrics::Metrics;
@@ -49,6 +50,8 @@ pub(crate) struct Shared {
     pub(crate) is_checkpoint_failing: AtomicBool,
     /// The peers that answered the last probes.
     pub(crate) reachable_peers: watch::Sender<BTreeSet<NodeId>>,
+    /// For each shard, the nonce of the last claim that each peer has reported.
+    pub(crate) peer_claim_nonces: Mutex<BTreeMap<ShardId, BTreeMap<NodeId, u64>>>,
     pub(crate) prefetch_permits: Semaphore,
     pub(crate) transfer_budget: TransferBudget,
     shutdown_time: OnceLock<Instant>,
@@ -84,11 +87,21 @@ impl Shared {
             has_last_write_failed: AtomicBool::new(false),
             is_checkpoint_failing: AtomicBool::new(false),
             reachable_peers: watch::Sender::default(),
+            peer_claim_nonces: Mutex::default(),
             prefetch_permits: Semaphore::new(MAX_CONCURRENT_PREFETCHES),
             transfer_budget: TransferBudget::new(memory.transfer_bytes),
             shutdown_time: OnceLock::new(),
             background,
         }
+    }
+
+    /// Returns whether a page server of this fleet has reported the claim that has written `view`.
+    pub(crate) fn is_written_by_peer(&self, view: &ShardView) -> bool {
+        (self.peer_claim_nonces.lock().get(&view.get_shard())).is_some_and(|nonces| {
+            nonces
+                .values()
+                .any(|&nonce| view.get_claim_nonce() == Some(nonce))
+        })
     }
 
     pub(crate) fn accepts_shards(&self) -> bool {

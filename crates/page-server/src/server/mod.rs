@@ -51,15 +51,15 @@ pub(crate) type Reply<T> = oneshot::Sender<Result<T, Status>>;
 pub(crate) enum Command {
     ReadPage(PageRead),
     CheckpointShard(ShardId, Reply<()>),
-    /// Returns the claimed shards and their latest manifests.
-    ListShards(Reply<Vec<(ShardId, u64)>>),
+    /// Returns the views of the claimed shards.
+    ListShards(Reply<Vec<ShardView>>),
     MeasureLags(Reply<ShardLags>),
     ListUrgentShards(oneshot::Sender<BTreeSet<ShardId>>),
     ReportPrefetch(ShardId),
     /// See [`ShardTable::freeze_changes`].
     FreezeChanges(ShardId, oneshot::Sender<Option<(ShardView, Checkpoint)>>),
     ReportTask(TaskId, TaskEvent<ShardView>),
-    /// A peer's answer to [`Self::ListShards`].
+    /// A peer's claimed shards and their latest manifests.
     ReportManifests(Vec<(ShardId, u64)>),
     ReportHotPages(Vec<HotPage>),
     ReportSilentPeer(NodeId),
@@ -215,7 +215,9 @@ impl Server {
             Command::ReadPage(read) => self.handle_read(read),
             Command::CheckpointShard(shard, reply) => self.request_checkpoint(shard, reply),
             Command::ListShards(reply) => {
-                _ = reply.send(Ok(self.shards.iter_served_shards(true).collect()))
+                let shards = self.shards.iter_served_shards(true);
+                let views = shards.filter_map(|(shard, _)| self.shards.get_view(shard).cloned());
+                _ = reply.send(Ok(views.collect()))
             }
             Command::MeasureLags(reply) => _ = reply.send(Ok(self.measure_lags(now))),
             Command::ListUrgentShards(reply) => {

@@ -141,6 +141,11 @@ impl ShardView {
         }
     }
 
+    /// Returns the nonce of the claim that has written the view, or `None` without a manifest.
+    pub fn get_claim_nonce(&self) -> Option<u64> {
+        self.claim_nonce.map(u64::from_le_bytes)
+    }
+
     /// Returns this view if its pages provably come from the same log as those of `trusted`: one claim
     /// has written both, or they have the same runs. A clone's server needs a claim of its own.
     pub fn inherit_trust(self, trusted: &Self) -> Option<Self> {
