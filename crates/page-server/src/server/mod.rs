@@ -319,7 +319,8 @@ impl Server {
             .store(self.consumer.is_isolated(), Ordering::Relaxed);
         let is_checkpoint_failing = replay.get_pending_duration(now)
             >= MIN_CHECKPOINT_FAILURE_DURATION
-            && self.shared.has_last_write_failed.load(Ordering::Relaxed);
+            && self.shared.has_last_write_failed.load(Ordering::Relaxed)
+            || self.shards.get_claim_failure_duration(now) >= MIN_CHECKPOINT_FAILURE_DURATION;
         (self.shared.is_checkpoint_failing).store(is_checkpoint_failing, Ordering::Relaxed);
         // Later moves do not make a running server unready.
         let has_started = context.readiness.is_ready()

@@ -34,7 +34,8 @@ pub trait WriteContext: Send + Sync {
     /// Receives the error of each failed write, which is retried.
     fn report_retry(&self, error: &StoreError);
 
-    /// Receives the outcome of each attempt to write a part or a commit's manifest.
+    /// Receives the outcome of each attempt to write a part or a commit's manifest. A failed read of the
+    /// previous manifest counts as a failed attempt.
     fn report_write(&self, _is_success: bool) {}
 
     /// Returns `page` at any LSN, so that a compaction need not read the changes below it.

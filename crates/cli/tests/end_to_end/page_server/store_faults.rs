@@ -118,3 +118,32 @@ async fn server_replays_the_log_after_the_loss_of_its_last_manifests_or_of_its_r
     fixture.wait_until_trimmed().await;
     fixture.verify_pages().await;
 }
+
+async fn deny_manifest_requests(fixture: &Fixture, caller: &str, method: RequestMethod) {
+    for shard in fixture.fetch_catalog().await.iter_shards() {
+        fixture.store.add_fault(FaultRule {
+            callers: vec![caller.to_owned()],
+            key_prefix: format!("{CHECKPOINTS_PREFIX}{}/manifests/", shard.id),
+            methods: vec![method],
+            ..FaultRule::new(StoreFault::Refusal)
+        });
+    }
+}
+
+#[tokio::test]
+async fn owner_that_cannot_read_its_manifests_is_replaced() {
+    let mut fixture = start_owner_and_successor("owner").await;
+    deny_manifest_requests(&fixture, "owner", RequestMethod::Get).await;
+    fixture.append_updates().await;
+    fixture.wait_until_trimmed().await;
+}
+
+#[tokio::test]
+async fn owner_that_cannot_claim_its_shards_is_replaced() {
+    let mut fixture = start_owner_and_successor("owner").await;
+    deny_manifest_requests(&fixture, "owner", RequestMethod::Put).await;
+    fixture.get_first_server().kill_process().unwrap();
+    fixture.get_first_server().start_process().unwrap();
+    fixture.append_updates().await;
+    fixture.wait_until_trimmed().await;
+}

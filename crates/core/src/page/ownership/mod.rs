@@ -118,8 +118,8 @@ pub struct ProbeRound {
     pub lacks_sources: bool,
     /// Whether a claim, checkpoint or compaction has had a store error since the previous round.
     pub has_store_error: bool,
-    /// Whether a checkpoint is overdue, and the last write for any shard has failed. A probe can succeed
-    /// meanwhile, because it has another key and size.
+    /// Whether a checkpoint is overdue, and the last write for any shard has failed, or all claims keep
+    /// failing. A probe can succeed meanwhile, because it has another key and size.
     pub is_checkpoint_failing: bool,
     /// The store probe that has ended since the previous round.
     pub store_probe: Option<StoreProbe>,

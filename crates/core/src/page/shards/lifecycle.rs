@@ -45,6 +45,8 @@ pub(super) struct Slot<V> {
     pub(super) is_prefetched: bool,
     pub(super) suspension: Option<Suspension>,
     pub(super) final_checkpoint: CheckpointRequest,
+    /// When a load or a claim first failed since the last claim, or the last load as a follower.
+    pub(super) failure_time: Option<Instant>,
     poll_time: Instant,
     retry_time: Instant,
     backoff: Backoff,
@@ -62,6 +64,7 @@ impl<V> Slot<V> {
             is_prefetched: false,
             suspension: None,
             final_checkpoint: CheckpointRequest::default(),
+            failure_time: None,
             poll_time: Instant::ZERO,
             retry_time: Instant::ZERO,
             backoff: RETRY_BACKOFF,
@@ -112,7 +115,10 @@ impl<V: CheckpointView> ShardTable<V> {
             (Phase::Claiming | Phase::Claimed(_), TaskEvent::Diverged) => self.release_shard(shard),
             (Phase::Claimed(_), TaskEvent::Ended) => self.lose_claim(shard),
             (Phase::RequestingCheckpoint, TaskEvent::Ended) => slot.phase = Phase::Idle,
-            (Phase::Loading | Phase::Claiming, TaskEvent::Ended) => slot.schedule_retry(now),
+            (Phase::Loading | Phase::Claiming, TaskEvent::Ended) => {
+                slot.failure_time.get_or_insert(now);
+                slot.schedule_retry(now);
+            }
             // The task was cancelled after it had sent the event.
             _ => {}
         }
@@ -233,6 +239,7 @@ impl<V: CheckpointView> ShardTable<V> {
         } else {
             let slot = self.get_slot_mut(shard);
             (slot.phase, slot.backoff) = (Phase::Idle, RETRY_BACKOFF);
+            slot.failure_time = None;
         }
     }
 
@@ -247,6 +254,7 @@ impl<V: CheckpointView> ShardTable<V> {
         }
         let slot = self.get_slot_mut(shard);
         (slot.phase, slot.view) = (Phase::Claimed(claim), Some(view));
+        slot.failure_time = None;
 
         let timelines = self.replay.list_timelines(shard);
         let positions = timelines

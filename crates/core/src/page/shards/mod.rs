@@ -232,6 +232,17 @@ impl<V: CheckpointView> ShardTable<V> {
             .count()
     }
 
+    /// Returns for how long this server has failed to claim every shard that it owns. One failing shard
+    /// does not count, because it would probably fail on any server.
+    pub fn get_claim_failure_duration(&self, now: Instant) -> Duration {
+        (self.assignments.iter())
+            .filter(|(_, assignment)| assignment.role == Role::Owner)
+            .map(|(shard, _)| self.slots.get(shard).and_then(|slot| slot.failure_time))
+            .map(|failure_time| now - failure_time.unwrap_or(now))
+            .min()
+            .unwrap_or_default()
+    }
+
     /// Returns the owners of the shards for which the catalog names this server as follower.
     pub fn list_followed_owners(&self) -> BTreeSet<NodeId> {
         (self.assignments.values())

@@ -120,7 +120,9 @@ impl ShardStore {
         let key = &expected.key;
         let read_manifest = || {
             let read = || async {
-                let content = self.store.read_object(key).await?;
+                let content = self.store.read_object(key).await;
+                // A commit waits for this read.
+                let content = content.inspect_err(|_| self.context.report_write(false))?;
                 Ok(content.map(|content| ObjectReference::from_trailer(key.clone(), &content)))
             };
             read.retry(BACKOFF)

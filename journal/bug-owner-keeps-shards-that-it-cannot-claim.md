@@ -1,0 +1,17 @@
+# An owner kept shards that it could not claim or commit
+
+**Found by.** A model that looked for other causes of the failure in `bug-listing-failure-blocks-start.md`, on real processes.
+
+**Symptom.** The store denies one page server's GETs of manifests, or its PUTs of manifests after a restart. It keeps its shards beside a
+healthy follower, and nothing is trimmed for the whole test of 60 s.
+
+**Cause.** Its store probes use other keys and pass. The only other sign of failure was a failed write during a pending checkpoint, and it
+reached no such write.
+
+**Fix.** A failed read of the previous manifest counts as a failed write. A server also reports a store failure once the loads or claims of all
+its shards have failed for 2 s. One failing shard does not count: a damaged one would move through the whole fleet.
+
+**Cost.** A server that can load but not claim takes its shards back after its replacement, and loses them again about 12 s later. Checkpoints
+then advance in bursts, as they already did when only the PUTs of runs were denied.
+
+**Test.** `owner_that_cannot_read_its_manifests_is_replaced` and `owner_that_cannot_claim_its_shards_is_replaced`.
