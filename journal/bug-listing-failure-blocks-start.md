@@ -18,3 +18,10 @@
   manifest with a missing run still needs a listing.
 - **Test.** `page_server_loads_and_checkpoints_its_shards_while_listings_fail` and
   `claim_in_a_gap_of_the_chain_deletes_nothing_and_ends_when_listings_return`.
+
+## Moves
+
+- **Symptom.** While listings hung, no follower replaced a dead owner.
+- **Cause.** Each move began with a refresh of the catalog, whose listing took the move's whole timeout of 5 s.
+- **Fix.** After 2 s the move is planned on the cached catalog. Its commit is conditional, so an outdated plan conflicts.
+- **Test.** `follower_replaces_a_dead_owner_while_listings_hang`.

@@ -25,6 +25,9 @@ use crate::shared::Shared;
 /// After this long, the probes behind a plan are too old to act on.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A refresh only avoids conflicts, and outlasts [`COMMIT_TIMEOUT`] while the store's listings hang.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// A standby starts to follow within the sum of these two, which leaves half a second to replay.
 const OWNER_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const OWNER_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
@@ -185,7 +188,12 @@ impl Prober {
             return;
         }
         tracing::info!(change_count = changes.len(), "moving shards");
-        let commit = client.commit_changes(|catalog| Ok(plan_changes(&self.monitor, catalog)));
+        let commit = async {
+            let refresh = timeout(REFRESH_TIMEOUT, client.look_up_all_timelines()).await;
+            let catalog = refresh.unwrap_or_else(|_| Ok(client.get_catalog()))?;
+            let plan_changes = |catalog: &Catalog| Ok(plan_changes(&self.monitor, catalog));
+            client.commit_changes_from(catalog, plan_changes).await
+        };
         match timeout(COMMIT_TIMEOUT, commit).await {
             Ok(Ok(_)) => {}
             Ok(Err(error)) => tracing::warn!(%error, "cannot move shards"),

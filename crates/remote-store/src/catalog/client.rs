@@ -233,10 +233,20 @@ impl CatalogClient {
     /// After a transient error, the changes of the last run may or may not be committed.
     pub async fn commit_changes(
         &self,
+        plan_changes: impl FnMut(&Catalog) -> Result<Vec<Change>, CatalogError>,
+    ) -> Result<Arc<Catalog>, StoreError> {
+        let catalog = self.look_up_all_timelines().await?;
+        self.commit_changes_from(catalog, plan_changes).await
+    }
+
+    /// Like [`Self::commit_changes`], but the first plan is for `catalog`, which has every timeline.
+    /// If that is outdated, a plan conflicts, but one without effect is not repeated.
+    pub async fn commit_changes_from(
+        &self,
+        mut catalog: Arc<Catalog>,
         mut plan_changes: impl FnMut(&Catalog) -> Result<Vec<Change>, CatalogError>,
     ) -> Result<Arc<Catalog>, StoreError> {
         let deadline = Instant::now() + CONFLICT_TIMEOUT;
-        let mut catalog = self.look_up_all_timelines().await?;
         for attempt_count in 1.. {
             let (changes, version) = (plan_changes(&catalog)?, catalog.get_version());
             if catalog.plan_batch(changes.clone())?.is_empty() {

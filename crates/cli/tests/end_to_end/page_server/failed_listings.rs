@@ -1,4 +1,4 @@
-//! Loads and claims while the store refuses listings.
+//! Loads and claims while the store refuses or stalls listings.
 
 use walbroker_core::catalog::ConsumerSpec;
 use walbroker_core::page::CheckpointView;
@@ -8,6 +8,7 @@ use walbroker_remote_store::checkpoints::{CheckpointError, ShardView};
 use walbroker_remote_store::keys::CHECKPOINTS_PREFIX;
 
 use super::fixture::Fixture;
+use super::shard_moves::start_owner_and_successor;
 use super::shard_writer::{claim_after, claim_shard, write_update};
 use crate::support::wait_until;
 
@@ -66,4 +67,16 @@ async fn claim_in_a_gap_of_the_chain_deletes_nothing_and_ends_when_listings_retu
     })
     .await;
     store.verify_runs(&last).await.unwrap();
+}
+
+#[tokio::test]
+async fn follower_replaces_a_dead_owner_while_listings_hang() {
+    let mut fixture = start_owner_and_successor("owner").await;
+    fixture.store.add_fault(FaultRule {
+        fault: StoreFault::Stall,
+        ..create_listing_fault()
+    });
+    fixture.get_first_server().kill_process().unwrap();
+    fixture.append_updates().await;
+    fixture.wait_until_trimmed().await;
 }
