@@ -14,12 +14,18 @@ start. A replica refuses a log that contradicts confirmed bytes, and raises `log
 **Cost.** A replica that misses an election fetches about a second of log again, or more without a broker. Its `commit_lsn` can fall meanwhile. Its metadata has
 two more optional fields. An upload waits for a peer's state, and beside a dead replica until the other has the segment.
 
-**Remainder.** Until the misled replica learns of the election it serves the false bytes, and a consumer keeps them. Only a message between replicas before
-every delivery would prevent that. It was not built. The simulation's checker counts a replica's report as a commit, so about one seed in 10,000 of the
-random faulty writer fails this way.
+**Second fix.** The misled replica still served the false bytes until it learned of the election. Each replica now acknowledges every sync to its peers
+too, and commits an announced LSN only as far as a quorum has acknowledged it, by the writer's own rules for terms, generations and memberships. A peer's
+state replaces a lost acknowledgement. No client changes. The simulation's checker no longer exempts a faulty writer's timeline from its quorum checks.
+
+**Its cost.** Two more messages for each replica and sync. COSTS
+Two replicas must reach each other for a delivery, and not only for an election. After a lost acknowledgement, a replica's commit waits up to 0.5 s.
+
+**Remainder.** Version 0.4.0 acknowledges only to the writer, so a replica believes the writer until all members of its timeline are upgraded.
 
 **Rejected.** Keeping more history only moves the limit to a higher number of missed elections.
 
 **Tests.** `replica_that_misses_elections_discards_a_false_commit`, `falsely_committed_segment_is_not_uploaded_before_a_peer_has_it`,
 `replica_keeps_confirmed_bytes_that_a_later_term_lacks`,
-`known_issue_false_commit_is_served_until_its_replica_learns_a_later_term`.
+`false_commit_is_never_served`, `commit_is_delivered_through_a_replica_that_the_writer_cannot_reach`,
+`known_issue_false_commit_is_served_beside_a_member_of_the_previous_release`.

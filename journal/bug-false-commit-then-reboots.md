@@ -10,6 +10,7 @@
 2. A correct writer commits 1,500 on A and B, reconnects to C and tells it. A and B boot on copies of their disks from LSN 500.
 
 The disks and messages are equal. Continuing in the first run means losing acknowledged bytes silently in the second, where an alarm is promised. A stop can
-be undone, and a loss cannot. Telling them apart would need acknowledgements that the replicas sign and every client forwards.
+be undone, and a loss cannot. Telling them apart would need acknowledgements that the replicas sign and every client forwards. The replicas' acknowledgements to
+each other do not help: in the second run C was disconnected and has none. Signatures would not either while writers of 0.4.0, which forward none, are correct writers.
 
 **Test.** `known_issue_false_commit_during_two_reboots_raises_an_alarm`.

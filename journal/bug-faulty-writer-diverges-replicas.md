@@ -6,12 +6,18 @@
 
 **Cause.** Nothing compared content.
 
-**Fix.** Each replica keeps a running CRC-32C of its last two terms with bytes, and sends them in its state. Replicas exchange states at every election and
-catch-up. Different checksums of one range raise `segment_mismatch`, which stops trimming. A new kind of alarm would have ended the sessions of 0.4.0.
+**Fix.** Each [acknowledgement to a peer](bug-false-commit-replaces-bytes.md) has a CRC-32C of the new bytes. A replica compares it with its own bytes, from memory or
+the disk, and commits only what a quorum holds with its content. It fetches a range whose checksum it has missed. If a peer has committed other bytes, it overwrites its own, and
+restores its later bytes in the same write. A first fix only compared whole terms at elections, and raised an alarm after both contents were served.
 
-**Cost.** One more checksum pass over appended bytes, and 56 bytes per replica. The time was not measured.
+**Cost.** Up to three checksum passes over appended bytes, and a metadata write when bytes stay uncompared for a sweep. While no two reachable replicas agree, the timeline
+delivers nothing and raises `segment_mismatch`: an absent replica may have committed either content. Three different contents need a disk's replacement, and so does a
+differing replica whose later bytes exceed a fetch and have left its cache.
 
-**Remainder.** This detects and does not prevent: both contents are served. The checksums are in memory, so after a restart only the comparison of the stored
-segment finds the difference. The bytes are the faulty writer's own.
+**Remainder.** A replica accepts its own content in two cases, and the comparison of the stored segment raises the alarm later:
 
-**Tests.** `two_contents_of_one_term_raise_an_alarm_at_the_next_election`, `known_issue_two_contents_of_one_term_are_served_until_the_next_election`.
+- It crashes within 0.5 s of the append, before it has stored that the bytes are uncompared. An append stores no commit LSN, so it would otherwise fetch most of its disk after each crash.
+- Its peers have trimmed the range before it hears either. This has no test.
+
+**Tests.** `replica_replaces_a_content_that_no_quorum_has`, `two_contents_beside_a_dead_replica_wait_for_it_with_an_alarm`, `uncompared_bytes_are_compared_after_a_restart`,
+`known_issue_second_content_is_served_after_a_crash_directly_behind_its_append`.

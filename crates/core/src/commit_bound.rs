@@ -110,7 +110,6 @@ mod tests {
             grant_remaining_millis: None,
             exclusion: None,
             takeover: None,
-            checksums: Vec::new(),
             alarm: None,
         };
         let generations = Arc::new([1, 2, 3].map(|node| (NodeId(node), Generation(1))).into());

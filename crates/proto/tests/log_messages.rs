@@ -93,11 +93,6 @@ impl Samples {
                 generation: Generation(counter),
                 partner: NodeId(node as u32),
             }),
-            checksums: Vec::from_iter(self.get_flag(1).then_some(TermChecksum {
-                term,
-                end_lsn: flush_lsn,
-                checksum: counter as u32,
-            })),
             alarm: [Some(Alarm::LogLost), Some(Alarm::SegmentMismatch), None][(node % 3) as usize],
         }
     }
@@ -200,6 +195,16 @@ impl Samples {
                 end_lsn: commit_lsn,
             }),
             RequestBody::Uploaded(lsn),
+            RequestBody::Flushed(PeerFlushed {
+                membership_version,
+                term,
+                checksum: RangeChecksum {
+                    start_lsn: lsn,
+                    end_lsn: commit_lsn,
+                    start_checksum: term.0 as u32,
+                    end_checksum: writer.0 as u32,
+                },
+            }),
             RequestBody::ResetWitness(lsn),
             RequestBody::ReportLoss(lsn),
             RequestBody::AcceptDamage,
@@ -387,6 +392,7 @@ impl Samples {
                     is_draining: self.get_flag(0),
                     incarnation: self.build_incarnation(),
                     is_recovering: self.get_flag(1),
+                    accepts_flushed: self.get_flag(0),
                     is_idle: self.get_flag(2),
                     upload_limit: self.get_flag(2).then_some(
                         walbroker_core::protocol::UploadLimit {
@@ -564,7 +570,10 @@ fn every_variant_is_negotiated_or_known_to_the_first_release() {
     for request in samples.build_requests() {
         let wire: v1::LogRequest = request.clone().into_wire();
         let field_number = get_field_number(|buffer| wire.body.unwrap().encode(buffer));
-        let is_negotiated = matches!(request.body, RequestBody::Reserve(_));
+        let is_negotiated = matches!(
+            request.body,
+            RequestBody::Reserve(_) | RequestBody::Flushed(_)
+        );
         assert!(field_number <= 13 || is_negotiated, "{request:?}");
     }
     for response in samples.build_responses() {

@@ -127,7 +127,6 @@ impl Simulation {
         timeline: TimelineId,
         body: RequestBody,
     ) {
-        self.world.history.faulty_writer_timelines.insert(timeline);
         self.start_node(FAULTY_WRITER);
         self.send_input(FAULTY_WRITER, Input::Request(timeline, Some(node), body));
     }
@@ -141,6 +140,11 @@ impl Simulation {
     /// While `is_expected`, only acknowledgements to correct writers define the committed log.
     pub fn expect_false_commits(&mut self, is_expected: bool) {
         self.world.history.has_false_commits = is_expected;
+    }
+
+    /// Makes every later heartbeat look like one of version 0.4.0.
+    pub fn disable_peer_acknowledgements(&mut self) {
+        self.world.history.lacks_peer_acknowledgements = true;
     }
 
     /// Permits the log nodes to raise `alarm`.

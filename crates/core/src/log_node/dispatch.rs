@@ -90,8 +90,8 @@ impl LogNode {
             session,
             Response::Generations(context.writer.get_generations().to_entries()),
         );
-        // A consumer selects sources as soon as it has these first responses.
-        if matches!(hello.role, SessionRole::Consumer { .. }) {
+        // A consumer selects sources as soon as it has these first responses, and a peer acknowledges.
+        if !matches!(hello.role, SessionRole::Client { .. }) {
             self.send_heartbeats();
         }
     }
@@ -267,6 +267,7 @@ impl LogNode {
         let is_opened = event == LinkEvent::Opened;
         if !matches!(event, LinkEvent::Responses(_)) {
             self.context.peers.set_connected(peer, is_opened);
+            (self.context.peers.get_details_mut(peer).accepts_flushed).take_if(|it| *it);
             let timelines: Vec<_> = (self.replicas.iter_unsettled())
                 .filter(|replica| replica.is_catching_up_with(peer))
                 .map(|replica| replica.spec.id)
@@ -297,6 +298,7 @@ impl LogNode {
                 Response::Heartbeat(heartbeat) => {
                     let state = self.context.peers.get_details_mut(peer);
                     state.record_process(now, heartbeat.incarnation, heartbeat.is_draining);
+                    state.accepts_flushed = Some(heartbeat.accepts_flushed);
                     state.upload_limit = heartbeat.upload_limit;
                     state.disk_budget_bytes = heartbeat.load.disk_budget_bytes;
                 }
@@ -530,7 +532,7 @@ fn dispatch_request(
         (RequestBody::Unsubscribe(epoch), SessionRole::Consumer { .. }) => {
             replica.handle_unsubscribe(context, session, epoch)
         }
-        (RequestBody::Recover(term), SessionRole::Consumer { .. }) => {
+        (RequestBody::Recover(term), SessionRole::Consumer { .. } | SessionRole::Peer { .. }) => {
             replica.handle_recover(context, term)
         }
         (RequestBody::Fetch(fetch), SessionRole::Peer { .. }) => {
@@ -538,6 +540,11 @@ fn dispatch_request(
         }
         (RequestBody::Lease(request), SessionRole::Peer { node, .. }) => {
             replica.handle_lease_request(context, session, node, request)
+        }
+        (RequestBody::Flushed(flushed), SessionRole::Peer { node, generation })
+            if node != context.node =>
+        {
+            replica.handle_peer_flushed(context, (node, generation), flushed)
         }
         (RequestBody::Uploaded(lsn), SessionRole::Peer { .. }) => {
             replica.learn_uploaded(context, lsn)

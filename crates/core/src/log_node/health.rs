@@ -22,6 +22,8 @@ pub(super) struct PeerProcess {
     pub(super) upload_limit: Option<UploadLimit>,
     /// From its last heartbeat, or zero before the first.
     pub(super) disk_budget_bytes: u64,
+    /// From its last heartbeat. `Some(true)` ends with the link, because the peer may be downgraded.
+    pub(super) accepts_flushed: Option<bool>,
     /// The newest process that has sent a heartbeat or a lease request.
     incarnation: Option<Incarnation>,
     /// When this node last saw the peer replace one process by another.

@@ -80,6 +80,8 @@ pub(super) struct ReplicaMetadata {
     /// Version 0.4.0 ends before these fields, and all its commits count as confirmed.
     pub(super) confirmed_lsn: Option<Lsn>,
     pub(super) evidence: Option<CommitEvidence>,
+    /// Present while the bytes from this LSN are overdue for a comparison with a peer's.
+    pub(super) uncompared_lsn: Option<Lsn>,
 }
 
 pub(super) fn encode_metadata(metadata: &impl Serialize) -> Bytes {

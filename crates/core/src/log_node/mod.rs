@@ -128,7 +128,10 @@ impl LogNode {
                 .operations
                 .push(WriteOperation::SetNodeMetadata { metadata });
         }
+        let indexes = std::mem::take(&mut context.disk.open_batch.replicas);
+        (self.replicas).update_each(&indexes, |replica| replica.acknowledge_to_peers(context));
         let batch = &mut context.disk.open_batch;
+        batch.replicas = indexes;
         (self.replicas).update_each(&batch.metadata_replicas, |replica| {
             batch.operations.extend(replica.seal_batch())
         });

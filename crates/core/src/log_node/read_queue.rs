@@ -34,6 +34,10 @@ pub(super) enum ReadPurpose {
     Fetch {
         log_version: u64,
     },
+    /// The replica compares uncommitted bytes with a peer's checksum. The read has no session.
+    Checksum {
+        log_version: u64,
+    },
 }
 
 #[derive(Debug)]
@@ -109,6 +113,11 @@ impl ReadQueue {
             .is_none_or(|queue| {
                 queue.reads.len() < GUARANTEED_WAITING_COUNT || queue.reservation.has_capacity()
             })
+    }
+
+    /// Queues a read of the disk that this node needs itself.
+    pub(super) fn push_local_read(&mut self, read: PendingRead) {
+        self.node_reads.push_back(read);
     }
 
     pub(super) fn push_read(

@@ -218,6 +218,7 @@ mod tests {
                 is_draining: false,
                 incarnation: None,
                 is_recovering: false,
+                accepts_flushed: false,
                 is_idle,
                 upload_limit: None,
             });

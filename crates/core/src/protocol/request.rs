@@ -73,6 +73,7 @@ pub enum RequestBody {
     Lease(LeaseRequest),
     /// Tells a peer that every segment below this LSN is stored. It has no reply.
     Uploaded(Lsn),
+    Flushed(PeerFlushed),
     /// An administrator declares that nothing above this LSN was committed. Answered like `GetState`.
     ResetWitness(Lsn),
     /// A removed node has committed bytes up to this LSN that the log lacks. Answered like `GetState`.
@@ -164,6 +165,25 @@ pub struct Fetch {
     pub max_bytes: u32,
 }
 
+/// Tells a peer that the sender has acknowledged the log of `term` up to the end of `checksum`. It
+/// has no reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct PeerFlushed {
+    pub membership_version: MembershipVersion,
+    pub term: Term,
+    /// Covers the bytes since the sender's previous message.
+    pub checksum: RangeChecksum,
+}
+
+/// The states of a running CRC-32C before and after the log's bytes from `start_lsn` to `end_lsn`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct RangeChecksum {
+    pub start_lsn: Lsn,
+    pub end_lsn: Lsn,
+    pub start_checksum: u32,
+    pub end_checksum: u32,
+}
+
 /// Asks for the upload lease at `epoch`. Answered by [`super::ReplyBody::Lease`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct LeaseRequest {
@@ -210,6 +230,7 @@ impl RequestBody {
             | Self::Credit(_)
             | Self::Recover(_)
             | Self::Lease(_)
+            | Self::Flushed(_)
             | Self::Uploaded(_) => RequestTag::Other,
         }
     }

@@ -53,6 +53,8 @@ pub struct Heartbeat {
     pub is_idle: bool,
     /// Sent to peers, while the node's uploads succeed but segments wait for their turn.
     pub upload_limit: Option<UploadLimit>,
+    /// Tells a peer that the node sends and accepts [`super::PeerFlushed`]. Version 0.4.0 does not.
+    pub accepts_flushed: bool,
 }
 
 /// What a log node tells a peer, so that they agree on whom to exclude and to admit.
@@ -158,20 +160,9 @@ pub struct ReplicaState {
     pub exclusion: Option<Exclusion>,
     /// The last exclusion for which the replica has taken over its partner's promises and log.
     pub takeover: Option<Exclusion>,
-    /// Version 0.4.0 sends none.
-    #[serde(skip)]
-    pub checksums: Vec<TermChecksum>,
     /// The catalog version that an external consumer's claim reflects. Version 0.4.0 sends none.
     #[serde(skip)]
     pub catalog_version: Option<u64>,
-}
-
-/// Identifies the bytes that `term` has written, from its start to `end_lsn`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct TermChecksum {
-    pub term: Term,
-    pub end_lsn: Lsn,
-    pub checksum: u32,
 }
 
 impl ReplicaState {

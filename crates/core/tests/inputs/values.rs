@@ -98,7 +98,6 @@ generate_with! { input:
     Bytes => vec![0; input.take_number(6, 512) as usize % 5000].into();
     Lsn => Self(input.take_number(6, 512));
     Vec<SegmentIndex> => (0..input.take_index(3)).map(|_| SegmentIndex(input.take_value())).collect();
-    Vec<TermChecksum> => (0..input.take_index(3)).map(|_| input.take_value()).collect();
     Term => Self(input.take_number(5, 1));
     LeaseEpoch => Self(input.take_number(4, 1));
     Generation => Self(input.take_number(2, 1).saturating_add(1));
@@ -132,9 +131,10 @@ generate_structs! {
     ReplicaState {
         progress, membership_version, history, promise, writer_promise, witnessed_lsn, stream_epoch,
         is_streaming, is_writer_active, alarm, grant_remaining_millis, exclusion, takeover,
-        external_consumer, checksums, catalog_version
+        external_consumer, catalog_version
     }
-    TermChecksum { term, end_lsn, checksum }
+    PeerFlushed { membership_version, term, checksum }
+    RangeChecksum { start_lsn, end_lsn, start_checksum, end_checksum }
     Exclusion { node, generation, partner }
     Flushed { membership_version, term, flush_lsn }
     Fetched { state, lsn, data }
@@ -163,7 +163,7 @@ generate_enums! {
         Append(value), Append(value), Append(value), Append(value), Append(value), Vote(value),
         Elected(value), Elected(value), Subscribe(value), Unsubscribe(value), Credit(value),
         Recover(value), GetState, Read(value), Fetch(value), Lease(value), Uploaded(value),
-        Reserve(value)
+        Reserve(value), Flushed(value)
     }
     ReplyBody { Fetched(value), Fetched(value), Voted(value), Flushed(value), Lease(value), Refused(value) }
     Refusal {

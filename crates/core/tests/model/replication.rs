@@ -224,7 +224,6 @@ impl Replica {
             grant_remaining_millis: None,
             exclusion: None,
             takeover: None,
-            checksums: Vec::new(),
             alarm: None,
         }
     }

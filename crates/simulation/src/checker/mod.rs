@@ -38,8 +38,9 @@ pub(crate) struct History {
     publications: FxHashMap<(TimelineId, NodeId), Vec<Progress>>,
     /// The replicas that have lost their disk and have not been verified since.
     pub(crate) lost_replicas: BTreeSet<(TimelineId, NodeId)>,
-    /// The timelines of a faulty writer, which can call bytes on a single replica committed.
-    pub(crate) faulty_writer_timelines: BTreeSet<TimelineId>,
+    /// The log nodes take their peers for version 0.4.0, so a faulty writer can call bytes on a
+    /// single replica committed.
+    pub(crate) lacks_peer_acknowledgements: bool,
     /// Replicas may treat bytes as committed that no quorum holds.
     pub(crate) has_false_commits: bool,
     pub(crate) expected_alarm: Option<Alarm>,

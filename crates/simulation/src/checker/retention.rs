@@ -62,7 +62,7 @@ impl World {
 
     /// Checks that two members hold the end of the committed log, counting one whose disk is lost.
     pub(crate) fn check_copies(&self, observer: &str, timeline: TimelineId) {
-        if observer != ACKNOWLEDGEMENT && self.history.faulty_writer_timelines.contains(&timeline) {
+        if observer != ACKNOWLEDGEMENT && self.history.lacks_peer_acknowledgements {
             return;
         }
         let end_lsn = self.get_committed_lsn(timeline);

@@ -245,11 +245,9 @@ impl Process for FaultyClientProcess {
                 }
             }
         } else if is_tick && let Some(spec) = catalog.iter_timelines().next() {
-            let history = &mut environment.world.history;
-            match self.role {
-                SessionRole::Consumer { .. } => history.faulty_consumer_timelines.insert(spec.id),
-                _ => history.faulty_writer_timelines.insert(spec.id),
-            };
+            if matches!(self.role, SessionRole::Consumer { .. }) {
+                (environment.world.history.faulty_consumer_timelines).insert(spec.id);
+            }
             self.send_requests(&mut environment.world.rng, spec);
         }
         self.sessions.execute_commands(environment, &mut self.links);

@@ -239,7 +239,13 @@ impl LogNodeProcess {
             .check_responses(environment.world, id, responses.clone());
         self.stream_epochs
             .check_responses(environment.world, id, responses);
-        for (session, responses) in batches {
+        for (session, mut responses) in batches {
+            for response in &mut responses {
+                if let walbroker_core::protocol::Response::Heartbeat(heartbeat) = response {
+                    heartbeat.accepts_flushed &=
+                        !environment.world.history.lacks_peer_acknowledgements;
+                }
+            }
             environment
                 .world
                 .send_packet(Socket(session.0 as usize), Packet::Responses(responses));

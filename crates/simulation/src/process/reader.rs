@@ -84,7 +84,7 @@ impl ReaderDriver {
             self.catalog = world.catalog.clone();
         }
         // A faulty writer can call bytes committed that no quorum has.
-        let min_lsn = match world.history.faulty_writer_timelines.contains(&spec.id) {
+        let min_lsn = match world.history.lacks_peer_acknowledgements {
             true => spec.start_lsn,
             false => world.get_committed_lsn(spec.id),
         };

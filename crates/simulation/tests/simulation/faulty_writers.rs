@@ -1,4 +1,5 @@
-//! Writers that announce false commits, impersonate another, or send two contents.
+//! Writers that announce false commits, which a replica believes beside version 0.4.0, or
+//! impersonate another.
 
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ fn announce_minority_commit(simulation: &mut Simulation) {
 fn start_without(seed: u64, nodes: &[NodeId]) -> Simulation {
     println!("seed {seed}");
     let mut simulation = start_faulty_term(seed, Candidacy::Open);
+    simulation.disable_peer_acknowledgements();
+    simulation.run_seconds(2);
     for &node in nodes.iter().chain(&PAGE_SERVERS) {
         simulation.stop_node(node, Shutdown::Crash);
     }
@@ -102,6 +105,7 @@ fn false_commit_that_a_dead_replica_has_reported_blocks_no_opening() {
 #[test]
 fn writer_is_fenced_if_its_voters_have_witnessed_the_bytes_of_a_successor() {
     let mut simulation = start_scenario(0);
+    simulation.disable_peer_acknowledgements();
     let end_lsn = simulation.commit_bytes(100);
     simulation.run_seconds(2);
     let source = simulation.get_source(TIMELINE).unwrap();
@@ -160,41 +164,8 @@ fn impersonation_of_the_open_writer_replaces_no_acknowledged_byte() {
     assert!(commit_count > 300, "only {commit_count} commits");
 }
 
-/// Commits 8 bytes, of which [`MISLED`] gets another content.
-fn commit_two_contents(seed: u64) -> Simulation {
-    let mut simulation = start_without(seed, &[]);
-    simulation.expect_false_commits(true);
-    simulation.expect_alarm(Alarm::SegmentMismatch);
-    for node in MEMBERS {
-        let data = if node == MISLED { &[8; 8] } else { &[7; 8] };
-        simulation.send_faulty_request_to(node, TIMELINE, build_faulty_append(100, 108, data));
-    }
-    simulation.run_seconds(5);
-    simulation
-}
-
 #[test]
-fn two_contents_of_one_term_raise_an_alarm_at_the_next_election() {
-    for seed in 0..20 {
-        let mut simulation = commit_two_contents(seed);
-        simulation.open_timeline(WRITER, TIMELINE);
-        simulation.wait_until(2, |it| it.get_count("event.AlarmRaised") > 0);
-    }
-}
-
-#[test]
-fn known_issue_two_contents_of_one_term_are_served_until_the_next_election() {
-    let simulation = commit_two_contents(0);
-    let shows = simulation.get_count("event.AlarmRaised") == 0
-        && MEMBERS.map(|node| get_commit_lsn(&simulation, node)) == [Some(Lsn(108)); 3];
-    assert!(
-        shows,
-        "known issue no longer shows: replicas serve different committed bytes without an alarm; remove it from the README and invert this test"
-    );
-}
-
-#[test]
-fn known_issue_false_commit_is_served_until_its_replica_learns_a_later_term() {
+fn known_issue_false_commit_is_served_beside_a_member_of_the_previous_release() {
     let mut simulation = start_without(0, &[BROKER]);
     announce_minority_commit(&mut simulation);
     simulation.add_fault(Fault::Isolation(MISLED));
@@ -209,7 +180,7 @@ fn known_issue_false_commit_is_served_until_its_replica_learns_a_later_term() {
 
 #[test]
 fn known_issue_false_commit_during_two_reboots_raises_an_alarm() {
-    let mut simulation = start_without(0, &[]);
+    let mut simulation = start_faulty_term(0, Candidacy::Open);
     simulation.expect_alarm(Alarm::LogLost);
     for &node in &MEMBERS[1..] {
         simulation.stop_node(node, Shutdown::PowerLoss);

@@ -1,6 +1,7 @@
 //! Handwritten scenarios and a fixed set of random seeds. The checkers observe all of them.
 
 mod busy_replicas;
+mod commit_quorum;
 mod comparison;
 mod deletion;
 mod disk_pressure;

@@ -53,10 +53,15 @@ impl Replica {
     /// Starts the fetch that has waited in the queue of `priority`, or moves it to the other queue.
     pub(in crate::log_node) fn admit_fetch(&mut self, context: &mut Context, priority: Priority) {
         let peers: Vec<_> = self.iter_donors(context).collect();
-        let (is_deferrable, fetch) = (self.is_deferrable(context), self.build_fetch(context));
-        if let Some(catch_up) = &mut self.catch_up
-            && let Some(donor) = catch_up.select_donor(context, priority, &peers)
-        {
+        let catch_up = self.catch_up.as_mut();
+        let Some(donor) = catch_up.and_then(|it| it.select_donor(context, priority, &peers)) else {
+            return;
+        };
+        let (is_deferrable, fetch) = (
+            self.is_deferrable(context),
+            self.build_fetch(context, donor),
+        );
+        if let Some(catch_up) = &mut self.catch_up {
             match (priority, is_deferrable) {
                 (Priority::Urgent, true) => catch_up.defer_fetch(context, donor),
                 (Priority::Deferred, false) => catch_up.queue_fetch(context),
@@ -90,14 +95,17 @@ impl Replica {
         peers.filter(move |&peer| may_fetch && context.is_peer_alive(peer))
     }
 
-    fn build_fetch(&self, context: &Context) -> Fetch {
+    fn build_fetch(&self, context: &Context, donor: NodeId) -> Fetch {
+        let end_lsn = self.find_fetch_lsn(donor);
         let max_bytes = (self.get_lag_bytes().saturating_add(FETCH_SLACK_BYTES))
-            .min(MAX_CHUNK_BYTES as u64)
-            .min(self.get_available_bytes(context));
+            .max(self.quorum.get_flush_lsn(donor) - self.acceptor.end_lsn)
+            .min(self.get_available_bytes(context))
+            .saturating_add(self.acceptor.end_lsn - end_lsn)
+            .min(MAX_CHUNK_BYTES as u64);
         Fetch {
             history: self.acceptor.history.clone(),
             commit_lsn: self.acceptor.confirmed_lsn,
-            end_lsn: self.acceptor.end_lsn,
+            end_lsn,
             max_bytes: max_bytes as u32,
         }
     }
@@ -113,28 +121,33 @@ impl Replica {
             return;
         }
         let Fetched { state, lsn, data } = fetched;
-        let before = (self.log.get_version(), self.acceptor.end_lsn);
+        let get_progress = |it: &Self| {
+            (
+                it.log.get_version(),
+                it.acceptor.end_lsn,
+                it.get_peer_matched_lsn(donor),
+            )
+        };
+        let before = get_progress(self);
         context.needs_catalog |= state.membership_version > self.spec.membership.version;
         self.peer_promised_term = self.peer_promised_term.max(state.promise.term);
+        self.record_acknowledged_state(context, donor, &state);
         self.learn_peer_progress(context, donor, &state.progress);
         self.inherit_stream_claim(&state);
         self.discard_refuted_answers(context, &state);
         let is_contradicted = self.check_confirmed_bytes(context, &state.history).is_err();
         if !is_contradicted && self.accept_donor(context, donor, &state) {
             self.adopt_donor_log(context, &state);
-            if lsn <= self.acceptor.end_lsn {
-                // Bytes that the disk budget refuses count as a miss, and are fetched again.
-                self.extend_log(context, lsn, data).ok();
-            }
+            self.merge_fetched_bytes(context, (donor, &state), lsn, data);
             self.close_gap(context);
-            self.learn_claimed_commit(
+            self.review_commit(context);
+            self.learn_held_commit(
                 state.progress.term,
                 state.progress.commit_lsn.max(state.history.get_base_lsn()),
             );
             self.learn_reported_commit(context, donor, &state.progress);
         }
-        self.compare_checksums(context, &state);
-        let has_advanced = before != (self.log.get_version(), self.acceptor.end_lsn);
+        let has_advanced = before != get_progress(self);
         if has_advanced {
             self.acknowledge_log(context);
         }
@@ -145,7 +158,11 @@ impl Replica {
         if let Some(catch_up) = self.get_fetch_from(donor) {
             catch_up.record_donor_end(state.progress.flush_lsn);
             self.finish_attempt(context, has_advanced);
-            if self.is_log_unsettled(context) && !is_contradicted {
+            self.request_peer_copy(context, donor, &state);
+            // An election proves no content.
+            let awaits_comparison =
+                self.acceptor.commit_lsn < self.quorum.proven_lsn && !self.has_incomplete_seal();
+            if self.is_log_unsettled(context) && !is_contradicted && !awaits_comparison {
                 self.start_due_tail_recovery(context, &state);
             }
         }
@@ -209,6 +226,7 @@ impl Replica {
         !self.is_verified()
             || acceptor.end_lsn < self.get_announced_lsn()
             || acceptor.commit_lsn < self.overdue.lsn
+            || self.lacks_checksum()
             || acceptor.history.get_term() < self.overdue.term
             || ((acceptor.has_uncommitted_tail() || self.has_incomplete_seal()) && is_abandoned())
     }
@@ -271,6 +289,10 @@ impl Replica {
         self.update_acceptor(context, |acceptor| acceptor.follow_donor(state));
         // What the donor has trimmed is committed, uploaded and checkpointed.
         let lsn = state.progress.start_lsn;
+        // No fetch returns those bytes. Their segments are compared with the store before a trim.
+        if !self.has_diverged_peer() {
+            self.accept_content(lsn);
+        }
         if self.acceptor.end_lsn < lsn {
             self.learn_commit(state.progress.term, lsn);
             if (self.detachment.is_none() && self.is_awaiting_comparison(context, &state.progress))

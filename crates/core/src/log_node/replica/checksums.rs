@@ -1,71 +1,312 @@
-//! Detecting that a faulty writer has sent the replicas different bytes for one term and LSN.
+//! Which bytes a quorum holds with the same content. A faulty writer can send each replica another.
 //!
-//! The checksums cover only what this process has appended, in its last two terms with bytes. Older
-//! bytes are compared when their segment is stored.
+//! A peer's checksums come with its acknowledgements, or from a fetch of what those have skipped.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 
 use super::Replica;
+use crate::log_node::SessionId;
 use crate::log_node::context::Context;
-use crate::protocol::{Alarm, ReplicaState, TermChecksum};
-use crate::{Lsn, Term, TermHistory};
+use crate::log_node::read_queue::{PendingRead, ReadPurpose};
+use crate::protocol::{Alarm, RangeChecksum, ReplicaState};
+use crate::{Lsn, NodeId, Term};
 
-#[derive(Debug, Default)]
-pub(super) struct TermChecksums {
-    current: TermChecksum,
-    /// A peer's state may be from before the election that ended this term.
-    previous: TermChecksum,
-    /// The end of the last bytes that a peer has with another content.
-    pub(super) diverged_lsn: Lsn,
-}
+/// Further checksums of one peer are merged, so a lagging replica commits in larger steps.
+const MAX_PENDING_COUNT: usize = 32;
+/// A checksum that starts further below `matched_lsn` costs more to compare than a fetch.
+const MAX_OVERLAP_BYTES: u64 = 4 << 20;
 
-impl TermChecksums {
-    /// Adds `data`, which the log of `history` has at `lsn`.
-    pub(super) fn record_bytes(&mut self, history: &TermHistory, mut lsn: Lsn, mut data: &[u8]) {
-        while !data.is_empty() {
-            let entries = history.as_slice();
-            let index = entries.partition_point(|entry| entry.lsn <= lsn);
-            let term_bytes = entries.get(index).map_or(u64::MAX, |next| next.lsn - lsn);
-            let (part, rest) = data.split_at(term_bytes.min(data.len() as u64) as usize);
-            let end_lsn = lsn + part.len() as u64;
-            if let Some(entry) = entries[..index].last() {
-                if entry.lsn == lsn && entry.term > self.current.term {
-                    self.previous = std::mem::take(&mut self.current);
-                    (self.current.term, self.current.end_lsn) = (entry.term, lsn);
-                }
-                if (self.current.term, self.current.end_lsn) == (entry.term, lsn) {
-                    let state = self.current.checksum.into();
-                    let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc32Iscsi, state);
-                    digest.update(part);
-                    (self.current.end_lsn, self.current.checksum) =
-                        (end_lsn, digest.get_state() as u32);
-                }
-            }
-            (lsn, data) = (end_lsn, rest);
+impl RangeChecksum {
+    pub(super) fn new(lsn: Lsn, checksum: u32) -> Self {
+        Self {
+            start_lsn: lsn,
+            end_lsn: lsn,
+            start_checksum: checksum,
+            end_checksum: checksum,
         }
     }
 
-    pub(super) fn iter_checksums(&self) -> impl Iterator<Item = TermChecksum> + use<> {
-        let checksums = [self.previous, self.current];
-        checksums
-            .into_iter()
-            .filter(|checksum| checksum.term > Term(0))
+    pub(super) fn add_bytes(&mut self, data: &[u8]) {
+        let state = self.end_checksum.into();
+        let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc32Iscsi, state);
+        digest.update(data);
+        self.end_lsn = self.end_lsn + data.len() as u64;
+        self.end_checksum = digest.get_state() as u32;
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct PendingChecksum {
+    /// The term whose log the peer followed.
+    term: Term,
+    expected: RangeChecksum,
+    /// Covers the replica's own bytes that have been read so far.
+    actual: RangeChecksum,
+}
+
+/// How one peer's bytes compare with the replica's.
+#[derive(Debug, Default)]
+pub(super) struct PeerContent {
+    matched_lsn: Lsn,
+    /// Equal bytes above a range that has yet to be compared.
+    matched_range: Range<Lsn>,
+    /// The end of the last range with another content.
+    diverged_lsn: Lsn,
+    pending: Vec<PendingChecksum>,
+}
+
+impl PeerContent {
+    pub(super) fn add_checksum(&mut self, term: Term, expected: RangeChecksum) {
+        if self.pending.len() == MAX_PENDING_COUNT {
+            self.merge_smallest_pair();
+        }
+        self.pending.push(PendingChecksum {
+            term,
+            expected,
+            actual: RangeChecksum::new(expected.start_lsn, expected.start_checksum),
+        });
+    }
+
+    /// Drops the oldest checksum instead if no two are consecutive.
+    fn merge_smallest_pair(&mut self) {
+        let compute_merged_bytes = |index: usize| {
+            let [first, second] = [index, index + 1].map(|index| self.pending[index].expected);
+            let is_consecutive = self.pending[index].term == self.pending[index + 1].term
+                && (first.end_lsn, first.end_checksum) == (second.start_lsn, second.start_checksum);
+            is_consecutive.then_some((second.end_lsn - first.start_lsn, index))
+        };
+        let pair = (0..self.pending.len() - 1).filter_map(compute_merged_bytes);
+        let Some((_, index)) = pair.min() else {
+            self.pending.remove(0);
+            return;
+        };
+        let second = self.pending.remove(index + 1).expected;
+        let first = &mut self.pending[index].expected;
+        (first.end_lsn, first.end_checksum) = (second.end_lsn, second.end_checksum);
+    }
+
+    /// The bytes below `quorum_lsn` need no comparison.
+    fn record_match(&mut self, quorum_lsn: Lsn, range: Range<Lsn>) {
+        let known = &mut self.matched_range;
+        self.matched_lsn = self.matched_lsn.max(quorum_lsn);
+        if range.start <= self.matched_lsn {
+            self.matched_lsn = self.matched_lsn.max(range.end);
+        } else if range.start <= known.end && known.start <= range.end {
+            *known = known.start.min(range.start)..known.end.max(range.end);
+        } else if range.end > known.end {
+            *known = range;
+        }
+    }
+
+    fn get_matched_lsn(&self, quorum_lsn: Lsn) -> Lsn {
+        let lsn = self.matched_lsn.max(quorum_lsn);
+        match self.matched_range.contains(&lsn) {
+            true => self.matched_range.end,
+            false => lsn,
+        }
+    }
+
+    /// Returns whether a pending checksum covers `lsn` and ends at or below `max_end_lsn`.
+    fn has_checksum(&self, lsn: Lsn, max_end_lsn: Lsn) -> bool {
+        (self.pending.iter().map(|pending| pending.expected))
+            .any(|it| (it.start_lsn..it.end_lsn).contains(&lsn) && it.end_lsn <= max_end_lsn)
+    }
+
+    /// Forgets the comparisons of the replica's bytes from `lsn`.
+    pub(super) fn discard_suffix(&mut self, lsn: Lsn) {
+        self.matched_lsn = self.matched_lsn.min(lsn);
+        self.matched_range = self.matched_range.start.min(lsn)..self.matched_range.end.min(lsn);
+        self.diverged_lsn = self.diverged_lsn.min(lsn);
+        for PendingChecksum { actual, .. } in &mut self.pending {
+            *actual = RangeChecksum::new(actual.start_lsn, actual.start_checksum);
+        }
     }
 }
 
 impl Replica {
-    pub(super) fn compare_checksums(&mut self, context: &mut Context, peer: &ReplicaState) {
-        for own in self.checksums.iter_checksums() {
-            let is_different = |other: &TermChecksum| {
-                (other.term, other.end_lsn) == (own.term, own.end_lsn) && *other != own
-            };
-            if own.end_lsn > self.get_trimmed_lsn() && peer.checksums.iter().any(is_different) {
-                self.checksums.diverged_lsn = own.end_lsn;
-                if self.alarm.is_none() {
-                    self.raise_alarm(context, Alarm::SegmentMismatch);
+    /// Compares the pending checksums whose bytes the log has, and raises `quorum.matched_lsn`.
+    pub(super) fn compare_checksums(&mut self, context: &mut Context) {
+        let (quorum, log, acceptor) = (&mut self.quorum, &self.log, &self.acceptor);
+        let (quorum_lsn, mut uncached_range) = (quorum.matched_lsn, None::<Range<Lsn>>);
+        for member in &mut quorum.members {
+            let content = &mut member.content;
+            let mut pending = std::mem::take(&mut content.pending);
+            pending.retain_mut(|entry| {
+                let range = entry.expected.start_lsn..entry.expected.end_lsn;
+                if range.end <= quorum_lsn.max(range.start)
+                    || quorum_lsn - range.start > MAX_OVERLAP_BYTES
+                    || range.start < log.get_start_lsn()
+                    || acceptor.history.limit_commit(entry.term, range.end) < range.end
+                {
+                    return false;
                 }
+                if entry.term > acceptor.history.get_term() || range.end > acceptor.end_lsn {
+                    return true;
+                }
+                while let lsn = entry.actual.end_lsn
+                    && lsn < range.end
+                {
+                    let Some(data) = log.read_cached(context, lsn..range.end) else {
+                        if (uncached_range.as_ref()).is_none_or(|first| lsn < first.start) {
+                            uncached_range = Some(lsn..log.get_flush_lsn());
+                        }
+                        return true;
+                    };
+                    entry.actual.add_bytes(&data);
+                }
+                match entry.actual == entry.expected {
+                    true => content.record_match(quorum_lsn, range),
+                    false => content.diverged_lsn = content.diverged_lsn.max(range.end),
+                }
+                false
+            });
+            if !pending.is_empty() {
+                content.pending = pending;
             }
         }
+        let lsn = self.spec.membership.get_quorum_value(|node| match node {
+            _ if node == context.node => self.log.get_flush_lsn(),
+            _ => self.get_peer_matched_lsn(node),
+        });
+        self.accept_content(lsn);
+        if let Some(range) = uncached_range.filter(|range| !range.is_empty())
+            && !std::mem::replace(&mut self.quorum.is_reading, true)
+        {
+            let log_version = self.log.get_version();
+            context.reads.push_local_read(PendingRead {
+                timeline: self.spec.id,
+                session: SessionId(u64::MAX),
+                range: self.limit_range(range, u64::MAX),
+                purpose: ReadPurpose::Checksum { log_version },
+                store_owner: None,
+                reservation: None,
+            });
+        }
+    }
+
+    /// Continues the pending checksums with `data`, which the disk has at `lsn`.
+    pub(super) fn handle_checksum_read(&mut self, context: &mut Context, lsn: Lsn, data: &[u8]) {
+        self.quorum.is_reading = false;
+        let members = self.quorum.members.iter_mut();
+        for entry in members.flat_map(|member| &mut member.content.pending) {
+            let start_lsn = entry.actual.end_lsn;
+            let end_lsn = entry.expected.end_lsn.min(lsn + data.len() as u64);
+            if (lsn..end_lsn).contains(&start_lsn) {
+                let offsets = (start_lsn - lsn) as usize..(end_lsn - lsn) as usize;
+                entry.actual.add_bytes(&data[offsets]);
+            }
+        }
+        let matched_lsn = self.quorum.matched_lsn;
+        self.serve_committed(context);
+        if self.quorum.matched_lsn > matched_lsn && self.lacks_checksum() {
+            self.request_catch_up(context);
+        }
+    }
+
+    /// Lets the bytes below `lsn` commit without a further comparison.
+    pub(super) fn accept_content(&mut self, lsn: Lsn) {
+        let was_diverged = self.alarm.is_some() && self.has_diverged_peer();
+        self.quorum.matched_lsn = self.quorum.matched_lsn.max(lsn.min(self.acceptor.end_lsn));
+        if was_diverged {
+            self.clear_resolved_mismatch();
+        }
+    }
+
+    /// Returns whether a peer has another content for bytes that no quorum is known to share.
+    pub(super) fn has_diverged_peer(&self) -> bool {
+        (self.quorum.members.iter()).any(|it| it.content.diverged_lsn > self.quorum.matched_lsn)
+    }
+
+    /// Returns whether only a fetch can show that a proven commit has this replica's content.
+    pub(super) fn lacks_checksum(&self) -> bool {
+        let (quorum, lsn) = (&self.quorum, self.quorum.matched_lsn);
+        lsn < quorum.proven_lsn.min(self.log.get_flush_lsn())
+            && !(quorum.members.iter()).any(|it| it.content.has_checksum(lsn, Lsn(u64::MAX)))
+    }
+
+    /// Returns where a fetch from `donor` starts: below the log's end if a commit awaits a comparison.
+    pub(super) fn find_fetch_lsn(&self, donor: NodeId) -> Lsn {
+        let (lsn, end_lsn) = (self.get_peer_matched_lsn(donor), self.acceptor.end_lsn);
+        let member = self.quorum.find_member(donor);
+        let is_pending = member.is_some_and(|it| it.content.has_checksum(lsn, end_lsn));
+        // Another content must not block a reconciliation.
+        let may_compare = self.is_verified() || !self.has_diverged_peer();
+        match lsn < self.quorum.get_target_lsn() && !is_pending && may_compare {
+            true => lsn,
+            false => end_lsn,
+        }
+    }
+
+    /// Compares the part of a donor's `data` at `lsn` that the log has, and appends the rest. The
+    /// replica follows the log of `state`.
+    pub(super) fn merge_fetched_bytes(
+        &mut self,
+        context: &mut Context,
+        (donor, state): (NodeId, &ReplicaState),
+        lsn: Lsn,
+        data: Bytes,
+    ) {
+        let (quorum_lsn, end_lsn) = (self.quorum.matched_lsn, self.acceptor.end_lsn);
+        if lsn > end_lsn {
+            return;
+        }
+        let overlap = data.slice(..data.len().min((end_lsn - lsn) as usize));
+        let mut checksum = RangeChecksum::new(lsn, 0);
+        checksum.add_bytes(&overlap);
+        if (self.quorum.find_member(donor)).is_some_and(|it| it.content.diverged_lsn > quorum_lsn) {
+            let commit_lsn = state.progress.commit_lsn.min(checksum.end_lsn);
+            let offsets = (quorum_lsn - lsn) as usize..(commit_lsn - lsn) as usize;
+            let is_replaced = (lsn..commit_lsn).contains(&quorum_lsn)
+                && self.replace_bytes(context, quorum_lsn, overlap.slice(offsets));
+            if !is_replaced && self.alarm.is_none() {
+                self.raise_alarm(context, Alarm::SegmentMismatch);
+            }
+        }
+        // Bytes that the disk budget refuses count as a miss, and are fetched again.
+        self.extend_log(context, lsn, data).ok();
+        let content = &mut (self.quorum.get_member_mut(&self.spec.membership, donor)).content;
+        if !overlap.is_empty() {
+            content.add_checksum(state.history.get_term(), checksum);
+        }
+        if end_lsn < self.acceptor.end_lsn {
+            content.record_match(quorum_lsn, end_lsn..self.acceptor.end_lsn);
+        }
+        self.accept_content(
+            self.get_peer_matched_lsn(donor)
+                .min(state.progress.commit_lsn),
+        );
+    }
+
+    /// Overwrites the log at `lsn` with committed `data`. The later bytes may be acknowledged, so the
+    /// same write restores them. Returns false, and changes nothing, unless they are in memory.
+    fn replace_bytes(&mut self, context: &mut Context, lsn: Lsn, data: Bytes) -> bool {
+        let (commit_lsn, end_lsn) = (lsn + data.len() as u64, self.acceptor.end_lsn);
+        let (mut next_lsn, mut chunks) = (commit_lsn, vec![data]);
+        while next_lsn < end_lsn {
+            let Some(chunk) = self.log.read_cached(context, next_lsn..end_lsn) else {
+                return false;
+            };
+            next_lsn = next_lsn + chunk.len() as u64;
+            chunks.push(chunk);
+        }
+        self.log.discard_suffix(context, lsn);
+        self.log.change_version(context);
+        self.quorum.discard_content(lsn);
+        self.acceptor.end_lsn = lsn;
+        for chunk in chunks {
+            self.append_bytes(context, chunk);
+        }
+        self.quorum.matched_lsn = commit_lsn;
+        self.clear_resolved_mismatch();
+        true
+    }
+
+    pub(super) fn get_peer_matched_lsn(&self, peer: NodeId) -> Lsn {
+        let lsn = self.quorum.matched_lsn;
+        (self.quorum.find_member(peer)).map_or(lsn, |member| member.content.get_matched_lsn(lsn))
     }
 }
 
@@ -73,24 +314,34 @@ impl Replica {
 mod tests {
     use super::*;
 
-    fn compute_checksums(start_lsn: usize, log: &[u8], chunk_bytes: usize) -> Vec<TermChecksum> {
-        let history =
-            (TermHistory::default().start_term(Term(1), Lsn(0))).start_term(Term(2), Lsn(4));
-        let mut checksums = TermChecksums::default();
-        let lsns = (start_lsn as u64..).step_by(chunk_bytes);
-        for (chunk, lsn) in log[start_lsn..].chunks(chunk_bytes).zip(lsns) {
-            checksums.record_bytes(&history, Lsn(lsn), chunk);
+    #[test]
+    fn merged_checksums_cover_the_same_bytes() {
+        let log = Vec::from_iter((0..1000).map(|index| index as u8));
+        let (mut content, mut checksum) = (PeerContent::default(), RangeChecksum::default());
+        for chunk in log.chunks(7) {
+            checksum = RangeChecksum::new(checksum.end_lsn, checksum.end_checksum);
+            checksum.add_bytes(chunk);
+            content.add_checksum(Term(1), checksum);
         }
-        checksums.iter_checksums().collect()
+        assert_eq!(content.pending.len(), MAX_PENDING_COUNT);
+        let mut lsn = Lsn(0);
+        for mut entry in content.pending {
+            (entry.actual).add_bytes(&log[lsn.0 as usize..entry.expected.end_lsn.0 as usize]);
+            assert_eq!(entry.actual, entry.expected);
+            lsn = entry.expected.end_lsn;
+        }
+        assert_eq!(lsn, Lsn(1000));
     }
 
     #[test]
-    fn checksum_depends_on_the_content_of_a_term_but_not_on_its_chunks() {
-        let expected = compute_checksums(0, b"abcdefghij", 10);
-        assert_eq!(compute_checksums(0, b"abcdefghij", 3), expected);
-        assert_eq!(compute_checksums(2, b"abcdefghij", 3), expected[1..]);
-        let changed = compute_checksums(0, b"abcdXfghij", 3);
-        assert_eq!(changed[0], expected[0]);
-        assert_ne!(changed[1], expected[1]);
+    fn match_counts_only_once_the_bytes_before_it_are_compared() {
+        let mut content = PeerContent::default();
+        for range in [20..30, 30..40, 10..19] {
+            content.record_match(Lsn(10), Lsn(range.start)..Lsn(range.end));
+        }
+        assert_eq!(content.get_matched_lsn(Lsn(10)), Lsn(19));
+        assert_eq!(content.get_matched_lsn(Lsn(20)), Lsn(40));
+        content.discard_suffix(Lsn(25));
+        assert_eq!(content.get_matched_lsn(Lsn(20)), Lsn(25));
     }
 }

@@ -1,7 +1,7 @@
 //! Which commits are more than a faulty writer's word.
 //!
-//! A replica believes its writer's announcement at once, because a check would add a round trip to
-//! every delivery. Until a second node shares that belief, a later election can refute it.
+//! A replica witnesses its writer's announcement at once, and beside a member of version 0.4.0 also
+//! commits it. Until a second node shares that belief, a later election can refute it.
 
 use serde::{Deserialize, Serialize};
 

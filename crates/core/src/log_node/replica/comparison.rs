@@ -144,7 +144,7 @@ impl Replica {
     pub(super) fn clear_resolved_mismatch(&mut self) {
         if !self.uploader.has_mismatch(self.spec.segment_size)
             && self.find_mismatched_segment().is_none()
-            && self.checksums.diverged_lsn <= self.get_matched_lsn()
+            && !self.has_diverged_peer()
         {
             self.clear_alarm(Alarm::SegmentMismatch);
         }

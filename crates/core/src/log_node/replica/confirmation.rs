@@ -208,8 +208,9 @@ impl Replica {
         }
         if let Some(state) = &state {
             self.peer_promised_term = self.peer_promised_term.max(state.promise.term);
+            self.record_acknowledged_state(context, peer, state);
+            self.review_commit(context);
             self.learn_peer_progress(context, peer, &state.progress);
-            self.compare_checksums(context, state);
             self.learn_proven_commit(context, peer, state);
         }
         if let Some(early) = &mut self.early_answers {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::{CommitEvidence, Replica, SegmentComparisons, Witness};
+use super::{CommitEvidence, CommitQuorum, Replica, SegmentComparisons, Witness};
 use crate::catalog::{ConsumerSpec, TimelineSpec};
 use crate::log_node::Action;
 use crate::log_node::context::Context;
@@ -43,6 +43,7 @@ impl Replica {
             takeover: None,
             confirmed_lsn: None,
             evidence: None,
+            uncompared_lsn: None,
         };
         let mut replica = Self::restore(context, index, metadata, None);
         if spec.membership.replacement.is_some() {
@@ -96,7 +97,7 @@ impl Replica {
                 lsn: metadata.witnessed_lsn,
             },
             evidence: (metadata.evidence).unwrap_or(CommitEvidence::new(metadata.witnessed_lsn)),
-            checksums: Default::default(),
+            quorum: CommitQuorum::new(&acceptor, metadata.uncompared_lsn),
             overdue: Witness::default(),
             needs_review: true,
             acceptor,
@@ -138,6 +139,7 @@ impl Replica {
             takeover: self.get_completed_takeover(),
             confirmed_lsn: Some(self.acceptor.confirmed_lsn),
             evidence: Some(self.evidence),
+            uncompared_lsn: self.quorum.get_uncompared_lsn(),
         })
     }
 

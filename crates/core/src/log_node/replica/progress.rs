@@ -47,7 +47,6 @@ impl Replica {
             is_streaming: self.streams.is_leased(),
             is_writer_active: self.get_writer_absence(context).is_none(),
             alarm: self.alarm,
-            checksums: self.checksums.iter_checksums().collect(),
             exclusion: context.find_exclusion(&self.spec.membership),
             takeover: self.get_extended_takeover(context),
             grant_remaining_millis: self
@@ -111,7 +110,10 @@ impl Replica {
     pub(super) fn learn_commit(&mut self, term: Term, commit_lsn: Lsn) {
         self.witnessed.term = self.witnessed.term.max(term);
         self.witnessed.lsn = self.witnessed.lsn.max(commit_lsn);
-        self.acceptor.advance_commit(term, commit_lsn);
+        // The bytes of a lower term may differ from the committed ones.
+        if term <= self.acceptor.history.get_term() {
+            self.raise_proven_lsn(self.acceptor.history.limit_commit(term, commit_lsn));
+        }
     }
 
     pub(in crate::log_node) fn build_progress(&self) -> Progress {

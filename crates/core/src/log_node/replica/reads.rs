@@ -77,7 +77,8 @@ impl Replica {
     }
 
     pub(in crate::log_node) fn admit_read(&mut self, context: &mut Context, read: PendingRead) {
-        if context.sessions.get_session(read.session).is_none() {
+        let is_local = matches!(read.purpose, ReadPurpose::Checksum { .. });
+        if !is_local && context.sessions.get_session(read.session).is_none() {
             return;
         }
         if let Some(data) = self.log.read_cached(context, read.range.clone()) {
@@ -201,7 +202,10 @@ impl Replica {
         }
     }
 
-    fn queue_read(&self, context: &mut Context, mut read: PendingRead) {
+    fn queue_read(&mut self, context: &mut Context, mut read: PendingRead) {
+        if matches!(read.purpose, ReadPurpose::Checksum { .. }) {
+            return self.handle_checksum_read(context, read.range.start, &[]);
+        }
         let needs_store = self.needs_store(context, read.range.start);
         if let Some(state) = context.sessions.get_session_mut(read.session) {
             let owner = state.role.into();
@@ -233,6 +237,11 @@ impl Replica {
                 };
                 context.send_reply(read.session, read.timeline, ReplyBody::Read(reply));
             }
+            ReadPurpose::Checksum { log_version } => {
+                let is_current = log_version == self.log.get_version();
+                let data = if is_current { &data[..] } else { &[] };
+                self.handle_checksum_read(context, read.range.start, data);
+            }
             ReadPurpose::Fetch { log_version } => {
                 let data = if log_version == self.log.get_version() {
                     data
@@ -259,8 +268,10 @@ impl Replica {
         if lsn < self.get_readable_lsn() {
             (context.observations).record_read_failure(context.now, read.timeline, lsn, &error);
         }
-        if let ReadPurpose::Stream(epoch) = read.purpose {
-            self.handle_unsubscribe(context, read.session, epoch);
+        match read.purpose {
+            ReadPurpose::Stream(epoch) => self.handle_unsubscribe(context, read.session, epoch),
+            ReadPurpose::Checksum { .. } => self.quorum.is_reading = false,
+            _ => {}
         }
         refuse_read(context, read, Refusal::Unavailable(error));
     }
@@ -278,6 +289,7 @@ pub(in crate::log_node) fn refuse_read(
         }
         ReadPurpose::Client { request_id } => RequestTag::Read(request_id),
         ReadPurpose::Fetch { .. } => RequestTag::Fetch,
+        ReadPurpose::Checksum { .. } => return,
     };
     context.send_refusal(read.session, read.timeline, tag, refusal);
 }

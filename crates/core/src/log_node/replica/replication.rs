@@ -101,7 +101,7 @@ impl Replica {
         self.record_election_activity(context, elected.candidacy);
         let history = &self.acceptor.history;
         let adopted_lsn = history.get_adopted_lsn();
-        self.learn_claimed_commit(history.get_term(), history.get_base_lsn());
+        self.learn_held_commit(history.get_term(), history.get_base_lsn());
         self.acknowledge_log(context);
         if self.acceptor.end_lsn < adopted_lsn {
             self.request_catch_up(context);
@@ -174,13 +174,13 @@ impl Replica {
             self.close_gap(context);
             self.acknowledge_log(context);
         }
-        self.learn_claimed_commit(term, commit_lsn);
+        self.learn_claimed_commit(commit_lsn);
         self.serve_committed(context);
         result
     }
 
-    /// Believes a client's `commit_lsn` only as far as the log reaches.
-    pub(super) fn learn_claimed_commit(&mut self, term: Term, commit_lsn: Lsn) {
+    /// Learns a peer's `commit_lsn` only as far as the log reaches.
+    pub(super) fn learn_held_commit(&mut self, term: Term, commit_lsn: Lsn) {
         self.learn_commit(term, commit_lsn.min(self.acceptor.end_lsn));
     }
 
@@ -230,7 +230,7 @@ impl Replica {
         }
         // After a vote, the election could no longer see a false claim and object to it.
         if self.acceptor.check_append(gap.term).is_ok() {
-            self.learn_claimed_commit(gap.term, gap.commit_lsn);
+            self.learn_claimed_commit(gap.commit_lsn);
         }
         self.gap = Some(gap).filter(|gap| gap.end_lsn > self.acceptor.end_lsn);
     }

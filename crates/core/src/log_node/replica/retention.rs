@@ -117,6 +117,8 @@ impl Replica {
     pub(super) fn reset_log(&mut self, context: &mut Context, lsn: Lsn) {
         self.log.discard_all(context, lsn);
         (self.acceptor.commit_lsn, self.acceptor.end_lsn) = (lsn, lsn);
+        self.quorum.discard_suffix(lsn);
+        self.accept_content(lsn);
         self.restart_comparisons(context);
         self.acceptor.confirm_commit(lsn);
     }

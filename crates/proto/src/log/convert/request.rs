@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use walbroker_core::Lsn;
 use walbroker_core::protocol::{
-    Append, Candidacy, Elected, Fetch, Hello, LeaseRequest, Read, Request, RequestBody, Reserve,
-    SessionRole, Subscribe, Vote,
+    Append, Candidacy, Elected, Fetch, Hello, LeaseRequest, PeerFlushed, RangeChecksum, Read,
+    Request, RequestBody, Reserve, SessionRole, Subscribe, Vote,
 };
 
 use super::{Convert, MalformedMessage};
@@ -22,6 +22,8 @@ convert_structs! {
     Subscribe => log_request::Subscribe { epoch, lsn, term, max_copy_rate }
     Read => log_request::Read { request_id, lsn, max_bytes }
     Fetch => log_request::Fetch { history, commit_lsn, end_lsn, max_bytes }
+    PeerFlushed => log_request::Flushed { membership_version, term, checksum }
+    RangeChecksum => v1::LogRangeChecksum { start_lsn, end_lsn, start_checksum, end_checksum }
     LeaseRequest => log_request::Lease { request_id, membership_version, epoch, is_probe, is_renewal, incarnation }
 }
 
@@ -29,7 +31,7 @@ convert_variants! {
     RequestBody => log_request::Body {
         unit: ;
         tuple: Vote, Elected, Append, Subscribe, Unsubscribe, Credit, Recover, Read, Fetch, Lease,
-            Reserve, Uploaded;
+            Reserve, Uploaded, Flushed;
         custom: [GetState] = [GetState(log_request::GetState { change: None })],
             [ResetWitness(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::ResetWitnessLsn(lsn)) })],
             [ReportLoss(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::LostLsn(lsn)) })],

@@ -4,7 +4,7 @@ use walbroker_core::catalog::ConsumerSpec;
 use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{
     Alarm, AppendCredit, Fetched, Flushed, Heartbeat, LeaseReply, PeerStatus, ReadReply,
-    ReplicaState, ReplyBody, Reserved, Response, StreamData, TermChecksum, UploadLimit,
+    ReplicaState, ReplyBody, Reserved, Response, StreamData, UploadLimit,
 };
 use walbroker_core::rules::Exclusion;
 
@@ -13,7 +13,7 @@ use crate::v1::log_response::{self, Body};
 use crate::v1::{self, log_replica_state};
 
 convert_structs! {
-    Heartbeat => log_response::Heartbeat { load, is_draining, incarnation, is_recovering, is_idle, upload_limit }
+    Heartbeat => log_response::Heartbeat { load, is_draining, incarnation, is_recovering, is_idle, upload_limit, accepts_flushed }
     PeerStatus => log_response::PeerStatus { stored_generation, responsive_nodes, silent_nodes, suspect_nodes }
     Exclusion => v1::LogExclusion { node, generation, partner }
     UploadLimit => log_response::UploadLimit { backlog_bytes, upload_millis }
@@ -30,9 +30,8 @@ convert_structs! {
     ReplicaState => v1::LogReplicaState {
         progress, membership_version, history, promise, writer_promise, witnessed_lsn,
         stream_epoch, is_streaming, is_writer_active, alarm, grant_remaining_millis, exclusion,
-        takeover, external_consumer, checksums, catalog_version
+        takeover, external_consumer, catalog_version
     }
-    TermChecksum => v1::LogTermChecksum { term, end_lsn, checksum }
 }
 
 convert_variants! {

@@ -1,0 +1,316 @@
+//! Checks a writer's `commit_lsn` against the replicas' own acknowledgements.
+//!
+//! A replica acknowledges each sync to its peers as well as to the writer, so this evidence usually
+//! arrives before the writer's announcement and delays no delivery.
+
+use super::Replica;
+use super::checksums::PeerContent;
+use crate::log_node::context::Context;
+use crate::log_node::disk_queue::Output;
+use crate::protocol::{PeerFlushed, RangeChecksum, ReplicaState, RequestBody};
+use crate::rules::{Acceptor, find_acknowledged_lsn};
+use crate::{Generation, Lsn, Membership, MembershipVersion, NodeId, Term};
+
+/// A later one of the same member is greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Acknowledgement {
+    generation: Generation,
+    term: Term,
+    flush_lsn: Lsn,
+    membership_version: MembershipVersion,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct MemberEvidence {
+    node: Option<NodeId>,
+    acknowledgement: Acknowledgement,
+    pub(super) content: PeerContent,
+}
+
+/// The replica's `commit_lsn` is the lower of `proven_lsn` and `matched_lsn`. No LSN here exceeds its log.
+#[derive(Debug, Default)]
+pub(super) struct CommitQuorum {
+    /// What the writer calls committed.
+    claimed_lsn: Lsn,
+    /// A quorum has acknowledged this LSN, or a peer has committed it.
+    pub(super) proven_lsn: Lsn,
+    /// A quorum has this replica's content below this LSN.
+    pub(super) matched_lsn: Lsn,
+    /// The log's end at the last sweep.
+    swept_lsn: Lsn,
+    is_comparison_overdue: bool,
+    /// Whether a comparison waits for the disk.
+    pub(super) is_reading: bool,
+    /// Covers the bytes since `sealed`.
+    pub(super) checksum: RangeChecksum,
+    /// The replica's last acknowledgement, which counts once its batch is durable.
+    sealed: Acknowledgement,
+    pub(super) members: [MemberEvidence; Membership::MAX_NODE_COUNT],
+}
+
+impl CommitQuorum {
+    /// Accepts the content of a stored log, except from `uncompared_lsn`. An append stores no
+    /// `commit_lsn`, so a comparison from there would read and fetch most of the disk after each crash.
+    pub(super) fn new(acceptor: &Acceptor, uncompared_lsn: Option<Lsn>) -> Self {
+        let end_lsn = acceptor.end_lsn;
+        Self {
+            matched_lsn: uncompared_lsn
+                .map_or(end_lsn, |lsn| lsn.clamp(acceptor.commit_lsn, end_lsn)),
+            swept_lsn: end_lsn,
+            is_comparison_overdue: uncompared_lsn.is_some(),
+            checksum: RangeChecksum::new(end_lsn, 0),
+            ..Self::default()
+        }
+    }
+
+    /// Returns the LSN from which a restart must repeat the comparison.
+    pub(super) fn get_uncompared_lsn(&self) -> Option<Lsn> {
+        self.is_comparison_overdue.then_some(self.matched_lsn)
+    }
+
+    /// Returns the LSN that the replica commits once it has all evidence.
+    pub(super) fn get_target_lsn(&self) -> Lsn {
+        self.claimed_lsn.max(self.proven_lsn)
+    }
+
+    pub(super) fn get_flush_lsn(&self, node: NodeId) -> Lsn {
+        (self.find_member(node)).map_or(Lsn(0), |member| member.acknowledgement.flush_lsn)
+    }
+
+    pub(super) fn find_member(&self, node: NodeId) -> Option<&MemberEvidence> {
+        self.members.iter().find(|it| it.node == Some(node))
+    }
+
+    /// `node` is in `membership`, and may take the entry of a former member.
+    pub(super) fn get_member_mut(
+        &mut self,
+        membership: &Membership,
+        node: NodeId,
+    ) -> &mut MemberEvidence {
+        let is_member = |it: &MemberEvidence| it.node.is_some_and(|node| membership.contains(node));
+        let member = (self.members.iter_mut())
+            .min_by_key(|it| (it.node != Some(node), is_member(it)))
+            .expect("MAX_NODE_COUNT is not 0");
+        if member.node != Some(node) {
+            *member = MemberEvidence::default();
+            member.node = Some(node);
+        }
+        member
+    }
+
+    /// Forgets everything about the bytes from `lsn`, which the log has dropped.
+    pub(super) fn discard_suffix(&mut self, lsn: Lsn) {
+        self.claimed_lsn = self.claimed_lsn.min(lsn);
+        self.proven_lsn = self.proven_lsn.min(lsn);
+        self.discard_content(lsn);
+    }
+
+    /// Forgets the comparisons of the bytes from `lsn`, where the log now ends.
+    pub(super) fn discard_content(&mut self, lsn: Lsn) {
+        self.matched_lsn = self.matched_lsn.min(lsn);
+        self.checksum = RangeChecksum::new(lsn, 0);
+        for member in &mut self.members {
+            member.content.discard_suffix(lsn);
+        }
+    }
+}
+
+impl Replica {
+    /// Adds the acknowledgements for the peers to the batch that is being sealed.
+    pub(in crate::log_node) fn acknowledge_to_peers(&mut self, context: &mut Context) {
+        let checksum = self.quorum.checksum;
+        let next_checksum = RangeChecksum::new(checksum.end_lsn, checksum.end_checksum);
+        let Some(own) = self.build_acknowledgement(context) else {
+            if self.acceptor.commit_lsn == checksum.end_lsn {
+                self.quorum.checksum = next_checksum;
+            }
+            return;
+        };
+        let is_repeated = std::mem::replace(&mut self.quorum.sealed, own) == own;
+        if is_repeated && checksum == next_checksum {
+            return;
+        }
+        self.quorum.checksum = next_checksum;
+        let flushed = PeerFlushed {
+            membership_version: own.membership_version,
+            term: own.term,
+            checksum,
+        };
+        for peer in self.spec.membership.iter_peers(context.node) {
+            if context.peers.get_details(peer).accepts_flushed == Some(true)
+                && !context.get_generation(peer).is_excluded()
+            {
+                let output = Output::Request(peer, self.spec.id, RequestBody::Flushed(flushed));
+                self.log.emit_when_durable(context, output);
+            }
+        }
+    }
+
+    /// Counts the replica's own acknowledgement of the batch that has become durable.
+    pub(super) fn record_own_acknowledgement(&mut self, context: &Context) {
+        self.record_acknowledgement(context.node, self.quorum.sealed);
+    }
+
+    /// Handles the acknowledgement of `peer`, whose session has `generation`.
+    pub(in crate::log_node) fn handle_peer_flushed(
+        &mut self,
+        context: &mut Context,
+        (peer, generation): (NodeId, Generation),
+        flushed: PeerFlushed,
+    ) {
+        context.needs_catalog |= flushed.membership_version > self.spec.membership.version;
+        let acknowledgement = Acknowledgement {
+            generation,
+            term: flushed.term,
+            flush_lsn: flushed.checksum.end_lsn,
+            membership_version: flushed.membership_version,
+        };
+        let needs_comparison = acknowledgement.flush_lsn > self.quorum.matched_lsn;
+        let member = self.record_acknowledgement(peer, acknowledgement);
+        if needs_comparison {
+            member.content.add_checksum(flushed.term, flushed.checksum);
+        }
+        let commit_lsn = self.acceptor.commit_lsn;
+        self.review_commit(context);
+        if self.acceptor.commit_lsn > commit_lsn {
+            self.serve_committed(context);
+        }
+    }
+
+    /// Counts the `state` of `peer` in place of an acknowledgement that was lost or never sent.
+    pub(super) fn record_acknowledged_state(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        state: &ReplicaState,
+    ) {
+        if self.log.is_durable(context)
+            && let Some(own) = self.build_acknowledgement(context)
+        {
+            self.record_acknowledgement(context.node, own);
+        }
+        let term = state.history.get_term();
+        if context.writer.get_generations().is_link_current(peer)
+            && let Some(flush_lsn) = find_acknowledged_lsn(state, term)
+        {
+            let acknowledgement = Acknowledgement {
+                generation: context.get_generation(peer),
+                term,
+                flush_lsn,
+                membership_version: state.membership_version,
+            };
+            self.record_acknowledgement(peer, acknowledgement);
+        }
+    }
+
+    /// Asks `peer` to catch up if a commit waits for its acknowledgement. It may not hear the writer.
+    pub(super) fn request_peer_copy(
+        &self,
+        context: &mut Context,
+        peer: NodeId,
+        state: &ReplicaState,
+    ) {
+        let (term, lsn) = (
+            self.acceptor.history.get_term(),
+            self.quorum.get_target_lsn(),
+        );
+        if lsn > self.acceptor.commit_lsn
+            && (state.history.get_term(), state.progress.flush_lsn) < (term, lsn)
+        {
+            (context.writer.links_mut()).send_request(
+                peer,
+                self.spec.id,
+                RequestBody::Recover(term),
+            );
+        }
+    }
+
+    /// Notes the `commit_lsn` of the current term's writer, as far as the log reaches.
+    pub(super) fn learn_claimed_commit(&mut self, commit_lsn: Lsn) {
+        let lsn = commit_lsn.min(self.acceptor.end_lsn);
+        self.witnessed.lsn = self.witnessed.lsn.max(lsn);
+        self.quorum.claimed_lsn = self.quorum.claimed_lsn.max(lsn);
+    }
+
+    /// Stores whether bytes have stayed uncompared for a whole sweep.
+    pub(super) fn save_overdue_comparison(&mut self, context: &mut Context) {
+        let quorum = &mut self.quorum;
+        let swept_lsn = std::mem::replace(&mut quorum.swept_lsn, self.acceptor.end_lsn);
+        let is_overdue = quorum.matched_lsn < swept_lsn.min(self.acceptor.end_lsn);
+        if std::mem::replace(&mut quorum.is_comparison_overdue, is_overdue) != is_overdue {
+            self.log.save_metadata(context);
+        }
+    }
+
+    /// Commits what the evidence so far permits.
+    pub(super) fn review_commit(&mut self, context: &mut Context) {
+        if self.acceptor.commit_lsn == self.acceptor.end_lsn {
+            return;
+        }
+        self.compare_checksums(context);
+        let claimed_lsn = self.quorum.claimed_lsn;
+        let lsn = match claimed_lsn > self.quorum.proven_lsn {
+            true => claimed_lsn.min(self.find_quorum_lsn(context)),
+            false => claimed_lsn,
+        };
+        self.raise_proven_lsn(lsn);
+        if self.acceptor.commit_lsn >= self.quorum.get_target_lsn() {
+            return;
+        }
+        // Version 0.4.0 acknowledges only to the writer, and may be the other member of the quorum.
+        let mut peers = self.spec.membership.iter_peers(context.node);
+        if peers.any(|peer| context.peers.get_details(peer).accepts_flushed == Some(false)) {
+            self.accept_content(self.quorum.get_target_lsn());
+            self.raise_proven_lsn(claimed_lsn);
+        } else if self.catch_up.is_none() && self.lacks_checksum() {
+            self.request_catch_up(context);
+        }
+    }
+
+    /// Learns that the log of the current history is committed up to `lsn`.
+    pub(super) fn raise_proven_lsn(&mut self, lsn: Lsn) {
+        let (quorum, acceptor) = (&mut self.quorum, &mut self.acceptor);
+        quorum.proven_lsn = quorum.proven_lsn.max(lsn.min(acceptor.end_lsn));
+        let commit_lsn = quorum.proven_lsn.min(quorum.matched_lsn);
+        acceptor.advance_commit(acceptor.history.get_term(), commit_lsn);
+    }
+
+    /// Counts the acknowledgements that a correct writer at this membership version would count.
+    fn find_quorum_lsn(&self, context: &Context) -> Lsn {
+        let membership = &self.spec.membership;
+        let lsn = membership.get_quorum_value(|node| {
+            let acknowledgement = self.quorum.find_member(node)?.acknowledgement;
+            let version = acknowledgement.membership_version;
+            let is_current = acknowledgement.term == self.acceptor.history.get_term()
+                && (version..=version.next()).contains(&membership.version)
+                && acknowledgement.generation == context.get_generation(node)
+                && !acknowledgement.generation.is_excluded();
+            is_current.then_some(acknowledgement.flush_lsn)
+        });
+        lsn.unwrap_or_default()
+    }
+
+    fn build_acknowledgement(&self, context: &Context) -> Option<Acknowledgement> {
+        let (acceptor, term) = (&self.acceptor, self.acceptor.history.get_term());
+        let is_acknowledged = self.is_verified()
+            && acceptor.check_append(term).is_ok()
+            && acceptor.end_lsn >= acceptor.history.get_adopted_lsn()
+            && context.require_admission(&self.spec.membership).is_ok();
+        is_acknowledged.then(|| Acknowledgement {
+            generation: context.get_generation(context.node),
+            term,
+            flush_lsn: acceptor.end_lsn,
+            membership_version: self.spec.membership.version,
+        })
+    }
+
+    fn record_acknowledgement(
+        &mut self,
+        node: NodeId,
+        acknowledgement: Acknowledgement,
+    ) -> &mut MemberEvidence {
+        let member = self.quorum.get_member_mut(&self.spec.membership, node);
+        member.acknowledgement = member.acknowledgement.max(acknowledgement);
+        member
+    }
+}
