@@ -11,8 +11,13 @@ A writer that wins again announces that term as its opening, which voids the sta
 
 **Cost.** A replaced writer that reaches only one of its successor's replicas gets a retryable timeout instead of `Fenced`.
 
-**Remainder.** A reconciliation or takeover copies the stale promise to a second replica. If that happens before the writer has reached the first, a
-quorum has promised a later opening, and the writer is fenced. No acknowledged byte is lost.
+**Second fix.** A reconciliation or takeover could copy the stale promise to a second replica, which fenced the writer again. It now polls the states, and is fenced
+if one follows a later term. After 0.6 s it asks the third for a vote, which
+proves that the opening was not unanimous. It then overrules the promises in that one election, and is fenced if a voter follows a later term. That also works with log nodes of 0.4.0.
+Unless all three refuse, `Fenced` comes 20 ms and a round trip later, or up to 3 s if no replica follows the successor.
+
+**Remainder.** With the third replica down, the other two have the same states as after a unanimous opening whose announcement is still in flight, so the writer is fenced.
+It also is after a tail recovery, whose term hides whether an opening was followed, and at a second such event, because repeated checks could starve a slow successor.
 
 **Tried.** The first version reported a lost log, in seed 23635, when its voters had witnessed bytes that only the refusing replica held. That now means `Fenced`.
 
@@ -20,4 +25,4 @@ Letting a promise expire while no replica follows its term was rejected by readi
 replicas with such a promise can also be the voters of a real successor. Only the third replica's answer tells the two apart.
 
 **Tests.** `promises_to_earlier_failed_openings_fence_no_writer`, `writer_is_fenced_if_its_voters_have_witnessed_the_bytes_of_a_successor`,
-`known_issue_copied_promise_to_a_failed_opening_fences_a_writer`.
+`copied_promise_to_a_failed_opening_fences_no_writer`, `successor_that_misses_a_member_fences_the_writer`, `known_issue_copied_promise_fences_a_writer_beside_a_dead_replica`.

@@ -18,7 +18,8 @@ two more optional fields. An upload waits for a peer's state, and beside a dead 
 too, and commits an announced LSN only as far as a quorum has acknowledged it, by the writer's own rules for terms, generations and memberships. A peer's
 state replaces a lost acknowledgement. No client changes. The simulation's checker no longer exempts a faulty writer's timeline from its quorum checks.
 
-**Its cost.** Two more messages for each replica and sync. COSTS
+**Its cost.** Two more messages for each replica and sync. On `reference-fleet` for 20 s, on one machine with 32 vCPUs, in three runs before and after: the log nodes use
+16.4 to 18.9 cores instead of 13.1 to 13.6. Commit p99 is 46 to 232 ms instead of 30 to 42, and delivery p99 12 to 32 ms instead of 9 to 10. In the worst run the host withheld processors.
 Two replicas must reach each other for a delivery, and not only for an election. After a lost acknowledgement, a replica's commit waits up to 0.5 s.
 
 **Remainder.** Version 0.4.0 acknowledges only to the writer, so a replica believes the writer until all members of its timeline are upgraded.

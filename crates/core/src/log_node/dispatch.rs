@@ -267,7 +267,7 @@ impl LogNode {
         let is_opened = event == LinkEvent::Opened;
         if !matches!(event, LinkEvent::Responses(_)) {
             self.context.peers.set_connected(peer, is_opened);
-            (self.context.peers.get_details_mut(peer).accepts_flushed).take_if(|it| *it);
+            self.context.peers.get_details_mut(peer).accepts_flushed = false;
             let timelines: Vec<_> = (self.replicas.iter_unsettled())
                 .filter(|replica| replica.is_catching_up_with(peer))
                 .map(|replica| replica.spec.id)
@@ -298,7 +298,8 @@ impl LogNode {
                 Response::Heartbeat(heartbeat) => {
                     let state = self.context.peers.get_details_mut(peer);
                     state.record_process(now, heartbeat.incarnation, heartbeat.is_draining);
-                    state.accepts_flushed = Some(heartbeat.accepts_flushed);
+                    state.accepts_flushed = heartbeat.accepts_flushed;
+                    state.is_previous_release = Some(!heartbeat.accepts_flushed);
                     state.upload_limit = heartbeat.upload_limit;
                     state.disk_budget_bytes = heartbeat.load.disk_budget_bytes;
                 }
@@ -442,9 +443,17 @@ fn authorize_request(
         return Err(Refusal::UnknownTimeline);
     }
     let unassigned_node = match (role, body) {
-        // A seal is permanent, so it needs an administrator.
+        // A seal is permanent, so it needs an administrator. A member of version 0.4.0 grants a
+        // tenant's vote, which cannot be withdrawn, so beside one a refusal would be false.
         (SessionRole::Client { tenant: Some(_) }, _) if is_seal_request(body) => {
-            return Err(Refusal::PermissionDenied);
+            match context.has_previous_release(&replica.spec.membership) {
+                Some(true) => None,
+                Some(false) => return Err(Refusal::PermissionDenied),
+                None => {
+                    let cause = "a seal needs an administrator, unless a member that has not answered runs version 0.4.0";
+                    return Err(Refusal::Unavailable(cause.to_owned()));
+                }
+            }
         }
         // Any log node may coordinate the replacement of a dead one.
         (SessionRole::Peer { .. }, RequestBody::GetState) => None,

@@ -22,8 +22,10 @@ pub(super) struct PeerProcess {
     pub(super) upload_limit: Option<UploadLimit>,
     /// From its last heartbeat, or zero before the first.
     pub(super) disk_budget_bytes: u64,
-    /// From its last heartbeat. `Some(true)` ends with the link, because the peer may be downgraded.
-    pub(super) accepts_flushed: Option<bool>,
+    /// From its last heartbeat on the open link: the next process may be of version 0.4.0.
+    pub(super) accepts_flushed: bool,
+    /// Whether its last heartbeat was of version 0.4.0 or earlier. `None` before the first.
+    pub(super) is_previous_release: Option<bool>,
     /// The newest process that has sent a heartbeat or a lease request.
     incarnation: Option<Incarnation>,
     /// When this node last saw the peer replace one process by another.

@@ -24,7 +24,7 @@ use self::timeline::TimelineWriter;
 use crate::catalog::{ConsumerSpec, TimelineSpec};
 use crate::generations::GenerationTable;
 use crate::links::{LinkEvent, Links};
-use crate::protocol::{Candidacy, Refusal, Response};
+use crate::protocol::{Candidacy, Refusal, ReplyBody, Response};
 use crate::timeouts::{ADOPTION_TIMEOUT, MAX_WRITER_RETRY_DELAY};
 use crate::{Generation, Instant, Lsn, Membership, NodeId, Term, TimelineId, WriterId};
 
@@ -268,7 +268,18 @@ impl Writer {
                         self.fail_timeline(timeline, error);
                     }
                 }
-                _ => forward(response),
+                _ => {
+                    if let Response::Reply {
+                        timeline,
+                        body: ReplyBody::State(state),
+                    } = &response
+                        && let Some(writer) = self.timelines.get_timeline_mut(*timeline)
+                        && let Err(error) = writer.check_followed_term(state)
+                    {
+                        self.fail_timeline(*timeline, error);
+                    }
+                    forward(response)
+                }
             }
         }
     }

@@ -104,14 +104,51 @@ fn open_after_failed_openings(seed: u64) -> Simulation {
     simulation
 }
 
-#[test]
-fn known_issue_copied_promise_to_a_failed_opening_fences_a_writer() {
-    let mut simulation = open_after_failed_openings(1);
+/// Lets a reboot copy those promises to the second member while the writer is paused.
+fn copy_promises_of_failed_openings(seed: u64) -> Simulation {
+    let mut simulation = open_after_failed_openings(seed);
     simulation.add_fault(Fault::Pause(WRITER));
     simulation.start_node(MEMBERS[0]);
     simulation.restart_node(MEMBERS[1], Shutdown::PowerLoss);
     simulation.run_seconds(10);
     simulation.remove_fault(Fault::Pause(WRITER));
+    simulation
+}
+
+#[test]
+fn copied_promise_to_a_failed_opening_fences_no_writer() {
+    for seed in 0..10 {
+        println!("seed {seed}");
+        let mut simulation = copy_promises_of_failed_openings(seed);
+        simulation.run_seconds(10);
+        assert_eq!(simulation.get_count("writer.Fenced"), 0);
+        assert_eq!(simulation.commit_bytes(100), Lsn(300));
+    }
+}
+
+#[test]
+fn successor_that_misses_a_member_fences_the_writer() {
+    for seed in 0..30 {
+        println!("seed {seed}");
+        let (mut simulation, to) = (start_scenario(seed), MEMBERS[2]);
+        simulation.commit_bytes(100);
+        for from in [RIVAL_WRITER, MEMBERS[0], MEMBERS[1]] {
+            simulation.add_fault(Fault::Cut { from, to });
+        }
+        simulation.open_timeline(RIVAL_WRITER, TIMELINE);
+        simulation.wait_until(10, |it| it.get_count("writer.Opened") == 2);
+        simulation.append_bytes(WRITER, TIMELINE, 100);
+        simulation.wait_until(3, |it| it.get_count("writer.Fenced") == 1);
+        simulation.append_bytes(RIVAL_WRITER, TIMELINE, 50);
+        simulation.wait_until(10, |it| it.get_committed_lsn(TIMELINE) == Lsn(150));
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn known_issue_copied_promise_fences_a_writer_beside_a_dead_replica() {
+    let mut simulation = copy_promises_of_failed_openings(1);
+    simulation.stop_node(MEMBERS[2], Shutdown::Crash);
     simulation.run_seconds(10);
     let shows = simulation.get_count("writer.Fenced") == 1;
     assert!(

@@ -137,7 +137,7 @@ impl Replica {
             checksum,
         };
         for peer in self.spec.membership.iter_peers(context.node) {
-            if context.peers.get_details(peer).accepts_flushed == Some(true)
+            if context.peers.get_details(peer).accepts_flushed
                 && !context.get_generation(peer).is_excluded()
             {
                 let output = Output::Request(peer, self.spec.id, RequestBody::Flushed(flushed));
@@ -258,8 +258,7 @@ impl Replica {
             return;
         }
         // Version 0.4.0 acknowledges only to the writer, and may be the other member of the quorum.
-        let mut peers = self.spec.membership.iter_peers(context.node);
-        if peers.any(|peer| context.peers.get_details(peer).accepts_flushed == Some(false)) {
+        if context.has_previous_release(&self.spec.membership) == Some(true) {
             self.accept_content(self.quorum.get_target_lsn());
             self.raise_proven_lsn(claimed_lsn);
         } else if self.catch_up.is_none() && self.lacks_checksum() {

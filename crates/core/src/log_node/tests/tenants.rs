@@ -97,25 +97,23 @@ fn session_limit_applies_to_the_consumers_of_tenants() {
 }
 
 #[test]
-fn known_issue_seal_that_one_replica_has_permitted_completes_although_the_others_refused_it() {
-    let mut cluster = Cluster::start();
-    cluster.open_writer();
-    // The session without a tenant stands for version 0.4.0, which grants a tenant's vote.
-    for (node, tenant) in NODES.into_iter().zip([None, TENANT, TENANT]) {
-        let session = cluster.open_session(node, SessionRole::Client { tenant });
+fn seal_of_a_tenant_is_denied_only_if_no_member_can_grant_it() {
+    for is_previous_release in [Some(true), Some(false), None] {
+        let mut cluster = Cluster::start();
+        cluster.open_writer();
+        cluster.isolate_nodes(&NODES[2..]);
+        let peer = cluster.nodes[0].context.peers.get_details_mut(NODES[2]);
+        peer.is_previous_release = is_previous_release;
+        let session = cluster.open_session(NODES[0], SessionRole::Client { tenant: TENANT });
         cluster.send_request(session, build_seal_vote());
-        let is_granted = matches!(cluster.take_replies(session)[..], [ReplyBody::Voted(_)]);
-        assert_eq!(is_granted, tenant.is_none());
+        let is_granted = match &cluster.take_replies(session)[..] {
+            [ReplyBody::Voted(_)] => Some(true),
+            [ReplyBody::Refused(it)] if it.refusal == Refusal::PermissionDenied => Some(false),
+            [ReplyBody::Refused(it)] if matches!(it.refusal, Refusal::Unavailable(_)) => None,
+            replies => panic!("unexpected replies to a vote: {replies:?}"),
+        };
+        assert_eq!(is_granted, is_previous_release);
     }
-    cluster.run_millis(10_000);
-    assert!(
-        cluster
-            .fetch_state(NODES[1], TIMELINE)
-            .progress
-            .term
-            .is_sealed(),
-        "known issue no longer shows: a refused seal does not complete; remove it from the README and invert this test"
-    );
 }
 
 fn build_seal_vote() -> RequestBody {

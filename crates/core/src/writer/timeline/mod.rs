@@ -6,6 +6,7 @@ mod merging;
 mod refusals;
 mod reservations;
 mod rivals;
+mod successor_check;
 mod unanimity;
 
 use std::cmp::Reverse;
@@ -18,6 +19,7 @@ use self::held::HeldChunks;
 use self::merging::merge_chunks;
 use self::reservations::{LimitedReplica, count_chunks_below};
 use self::rivals::Contention;
+use self::successor_check::SuccessorCheck;
 use self::unanimity::Unanimity;
 use super::table::TimelineIndex;
 use super::{ANNOUNCEMENT_DELAY, Context, WriterError, WriterEvent};
@@ -97,6 +99,7 @@ pub(super) struct TimelineWriter {
     retry_count: u8,
     short_election_count: u8,
     contention: Contention,
+    successor_check: Option<Box<SuccessorCheck>>,
     throttle: Throttle,
 }
 
@@ -130,6 +133,7 @@ impl TimelineWriter {
             retry_count: 0,
             short_election_count: 0,
             contention: Contention::default(),
+            successor_check: None,
             throttle: Throttle::Inactive,
         }
     }
@@ -151,6 +155,7 @@ impl TimelineWriter {
             self.membership = membership;
             self.update_route(context);
             self.unanimity = Unanimity::Impossible;
+            self.cancel_waiver();
             self.reset_replicas(context);
         }
     }
@@ -167,6 +172,9 @@ impl TimelineWriter {
     }
 
     pub(super) fn discard_replies(&mut self, nodes: &[NodeId]) {
+        if nodes.iter().any(|&node| self.membership.contains(node)) {
+            self.cancel_waiver();
+        }
         for (node, replica) in self.membership.iter_nodes().zip(&mut self.replicas) {
             if nodes.contains(&node) {
                 (replica.has_voted, replica.flush_lsn) = (false, None);
@@ -183,6 +191,7 @@ impl TimelineWriter {
         self.replicas[index].is_suspended = false;
         let (membership_version, writer, candidacy) =
             (self.membership.version, self.writer, self.candidacy);
+        let vote_candidacy = self.get_vote_candidacy();
         let mut send = |body| context.links.send_request(node, self.id, body);
         match &self.phase {
             Phase::Abandoned => {}
@@ -191,7 +200,7 @@ impl TimelineWriter {
                     membership_version,
                     term: self.term,
                     writer,
-                    candidacy,
+                    candidacy: vote_candidacy,
                 }));
             }
             Phase::Leading { history, .. } => {
@@ -257,6 +266,7 @@ impl TimelineWriter {
                 if self.is_current(state.promise.term, state.membership_version)
                     && state.promise.writer == Some(self.writer) =>
             {
+                self.check_followed_term(&state)?;
                 self.unanimity.record_vote(index, &state);
                 self.handle_vote(context, index, state)?;
                 self.open_if_unanimous(context);

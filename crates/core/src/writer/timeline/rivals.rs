@@ -66,6 +66,10 @@ impl TimelineWriter {
         if promised_term <= self.term && matches!(self.phase, Phase::Leading { .. }) {
             return Ok(());
         }
+        // The refusal answers a vote from before the waiver.
+        if promised_term < self.term && self.is_waived(writer_promise.term) {
+            return Ok(());
+        }
         let error = match self.candidacy {
             Candidacy::TailRecovery if !self.is_sealer => {
                 let term = promised_term;
@@ -90,7 +94,9 @@ impl TimelineWriter {
             promised_term,
             writer_promise,
         }));
-        if !self.get_quorum_value(|replica| replica.find_fencing_term().is_none()) {
+        if !self.get_quorum_value(|replica| replica.find_fencing_term().is_none())
+            && (promised_term.is_sealed() || !self.continue_successor_check(context))
+        {
             return Err(error);
         }
         self.set_timer(context, context.settings.max_retry_delay);
@@ -104,9 +110,13 @@ impl TimelineWriter {
         let Some(promised_term) = terms.max() else {
             return false;
         };
+        if self.poll_states(context) {
+            return true;
+        }
         if matches!(self.phase, Phase::Electing { .. })
             && !self.get_quorum_value(|replica| replica.has_voted)
         {
+            self.waive_promises();
             // A higher term for each retry would keep interrupting a successor.
             for node in self.membership.iter_nodes() {
                 self.synchronize_replica(context, node);
