@@ -7,3 +7,4 @@
 - **Fix.** Until a round of cross-checks has confirmed its store without a denial, such a node applies only what another has verified.
 - **Cost.** After a bucket move, catalog changes wait for that round: up to 6 s beside a frozen node.
 - **Test.** `two_of_three_nodes_apply_no_deletion_from_a_copy_with_another_name`.
+- **Remainder.** If no node of the original answers, the two see the same as after a move beside a dead node, and confirm each other.

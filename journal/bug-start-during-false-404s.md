@@ -3,7 +3,10 @@
 - **Found by** a model tester who reproduced the known bugs.
 - **Symptom.** While every GET is 404 and every listing empty for 3 s, a page server and an empty log node exit.
 - **Cause.** A start that the store contradicts for a second ends with the cause.
-- **Not fixed.** The run gets the same answers from the store, the broker and the peers as one with a mistyped prefix.
+- **Fix.** Nodes report a hash of their store's name. A node that finds no catalog asks its brokers, and waits if a running node has the same
+  name: `node_without_a_disk_waits_only_for_a_hidden_catalog_that_running_nodes_use`.
+- **Cost.** A node whose correct store name leads to an empty store waits with a warning. The exit on a wrong name takes up to 5 s longer.
+- **Not fixed.** Without such a report, the run gets the same answers as one with a mistyped prefix.
   That one must exit, so a longer wait only moves the threshold. Nothing is written or lost, and the next
   start succeeds.
 - **Tests.** `known_issue_node_without_a_disk_exits_while_the_store_hides_the_whole_catalog`.

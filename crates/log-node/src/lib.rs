@@ -115,7 +115,7 @@ async fn run_incarnation(
     let (sessions, session_routes) = SessionServer::new(context.transport.clone());
     let starting = async {
         let mut history = HistoryFile::open(&settings.data_directory, &settings.store)?;
-        let inputs = startup::open_inputs(settings, &history).await?;
+        let inputs = startup::open_inputs(settings, context, &history).await?;
         // A node with a full disk must start, and repeats the write with its next check of the store.
         if let Err(error) = history.upgrade_format().await {
             tracing::warn!(%error, "cannot record the format version of data_directory");
@@ -176,8 +176,12 @@ async fn run_incarnation(
         .maintain_archive_copy(cache_directory);
     let _archive_task = AbortOnDropHandle::new(tokio::spawn(archive_copy));
     let _repair_tasks = start_repair_tasks(settings, context, metrics, &recovered);
-    let (health_service, inspections, _monitor_tasks) =
-        HealthMonitor::start(context, &settings.fleet, recovered.catalog.clone());
+    let (health_service, inspections, _monitor_tasks) = HealthMonitor::start(
+        context,
+        &settings.fleet,
+        &settings.store,
+        recovered.catalog.clone(),
+    );
     let mut event_loop = EventLoop::new(
         settings,
         context,

@@ -19,9 +19,9 @@ use walbroker_log_store::{
 };
 use walbroker_remote_store::{
     CatalogClient, DetachedFiles, HistoryFile, RemoteStore, read_tail_substitution,
-    retry_transient, write_initial_extents,
+    write_initial_extents,
 };
-use walbroker_service::{LocalHistory, NodeServer, ServiceContext, StoreGuard};
+use walbroker_service::{CatalogOpener, LocalHistory, NodeServer, ServiceContext, StoreGuard};
 
 use crate::LogNodeSettings;
 use crate::disk::{Disk, measure_usage};
@@ -221,6 +221,7 @@ pub(crate) async fn recover_node(
 /// Opens the disk first, so that no catalog of another history is ever applied or cached.
 pub(crate) async fn open_inputs(
     settings: &LogNodeSettings,
+    context: &ServiceContext,
     history: &HistoryFile,
 ) -> anyhow::Result<StartupInputs> {
     let disk = open_existing_disk(settings).await?;
@@ -237,14 +238,16 @@ pub(crate) async fn open_inputs(
     if flag_path.try_exists()? {
         CatalogClient::remove_cache(get_cache_directory(settings))?;
     }
-    let catalog = retry_transient(|| {
-        CatalogClient::open_for_log_node(
-            remote.clone(),
-            settings.fleet.id,
-            get_cache_directory(settings),
-        )
-    })
-    .await?;
+    let opener = CatalogOpener::new(&context.transport, &settings.fleet, &settings.store);
+    let catalog = opener
+        .wait_for_catalog(&remote, || {
+            CatalogClient::open_for_log_node(
+                remote.clone(),
+                settings.fleet.id,
+                get_cache_directory(settings),
+            )
+        })
+        .await?;
     if disk.is_some()
         && catalog
             .find_follower()

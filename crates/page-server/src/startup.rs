@@ -13,10 +13,10 @@ use walbroker_core::page::ShardSettings;
 use walbroker_core::progress::{Incarnation, NodeRole};
 use walbroker_proto::Routes;
 use walbroker_proto::v1::pages_server::PagesServer;
-use walbroker_remote_store::{CatalogClient, RemoteStore, make_path_private, retry_transient};
+use walbroker_remote_store::{CatalogClient, RemoteStore, make_path_private};
 use walbroker_service::{
-    HealthMonitor, LocalHistory, NodeServer, ServiceContext, StoreGuard, add_catalog_services,
-    release_free_memory_above, set_allocator_thresholds,
+    CatalogOpener, HealthMonitor, LocalHistory, NodeServer, ServiceContext, StoreGuard,
+    add_catalog_services, release_free_memory_above, set_allocator_thresholds,
 };
 
 use crate::PageServerSettings;
@@ -86,8 +86,10 @@ pub async fn run_page_server(
     background.spawn(release_free_memory_above(
         settings.memory_limit.0 + memory.cache_bytes,
     ));
+    let opener = CatalogOpener::new(&transport, &settings.fleet, &settings.store);
     let opening = background.spawn(async move {
-        retry_transient(|| CatalogClient::open(store.clone(), CatalogScope::All, None)).await
+        let open = || CatalogClient::open(store.clone(), CatalogScope::All, None);
+        opener.wait_for_catalog(&store, open).await
     });
     let starting = async {
         let catalog = opening.await??;
@@ -173,7 +175,7 @@ pub async fn run_page_server(
     let event_loop = Server::new(shared.clone(), shard_settings, consumer, applied_log);
     let service = PageService::new(shared, event_loop.get_command_sender());
     let (health_service, inspections, _monitor_tasks) =
-        HealthMonitor::start(&context, &settings.fleet, catalog.clone());
+        HealthMonitor::start(&context, &settings.fleet, &settings.store, catalog.clone());
     server.set_routes(Routes::new(PagesServer::new(service)).add_service(health_service));
     let event_loop = event_loop.run_event_loop(inspections);
     let result = tokio::select! {

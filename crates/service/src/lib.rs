@@ -5,6 +5,7 @@
 
 pub mod ambiguity;
 mod catalog;
+mod catalog_opener;
 mod context;
 mod endpoints;
 mod event_log;
@@ -25,6 +26,7 @@ mod shutdown;
 mod store_guard;
 
 pub use catalog::add_catalog_services;
+pub use catalog_opener::CatalogOpener;
 pub use context::{Readiness, ServiceContext};
 pub use event_log::{EventLog, EventRecord, get_monotonic_nanos};
 pub use health::{HealthMonitor, Inspection, ProcessHealth, probe_node};

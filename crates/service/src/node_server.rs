@@ -121,6 +121,7 @@ impl NodeServer {
     /// Finds whom other nodes reach at the registered address of this node.
     pub(crate) async fn probe_through_peers(&self, catalog: &Catalog) -> ProbeResult {
         let node = self.registration.id;
+        let generation = catalog.get_node(node).map_or(0, |spec| spec.generation.0);
         let is_peer = |spec: &&NodeSpec| spec.id != node && spec.state != NodeState::Removed;
         let mut peers = Vec::from_iter(catalog.iter_nodes().filter(is_peer));
         peers.shuffle(&mut rand::rng());
@@ -130,7 +131,10 @@ impl NodeServer {
                 let identity = Identity::from_node(spec.role, spec.id);
                 let channel = (self.service.transport).create_lazy_channel(&spec.address, identity);
                 let mut client = NodeClient::new(channel.ok()?);
-                let call = client.identify_peer(IdentifyPeerRequest { node: node.0 });
+                let call = client.identify_peer(IdentifyPeerRequest {
+                    node: node.0,
+                    generation,
+                });
                 timeout(PEER_PROBE_TIMEOUT, call).await.ok()?.ok()
             });
         }
@@ -188,8 +192,13 @@ impl node_server::Node for IdentityService {
                 "{identity} is not node {node}"
             )));
         }
-        let spec =
-            (catalog.require_node(node)).map_err(|error| Status::not_found(error.to_string()))?;
+        let generation = request.get_ref().generation;
+        let spec = (catalog
+            .get_node(node)
+            .filter(|spec| spec.generation.0 == generation))
+        .ok_or_else(|| {
+            Status::not_found(format!("node {node} does not have generation {generation}"))
+        })?;
         let answer = self.identify_address(&spec.address).await;
         answer
             .map(Response::new)

@@ -72,6 +72,9 @@ pub struct FleetHealth {
     pub problem_timelines: Vec<TimelineId>,
     /// Ordered by id.
     pub nodes: Vec<NodeHealth>,
+    /// The [`NodeReport::store_name_hash`](super::NodeReport::store_name_hash) of each running node.
+    #[serde(default)]
+    pub store_name_hashes: BTreeSet<u64>,
     /// From the nodes' reports, for the broker's census.
     #[serde(skip)]
     moves: BTreeMap<TimelineId, Membership>,
@@ -164,6 +167,9 @@ pub fn diagnose_fleet(observation: FleetObservation) -> FleetHealth {
             .take(MAX_LISTED_TIMELINE_COUNT)
             .collect(),
         nodes,
+        store_name_hashes: (board.iter_current_reports(now))
+            .filter_map(|report| report.store_name_hash)
+            .collect(),
         moves: moves.into_iter().collect(),
         excluded_nodes: (board.iter_current_reports(now))
             .filter_map(|report| report.is_excluded.then_some(report.node))
@@ -285,6 +291,7 @@ impl FleetHealth {
             no_quorum_count: 0,
             problem_timelines: Vec::new(),
             nodes: Vec::new(),
+            store_name_hashes: BTreeSet::new(),
             moves: BTreeMap::new(),
             excluded_nodes: BTreeSet::new(),
         }

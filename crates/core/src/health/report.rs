@@ -26,6 +26,8 @@ pub struct NodeReport {
     pub process: u64,
     pub catalog_version: CatalogVersion,
     pub catalog_batch_id: Option<BatchId>,
+    /// See [`Self::hash_store_name`].
+    pub store_name_hash: Option<u64>,
     /// The cluster's, if the node's catalog holds every timeline.
     pub timeline_count: Option<u64>,
     pub replica_count: u64,
@@ -64,6 +66,11 @@ fn count_timelines(catalog: &Catalog) -> Option<u64> {
 }
 
 impl NodeReport {
+    /// Hashes the location and endpoint of a store, which the readers of health need not learn.
+    pub fn hash_store_name(name: &str) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(name.as_bytes())
+    }
+
     /// Creates a report without findings.
     pub fn new(node: NodeId, catalog: &Catalog) -> Self {
         Self {

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
 use tonic::{Request, Response, Status};
+use walbroker_client::internal::identify_store;
 use walbroker_core::health::{
     Cause, Finding, NodeReport, Probe, ProcessFacts, REPORT_INTERVAL, ReplicaDetail, ReportReceipt,
     Roster, TimelineFinding, diagnose_process,
@@ -21,7 +22,7 @@ use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
 use walbroker_proto::v1::node_health_server::{NodeHealth, NodeHealthServer};
 use walbroker_proto::v1::{GetNodeHealthRequest, HealthDocument};
 use walbroker_proto::{Identity, Transport, format_error_chain};
-use walbroker_remote_store::CatalogClient;
+use walbroker_remote_store::{CatalogClient, StoreSettings};
 
 use super::probes::{probe_node, probe_store};
 use super::{Inspection, ProcessHealth};
@@ -46,6 +47,7 @@ pub struct HealthMonitor {
     transport: Transport,
     node: NodeId,
     process: u64,
+    store_name_hash: u64,
     health: ProcessHealth,
     liveness: Liveness,
     /// Whether the last inspection has timed out.
@@ -63,6 +65,7 @@ impl HealthMonitor {
     pub fn start(
         context: &ServiceContext,
         settings: &FleetSettings,
+        store: &StoreSettings,
         catalog: CatalogClient,
     ) -> (
         NodeHealthServer<Self>,
@@ -74,6 +77,7 @@ impl HealthMonitor {
             transport: context.transport.clone(),
             node: settings.id,
             process: rand::random(),
+            store_name_hash: NodeReport::hash_store_name(&identify_store(store)),
             health: context.health.clone(),
             liveness: context.liveness.clone(),
             has_timed_out: Arc::default(),
@@ -236,6 +240,7 @@ impl HealthMonitor {
                 && let Some(current) = channel.take().or_else(|| connect().ok())
             {
                 let catalog = self.catalog.get_catalog();
+                report.store_name_hash = Some(self.store_name_hash);
                 report.roster = request.needs_roster.then(|| Roster::new(&catalog));
                 let mut client = FleetHealthClient::new(current.clone());
                 let call = client.report_health(HealthDocument::from_value(&report));
@@ -325,6 +330,7 @@ mod tests {
         initialize_cluster(&store).await.unwrap();
         let (inspections, mut receiver) = mpsc::channel(8);
         let monitor = HealthMonitor {
+            store_name_hash: 0,
             transport: Transport::default(),
             node: NodeId(1),
             process: 0,

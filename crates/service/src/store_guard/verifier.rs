@@ -57,6 +57,8 @@ pub struct ObjectVerifier {
     /// Whether a round was denied since the last verified one.
     is_denied: AtomicBool,
     has_match: AtomicBool,
+    /// Orders the results of concurrent rounds, so that none revokes the confirmation of a trusted store.
+    result_lock: Mutex<()>,
     /// Whether this process has found the node's earlier writes in its store.
     pub(super) has_checked_history: AtomicBool,
     pub(super) recent_segments: RecentSegments,
@@ -90,6 +92,7 @@ impl ObjectVerifier {
             has_empty_disk: AtomicBool::default(),
             unverified_catalog: Mutex::default(),
             has_match: AtomicBool::default(),
+            result_lock: Mutex::default(),
             has_checked_history: false.into(),
             recent_segments: RecentSegments::new(),
             seed: rand::random(),
@@ -226,6 +229,7 @@ impl ObjectVerifier {
             is_complete,
             ..
         } = self.ask_verifiers(object, round_timeout).await;
+        let _guard = self.result_lock.lock();
         self.has_match.store(has_match, Relaxed);
         if !self.is_trusted() && (is_complete || result != VerificationResult::Unanswered) {
             self.set_store_confirmed(has_match);

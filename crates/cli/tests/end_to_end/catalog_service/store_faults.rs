@@ -114,7 +114,38 @@ async fn start_and_check_exit(cluster: &mut TestCluster, name: NodeName, message
         .unwrap_or(false)
 }
 
-/// The answers equal those for a mistyped `--store`.
+#[tokio::test]
+async fn node_without_a_disk_waits_only_for_a_hidden_catalog_that_running_nodes_use() {
+    let mut cluster = TestCluster::start(|settings| settings.store = None).await;
+    wait_until("the nodes report", async || {
+        cluster.run_json_command(&["status"]).await["health"] == "ok"
+    })
+    .await;
+    let (name, settings) = (
+        NodeName::PageServer(NodeId(FIRST_PAGE_SERVER_ID)),
+        cluster.get_store_settings(),
+    );
+    let store = settings.store.clone().unwrap();
+    let node = cluster.get_node_mut(name);
+    node.kill_process().unwrap();
+    node.store.store = Some(format!("{store}-mistyped"));
+    assert!(start_and_check_exit(&mut cluster, name, "holds no cluster catalog").await);
+
+    let [catalog, hidden] = ["catalog", "hidden"].map(|name| format!("{store}/{name}"));
+    std::fs::rename(&catalog, &hidden).unwrap();
+    let node = cluster.get_node_mut(name);
+    node.store = settings;
+    node.start_process().unwrap();
+    wait_until("the page server waits", async || {
+        let log = std::fs::read_to_string(&node.log_path).unwrap();
+        log.contains("waiting for the catalog")
+    })
+    .await;
+    std::fs::rename(&hidden, &catalog).unwrap();
+    cluster.wait_until_ready(name).await.unwrap();
+}
+
+/// While no node runs, the answers equal those for a mistyped `--store`.
 #[tokio::test]
 async fn known_issue_node_without_a_disk_exits_while_the_store_hides_the_whole_catalog() {
     let mut cluster = TestCluster::start(|settings| settings.store = None).await;
