@@ -181,7 +181,8 @@ pub enum Event {
         timeline: TimelineId,
         lsn: Lsn,
     },
-    /// The replica has moved its log below `lsn` to a tail object.
+    /// The replica has moved its log below `lsn` to a tail object, or left that part of a matched
+    /// segment to the store.
     Offloaded {
         timeline: TimelineId,
         lsn: Lsn,

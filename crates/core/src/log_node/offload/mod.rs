@@ -171,8 +171,24 @@ impl LogNode {
             .min(self.context.disk_usage.budget_bytes / 8)
     }
 
+    /// Frees the checkpointed bytes of matched segments, which need no tail object.
+    fn trim_stored_prefixes(&mut self) {
+        let prefixes = Vec::from_iter(self.replicas.iter_replicas().filter_map(|replica| {
+            Some((
+                replica.spec.id,
+                replica.find_stored_prefix_lsn(&self.context)?,
+            ))
+        }));
+        for (timeline, lsn) in prefixes {
+            self.update_replica(timeline, |replica, context| {
+                replica.discard_stored_prefix(context, lsn)
+            });
+        }
+    }
+
     /// Packs the largest tails into one object, which keeps the number of extents low.
     fn start_offload(&mut self) {
+        self.trim_stored_prefixes();
         let is_early = self.offloader.write_duration >= EARLY_OFFLOAD_DURATION;
         let mut candidates: Vec<_> = (self.replicas.iter_replicas())
             .filter(|replica| replica.get_extents().len() < MAX_EXTENT_COUNT)

@@ -40,7 +40,7 @@ impl Replica {
         let start_lsn = self.log.get_start_lsn();
         let segment_lsn = self.spec.segment_size.round_down(range.start);
         let is_needed = range.start == start_lsn.max(segment_lsn)
-            && segment_lsn >= self.uploader.get_uploaded_lsn()
+            && segment_lsn >= self.get_matched_lsn()
             && range.end <= self.acceptor.commit_lsn;
         is_needed.then(
             || match range.start == start_lsn && !context.store.is_suspended {
@@ -95,9 +95,28 @@ impl Replica {
     pub(in crate::log_node) fn trim_log(&mut self, context: &mut Context) {
         self.queue_comparison(context);
         let lsn = self.get_trimmable_lsn();
-        if lsn > self.log.get_start_lsn() && self.alarm.is_none() && !context.store.is_suspended {
+        if self.may_trim(context, lsn) {
             self.trim_prefix(context, lsn);
         }
+    }
+
+    /// Returns the end of the checkpointed prefix of a matched segment, if the disk still holds it.
+    pub(in crate::log_node) fn find_stored_prefix_lsn(&self, context: &Context) -> Option<Lsn> {
+        let lsn =
+            (self.get_released_lsn().min(self.get_matched_lsn())).min(self.get_readable_lsn());
+        self.may_trim(context, lsn).then_some(lsn)
+    }
+
+    /// Frees the bytes below `lsn`, which [`Self::find_stored_prefix_lsn`] has returned.
+    pub(in crate::log_node) fn discard_stored_prefix(&mut self, context: &mut Context, lsn: Lsn) {
+        let timeline = self.spec.id;
+        self.acceptor.confirm_commit(lsn);
+        self.log.discard_prefix(context, lsn);
+        (self.log).record_when_durable(context, Event::Offloaded { timeline, lsn });
+    }
+
+    fn may_trim(&self, context: &Context, lsn: Lsn) -> bool {
+        lsn > self.log.get_start_lsn() && self.alarm.is_none() && !context.store.is_suspended
     }
 
     pub(super) fn trim_prefix(&mut self, context: &mut Context, lsn: Lsn) {

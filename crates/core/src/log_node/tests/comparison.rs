@@ -97,3 +97,59 @@ fn segment_that_is_truncated_during_its_comparison_is_compared_again() {
     node.handle_completion(now, build_match(0));
     assert_eq!(collect_comparisons(&mut node), [1]);
 }
+
+#[test]
+fn checkpointed_prefix_of_an_uploaded_segment_leaves_a_full_disk() {
+    let durable_lsn = Lsn(SEGMENT_BYTES - 200);
+    let used_bytes = DISK_USAGE.budget_bytes / 4 * 3;
+    let usage = DiskUsage {
+        used_bytes,
+        live_bytes: used_bytes,
+        ..DISK_USAGE
+    };
+    // A replica that is still copying the segment cannot compare it.
+    for (end_lsn, expected_offload_count) in [(Lsn(SEGMENT_BYTES), 0), (durable_lsn + 100, 1)] {
+        let mut metadata = build_empty_metadata();
+        (metadata.acceptor.commit_lsn, metadata.page_durable_lsn) = (end_lsn, durable_lsn);
+        metadata.uploaded_lsn = Lsn(SEGMENT_BYTES);
+        let (timeline, metadata) = (TIMELINE, encode_metadata(&metadata));
+        let mut node = start_node(vec![StoredTimeline {
+            timeline,
+            start_lsn: Lsn(0),
+            end_lsn,
+            metadata,
+        }]);
+        let (mut operations, mut offload_count) = (Vec::new(), 0);
+        for now in (0..100).map(|tick_count| Instant::ZERO + TICK_INTERVAL * tick_count) {
+            node.handle_tick(now, usage);
+            while let Some(action) = node.poll_action() {
+                let completion = match action {
+                    Action::CompareSegment { segment, .. } => Completion::CompareSegment {
+                        timeline,
+                        segment,
+                        outcome: UploadOutcome::Stored,
+                    },
+                    Action::Offload { tail, .. } => {
+                        offload_count += 1;
+                        Completion::Offload {
+                            tail,
+                            is_stored: true,
+                            unreadable_indexes: Vec::new(),
+                        }
+                    }
+                    _ => continue,
+                };
+                node.handle_completion(now, completion);
+            }
+            if let Some(batch) = node.poll_write_batch() {
+                operations.extend(batch);
+                node.handle_write_synced(now, usage);
+            }
+        }
+        assert!(operations.contains(&WriteOperation::Trim {
+            timeline,
+            lsn: durable_lsn
+        }));
+        assert_eq!(offload_count, expected_offload_count);
+    }
+}
