@@ -22,6 +22,7 @@ use walbroker_core::{NodeId, TimelineId};
 use walbroker_proto::v1::object_verification_client::ObjectVerificationClient;
 use walbroker_proto::v1::{VerifyObjectRequest, VerifyObjectResponse};
 use walbroker_proto::{Identity, Transport};
+use walbroker_remote_store::keys::parse_segment_key;
 use walbroker_remote_store::{CatalogClient, ObjectReference, StoreError};
 
 use super::recent_segments::RecentSegments;
@@ -112,8 +113,13 @@ impl ObjectVerifier {
         let rounds = async {
             loop {
                 _ = failure_time.wait_for(Option::is_none).await;
+                // The denial of a deleted timeline's segment would delay every other object.
+                if let Some((timeline, _)) = parse_segment_key(&object.key) {
+                    self.catalog.get_catalog().require_timeline(timeline)?;
+                }
                 if self.run_round(object, ROUND_TIMEOUT).await == VerificationResult::Verified {
-                    return self.recent_segments.record_object(&object.key);
+                    self.recent_segments.record_object(&object.key);
+                    return Ok(());
                 }
             }
         };
@@ -121,7 +127,7 @@ impl ObjectVerifier {
             .await
             .map_err(|_| StoreError::Unverified {
                 key: object.key.clone(),
-            })
+            })?
     }
 
     /// Fails if log nodes deny `object`, which this process has read, or have denied an earlier one and
@@ -485,6 +491,15 @@ mod tests {
         let mocks = (0..3).map(|_| build_mock(1_000_000, false, true));
         let (verifier, object, _directory) = start_fleet(true, mocks).await;
         assert!(!verifier.require_no_denial(&object).await.unwrap());
+    }
+
+    #[tokio::test]
+    async fn segment_of_a_deleted_timeline_starts_no_round() {
+        let mocks = (0..3).map(|_| build_mock(0, false, true));
+        let (verifier, mut object, _directory) = start_fleet(true, mocks).await;
+        object.key = walbroker_remote_store::keys::format_segment_key(1.into(), Default::default());
+        assert!(verifier.wait_for_verification(&object).await.is_err());
+        assert!(verifier.failure_time.borrow().is_none());
     }
 
     #[tokio::test]
