@@ -46,6 +46,9 @@ impl Replay {
         let is_covered = (previous_lsn..=timeline.position.lsn).contains(&position.lsn);
         self.update_timeline(id, |timeline, pool| {
             if !is_covered {
+                if position.lsn < timeline.position.lsn {
+                    timeline.discarded_lsn = timeline.discarded_lsn.max(timeline.position.lsn);
+                }
                 (timeline.position, timeline.pages) = (position, PageChanges::default());
             }
             timeline.pages.freeze_layer(timeline.position.lsn);

@@ -57,7 +57,7 @@ pub struct RecentPage {
     pub delta: Vec<u8>,
     pub lsn: Lsn,
     pub durable_lsn: Lsn,
-    /// The highest position whose changes were discarded for memory. Readers may have seen them.
+    /// The highest position whose changes were discarded for memory or with a lost run. Readers may have seen them.
     pub discarded_lsn: Lsn,
 }
 

@@ -170,6 +170,12 @@ impl Fleet {
         self.servers[index].table.take_commands();
     }
 
+    /// Commits the content of `older` again, as a server does that finds a run missing.
+    pub(super) fn restore_manifest(&mut self, older: Manifest) {
+        let number = self.manifest.number + 1;
+        self.manifest = Manifest { number, ..older };
+    }
+
     pub(super) fn delete_timeline(&mut self) {
         let change = Change::DeleteTimeline(self.spec.id);
         Arc::make_mut(&mut self.catalog)

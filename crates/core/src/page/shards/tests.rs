@@ -168,9 +168,6 @@ fn discarded_changes_are_replayed_whatever_became_of_the_pending_checkpoint() {
 #[test]
 fn requested_checkpoint_covers_changes_that_are_discarded_meanwhile() {
     let (mut fleet, mut request) = (Fleet::new(true), CheckpointRequest::default());
-    let mut poll_request = |fleet: &mut Fleet| {
-        (fleet.servers[0].table).poll_checkpoint_request(fleet.shard, &mut request)
-    };
     fleet.replace_timeline(1);
     fleet.run_servers(0..1, 50);
     for page_number in 0..PAGE_COUNT {
@@ -180,12 +177,43 @@ fn requested_checkpoint_covers_changes_that_are_discarded_meanwhile() {
     fleet.deliver_bytes(0, MEMORY_LIMIT_BYTES);
     let applied_lsn = fleet.verify_page(0, 0, 1).unwrap();
     for _ in 0..120 {
-        assert_eq!(poll_request(&mut fleet), CheckpointStatus::Pending);
+        assert_eq!(
+            poll_request(&mut fleet, &mut request),
+            CheckpointStatus::Pending
+        );
         fleet.advance_time(Duration::from_millis(100));
         fleet.handle_tick(0);
     }
     assert_eq!(fleet.verify_page(0, 0, 0), Some(0));
-    // The store returns before the log nodes send the discarded changes again.
+    assert!(complete_request(fleet, request) >= Lsn(applied_lsn as u64));
+}
+
+#[test]
+fn requested_checkpoint_covers_changes_that_a_fallback_to_an_older_manifest_drops() {
+    let (mut fleet, mut request) = (Fleet::new(true), CheckpointRequest::default());
+    fleet.append_update(0, 0, b"first");
+    fleet.run_servers(0..1, 50);
+    let older = fleet.manifest.clone();
+    fleet.append_update(0, 0, b"second");
+    fleet.run_servers(0..1, 50);
+    fleet.append_update(0, 0, b"third");
+    fleet.deliver_bytes(0, usize::MAX);
+    assert_eq!(
+        poll_request(&mut fleet, &mut request),
+        CheckpointStatus::Pending
+    );
+    fleet.restore_manifest(older);
+    let applied_lsn = Lsn(fleet.log.len() as u64);
+    assert_eq!(complete_request(fleet, request), applied_lsn);
+}
+
+fn poll_request(fleet: &mut Fleet, request: &mut CheckpointRequest) -> CheckpointStatus {
+    (fleet.servers[0].table).poll_checkpoint_request(fleet.shard, request)
+}
+
+/// Returns the checkpointed position when `request` succeeds. The owner claims its shard again before the
+/// log nodes send any bytes.
+fn complete_request(mut fleet: Fleet, mut request: CheckpointRequest) -> Lsn {
     let is_committed = (0..100).any(|round| {
         fleet.advance_time(Duration::from_millis(100));
         fleet.handle_tick(0);
@@ -194,10 +222,10 @@ fn requested_checkpoint_covers_changes_that_are_discarded_meanwhile() {
         if round >= 10 {
             fleet.deliver_bytes(0, 16 << 10);
         }
-        poll_request(&mut fleet) == CheckpointStatus::Committed
+        poll_request(&mut fleet, &mut request) == CheckpointStatus::Committed
     });
     assert!(is_committed);
-    assert!(fleet.manifest.position.unwrap().lsn >= Lsn(applied_lsn as u64));
+    fleet.manifest.position.unwrap().lsn
 }
 
 #[test]
