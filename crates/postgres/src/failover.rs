@@ -3,13 +3,14 @@
 use std::time::{Duration, Instant};
 
 use walbroker_client::Client;
-use walbroker_core::catalog::{Catalog, Change, ConsumerSpec, TimelineRequest, TimelineSpec};
+use walbroker_core::catalog::{Catalog, ConsumerSpec, TimelineRequest, TimelineSpec};
 use walbroker_core::{Lsn, TimelineId};
 use walbroker_proto::Identity;
 
 use crate::ancestry::Ancestry;
 use crate::connection::Connection;
 use crate::lineage::{Lineage, require_newest};
+use crate::link_owner::plan_tombstone;
 use crate::names::{SlotName, parse_lsn};
 use crate::promotion::{Successor, has_seal_promise};
 use crate::replication::SlotState;
@@ -293,20 +294,16 @@ pub(crate) async fn check_catalog_writes(
     spec: &TimelineSpec,
 ) -> Result<(), PostgresError> {
     let timeline = rand::random::<u128>().into();
-    let requests = [TimelineRequest {
-        tenant: spec.tenant,
-        consumer: Some(spec.consumer),
-        ..TimelineRequest::new(timeline)
-    }];
     let plan_changes = |catalog: &Catalog| {
         if catalog.is_deleted(timeline) {
             return Ok(Vec::new());
         }
-        let specs = catalog.place_timelines(&requests)?;
-        Ok(vec![
-            Change::CreateTimeline(specs[0]),
-            Change::DeleteTimeline(timeline),
-        ])
+        let request = TimelineRequest {
+            tenant: spec.tenant,
+            consumer: Some(spec.consumer),
+            ..TimelineRequest::new(timeline)
+        };
+        plan_tombstone(catalog, request)
     };
     match client
         .get_catalog_client()

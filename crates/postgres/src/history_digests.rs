@@ -5,7 +5,7 @@
 //! the new one with its comments. Those then show which WAL the server had.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use walbroker_core::{Lsn, SegmentSize};
@@ -36,14 +36,9 @@ pub(crate) fn has_segment_digest(content: &str, segment: &[u8]) -> bool {
     content.contains(&format_comment(segment))
 }
 
-/// Replaces the digests in the history file `content` with those of the newest segments in
-/// `wal_directory` after which replay can end. An unreadable file gets none, which can only cause a
-/// refused link.
-pub(crate) fn replace_segment_digests(
-    content: &str,
-    wal_directory: &Path,
-    segment_size: SegmentSize,
-) -> String {
+/// Returns a comment for each of the newest segments in `wal_directory` after which replay can end.
+/// An unreadable file gets none, which can only cause a refused link.
+pub(crate) fn format_segment_digests(wal_directory: &Path, segment_size: SegmentSize) -> String {
     let entries = fs::read_dir(wal_directory).into_iter().flatten().flatten();
     let mut segments =
         Vec::from_iter(entries.filter_map(|entry| inspect_segment(entry.path(), segment_size)));
@@ -55,14 +50,10 @@ pub(crate) fn replace_segment_digests(
                 && next.start_lsn == segment.start_lsn + segment_size.to_bytes()
         })
     };
-    let comments = (segments.iter().rev())
+    (segments.iter().rev())
         .filter(|segment| !ends_inside_record(segment))
         .take(MAX_DIGEST_COUNT)
-        .flat_map(|segment| io::Result::Ok(format_comment(&fs::read(&segment.path)?)));
-    (content.lines())
-        .filter(|line| !line.starts_with(COMMENT_PREFIX))
-        .map(|line| format!("{line}\n"))
-        .chain(comments)
+        .filter_map(|segment| Some(format_comment(&fs::read(&segment.path).ok()?)))
         .collect()
 }
 

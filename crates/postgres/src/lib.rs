@@ -16,6 +16,7 @@ mod history;
 mod history_digests;
 mod ingest;
 mod lineage;
+mod link_owner;
 mod names;
 mod prefetch;
 mod promotion;

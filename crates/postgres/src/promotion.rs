@@ -18,6 +18,7 @@ use crate::PostgresError;
 use crate::ancestry::Ancestry;
 use crate::failover::check_catalog_writes;
 use crate::lineage::{Entry, Lineage, look_up_timeline};
+use crate::link_owner::{LinkOwner, plan_tombstone};
 use crate::names::SlotName;
 use crate::replication::SlotState;
 use crate::server::Server;
@@ -256,7 +257,10 @@ impl Successor<'_> {
             client.seal_timeline(newest.id).await?;
             let ancestry = Ancestry::load_from(client, predecessor, switch_lsn).await?;
             let start_lsn = self.verify_switch(server, &ancestry, switch_lsn).await?;
-            let plan_changes = |catalog: &Catalog| self.plan_changes(catalog, server, start_lsn);
+            let owner = LinkOwner::read_from(server, timeline).await?;
+            let plan_changes = |catalog: &Catalog| {
+                self.plan_changes(catalog, server, &owner, newest.id, start_lsn)
+            };
             client
                 .get_catalog_client()
                 .commit_changes(plan_changes)
@@ -321,6 +325,15 @@ impl Successor<'_> {
         let end_lsn = self.client.get_reader().get_commit_lsn(spec.id).await?;
         (_, server.flush_lsn) = server.connection.identify_system().await?;
         let has_slot = matches!(state, SlotState::Reserved(restart_lsn) if restart_lsn <= end_lsn);
+        let switch_lsn = server.history.0.last().map(|entry| entry.1);
+        if Some(end_lsn) <= switch_lsn
+            && let owner = LinkOwner::read_from(server, spec.id).await?
+            && owner.has_conflict(self.client).await?
+        {
+            // With this slot, the server's `ingest` could take the empty timeline.
+            self.slots.drop_slots(&[SlotName::Ingest(spec.id)]).await?;
+            return Err(PostgresError::NumberInUse(spec.id));
+        }
         let verification = async {
             // The comparison skips a complete segment that the server has removed. Without a slot,
             // nothing else shows that this server wrote it.
@@ -354,6 +367,8 @@ impl Successor<'_> {
         &self,
         catalog: &Catalog,
         server: &Server,
+        owner: &LinkOwner,
+        sealed_timeline: TimelineId,
         start_lsn: Lsn,
     ) -> Result<Vec<Change>, CatalogError> {
         let (mut changes, mut predecessor) = (Vec::new(), self.predecessor.id);
@@ -370,9 +385,20 @@ impl Successor<'_> {
                 node: None,
             }));
         }
+        let build_request = |timeline| TimelineRequest {
+            tenant: self.tenant,
+            segment_size: server.segment_size,
+            start_lsn,
+            consumer: Some(self.consumer),
+            ..TimelineRequest::new(timeline)
+        };
         let own_number = server.source.postgres_timeline;
         for number in predecessor.get_postgres_timeline() + 1..=own_number {
             let timeline = predecessor.with_postgres_timeline(number);
+            // An overlapping command has linked another server, which this one has not fenced.
+            if timeline > sealed_timeline && catalog.get_timeline(timeline).is_some() {
+                return Err(CatalogError::DuplicateTimeline(timeline));
+            }
             let is_in_history =
                 number == own_number || server.history.find_switch_lsn(number).is_some();
             let switch_lsn = server
@@ -396,14 +422,11 @@ impl Successor<'_> {
                 }
                 None => Change::DeleteTimeline(timeline),
             };
-            let specs = catalog.place_timelines(&[TimelineRequest {
-                tenant: self.tenant,
-                segment_size: server.segment_size,
-                start_lsn,
-                consumer: Some(self.consumer),
-                ..TimelineRequest::new(timeline)
-            }])?;
+            let specs = catalog.place_timelines(&[build_request(timeline)])?;
             changes.extend([Change::CreateTimeline(specs[0]), final_change]);
+        }
+        for marker in owner.get_markers() {
+            changes.extend(plan_tombstone(catalog, build_request(marker))?);
         }
         Ok(changes)
     }

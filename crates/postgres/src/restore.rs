@@ -12,7 +12,8 @@ use walbroker_core::{Lsn, TimelineId};
 use walbroker_remote_store::StoreError;
 
 use crate::ancestor_segments::write_ancestor_segments;
-use crate::history_digests::replace_segment_digests;
+use crate::history::History;
+use crate::history_digests::format_segment_digests;
 use crate::lineage::{Entry, Lineage, look_up_timeline};
 use crate::names::{parse_history_name, parse_timeline_number};
 use crate::promotion::{has_seal_promise, poll_seal_promise};
@@ -74,8 +75,7 @@ pub async fn read_wal_file(
     }
     if let Some(number) = parse_history_name(name) {
         let owner = timeline.with_postgres_timeline(number);
-        let content =
-            read_history_file(client, owner, &data_directory.join("pg_wal"), name).await?;
+        let content = read_history_file(client, owner, &data_directory.join("pg_wal")).await?;
         match content {
             Some(_) => record_history_request(data_directory, number),
             None => rename_abandoned_history(data_directory, name)?,
@@ -293,7 +293,6 @@ async fn read_history_file(
     client: &Client,
     timeline: TimelineId,
     wal_directory: &Path,
-    name: &str,
 ) -> Result<Option<Bytes>, PostgresError> {
     let spec = match look_up_timeline(client, timeline).await? {
         Entry::Live(spec) => spec,
@@ -304,15 +303,42 @@ async fn read_history_file(
     };
     let mut lineage = Lineage::default();
     lineage.load_ancestors(client, timeline).await?;
-    let mut content = lineage.build_history(timeline).to_string();
-    // Only the server knows the ancestors of a lineage's first timeline.
-    if content.is_empty()
-        && let Some(local) = read_optional_file(&wal_directory.join(name))?
-    {
-        content = String::from_utf8_lossy(&local).into_owned();
-    }
-    let content = replace_segment_digests(&content, wal_directory, spec.segment_size);
+    let mut history = lineage.build_history(timeline);
+    prepend_local_ancestors(
+        &mut history,
+        timeline.get_postgres_timeline(),
+        wal_directory,
+    )?;
+    let content = history.to_string() + &format_segment_digests(wal_directory, spec.segment_size);
     Ok((!content.is_empty()).then(|| content.into()))
+}
+
+/// Extends the `history` of timeline `number` by the ancestors that only the server's own files name:
+/// those before `init`, and deleted ones. `pg_rewind` compares two histories from their first entries.
+fn prepend_local_ancestors(
+    history: &mut History,
+    number: u32,
+    wal_directory: &Path,
+) -> Result<(), PostgresError> {
+    let oldest_entry = history.0.first().copied();
+    let numbers = Vec::from_iter(history.0.iter().map(|entry| entry.0).chain([number]));
+    for &number in &numbers {
+        let content = read_optional_file(&wal_directory.join(format!("{number:08X}.history")))?;
+        let local = History::parse(&String::from_utf8_lossy(&content.unwrap_or_default()));
+        let mut entries = local.unwrap_or_default().0;
+        // A later file without the oldest link is from an unlinked server.
+        if number != numbers[0] {
+            let index = entries
+                .iter()
+                .position(|&entry| Some(entry) == oldest_entry);
+            entries.truncate(index.unwrap_or(0));
+        }
+        if !entries.is_empty() {
+            history.0.splice(..0, entries);
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Checks that the server recovers into a later timeline that holds the segment `name` of `owner`,

@@ -32,6 +32,7 @@ const CONTINUATION_FLAG: u16 = 1;
 const SEGMENT_HEADER_FLAG: u16 = 2;
 
 const RECORD_ALIGNMENT: u64 = 8;
+const RECORD_HEADER_BYTES: u64 = 24;
 
 /// The offset of `xl_info` in a record. `xl_rmid` follows it.
 const RECORD_KIND_OFFSET: u64 = 16;
@@ -71,6 +72,15 @@ impl PageLayout {
         }
         lsn
     }
+}
+
+/// Returns the end of the header of the record that follows `lsn`.
+pub(crate) fn find_header_end(lsn: Lsn, page_bytes: u64, segment_size: SegmentSize) -> Lsn {
+    let layout = PageLayout {
+        page_bytes,
+        segment_size,
+    };
+    layout.find_record_end(lsn, RECORD_HEADER_BYTES)
 }
 
 /// Reads the fields of a timeline's WAL below `end_lsn`.

@@ -71,13 +71,12 @@ async fn standby_keeps_archiving_after_a_failover_and_a_restart() {
     fixture.insert_rows(1).await;
     let timeline = fixture.run_failover(&promoted).await;
     fixture.attach_primary(promoted, &timeline).await;
-    fixture.primary.run_query("CHECKPOINT").await.unwrap();
     fixture.insert_rows(1).await;
     wait_for_rows(&mut standby, 2).await;
     let history = read_archived_file(&standby, "00000002.history").await;
     assert!(history.starts_with(b"1\t"));
 
-    standby.run_query("CHECKPOINT").await.unwrap();
+    // The restart restores archived segments again.
     let condition = "count(*) = 0 FROM pg_ls_archive_statusdir() WHERE name LIKE '%.ready'";
     standby.wait_for_condition(condition).await.unwrap();
     crash_and_restart(&mut standby).await;

@@ -3,6 +3,7 @@
 use walbroker_core::Lsn;
 
 use super::fixture::*;
+use super::histories::rewind_first_primary;
 use super::ingestion::hide_segment;
 use super::operations::*;
 use super::promotions::recover_rows;
@@ -74,5 +75,18 @@ async fn known_issue_new_ingest_needs_the_store_after_a_crash_of_the_primary() {
     assert!(
         shows,
         "known issue no longer shows: a new ingest streams without reading trimmed WAL; remove it from the README and invert this test"
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn known_issue_rewind_fails_after_a_backup_without_the_history_file() {
+    let result = rewind_first_primary("none", 1).await;
+    let shows = result
+        .as_ref()
+        .is_err_and(|error| error.to_string().contains("could not find common ancestor"));
+    assert!(
+        shows,
+        "known issue no longer shows: pg_rewind returns {result:?}; remove it from the README and invert this test"
     );
 }

@@ -1,0 +1,61 @@
+//! History files of lineages that start after PostgreSQL timeline 1.
+
+use walbroker_harness::cluster::Signal;
+use walbroker_harness::postgres::read_output;
+
+use super::fixture::*;
+
+/// Starts a lineage at timeline 2, fails over `failover_count` times among standbys from base backups
+/// with `wal_method`, and returns the result of `pg_rewind` on the lineage's first primary.
+pub(super) async fn rewind_first_primary(
+    wal_method: &str,
+    failover_count: usize,
+) -> anyhow::Result<String> {
+    let mut fixture = Fixture::start().await;
+    let mut server = fixture.create_backup("recovery.signal").await;
+    server
+        .append_settings(
+            "wal_log_hints = on\nwal_keep_size = '64MB'\nwal_retrieve_retry_interval = '200ms'",
+        )
+        .unwrap();
+    complete_recovery(&mut server).await;
+    let timeline = fixture.run_init(&server, &["--independent"]).await;
+    fixture.attach_primary(server, &timeline).await;
+    let command = fixture.format_shell_command("restore-wal", "%f %p --timeout 90s");
+    let mut servers = Vec::new();
+    for index in 0..failover_count {
+        let name = format!("standby{index}");
+        let port = fixture.cluster.allocate_address().unwrap().port();
+        let mut standby = fixture
+            .primary
+            .create_backup(&name, port, wal_method)
+            .await
+            .unwrap();
+        standby
+            .append_settings(&format!("restore_command = {command}"))
+            .unwrap();
+        standby
+            .write_file(&format!("{name}/standby.signal"), b"")
+            .unwrap();
+        standby.start_server().await.unwrap();
+        servers.push(standby);
+    }
+    for server in &mut servers {
+        fixture.insert_rows(1).await;
+        fixture.run_failover(server).await;
+        std::mem::swap(&mut fixture.primary, server);
+        fixture.restart_ingest();
+    }
+    fixture.primary.run_query("CHECKPOINT").await.unwrap();
+    servers[0].stop_server(Signal::INT).await.unwrap();
+    let source_flag = format!("--source-server=port={}", fixture.primary.port);
+    let mut command = servers[0].build_command("pg_rewind");
+    command.args(["--no-sync", &source_flag, "--target-pgdata=backup"]);
+    read_output(&mut command).await
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn history_keeps_the_timelines_before_the_lineage() {
+    rewind_first_primary("stream", 2).await.unwrap();
+}
