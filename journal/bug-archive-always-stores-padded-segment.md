@@ -9,7 +9,7 @@ forever. walbroker's log is intact.
 
 **Fix.** After a miss, PostgreSQL opens the same name in `pg_wal`, and does not mark that file. So with this setting `restore-wal`
 syncs the padded segment there, and exits with 1. Replay and promotion still see every commit. It writes in place, because a WAL
-sender keeps the file open. A segment with a switch record counts as complete, and a history file is returned for archiving only once.
+sender keeps the file open. A segment with a switch record counts as complete, and a complete segment or history file is returned for archiving only once.
 The setting comes from `postgres -C`, once per start of the server.
 
 **Cost.** With this setting, nothing wakes the standby's WAL senders for an incomplete segment, so a cascading standby without its own

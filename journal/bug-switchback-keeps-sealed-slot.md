@@ -11,4 +11,5 @@ a former primary while it is a standby, so the manual names that slot.
 
 **Cost.** Two queries for each ancestor.
 
-**Test.** `postgres::slots::failover_to_a_former_primary_drops_its_old_slot`.
+**Test.** `postgres::slots::failover_to_a_former_primary_drops_its_old_slot`. The remainder is
+`known_issue_former_primary_keeps_its_slot_as_a_standby`.

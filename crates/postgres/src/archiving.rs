@@ -26,15 +26,20 @@ impl WalFile {
         data_directory: &Path,
     ) -> io::Result<bool> {
         let wal_directory = data_directory.join("pg_wal");
-        let may_change = match self {
-            Self::Complete(..) => false,
+        let is_withheld = match self {
+            // The server restores a segment again at each poll if its last record is incomplete.
+            Self::Complete(content, _) => {
+                output_path.ends_with("RECOVERYXLOG")
+                    && has_archive_status(&wal_directory, name)
+                    && fs::read(wal_directory.join(name)).is_ok_and(|local| local == *content)
+            }
             // The archive needs one copy of a history file, whose comments vary.
             _ if parse_history_name(name).is_some() => {
                 output_path.ends_with("RECOVERYHISTORY") && has_archive_status(&wal_directory, name)
             }
             _ => output_path.ends_with("RECOVERYXLOG"),
         };
-        if !may_change || !may_archive_in_recovery(data_directory) {
+        if !is_withheld || !may_archive_in_recovery(data_directory) {
             return Ok(false);
         }
         if let Self::Content(content) = self {

@@ -140,7 +140,7 @@ pub enum PostgresError {
     )]
     SealUnknown(TimelineId),
     #[error(
-        "synchronous_standby_names = '{setting}' lets the server confirm commits that no log node has: set it to '{name}' or '2 ({name}, STANDBY)', or set --pg-application-name to that of ingest"
+        "synchronous_standby_names = '{setting}' lets the server confirm commits that no log node has: set it to '{name}' or '2 ({name}, STANDBY)' with an application_name that only one standby sets, or set --pg-application-name to that of ingest"
     )]
     IngestNotRequired { setting: String, name: String },
     #[error("the standby's replay stands at LSN {}, before the confirmed LSN {}, so this command has sealed nothing: check its log and restore_command, which it does not run while it streams from primary_conninfo, and repeat the failover", format_lsn(*replay_lsn), format_lsn(*end_lsn))]

@@ -12,15 +12,17 @@ pub(crate) async fn check_standby_names(
         .query_row("SHOW synchronous_standby_names")
         .await?;
     let (setting, name) = (row.concat(), settings.pg_application_name.clone());
-    if !is_standby_required(&setting, &name) {
+    let cluster_name = connection.query_row("SHOW cluster_name").await?.concat();
+    if !is_standby_required(&setting, &name, &cluster_name) {
         return Err(PostgresError::IngestNotRequired { setting, name });
     }
     Ok(())
 }
 
 /// `setting` is `LIST` or `[FIRST | ANY] COUNT (LIST)`, which the server has validated. In each form,
-/// a wildcard or a name beyond `COUNT` can replace a disconnected standby.
-fn is_standby_required(setting: &str, name: &str) -> bool {
+/// a wildcard or a name beyond `COUNT` can replace a disconnected standby. So can a default name,
+/// which several standbys share: `walreceiver`, or the `cluster_name` that a base backup copies.
+fn is_standby_required(setting: &str, name: &str, cluster_name: &str) -> bool {
     let (required_count, list) = match split_unquoted(setting, &['(', ')'])[..] {
         [prefix, list, _] => {
             let digits = prefix.trim_matches(|character: char| !character.is_ascii_digit());
@@ -33,7 +35,10 @@ fn is_standby_required(setting: &str, name: &str) -> bool {
     for entry in entries.iter().map(|entry| entry.trim()) {
         let unquoted = entry.strip_prefix('"').and_then(|it| it.strip_suffix('"'));
         let entry = unquoted.unwrap_or(entry).replace("\"\"", "\"");
-        if entry == "*" {
+        if ["*", "walreceiver", cluster_name]
+            .iter()
+            .any(|shared| entry.eq_ignore_ascii_case(shared))
+        {
             return false;
         }
         other_count += usize::from(!entry.eq_ignore_ascii_case(name));
@@ -71,7 +76,7 @@ mod tests {
             ("ANY 2 (walbroker, first, second)", false),
         ] {
             assert_eq!(
-                is_standby_required(setting, "walbroker"),
+                is_standby_required(setting, "walbroker", "main"),
                 expected,
                 "{setting}"
             );

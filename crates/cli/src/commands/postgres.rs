@@ -131,7 +131,7 @@ struct MissingFile(String);
 
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "{0} can still change, so it is written to pg_wal, where archive_mode = always does not archive it"
+    "{0} is incomplete or already archived, so it stays in pg_wal, where archive_mode = always does not archive it"
 )]
 struct UnarchivedFile(String);
 

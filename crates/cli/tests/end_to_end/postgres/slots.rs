@@ -178,10 +178,8 @@ async fn failover_retains_wal_despite_the_idle_slot_of_an_earlier_attempt() {
     fixture.insert_rows(1).await;
 }
 
-#[tokio::test]
-#[ignore = "needs PostgreSQL"]
-async fn failover_to_a_former_primary_drops_its_old_slot() {
-    let mut fixture = Fixture::start().await;
+/// Replaces the stopped primary, and returns it as a standby of its successor.
+pub(super) async fn demote_primary(fixture: &mut Fixture) -> LocalPostgres {
     let mut server = fixture.start_standby("standby", "").await;
     let command = fixture.format_shell_command("restore-wal", "%f %p --timeout 90s");
     fixture.primary.stop_server(Signal::INT).await.unwrap();
@@ -194,6 +192,14 @@ async fn failover_to_a_former_primary_drops_its_old_slot() {
     server.append_settings(&settings).unwrap();
     server.write_file("primary/standby.signal", b"").unwrap();
     server.start_server().await.unwrap();
+    server
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_to_a_former_primary_drops_its_old_slot() {
+    let mut fixture = Fixture::start().await;
+    let server = demote_primary(&mut fixture).await;
     let timeline = fixture.run_failover(&server).await;
     assert_eq!(list_slots(&server).await, format!("walbroker_{timeline}"));
     fixture.attach_primary(server, &timeline).await;

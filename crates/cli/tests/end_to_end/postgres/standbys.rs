@@ -296,3 +296,17 @@ async fn standby_ahead_of_the_promoted_one_stops_and_follows_after_a_restart() {
     standby.start_server().await.unwrap();
     wait_for_rows(&mut standby, 150).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_refuses_a_synchronous_standby_name_that_is_a_default() {
+    let mut fixture = Fixture::start().await;
+    for name in ["walreceiver", "main"] {
+        let setting = format!("synchronous_standby_names = '2 (walbroker, {name})'");
+        let standby = fixture
+            .start_standby(name, &format!("{setting}\ncluster_name = 'main'"))
+            .await;
+        expect_failure(fixture.build_failover_command(&standby), &setting).await;
+    }
+    fixture.insert_rows(1).await;
+}
