@@ -31,6 +31,9 @@ const BUSY_PREFACE: &[u8; 8] = b"WALBRK1B";
 
 /// How much later than expected a log node may answer the preface.
 const PREFACE_MARGIN: Duration = Duration::from_millis(250);
+/// The time that a client waits before it uses gRPC through a silent proxy, without round trips.
+pub const PROXY_DETECTION_DELAY: Duration =
+    MAX_QUEUE_DURATION.saturating_add(PREFACE_MARGIN.saturating_mul(2));
 
 /// A connection during its handshake.
 pub(crate) type Handshake = Either<TcpStream, Box<TlsStream<TcpStream>>>;

@@ -1,8 +1,9 @@
 //! Observes a timeline by asking its nodes directly, so that it works while the broker is down.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use serde::Serialize;
 use tokio::time::timeout;
 use walbroker_client::{Client, ReplicaError};
@@ -15,7 +16,7 @@ use walbroker_core::protocol::{Refusal, ReplicaState};
 use walbroker_core::{Lsn, NodeId};
 use walbroker_proto::v1::GetNodeHealthRequest;
 use walbroker_proto::v1::node_health_client::NodeHealthClient;
-use walbroker_proto::{Identity, format_error_chain};
+use walbroker_proto::{Identity, PROXY_DETECTION_DELAY, format_error_chain};
 
 use crate::brokers::BrokerAddresses;
 use crate::health::{diagnose_own_certificate, query_fleet_health};
@@ -44,16 +45,20 @@ pub(super) async fn inspect_timeline(
     let page_server = (catalog.get_consumer_node(spec.consumer))
         .filter(|_| matches!(spec.consumer, ConsumerSpec::Shard(_)));
     let nodes = spec.membership.iter_nodes();
-    let query_state = |node| {
-        timeout(
-            node_timeout,
-            client.get_reader().get_replica_state(node, spec.id),
-        )
-    };
     let query_contact = |node| contact_node(client, spec, node, node_timeout);
-    let (states, contacts, applied_lsn, fleet) = tokio::join!(
-        join_all(nodes.clone().map(query_state)),
-        join_all(nodes.clone().chain(page_server).map(query_contact)),
+    let query_replica = |node| async move {
+        let mut state = pin!(client.get_reader().get_replica_state(node, spec.id));
+        let (mut result, contact) =
+            tokio::join!(timeout(node_timeout, &mut state), query_contact(node));
+        // A node that has answered only over gRPC may be behind a proxy.
+        if result.is_err() && matches!(contact, NodeContact::Reported(_)) {
+            result = timeout(PROXY_DETECTION_DELAY, state).await;
+        }
+        (result, contact)
+    };
+    let (answers, page_server_contact, applied_lsn, fleet) = tokio::join!(
+        join_all(nodes.clone().map(query_replica)),
+        OptionFuture::from(page_server.map(query_contact)),
         query_applied_lsn(client, spec, spec.start_lsn, node_timeout),
         timeout(node_timeout, query_fleet_health(client, brokers)),
     );
@@ -65,8 +70,8 @@ pub(super) async fn inspect_timeline(
         applied_lsn,
         ..TimelineObservation::default()
     };
-    let (mut contacts, mut replicas) = (contacts.into_iter(), Vec::new());
-    for ((node, result), mut contact) in nodes.zip(states).zip(&mut contacts) {
+    let mut replicas = Vec::new();
+    for (node, (result, mut contact)) in nodes.zip(answers) {
         if matches!(contact, NodeContact::Silent(_))
             && matches!(result, Ok(Ok(_) | Err(ReplicaError::Refused(_))))
         {
@@ -99,7 +104,7 @@ pub(super) async fn inspect_timeline(
         observation.replicas.insert(node, replica);
         replicas.push(ReplicaStatus { node, state, error });
     }
-    if let Some((node, contact)) = page_server.zip(contacts.next()) {
+    if let Some((node, contact)) = page_server.zip(page_server_contact) {
         observation.consumer_findings = diagnose_node(node, &contact);
         if let NodeContact::Reported(report) = &contact {
             observation.add_consumer_report(report, spec.id);
