@@ -96,7 +96,13 @@ impl<'a> Planner<'a> {
         for (&shard, &ShardServers { owner, .. }) in &self.shards {
             let is_draining = !self.is_active(owner) && self.get_reply(owner).is_some();
             if is_draining || self.monitor.must_replace_owner(shard, owner) {
+                // Such an owner still answers reads, and its peer may be unable to load the shard.
+                let is_serving = self.get_lag(shard, owner) != UNLOADED
+                    && self
+                        .get_reply(owner)
+                        .is_some_and(|reply| reply.has_store_failure);
                 match self.find_substitute(shard, owner) {
+                    Some(node) if is_serving && self.get_lag(shard, node) == UNLOADED => {}
                     Some(node) => _ = moves.insert(shard, node),
                     None => _ = orphans.insert(shard),
                 }

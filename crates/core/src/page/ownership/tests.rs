@@ -271,6 +271,21 @@ fn server_that_cannot_write_loses_its_shards_until_it_can() {
 }
 
 #[test]
+fn server_that_cannot_write_keeps_its_shards_until_a_peer_has_loaded_them() {
+    let mut fleet = Fleet::new(2);
+    let catalog = fleet.catalog.clone();
+    fleet.unwritable_servers = vec![0];
+    assert!((0..100).any(|_| {
+        fleet.run_rounds(1, |_, _| true);
+        fleet.move_count > 0
+    }));
+    let monitor = &mut fleet.monitors[1];
+    assert!(!monitor.plan_moves(&catalog).is_empty());
+    monitor.round.own_reply.lags.clear();
+    assert_eq!(monitor.plan_moves(&catalog), []);
+}
+
+#[test]
 fn store_outage_moves_no_shard_although_servers_notice_its_end_at_different_times() {
     let mut fleet = Fleet::new(3);
     for (unwritable_servers, round_count) in [(vec![0, 1, 2], 100), (vec![0], 7), (vec![], 20)] {
