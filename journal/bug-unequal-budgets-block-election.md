@@ -15,5 +15,7 @@ append takes two more hash lookups. Neither was measured.
 **Test.** `uncommitted_tail_fits_the_smallest_budget_of_its_members`.
 
 **Remainder.** The tail can precede the knowledge of the budget: that falls later, the small node joins later, or it has been
-silent since its peer started. The tail cannot be dropped, because the absent replica may have acknowledged it.
+silent since its peer started. The tail cannot be dropped, because the absent replica may have acknowledged it:
+the two live replicas have the same disks whether or not it did. Nor can the small one acknowledge without the tail, or the loss of the large
+disk would leave acknowledged bytes behind a hole. So an election must exceed the budget, or keep uncommitted bytes in the store, which was not built.
 `known_issue_tail_blocks_an_election_after_a_budget_falls_below_it` shows the first.

@@ -110,6 +110,7 @@ mod tests {
             grant_remaining_millis: None,
             exclusion: None,
             takeover: None,
+            signed_vote: Default::default(),
             alarm: None,
         };
         let generations = Arc::new([1, 2, 3].map(|node| (NodeId(node), Generation(1))).into());

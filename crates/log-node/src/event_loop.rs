@@ -101,6 +101,7 @@ impl EventLoop {
         } = identity;
         node.set_tenant_limits(settings.tenant_rate_limit.clone().unwrap_or_default());
         node.set_tail_seed(rand::random());
+        node.set_vote_key(rand::random());
         node.set_memory_budget(context.transport.get_memory_budget().clone());
         let options = node.get_session_options();
         let reporter = Some(Reporter {

@@ -93,6 +93,7 @@ impl Samples {
                 generation: Generation(counter),
                 partner: NodeId(node as u32),
             }),
+            signed_vote: Bytes::from_static(b"vote"),
             alarm: [Some(Alarm::LogLost), Some(Alarm::SegmentMismatch), None][(node % 3) as usize],
         }
     }
@@ -150,6 +151,7 @@ impl Samples {
                 writer,
                 candidacy,
                 history: history.clone(),
+                signed_votes: vec![Bytes::from_static(b"vote")],
             })),
             RequestBody::Append(Append {
                 membership_version,
@@ -382,6 +384,7 @@ impl Samples {
                     ],
                 }),
                 Response::PeerStatus(Box::new(PeerStatus {
+                    vote_key: Bytes::from_static(b"key"),
                     stored_generation: Generation(self.numbers[0]),
                     responsive_nodes: self.numbers.map(|number| NodeId(number as u32)).into(),
                     silent_nodes: vec![NodeId(self.numbers[1] as u32)],

@@ -176,6 +176,7 @@ async fn invalid_requests_are_refused_and_change_nothing() {
         writer: walbroker_core::WriterId(1),
         candidacy: Candidacy::Open,
         history: state.history.start_term(term, end_lsn),
+        signed_votes: Vec::new(),
     }));
     let send_append = async |term, lsn, byte_count| {
         let append = Append {

@@ -170,6 +170,7 @@ async fn loss_of_an_announced_commit_stops_the_timeline_until_it_is_repaired() {
         writer: WriterId(1),
         candidacy: Candidacy::Open,
         history: state.history.start_term(term, state.progress.flush_lsn),
+        signed_votes: Vec::new(),
     }));
     exchange_requests(vec![elected], |body| match body {
         ReplyBody::Flushed(_) => true,

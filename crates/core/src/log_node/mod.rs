@@ -335,6 +335,11 @@ impl LogNode {
             || (drain_duration >= MIN_DRAIN_DURATION && self.is_drained())
     }
 
+    /// Makes the node sign its votes with `key`, which is random and differs for each process.
+    pub fn set_vote_key(&mut self, key: [u8; 32]) {
+        self.context.vote_key = key.to_vec().into();
+    }
+
     /// Replaces the limits on what tenants append.
     pub fn set_tenant_limits(&mut self, limits: TenantLimits) {
         self.context.admission.tenants.limits = limits;

@@ -118,6 +118,8 @@ pub struct Elected {
     pub writer: WriterId,
     pub candidacy: Candidacy,
     pub history: TermHistory,
+    /// Optional. They confirm the election to a replica that cannot reach the voters.
+    pub signed_votes: Vec<Bytes>,
 }
 
 /// Adds `data` at `lsn`, answered by [`super::ReplyBody::Flushed`]. With empty `data` it only

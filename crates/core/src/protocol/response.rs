@@ -66,6 +66,8 @@ pub struct PeerStatus {
     pub silent_nodes: Vec<NodeId>,
     /// Disconnected or overdue, but not yet silent. Version 0.3.0 sends none.
     pub suspect_nodes: Vec<NodeId>,
+    /// Verifies the sender's [`ReplicaState::signed_vote`]. Version 0.4.0 sends none.
+    pub vote_key: Bytes,
 }
 
 /// How much backlog a lease holder can store in time.
@@ -163,6 +165,9 @@ pub struct ReplicaState {
     /// The catalog version that an external consumer's claim reflects. Version 0.4.0 sends none.
     #[serde(skip)]
     pub catalog_version: Option<u64>,
+    /// In a vote, its opaque form for [`super::Elected::signed_votes`]. Version 0.4.0 sends none.
+    #[serde(skip)]
+    pub signed_vote: Bytes,
 }
 
 impl ReplicaState {

@@ -105,6 +105,7 @@ mod tests {
             writer: WriterId(7),
             candidacy: Candidacy::Open,
             history: build_history(claimed),
+            signed_votes: Vec::new(),
         };
         confirm_election(&membership, &elected, &states).is_some()
     }

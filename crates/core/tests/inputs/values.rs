@@ -98,6 +98,7 @@ generate_with! { input:
     Bytes => vec![0; input.take_number(6, 512) as usize % 5000].into();
     Lsn => Self(input.take_number(6, 512));
     Vec<SegmentIndex> => (0..input.take_index(3)).map(|_| SegmentIndex(input.take_value())).collect();
+    Vec<Bytes> => (0..input.take_index(3)).map(|_| input.take_value()).collect();
     Term => Self(input.take_number(5, 1));
     LeaseEpoch => Self(input.take_number(4, 1));
     Generation => Self(input.take_number(2, 1).saturating_add(1));
@@ -115,7 +116,7 @@ generate_with! { input:
 generate_structs! {
     Request { timeline, body }
     Vote { membership_version, term, writer, candidacy }
-    Elected { membership_version, writer, candidacy, history }
+    Elected { membership_version, writer, candidacy, history, signed_votes }
     Append { membership_version, term, lsn, commit_lsn, data }
     Reserve { membership_version, term, lsn, first_end_lsn, end_lsn }
     Subscribe { epoch, lsn, term, max_copy_rate }
@@ -131,7 +132,7 @@ generate_structs! {
     ReplicaState {
         progress, membership_version, history, promise, writer_promise, witnessed_lsn, stream_epoch,
         is_streaming, is_writer_active, alarm, grant_remaining_millis, exclusion, takeover,
-        external_consumer, catalog_version
+        external_consumer, signed_vote, catalog_version
     }
     PeerFlushed { membership_version, term, checksum }
     RangeChecksum { start_lsn, end_lsn, start_checksum, end_checksum }

@@ -224,6 +224,7 @@ impl Replica {
             grant_remaining_millis: None,
             exclusion: None,
             takeover: None,
+            signed_vote: Default::default(),
             alarm: None,
         }
     }
@@ -288,6 +289,7 @@ impl Replication {
                         writer: id,
                         candidacy,
                         history: history.clone(),
+                        signed_votes: Vec::new(),
                     })
                     .ok()?;
                 disk.truncate_log();

@@ -125,6 +125,7 @@ impl FaultyClientProcess {
             writer,
             candidacy,
             history: self.history.clone(),
+            signed_votes: Vec::new(),
         }));
         match random.random_range(0..6) {
             0 => vec![vote],
@@ -178,6 +179,7 @@ fn draw_impersonation(random: &mut Random, state: &ReplicaState) -> Vec<RequestB
         writer: (state.writer_promise.writer).unwrap_or(WRITER_ID),
         candidacy: Candidacy::TailRecovery,
         history: state.history.clone(),
+        signed_votes: Vec::new(),
     }));
     let append = RequestBody::Append(Append {
         membership_version: state.membership_version,

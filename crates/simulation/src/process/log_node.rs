@@ -77,6 +77,9 @@ impl LogNodeProcess {
         };
         let mut node =
             recover(environment.now, settings, startup, &catalog).expect("stored metadata");
+        let mut vote_key = [id.0 as u8; 32];
+        vote_key[..8].copy_from_slice(&incarnation.boot_count.to_le_bytes());
+        node.set_vote_key(vote_key);
         if verification != DiskVerification::Verified {
             let disk = world.get_disk_mut(id);
             disk.unsynced_batch = node.poll_write_batch().expect("a new generation is stored");

@@ -224,19 +224,43 @@ fn replica_completes_an_interrupted_seal_beside_an_active_writer() {
     }
 }
 
-#[test]
-fn known_issue_election_needs_a_link_between_two_replicas() {
-    let mut simulation = start_scenario(0);
+/// Opens a writer on two members without a link, of which the first has `tail_bytes` more.
+fn open_without_peer_link(seed: u64, tail_bytes: u64) -> Simulation {
+    let [first, second, third] = MEMBERS;
+    let mut simulation = start_scenario(seed);
     simulation.commit_bytes(100);
-    simulation.stop_node(MEMBERS[2], Shutdown::Crash);
-    for (from, to) in [(MEMBERS[0], MEMBERS[1]), (MEMBERS[1], MEMBERS[0])] {
+    simulation.run_seconds(1);
+    simulation.stop_node(third, Shutdown::Crash);
+    for (from, to) in [(first, second), (second, first), (WRITER, second)] {
         simulation.add_fault(Fault::Cut { from, to });
     }
-    simulation.open_timeline(WRITER, TIMELINE);
+    if tail_bytes > 0 {
+        simulation.append_bytes(WRITER, TIMELINE, tail_bytes);
+    }
+    simulation.run_seconds(1 + seed % 2 * 20);
+    simulation.open_timeline(RIVAL_WRITER, TIMELINE);
+    simulation
+}
+
+#[test]
+fn writer_opens_on_two_replicas_without_a_link() {
+    for seed in 0..20 {
+        println!("seed {seed}");
+        let mut simulation = open_without_peer_link(seed, 0);
+        simulation.wait_until(5, |it| it.get_count("writer.Opened") == 2);
+        simulation.append_bytes(RIVAL_WRITER, TIMELINE, 50);
+        simulation.wait_until(1, |it| it.get_committed_lsn(TIMELINE) == Lsn(150));
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn known_issue_election_needs_a_link_between_two_unequal_replicas() {
+    let mut simulation = open_without_peer_link(0, 10);
     simulation.run_seconds(30);
     let shows = simulation.get_count("writer.Opened") == 1;
     assert!(
         shows,
-        "known issue no longer shows: no writer opens on two replicas that cannot reach each other; remove it from the README and invert this test"
+        "known issue no longer shows: no writer opens on two unequal replicas that cannot reach each other; remove it from the README and invert this test"
     );
 }

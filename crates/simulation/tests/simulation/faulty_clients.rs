@@ -74,6 +74,7 @@ pub(crate) fn build_faulty_election(candidacy: Candidacy, end_lsn: Lsn) -> Reque
         candidacy,
         history: (TermHistory::default().start_term(Term(1), Lsn(0)))
             .start_term(FAULTY_TERM, end_lsn),
+        signed_votes: Vec::new(),
     }))
 }
 
@@ -151,6 +152,7 @@ fn elected_client_cannot_replace_acknowledged_bytes_on_a_lagging_replica() {
         candidacy: Candidacy::Open,
         history: (TermHistory::default().start_term(Term(1), Lsn(0)))
             .start_term(FAULTY_TERM, end_lsn),
+        signed_votes: Vec::new(),
     };
     // The append waits behind the announcement, and so precedes the replica's fetch.
     simulation.send_faulty_request(TIMELINE, RequestBody::Elected(Box::new(elected)));

@@ -10,9 +10,9 @@ use crate::log_node::record_cache::ENTRY_OVERHEAD_BYTES;
 use crate::protocol::{
     Append, Candidacy, Elected, Refusal, ReplicaState, RequestBody, RequestTag, TermPromise, Vote,
 };
-use crate::rules::{confirm_election, find_followed_history};
+use crate::rules::{confirm_election, find_followed_history, is_promised};
 use crate::timeouts::CONFIRMATION_TIMEOUT;
-use crate::{Instant, NodeId, Term};
+use crate::{Instant, Membership, NodeId, Term};
 
 /// How long a confirmation by a quorum waits for an objection from a silent remaining member.
 const LAST_ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
@@ -219,6 +219,20 @@ impl Replica {
         } else {
             self.record_answer(context, peer, state);
             self.review_election(context);
+        }
+    }
+
+    /// Takes the votes in `elected` as the answers of the peers that have given none.
+    pub(super) fn record_forwarded_votes(&mut self, context: &mut Context, elected: &Elected) {
+        for vote in elected.signed_votes.iter().take(Membership::MAX_NODE_COUNT) {
+            if let Some((peer, state)) = self.verify_vote(context, vote)
+                && let Some(pending) = &mut self.election
+                && is_promised(state.promise, &pending.elected)
+                && pending.find_answer(peer).is_none()
+            {
+                pending.answers.push((peer, Answer::State(state)));
+                self.review_election(context);
+            }
         }
     }
 

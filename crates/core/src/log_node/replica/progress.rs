@@ -46,6 +46,7 @@ impl Replica {
                 .then_some(context.catalog_version.0),
             is_streaming: self.streams.is_leased(),
             is_writer_active: self.get_writer_absence(context).is_none(),
+            signed_vote: Default::default(),
             alarm: self.alarm,
             exclusion: context.find_exclusion(&self.spec.membership),
             takeover: self.get_extended_takeover(context),

@@ -43,8 +43,9 @@ impl Replica {
         self.update_acceptor(context, |acceptor| acceptor.grant_vote(vote))?;
         self.record_election_activity(context, vote.candidacy);
         let proven_lsn = self.get_proven_lsn();
+        let signed_vote = self.sign_vote(context).unwrap_or_default();
         self.send_state(context, session, |mut state| {
-            state.witnessed_lsn = proven_lsn;
+            (state.witnessed_lsn, state.signed_vote) = (proven_lsn, signed_vote);
             ReplyBody::Voted(state)
         });
         if !is_recovery {
@@ -75,6 +76,7 @@ impl Replica {
         let is_followed = term == self.acceptor.history.get_term() && is_promised(promise, elected);
         if term >= promise.term && !is_followed {
             self.start_confirmation(context, session, elected.clone());
+            self.record_forwarded_votes(context, elected);
             return Ok(());
         }
         self.follow_election(context, session, elected)

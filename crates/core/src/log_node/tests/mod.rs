@@ -9,6 +9,7 @@ mod exclusion;
 mod fixture;
 mod hung_store;
 mod impersonation;
+mod signed_votes;
 mod silent_writer;
 mod slow_writes;
 mod states;

@@ -3,7 +3,7 @@
 use super::{Phase, Replica, TimelineWriter, Unanimity};
 use crate::protocol::{Candidacy, ReplicaState};
 use crate::writer::{Context, WriterError};
-use crate::{Lsn, Term};
+use crate::{Lsn, Membership, Term};
 
 /// A voter can witness the commits of a later term, so one election whose best log is too short
 /// does not prove a loss. The next election meets that term.
@@ -18,6 +18,7 @@ impl TimelineWriter {
             witnessed_lsn: self.commit_lsn,
         };
         self.unanimity = Unanimity::NoVote;
+        self.signed_votes.clear();
         self.reset_replicas(context);
     }
 
@@ -47,6 +48,12 @@ impl TimelineWriter {
             return Ok(());
         };
         self.replicas[index].refusal = None;
+        if !vote.signed_vote.is_empty() && !self.signed_votes.contains(&vote.signed_vote) {
+            // A slice would keep its whole receive buffer in memory.
+            self.signed_votes
+                .insert(0, vote.signed_vote.to_vec().into());
+            self.signed_votes.truncate(Membership::MAX_NODE_COUNT);
+        }
         *witnessed_lsn = vote.witnessed_lsn.max(*witnessed_lsn);
         let best = match best_vote {
             Some(best) if best.get_position() >= vote.get_position() => best,

@@ -32,6 +32,7 @@ impl Confirmation {
                     writer: WriterId(writer as u64),
                     candidacy: Candidacy::Open,
                     history: source.history.start_term(Term(term), Lsn(length as u64)),
+                    signed_votes: Vec::new(),
                 };
                 let is_confirmed = (0..1u8 << states.len()).any(|mask| {
                     let answers = Vec::from_iter(

@@ -16,7 +16,7 @@ use crate::v1::{self, log_request};
 convert_structs! {
     Request => v1::LogRequest { timeline, body }
     Vote => log_request::Vote { membership_version, term, writer, candidacy }
-    Elected => log_request::Elected { membership_version, writer, candidacy, history }
+    Elected => log_request::Elected { membership_version, writer, candidacy, history, signed_votes }
     Append => log_request::Append { membership_version, term, lsn, commit_lsn, data }
     Reserve => log_request::Reserve { membership_version, term, lsn, first_end_lsn, end_lsn }
     Subscribe => log_request::Subscribe { epoch, lsn, term, max_copy_rate }

@@ -14,7 +14,7 @@ use crate::v1::{self, log_replica_state};
 
 convert_structs! {
     Heartbeat => log_response::Heartbeat { load, is_draining, incarnation, is_recovering, is_idle, upload_limit, accepts_flushed }
-    PeerStatus => log_response::PeerStatus { stored_generation, responsive_nodes, silent_nodes, suspect_nodes }
+    PeerStatus => log_response::PeerStatus { stored_generation, responsive_nodes, silent_nodes, suspect_nodes, vote_key }
     Exclusion => v1::LogExclusion { node, generation, partner }
     UploadLimit => log_response::UploadLimit { backlog_bytes, upload_millis }
     Flushed => log_response::Flushed { term, flush_lsn, membership_version }
@@ -30,7 +30,7 @@ convert_structs! {
     ReplicaState => v1::LogReplicaState {
         progress, membership_version, history, promise, writer_promise, witnessed_lsn,
         stream_epoch, is_streaming, is_writer_active, alarm, grant_remaining_millis, exclusion,
-        takeover, external_consumer, catalog_version
+        takeover, external_consumer, signed_vote, catalog_version
     }
 }
 
