@@ -1,6 +1,7 @@
 //! Every decision of a log node: replication, catch-up, streaming, leases, uploads and trimming.
 
 mod absence;
+mod acknowledgement_queue;
 mod actions;
 mod admission;
 mod catalog;
@@ -166,6 +167,7 @@ impl LogNode {
         for output in batch.outputs {
             self.context.emit_output(output);
         }
+        (self.context).send_acknowledgements(acknowledgement_queue::MAX_PEERS_PER_SYNC);
         (self.replicas).update_each(&batch.replicas, |replica| {
             replica.handle_synced(&mut self.context)
         });
