@@ -3,7 +3,9 @@
 use std::time::{Duration, Instant};
 
 use walbroker_client::Client;
-use walbroker_core::catalog::{Catalog, ConsumerSpec, TimelineRequest, TimelineSpec};
+use walbroker_core::catalog::{
+    Catalog, ConsumerSpec, MAX_POSTGRES_TIMELINE, TimelineRequest, TimelineSpec,
+};
 use walbroker_core::{Lsn, TimelineId};
 use walbroker_proto::Identity;
 
@@ -43,6 +45,10 @@ pub async fn fail_over(
 ) -> Result<(TimelineSpec, bool), PostgresError> {
     require_administrator(client)?;
     let spec = client.find_timeline(timeline).await?;
+    let number = timeline.get_postgres_timeline();
+    if spec.is_postgres() && number >= MAX_POSTGRES_TIMELINE {
+        return Err(PostgresError::TimelineNumber(number + 1));
+    }
     let mut session = Connection::open_session(standby, database).await?;
     let cleanup_command = session
         .query_row("SHOW archive_cleanup_command")

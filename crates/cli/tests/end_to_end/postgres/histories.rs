@@ -4,6 +4,7 @@ use walbroker_harness::cluster::Signal;
 use walbroker_harness::postgres::read_output;
 
 use super::fixture::*;
+use crate::support::expect_failure;
 
 /// Starts a lineage at timeline 2, fails over `failover_count` times among standbys from base backups
 /// with `wal_method`, and returns the result of `pg_rewind` on the lineage's first primary.
@@ -58,4 +59,25 @@ pub(super) async fn rewind_first_primary(
 #[ignore = "needs PostgreSQL"]
 async fn history_keeps_the_timelines_before_the_lineage() {
     rewind_first_primary("stream", 2).await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_from_the_highest_timeline_number_seals_nothing() {
+    let mut fixture = Fixture::start().await;
+    let mut server = start_primary(&mut fixture.cluster, "renumbered").await;
+    server.stop_server(Signal::INT).await.unwrap();
+    let mut command = server.build_command("pg_resetwal");
+    command.args(["--next-wal-file=0000FFFF0000000000000100", "primary"]);
+    read_output(&mut command).await.unwrap();
+    server.start_server().await.unwrap();
+    let timeline = fixture.run_init(&server, &[]).await;
+    fixture.attach_primary(server, &timeline).await;
+    let standby = fixture.start_standby("standby", "").await;
+    expect_failure(fixture.build_failover_command(&standby), "above the limit").await;
+    fixture
+        .primary
+        .run_query("CREATE TABLE items ()")
+        .await
+        .unwrap();
 }
