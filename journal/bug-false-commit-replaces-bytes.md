@@ -20,6 +20,8 @@ state replaces a lost acknowledgement. No client changes. The simulation's check
 
 **Its cost.** Two more messages for each replica and sync. On `reference-fleet` for 20 s, on one machine with 32 vCPUs, in three runs before and after: the log nodes use
 16.4 to 18.9 cores instead of 13.1 to 13.6. Commit p99 is 46 to 232 ms instead of 30 to 42, and delivery p99 12 to 32 ms instead of 9 to 10. In the worst run the host withheld processors.
+There, `rack-loss` then had four late commits and a stall p99 of 1.9 s, and `rack-bounce` caught up in 48 s. Each sync now writes to at most 16 peers, which can delay
+a delivery by up to 100 ms. In one run each, no promise is then broken, the stall p99 is 154 ms (19 before both changes), and the catch-up takes 6.9 s (2.8).
 Two replicas must reach each other for a delivery, and not only for an election. After a lost acknowledgement, a replica's commit waits up to 0.5 s.
 
 **Remainder.** Version 0.4.0 acknowledges only to the writer, so a replica believes the writer until all members of its timeline are upgraded.
