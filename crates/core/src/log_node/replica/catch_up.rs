@@ -97,8 +97,11 @@ impl Replica {
 
     fn build_fetch(&self, context: &Context, donor: NodeId) -> Fetch {
         let end_lsn = self.find_fetch_lsn(donor);
+        // The tail of a single peer may be one that this replica's limits have refused.
+        let acknowledged_lsn =
+            (self.spec.membership).get_quorum_value(|node| self.quorum.get_flush_lsn(node));
         let max_bytes = (self.get_lag_bytes().saturating_add(FETCH_SLACK_BYTES))
-            .max(self.quorum.get_flush_lsn(donor) - self.acceptor.end_lsn)
+            .max(acknowledged_lsn - self.acceptor.end_lsn)
             .min(self.get_available_bytes(context))
             .saturating_add(self.acceptor.end_lsn - end_lsn)
             .min(MAX_CHUNK_BYTES as u64);
