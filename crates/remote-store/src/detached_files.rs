@@ -210,3 +210,66 @@ impl DetachedFiles {
         StoreError::Io { path, cause }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use walbroker_core::Generation;
+
+    use super::*;
+    use crate::keys::format_tail_key;
+    use crate::{StoreSettings, initialize_cluster};
+
+    #[tokio::test]
+    async fn segment_that_begins_in_a_tail_object_is_complete_after_a_restart() {
+        let [store_directory, directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let store = RemoteStore::open(&StoreSettings::from_directory(&store_directory)).unwrap();
+        initialize_cluster(&store).await.unwrap();
+        let data = Bytes::from_iter((0..2048).map(|_| rand::random::<u8>()));
+        let (node, timeline) = (NodeId(1), 1.into());
+        let tail = TailId {
+            generation: Generation(1),
+            boot_count: 1,
+            sequence: 1,
+        };
+        let payload = [&[0; 50], &data[..100]].concat().into();
+        store
+            .put_tail(node, tail, payload, Vec::new())
+            .await
+            .unwrap();
+        let segments = DetachedSegments {
+            timeline,
+            segment_size: 1024.try_into().unwrap(),
+            range: Lsn(1024)..Lsn(3072),
+            tail_parts: vec![(tail, 50..150)],
+            disk_lsn: Lsn(1124),
+            uploaded_lsn: Lsn(3072),
+            history: Default::default(),
+            catalog_version: Default::default(),
+        };
+        let open_files = || DetachedFiles::open(directory.path()).unwrap();
+        open_files()
+            .add_segments(segments, data.slice(100..))
+            .unwrap();
+        fs::write(directory.path().join("detached/1.data"), "interrupted").unwrap();
+        let files = open_files();
+        assert_eq!((files.get_byte_count(), files.has_tail(tail)), (1948, true));
+        let file = &files.list_files()[0];
+        let read_segment = |index| files.read_segment(&store, node, file, SegmentIndex(index));
+        assert_eq!(read_segment(1).await.unwrap(), data[..1024]);
+        assert_eq!(read_segment(2).await.unwrap(), data[1024..]);
+
+        store
+            .send_delete(&format_tail_key(node, tail))
+            .await
+            .unwrap();
+        assert!(read_segment(1).await.is_err());
+        store
+            .upload_segment(timeline, SegmentIndex(1), data.slice(..1024))
+            .await
+            .unwrap();
+        assert_eq!(read_segment(1).await.unwrap(), data[..1024]);
+        files.remove_file(file).unwrap();
+        assert_eq!((files.get_byte_count(), files.has_tail(tail)), (0, false));
+        assert_eq!(fs::read_dir(&files.directory).unwrap().count(), 0);
+    }
+}
