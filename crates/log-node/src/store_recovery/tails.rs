@@ -2,13 +2,14 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use walbroker_core::NodeId;
-use walbroker_core::log_node::{TailSubstitution, list_stored_replicas};
+use walbroker_core::log_node::{TailIndex, TailSubstitution, list_stored_replicas};
 use walbroker_core::storage::{StoredState, TailId};
-use walbroker_remote_store::keys::{format_tail_prefix, parse_tail_key};
-use walbroker_remote_store::{RemoteStore, retry_transient};
+use walbroker_core::{Lsn, NodeId, TimelineId};
+use walbroker_remote_store::keys::{TAILS_PREFIX, format_tail_prefix, parse_tail_key};
+use walbroker_remote_store::{RemoteStore, StoreError, StoredObject, retry_transient};
 
 use super::{MAX_PARALLEL_REQUESTS, has_intact_object};
 
@@ -54,17 +55,7 @@ pub(super) async fn inspect_tails(
         .iter()
         .filter_map(|object| Some(parse_tail_key(&object.key)?.1));
     let mut indexes = stream::iter(listed_tails.filter(|tail| !lost_tails.contains(tail)))
-        .map(async |tail| {
-            let index = Cell::new(None);
-            let read_index = async || {
-                store
-                    .read_tail_index(node, tail)
-                    .await
-                    .map(|it| index.set(it))
-            };
-            has_intact_object(store, &listing, read_index).await?;
-            anyhow::Ok((tail, index.take()))
-        })
+        .map(async |tail| anyhow::Ok((tail, find_index(store, &listing, node, tail).await?)))
         .buffered(MAX_PARALLEL_REQUESTS);
     while let Some((tail, index)) = indexes.try_next().await? {
         if let Some(index) = index {
@@ -72,5 +63,104 @@ pub(super) async fn inspect_tails(
             substitution.add_source(tail, index);
         }
     }
+    import_extents(store, node, stored, &mut substitution, &mut intact_tails).await?;
     Ok((substitution, intact_tails))
+}
+
+/// Returns `None` if the object is missing or corrupt, or has no index.
+async fn find_index(
+    store: &RemoteStore,
+    listing: &[StoredObject],
+    node: NodeId,
+    tail: TailId,
+) -> Result<Option<TailIndex>, StoreError> {
+    let index = Cell::new(None);
+    let read_index = async || {
+        store
+            .read_tail_index(node, tail)
+            .await
+            .map(|it| index.set(it))
+    };
+    has_intact_object(store, listing, read_index).await?;
+    Ok(index.take())
+}
+
+/// Copies the bytes that are still lost from other nodes' objects to new ones of `node`. A former
+/// member deletes its restored objects as soon as it starts.
+async fn import_extents(
+    store: &RemoteStore,
+    node: NodeId,
+    stored: &StoredState,
+    substitution: &mut TailSubstitution,
+    intact_tails: &mut BTreeSet<TailId>,
+) -> anyhow::Result<()> {
+    let mut lost_extents = list_lost_extents(stored, substitution, intact_tails)?;
+    let listing = retry_transient(|| store.list_objects(TAILS_PREFIX)).await?;
+    let sources = listing
+        .iter()
+        .filter_map(|object| parse_tail_key(&object.key));
+    let mut indexes = stream::iter(sources.filter(|&(owner, _)| owner != node))
+        .map(async |(owner, tail)| {
+            anyhow::Ok((owner, tail, find_index(store, &listing, owner, tail).await?))
+        })
+        .buffer_unordered(MAX_PARALLEL_REQUESTS);
+    while !lost_extents.is_empty()
+        && let Some((owner, source, index)) = indexes.try_next().await?
+    {
+        let (mut data, mut copy_index, mut copy) = (Vec::new(), TailIndex::new(), None);
+        let mut end_offset = 0;
+        for (timeline, range) in index.unwrap_or_default() {
+            let offsets = end_offset..end_offset + (range.end - range.start);
+            end_offset = offsets.end;
+            let mut extents = timeline
+                .and_then(|id| lost_extents.get(&id))
+                .into_iter()
+                .flatten();
+            let Some((_, lost_tail)) =
+                extents.find(|(lost, _)| lost.start < range.end && range.start < lost.end)
+            else {
+                continue;
+            };
+            match retry_transient(|| store.read_tail_range(owner, source, offsets.clone())).await {
+                Err(StoreError::Corrupt { .. }) => continue,
+                result => data.extend_from_slice(&result?),
+            }
+            copy_index.push((timeline, range));
+            copy = Some(TailId {
+                sequence: rand::random(),
+                ..*lost_tail
+            });
+        }
+        if let Some(copy) = copy {
+            let data = bytes::Bytes::from(data);
+            retry_transient(|| store.put_tail(node, copy, data.clone(), copy_index.clone()))
+                .await?;
+            intact_tails.insert(copy);
+            substitution.add_source(copy, copy_index);
+            lost_extents = list_lost_extents(stored, substitution, intact_tails)?;
+        }
+    }
+    Ok(())
+}
+
+type LostExtents = BTreeMap<TimelineId, Vec<(Range<Lsn>, TailId)>>;
+
+fn list_lost_extents(
+    stored: &StoredState,
+    substitution: &TailSubstitution,
+    intact_tails: &BTreeSet<TailId>,
+) -> anyhow::Result<LostExtents> {
+    let (mut stored, mut lost_extents) = (stored.clone(), LostExtents::new());
+    substitution.replace_extents(&mut stored)?;
+    for replica in list_stored_replicas(&stored)? {
+        for (range, tail, _) in replica.extents {
+            if !intact_tails.contains(&tail) {
+                lost_extents
+                    .entry(replica.spec.id)
+                    .or_default()
+                    .push((range, tail));
+            }
+        }
+    }
+    Ok(lost_extents)
 }

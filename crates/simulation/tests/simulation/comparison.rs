@@ -128,21 +128,6 @@ fn restore_lost_segment(mut simulation: Simulation, end_lsn: Lsn) {
 }
 
 #[test]
-fn replica_that_has_moved_away_while_down_stores_a_lost_segment_again() {
-    for (mut simulation, end_lsn) in start_scenarios() {
-        simulation.begin_move(ABSENT_NODE);
-        simulation.wait_until(30, |simulation| {
-            !simulation
-                .get_spec(TIMELINE)
-                .membership
-                .contains(ABSENT_NODE)
-        });
-        simulation.start_node(ABSENT_NODE);
-        restore_lost_segment(simulation, end_lsn);
-    }
-}
-
-#[test]
 fn catch_up_waits_for_a_slow_store_only_until_commits_need_the_replica() {
     let mut simulation = start_scenario(0);
     trim_beside_absent_node(&mut simulation, 2);

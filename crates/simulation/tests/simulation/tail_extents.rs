@@ -70,3 +70,25 @@ fn extent_that_no_peer_supplies_does_not_block_the_repair_of_its_object() {
     });
     simulation.check_recovery();
 }
+
+#[test]
+fn known_issue_range_that_every_replica_has_lost_blocks_a_move() {
+    let mut simulation = crate::disk_pressure::start_with_offloaded_tails();
+    simulation.set_disk_budget(64 * SEGMENT_BYTES);
+    // The bytes leave the record caches.
+    simulation.run_seconds(10);
+    MEMBERS
+        .into_iter()
+        .for_each(|node| simulation.lose_tails(node));
+    simulation.begin_move(MEMBERS[0]);
+    simulation.run_seconds(60);
+    let shows = !simulation
+        .get_spec(TIMELINE)
+        .membership
+        .members
+        .contains(&SPARE_NODE);
+    assert!(
+        shows,
+        "known issue no longer shows: a move ends despite a lost extent; remove it from the README and invert this test"
+    );
+}

@@ -418,6 +418,28 @@ async fn bytes_rewritten_after_the_upgrade_are_recovered_from_tail_objects_witho
     expect_complete_recovery(cluster, logs).await;
 }
 
+#[tokio::test]
+async fn lost_extents_are_recovered_from_the_tail_objects_of_a_former_member() {
+    let (cluster, store, logs) = restore_backup_after_rewrite(false).await;
+    let remote = RemoteStore::open(&cluster.get_store_settings()).unwrap();
+    for object in remote.list_objects(TAILS_PREFIX).await.unwrap() {
+        if let Some((node, tail)) = parse_tail_key(&object.key) {
+            let index = remote.read_tail_index(node, tail).await.unwrap().unwrap();
+            let byte_count = index.iter().map(|(_, range)| range.end - range.start).sum();
+            let data = remote
+                .read_tail_range(node, tail, 0..byte_count)
+                .await
+                .unwrap();
+            remote
+                .put_tail(NodeId(node.0 + 3), tail, data, index)
+                .await
+                .unwrap();
+            std::fs::remove_file(store.join(&object.key)).unwrap();
+        }
+    }
+    expect_complete_recovery(cluster, logs).await;
+}
+
 async fn expect_complete_recovery(mut cluster: TestCluster, logs: Vec<Log>) {
     for report in recover_twice(&cluster, &LOG_NODES).await {
         assert!(report.contains("no committed byte"), "{report}");
