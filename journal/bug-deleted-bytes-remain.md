@@ -14,7 +14,6 @@ request across restarts.
 also fills new log files in place of the recycled ones. Passes are 10 minutes apart, and a restart begins one again. A replica
 move causes one too.
 
-**What remains.** A deletion under an earlier release is covered only by the next pass. Freed blocks of the device are not
-overwritten.
+**What remains.** Freed blocks of the device are not overwritten.
 
 **Tests.** `deleted_bytes_leave_every_file_across_restarts_and_other_bytes_stay`.

@@ -12,11 +12,14 @@ use crate::StoreError;
 use crate::block::FileId;
 use crate::compactor::Compactor;
 use crate::directory::Directory;
+use crate::manifest::MANIFEST_NAME;
 use crate::merger::Merger;
 use crate::shared::Shared;
 
 /// It exists from before a checkpoint forgets a deletion until a pass has covered that deletion.
 const FLAG_NAME: &str = "erasure";
+/// A directory without it may hold deletions of a release that wrote no [`FLAG_NAME`].
+const TRACKING_NAME: &str = "erasure-tracking";
 /// A busy log leaves its current file by itself within this time.
 const START_DELAY: Duration = Duration::from_secs(30);
 const FILE_INTERVAL: Duration = Duration::from_secs(10);
@@ -35,7 +38,13 @@ impl Directory {
     pub(crate) fn has_erasure_flag(&self) -> Result<bool, StoreError> {
         let files = (self.file_system.list_files(&self.path))
             .map_err(|error| StoreError::from_io("list", &self.path, error))?;
-        Ok(files.iter().any(|(name, _)| name == FLAG_NAME))
+        let has_file = |expected| files.iter().any(|(name, _)| name == expected);
+        Ok(has_file(FLAG_NAME) || (has_file(MANIFEST_NAME) && !has_file(TRACKING_NAME)))
+    }
+
+    /// Records that no deletion awaits a pass unless [`FLAG_NAME`] or the log shows it.
+    pub(crate) fn begin_erasure_tracking(&self) -> Result<(), StoreError> {
+        self.replace_file(TRACKING_NAME, b"enabled")
     }
 }
 
@@ -66,6 +75,7 @@ impl Compactor {
     fn finish_erasure(&mut self) -> Result<(), StoreError> {
         if !self.shared.state.lock().index.has_deletion {
             let directory = &self.shared.directory;
+            directory.begin_erasure_tracking()?;
             self.has_erasure_flag = false;
             directory.remove_path(&directory.path.join(FLAG_NAME))?;
         }

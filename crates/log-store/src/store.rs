@@ -187,6 +187,10 @@ impl LogStore {
         self.shared.state.lock().check_failure()?;
         let identity = encode_envelope(self.shared.identity, |content| content);
         let result = (self.shared.directory.replace_file(IDENTITY_NAME, &identity))
+            .and_then(|()| match self.incarnation.boot_count {
+                0 => self.shared.directory.begin_erasure_tracking(),
+                _ => Ok(()),
+            })
             .and_then(|()| self.begin_boot(generation))
             .and_then(|()| self.commit_batch(&operations, || {}))
             // Once the flag is gone, corruption of this batch must not pass for a torn write.

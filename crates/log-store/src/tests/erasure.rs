@@ -17,6 +17,31 @@ fn has_payload(fixture: &Fixture) -> bool {
 
 #[test]
 fn deleted_bytes_leave_every_file_across_restarts_and_other_bytes_stay() {
+    assert_erasure(|_| {});
+}
+
+#[test]
+fn deletion_under_an_earlier_release_is_erased() {
+    assert_erasure(|fixture| {
+        // The checkpoint of a start forgets the deletion, and 0.4.0 writes neither file.
+        fixture.assert_verified_restart();
+        let directory = &fixture.get_store().create_reader().shared.directory;
+        for name in ["erasure", "erasure-tracking"] {
+            directory.remove_path(&directory.path.join(name)).unwrap();
+        }
+        fixture.assert_verified_restart();
+    });
+}
+
+#[test]
+fn new_directory_needs_no_erasure() {
+    let mut fixture = Fixture::with_steps(0, 0);
+    fixture.assert_verified_restart();
+    let reader = fixture.get_store().create_reader();
+    assert!(!reader.shared.state.lock().index.has_deletion);
+}
+
+fn assert_erasure(handle_deletion: fn(&mut Fixture)) {
     for seed in 0..40 {
         let (mut fixture, timeline) = (Fixture::with_steps(seed, 10), TIMELINE);
         let metadata = "node".into();
@@ -43,6 +68,7 @@ fn deleted_bytes_leave_every_file_across_restarts_and_other_bytes_stay() {
         }
         fixture.write_batch(vec![WriteOperation::Delete { timeline }]);
         assert!(has_payload(&fixture));
+        handle_deletion(&mut fixture);
         let is_finished = (1..200).any(|hour| {
             if hour == seed % 20 {
                 fixture.assert_power_loss_recovery();
