@@ -79,7 +79,8 @@ impl PrimarySettings {
 }
 
 fn read_text(path: &Path) -> Result<String, PostgresError> {
-    std::fs::read_to_string(path).map_err(|cause| PostgresError::ReadFile {
+    let text = std::fs::read_to_string(path).map(walbroker_proto::remove_byte_order_marks);
+    text.map_err(|cause| PostgresError::ReadFile {
         path: path.to_owned(),
         cause,
     })
@@ -130,4 +131,14 @@ fn configure_tls(authorities: &str) -> Result<TlsConnector, PostgresError> {
 
 fn build_tls_error(cause: impl ToString) -> PostgresError {
     PostgresError::Tls(cause.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn byte_order_mark_is_no_part_of_a_password_or_certificate_file() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "\u{feff}text").unwrap();
+        assert_eq!(super::read_text(file.path()).unwrap(), "text");
+    }
 }

@@ -155,6 +155,45 @@ async fn read_until_closed(sockets: &mut ClientSockets) -> (Vec<Response>, Code)
 }
 
 #[tokio::test]
+async fn pem_files_may_have_byte_order_marks() {
+    let [directory, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let server = create_transport(directory.path(), SERVER);
+    let [own_path, other_path] = [&directory, &other].map(|directory| {
+        let authority = CertificateAuthority::open(directory.path()).unwrap();
+        (authority.issue_certificate(Identity::Writer(TenantId(4)), Duration::from_hours(1)))
+            .unwrap()
+    });
+    let read_marked = |path: &Path| {
+        format!("\u{feff}{}", std::fs::read_to_string(path).unwrap()).replace('\n', "\r\n")
+    };
+    for (path, prefix) in [
+        (own_path.join("cert.pem"), String::new()),
+        (own_path.join("key.pem"), String::new()),
+        // A rotation concatenates two authorities.
+        (
+            own_path.join("ca.pem"),
+            read_marked(&other_path.join("ca.pem")),
+        ),
+        (directory.path().join("authority/key.pem"), String::new()),
+    ] {
+        std::fs::write(&path, prefix + &read_marked(&path)).unwrap();
+    }
+    let settings = TransportSettings {
+        tls_directory: Some(own_path),
+        ..TransportSettings::default()
+    };
+    let client = Transport::new(&settings).unwrap();
+    let mut server = TestServer::start(server, true).await;
+    let (_, _, hello) = server.connect(&client, CLIENT_ROLE).await;
+    let tenant = Some(TenantId(4));
+    assert_eq!(hello.role, SessionRole::Client { tenant });
+    assert_eq!(
+        create_transport(directory.path(), SERVER).get_own_identity(),
+        SERVER
+    );
+}
+
+#[tokio::test]
 async fn requests_arrive_whole_and_in_order_through_full_sockets() {
     let directory = tempfile::tempdir().unwrap();
     let tls = [SERVER, Identity::Writer(TenantId(4))]

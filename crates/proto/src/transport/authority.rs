@@ -163,7 +163,9 @@ impl KeyDirectory {
 
     fn read_file(&self, name: &str) -> Result<String, AuthorityError> {
         let path = self.0.join(name);
-        fs::read_to_string(&path).map_err(|source| AuthorityError::Io { path, source })
+        fs::read_to_string(&path)
+            .map(super::remove_byte_order_marks)
+            .map_err(|source| AuthorityError::Io { path, source })
     }
 
     fn write_file(&self, name: &str, content: &str) -> Result<(), AuthorityError> {

@@ -118,10 +118,16 @@ impl Credentials {
     }
 }
 
+/// Removes the mark that some editors put at the start of a file, also from concatenated files.
+pub fn remove_byte_order_marks(text: impl AsRef<str>) -> String {
+    text.as_ref().replace('\u{feff}', "")
+}
+
 fn read_files(directory: &Path) -> Result<TlsFiles, TransportError> {
     let read_file = |name| {
         let path = directory.join(name);
-        fs::read(&path).map_err(|source| TransportError::ReadFile { path, source })
+        let bytes = fs::read(&path).map_err(|source| TransportError::ReadFile { path, source });
+        bytes.map(|bytes| remove_byte_order_marks(String::from_utf8_lossy(&bytes)).into_bytes())
     };
     Ok([
         read_file(CERTIFICATE_FILE)?,

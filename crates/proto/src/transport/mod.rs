@@ -40,6 +40,7 @@ pub use accept::accept_connection;
 #[cfg(feature = "server")]
 pub use authority::{AuthorityError, CertificateAuthority};
 use credentials::Credentials;
+pub use credentials::remove_byte_order_marks;
 pub use handshake::{FramedAcceptor, PROXY_DETECTION_DELAY};
 pub(crate) use handshake::{Handshake, finish_handshake};
 pub use identity::{Identity, ParseIdentityError};
