@@ -220,6 +220,12 @@ impl FleetClient {
                 FleetStatus::Complete => return Ok(progress.clone()),
                 FleetStatus::Stalled => {
                     let mut cause = describe_stall(progress, &results);
+                    cause.extend(coordinator.find_stalled_copy().map(|(timeline, node)| {
+                        format!(
+                            "
+log node {node} stopped copying timeline {timeline}: check its disk budget"
+                        )
+                    }));
                     for &node in &progress.unreachable_nodes {
                         if drained_nodes.contains(&node) {
                             let risk = self.describe_risk(node, policy).await;

@@ -76,8 +76,7 @@ pub(crate) async fn replace_dead_nodes(
         let catalog = peers.catalog.get_catalog();
         let status = replacer.get_status();
         metrics.record_status(status, &catalog);
-        let detail = status.blocker.map(|blocker| blocker.to_string());
-        health.set_condition(Cause::ReplacementBlocked, detail);
+        health.set_condition(Cause::ReplacementBlocked, status.describe_blocker());
         if *status != logged_status {
             logged_status = status.clone();
             log_status(status);
@@ -125,13 +124,9 @@ pub(crate) async fn replace_dead_nodes(
     }
 }
 
-fn log_status(
-    ReplacementStatus {
-        dead_nodes,
-        blocker,
-    }: &ReplacementStatus,
-) {
-    match blocker {
+fn log_status(status: &ReplacementStatus) {
+    let dead_nodes = &status.dead_nodes;
+    match status.describe_blocker() {
         Some(blocker) => tracing::error!(?dead_nodes, %blocker, "replacement is blocked"),
         None if dead_nodes.is_empty() => tracing::info!("no longer replacing replicas"),
         None => tracing::warn!(?dead_nodes, "replacing the replicas of dead nodes"),

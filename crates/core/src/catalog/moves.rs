@@ -1,6 +1,6 @@
 //! Plans the replica moves that empty draining nodes or even out replica counts.
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::ring::{Ring, RingNode};
 use super::{Catalog, CatalogError, NodeState, TimelineSpec};
@@ -23,18 +23,19 @@ impl Catalog {
     ///
     /// A plan has at most one move per timeline, so the caller repeats until a plan is empty. It
     /// uses only available nodes to join and to stay: with one of them down, a joint quorum would
-    /// have to wait for the copy.
+    /// have to wait for the copy. A joining node must also satisfy `may_join`.
     pub fn plan_drain(
         &self,
         nodes: &[NodeId],
         is_available: impl Fn(NodeId) -> bool,
+        may_join: impl Fn(TimelineId, NodeId) -> bool,
     ) -> Result<Vec<PlannedMove>, CatalogError> {
         let is_draining = |node: &NodeId| {
             self.get_node(*node)
                 .is_some_and(|it| it.state != NodeState::Active)
         };
         let nodes: Vec<_> = nodes.iter().copied().filter(is_draining).collect();
-        self.plan_replacement(&nodes, is_available, |_| true)
+        self.plan_replacement(&nodes, is_available, may_join)
     }
 
     /// Fails unless the active log nodes span enough racks for a timeline's replicas.
@@ -42,21 +43,18 @@ impl Catalog {
         Ring::new(self).map(drop)
     }
 
-    /// Plans moves away from `nodes` in any state, under the rules of [`Self::plan_drain`]. Only
-    /// nodes that also satisfy `may_join` receive replicas.
+    /// Plans moves away from `nodes` in any state, under the rules of [`Self::plan_drain`].
     pub fn plan_replacement(
         &self,
         nodes: &[NodeId],
         is_available: impl Fn(NodeId) -> bool,
-        may_join: impl Fn(NodeId) -> bool,
+        may_join: impl Fn(TimelineId, NodeId) -> bool,
     ) -> Result<Vec<PlannedMove>, CatalogError> {
         if nodes.iter().all(|&node| self.get_replica_count(node) == 0) {
             return Ok(Vec::new());
         }
-        let mut planner = Planner::new(self, is_available)?;
-        planner.ineligible_nodes = (self.iter_nodes().map(|node| node.id))
-            .filter(|&node| nodes.contains(&node) || !may_join(node))
-            .collect();
+        let may_join = |timeline, node| !nodes.contains(&node) && may_join(timeline, node);
+        let mut planner = Planner::new(self, is_available, &may_join)?;
         for spec in self.list_movable_timelines(|member| nodes.contains(member)) {
             for leaving in spec.membership.members {
                 if nodes.contains(&leaving)
@@ -78,8 +76,9 @@ impl Catalog {
     pub fn plan_rebalance(
         &self,
         is_available: impl Fn(NodeId) -> bool,
+        may_join: impl Fn(TimelineId, NodeId) -> bool,
     ) -> Result<Vec<PlannedMove>, CatalogError> {
-        let mut planner = Planner::new(self, is_available)?;
+        let mut planner = Planner::new(self, is_available, &may_join)?;
         let mean_count = 3 * self.get_timeline_count() / planner.active_nodes.len();
         let final_gap = ((mean_count as f64 * BALANCE_TOLERANCE) as usize).max(2);
         let mut specs = self.list_movable_timelines(|_| true);
@@ -126,8 +125,7 @@ enum Reach {
 struct Planner<'a, F> {
     catalog: &'a Catalog,
     is_available: F,
-    /// Available nodes that must not join.
-    ineligible_nodes: FxHashSet<NodeId>,
+    may_join: &'a dyn Fn(TimelineId, NodeId) -> bool,
     ring: Ring,
     active_nodes: FxHashMap<NodeId, RingNode>,
     neighbourhoods: FxHashMap<NodeId, Vec<RingNode>>,
@@ -139,7 +137,11 @@ struct Planner<'a, F> {
 }
 
 impl<'a, F: Fn(NodeId) -> bool> Planner<'a, F> {
-    fn new(catalog: &'a Catalog, is_available: F) -> Result<Self, CatalogError> {
+    fn new(
+        catalog: &'a Catalog,
+        is_available: F,
+        may_join: &'a dyn Fn(TimelineId, NodeId) -> bool,
+    ) -> Result<Self, CatalogError> {
         catalog.require_full_scope()?;
         let ring = Ring::new(catalog)?;
         let active_nodes: FxHashMap<_, _> = ring
@@ -167,7 +169,7 @@ impl<'a, F: Fn(NodeId) -> bool> Planner<'a, F> {
         Ok(Self {
             catalog,
             is_available,
-            ineligible_nodes: FxHashSet::default(),
+            may_join,
             ring,
             active_nodes,
             neighbourhoods: FxHashMap::default(),
@@ -211,7 +213,7 @@ impl<'a, F: Fn(NodeId) -> bool> Planner<'a, F> {
                 node.id != leaving
                     && !used_racks.contains(&Some(node.rack_index))
                     && (self.is_available)(node.id)
-                    && !self.ineligible_nodes.contains(&node.id)
+                    && (self.may_join)(spec.id, node.id)
             })
             .min_by_key(|node| self.replica_counts[node.index])?
             .id;

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::replacement::{compute_free_bytes, is_excluded};
+use super::joining_nodes::{CopySize, JoiningNodes};
+use super::replacement::is_excluded;
 use super::{FleetGoal, FleetProgress, FleetStatus, MoveLimits, UploadBarrier, iter_log_nodes};
 use crate::catalog::{Catalog, CatalogError, Change, NodeState, PlannedMove};
 use crate::progress::{NodeLoad, Progress};
@@ -19,8 +20,6 @@ const JOINING_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const STAYING_FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Ends a move whose joining node answers but copies nothing, for example with a full disk.
 const COPY_STALL_TIMEOUT: Duration = Duration::from_secs(30);
-/// After this long, the load of a joining node includes the bytes of a move.
-const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Planning scans every timeline several times.
 const PLAN_INTERVAL: Duration = Duration::from_secs(1);
 /// Any answer about this timeline, a refusal included, shows that a node is alive.
@@ -38,6 +37,15 @@ pub enum ProbeAnswer {
 
 type Answers = FxHashMap<Probe, ProbeAnswer>;
 
+/// Why a copy has exceeded [`COPY_STALL_TIMEOUT`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum StallCause {
+    /// The joining node knows the move, and both staying members are verified.
+    JoiningNode,
+    /// A store outage or a failed member stalls copies on healthy nodes too.
+    Unknown,
+}
+
 #[derive(Clone, Copy, Debug)]
 struct ActiveMove {
     version: MembershipVersion,
@@ -51,9 +59,22 @@ struct ActiveMove {
     flush_lsn: Lsn,
     retained_bytes: u64,
     barrier: UploadBarrier,
+    stall_cause: Option<StallCause>,
 }
 
 impl ActiveMove {
+    fn iter_failed_members(
+        &self,
+        timeline: TimelineId,
+        catalog: &Catalog,
+        answers: &Answers,
+    ) -> impl Iterator<Item = NodeId> {
+        self.members.into_iter().filter(move |&node| {
+            is_excluded(catalog, node)
+                || find_verified_progress(answers, (node, timeline)).is_none()
+        })
+    }
+
     /// Returns the staying member that cannot vote, if the other two members of `timeline` can.
     fn find_failed_member(
         &self,
@@ -61,11 +82,7 @@ impl ActiveMove {
         catalog: &Catalog,
         answers: &Answers,
     ) -> Option<NodeId> {
-        let mut failed = self.members.into_iter().filter(|&node| {
-            let answer = answers.get(&(node, timeline));
-            is_excluded(catalog, node)
-                || !matches!(answer, Some(ProbeAnswer::State(_, progress)) if progress.is_verified)
-        });
+        let mut failed = self.iter_failed_members(timeline, catalog, answers);
         (failed.next()).filter(|&node| node != self.leaving && failed.next().is_none())
     }
 }
@@ -87,11 +104,13 @@ pub struct Coordinator {
     next_plan_time: Instant,
     /// When the byte rate permits the next move.
     next_begin_time: Instant,
-    /// What each joining node can take. `None` if the operator judges that.
-    free_bytes: Option<FxHashMap<NodeId, u64>>,
-    /// The bytes of recent moves to each joining node, oldest first.
-    reservations: VecDeque<(Instant, NodeId, u64)>,
+    joining_nodes: JoiningNodes,
+    /// A timeline for which the last plan found no node with enough space.
+    oversized_timeline: Option<TimelineId>,
+    /// The start of the stall timeout. It is in the future during a pause for the byte rate.
     advance_time: Instant,
+    /// Whether the last move to end was aborted. Further pauses then count toward the stall timeout.
+    is_retrying: bool,
 }
 
 impl Coordinator {
@@ -106,15 +125,26 @@ impl Coordinator {
             active_moves: BTreeMap::new(),
             next_plan_time: now,
             next_begin_time: now,
-            free_bytes: None,
-            reservations: VecDeque::new(),
+            joining_nodes: JoiningNodes::default(),
+            oversized_timeline: None,
             advance_time: now,
+            is_retrying: false,
         }
     }
 
     /// Returns the progress at the catalog version of the last round.
     pub fn get_progress(&self) -> &FleetProgress {
         &self.progress
+    }
+
+    /// Returns a timeline that has not moved since its copy stalled, and that copy's joining node.
+    pub fn find_stalled_copy(&self) -> Option<(TimelineId, NodeId)> {
+        self.joining_nodes.find_stalled_copy()
+    }
+
+    /// Returns a timeline that fits on no eligible node, once no move is in progress.
+    pub(super) fn find_oversized_timeline(&self) -> Option<TimelineId> {
+        (self.oversized_timeline).filter(|_| self.active_moves.is_empty())
     }
 
     /// Changes the goal. The moves in progress continue.
@@ -128,25 +158,16 @@ impl Coordinator {
 
     /// Limits the moves of this round to the free space of their joining nodes.
     pub(super) fn set_loads(&mut self, loads: &BTreeMap<NodeId, NodeLoad>) {
-        let entries = loads
-            .iter()
-            .map(|(node, load)| (*node, compute_free_bytes(load)));
-        let free_bytes = self.free_bytes.insert(entries.collect());
-        for (_, node, byte_count) in &self.reservations {
-            free_bytes
-                .entry(*node)
-                .and_modify(|free| *free = free.saturating_sub(*byte_count));
-        }
+        self.joining_nodes.set_loads(loads);
     }
 
     /// Returns the probes of a round. `catalog` holds every timeline.
     pub fn begin_round(&mut self, now: Instant, catalog: &Catalog) -> Vec<Probe> {
         self.follow_catalog(now, catalog);
-        self.reservations
-            .retain(|(time, ..)| now - *time < RESERVATION_TIMEOUT);
-        if self.is_rate_limited(now) {
-            self.advance_time = now;
-        } else if !self.is_stalled(now) {
+        if self.joining_nodes.expire_records(now, catalog) {
+            self.planned_moves.clear();
+        }
+        if !self.is_rate_limited(now) && !self.is_stalled(now) {
             let free_count = self
                 .limits
                 .max_concurrent_moves
@@ -192,11 +213,12 @@ impl Coordinator {
         if self.probed_moves.is_empty()
             && self.planned_moves.is_empty()
             && now >= self.next_plan_time
+            && !self.has_uncertain_replica_counts()
         {
             self.plan_moves(now, catalog)?;
         }
         self.count_waiting_work(now, catalog);
-        changes.extend(self.begin_moves(now, &answers));
+        changes.extend(self.begin_moves(now, catalog, &answers));
         if self.progress.status == FleetStatus::Running
             && self.is_stalled(now)
             && self.active_moves.is_empty()
@@ -211,6 +233,14 @@ impl Coordinator {
         now - self.advance_time > self.limits.stall_timeout
     }
 
+    /// A plan counts the moves in progress as finished. If they may stall, a rebalance would correct
+    /// imbalances that their abort reverses, and those moves would keep restarting the stall timeout.
+    fn has_uncertain_replica_counts(&self) -> bool {
+        self.goal == FleetGoal::Rebalance
+            && (self.active_moves.values())
+                .any(|active| self.joining_nodes.is_avoided(active.joining))
+    }
+
     fn is_rate_limited(&self, now: Instant) -> bool {
         self.next_begin_time > now + ROUND_INTERVAL
     }
@@ -223,9 +253,21 @@ impl Coordinator {
                 Some(membership) if membership.members.contains(&active.joining) => {
                     self.progress.finished_move_count += 1;
                     self.progress.moved_bytes += active.retained_bytes;
-                    self.advance_time = now;
+                    self.advance_time = now.max(self.next_begin_time);
+                    self.is_retrying = false;
+                    self.joining_nodes.record_finished_move(*timeline);
                 }
-                Some(_) => self.progress.aborted_move_count += 1,
+                Some(_) => {
+                    self.progress.aborted_move_count += 1;
+                    self.is_retrying = true;
+                    if active.stall_cause.is_some() {
+                        (self.joining_nodes).record_stalled_copy(*timeline, active.joining);
+                    }
+                    if active.stall_cause == Some(StallCause::JoiningNode) {
+                        self.joining_nodes.avoid_node(now, active.joining);
+                        self.planned_moves.clear();
+                    }
+                }
                 None => {}
             }
             false
@@ -243,6 +285,7 @@ impl Coordinator {
                     flush_lsn: spec.start_lsn,
                     retained_bytes: 0,
                     barrier: UploadBarrier::new(replacement.leaving, spec.segment_size),
+                    stall_cause: None,
                 });
             }
         }
@@ -291,9 +334,17 @@ impl Coordinator {
                     (active.flush_lsn, active.advance_time) = (progress.flush_lsn, now);
                 }
             }
+            active.stall_cause = (now - active.advance_time > COPY_STALL_TIMEOUT).then(|| {
+                let is_copying = matches!(answer, Some(ProbeAnswer::State(answered_version, _)) if *answered_version == version);
+                let mut failed = active.iter_failed_members(timeline, catalog, answers);
+                match is_copying && failed.all(|node| node == active.leaving) {
+                    true => StallCause::JoiningNode,
+                    false => StallCause::Unknown,
+                }
+            });
             if now - active.answer_time > JOINING_SILENCE_TIMEOUT
                 || now - active.quorum_time > STAYING_FAILURE_TIMEOUT
-                || now - active.advance_time > COPY_STALL_TIMEOUT
+                || active.stall_cause.is_some()
                 || catalog
                     .get_node(active.joining)
                     .is_none_or(|node| node.state != NodeState::Active)
@@ -305,7 +356,7 @@ impl Coordinator {
     }
 
     /// Begins the probed moves whose staying members are verified. A later plan repeats the others.
-    fn begin_moves(&mut self, now: Instant, answers: &Answers) -> Vec<Change> {
+    fn begin_moves(&mut self, now: Instant, catalog: &Catalog, answers: &Answers) -> Vec<Change> {
         let mut changes = Vec::new();
         for planned in std::mem::take(&mut self.probed_moves) {
             let PlannedMove {
@@ -313,21 +364,21 @@ impl Coordinator {
                 replacement,
                 staying,
             } = planned;
-            let retained_bytes = staying.map(|node| match answers.get(&(node, timeline)) {
-                Some(ProbeAnswer::State(_, progress)) if progress.is_verified => {
-                    Some(progress.flush_lsn - progress.start_lsn)
-                }
-                _ => None,
-            });
+            let staying = staying.map(|node| find_verified_progress(answers, (node, timeline)));
             if self.is_rate_limited(now) {
                 self.planned_moves.push_front(planned);
-            } else if let [Some(first_bytes), Some(second_bytes)] = retained_bytes
-                && let byte_count = first_bytes.max(second_bytes)
-                && self.reserve_space(now, replacement.joining, byte_count)
+            } else if let [Some(first), Some(second)] = staying
+                && let Some(spec) = catalog.get_timeline(timeline)
+                && let size = CopySize::new(spec, [first, second])
+                && (self.joining_nodes).reserve_space(now, timeline, replacement.joining, size)
             {
-                let seconds = byte_count as f64 / self.limits.max_bytes_per_second.get() as f64;
+                let seconds =
+                    size.copied_bytes as f64 / self.limits.max_bytes_per_second.get() as f64;
                 self.next_begin_time =
                     self.next_begin_time.max(now) + Duration::from_micros((seconds * 1e6) as u64);
+                if self.is_rate_limited(now) && !self.is_retrying {
+                    self.advance_time = self.next_begin_time;
+                }
                 changes.push(Change::BeginMove {
                     timeline,
                     replacement,
@@ -337,43 +388,47 @@ impl Coordinator {
         changes
     }
 
-    /// A move that does not fit reserves the rest, so that the next plans choose other nodes.
-    fn reserve_space(&mut self, now: Instant, node: NodeId, byte_count: u64) -> bool {
-        let Some(free_bytes) = &mut self.free_bytes else {
-            return true;
-        };
-        let free = free_bytes.entry(node).or_default();
-        let reserved_bytes = byte_count.min(*free);
-        *free -= reserved_bytes;
-        self.reservations.push_back((now, node, reserved_bytes));
-        *free > 0
-    }
-
+    /// Each timeline gets its move from the strictest filter that leaves it one. Moves that have
+    /// failed thus come last, and are repeated only if no other node is eligible.
     fn plan_moves(&mut self, now: Instant, catalog: &Catalog) -> Result<(), CatalogError> {
         let unreachable_nodes = &self.progress.unreachable_nodes;
         let is_available = |node| unreachable_nodes.binary_search(&node).is_err();
-        let (moves, is_goal_reached) = match &self.goal {
-            FleetGoal::Drain(nodes) => (
-                catalog.plan_drain(nodes, is_available)?,
-                count_replicas_and_shards(catalog, nodes) == (0, 0),
-            ),
-            FleetGoal::Replace(nodes) => {
-                let may_join =
-                    |node| (self.free_bytes.as_ref()).is_none_or(|free| free.get(&node) > Some(&0));
-                (
-                    catalog.plan_replacement(nodes, is_available, may_join)?,
-                    count_replicas_and_shards(catalog, nodes) == (0, 0),
-                )
+        let (mut moves, mut timelines) = (Vec::new(), FxHashSet::default());
+        for filter in self.joining_nodes.list_filters() {
+            let may_join = |timeline, node| self.joining_nodes.may_join(filter, timeline, node);
+            let plan = match &self.goal {
+                FleetGoal::Drain(nodes) => catalog.plan_drain(nodes, is_available, may_join)?,
+                FleetGoal::Replace(nodes) => {
+                    catalog.plan_replacement(nodes, is_available, may_join)?
+                }
+                // A second plan would close the same gaps again, with other timelines.
+                FleetGoal::Rebalance if !moves.is_empty() => break,
+                FleetGoal::Rebalance => {
+                    catalog.plan_rebalance(is_available, |timeline, node| {
+                        may_join(timeline, node)
+                            && !self.joining_nodes.is_balanced_earlier(filter, node)
+                    })?
+                }
+            };
+            moves.extend((plan.into_iter()).filter(|planned| timelines.insert(planned.timeline)));
+        }
+        let is_goal_reached = match &self.goal {
+            FleetGoal::Drain(nodes) | FleetGoal::Replace(nodes) => {
+                count_replicas_and_shards(catalog, nodes) == (0, 0)
             }
+            // An imbalance that involves an unreachable node is not resolved.
             FleetGoal::Rebalance => {
-                let moves = catalog.plan_rebalance(is_available)?;
-                // An imbalance that involves an unreachable node is not resolved.
-                let is_balanced = moves.is_empty()
+                moves.is_empty()
                     && (unreachable_nodes.is_empty()
-                        || catalog.plan_rebalance(|_| true)?.is_empty());
-                (moves, is_balanced)
+                        || catalog.plan_rebalance(|_| true, |_, _| true)?.is_empty())
             }
         };
+        self.oversized_timeline = (moves.iter())
+            .find(|planned| {
+                (self.joining_nodes)
+                    .is_blocked_by_size(planned.timeline, planned.replacement.joining)
+            })
+            .map(|planned| planned.timeline);
         if is_goal_reached && self.active_moves.is_empty() {
             self.progress.status = FleetStatus::Complete;
         }
@@ -390,12 +445,19 @@ impl Coordinator {
             FleetGoal::Rebalance => (self.planned_moves.len() + self.probed_moves.len(), 0),
         };
         if shard_count < self.progress.waiting_shard_count {
-            self.advance_time = now;
+            self.advance_time = self.advance_time.max(now);
         }
         (
             self.progress.waiting_move_count,
             self.progress.waiting_shard_count,
         ) = (move_count, shard_count);
+    }
+}
+
+fn find_verified_progress(answers: &Answers, probe: Probe) -> Option<&Progress> {
+    match answers.get(&probe) {
+        Some(ProbeAnswer::State(_, progress)) if progress.is_verified => Some(progress),
+        _ => None,
     }
 }
 

@@ -5,6 +5,7 @@
 //! finishes and aborts moves, so any number of them may run, crash or pause at any time.
 
 mod coordinator;
+mod joining_nodes;
 mod lost_disks;
 mod replacement;
 #[cfg(test)]
@@ -134,7 +135,7 @@ pub fn plan_drain_start(catalog: &Catalog, nodes: &[NodeId]) -> Result<Vec<Chang
         .collect();
     let mut drained = catalog.clone();
     drained.apply_changes(changes.clone())?;
-    drained.plan_drain(nodes, |_| true)?;
+    drained.plan_drain(nodes, |_| true, |_, _| true)?;
     let has_role = |role| {
         let mut specs = nodes
             .iter()

@@ -43,7 +43,7 @@ pub enum ReplacementBlocker {
     /// That suggests a partition, and the copies would overload the remaining nodes.
     #[error("more log nodes are missing than the largest rack has")]
     TooManyMissing,
-    #[error("every log node that could take a replica uses over 3/4 of its disk budget")]
+    #[error("every log node that could take a replica would use over 3/4 of its disk budget")]
     NoSpace,
     #[error(
         "a replica needs two verified members, and a running node with space outside their racks"
@@ -57,6 +57,19 @@ pub struct ReplacementStatus {
     /// The dead nodes that still have replicas.
     pub dead_nodes: Vec<NodeId>,
     pub blocker: Option<ReplacementBlocker>,
+    /// A timeline whose replica fits on no eligible node, if that is the `blocker`.
+    pub oversized_timeline: Option<TimelineId>,
+}
+
+impl ReplacementStatus {
+    /// Returns the message of `blocker`, with the timeline that causes it.
+    pub fn describe_blocker(&self) -> Option<String> {
+        let blocker = self.blocker?;
+        Some(match self.oversized_timeline {
+            Some(timeline) => format!("{blocker} with timeline {timeline}"),
+            None => blocker.to_string(),
+        })
+    }
 }
 
 /// The bytes that each log node can take. The limit is below the use at which it refuses appends.
@@ -116,7 +129,7 @@ fn find_replacement_blocker(
             .is_some_and(|it| compute_free_bytes(it) > 0)
     };
     let has_plan = |may_join: &dyn Fn(NodeId) -> bool| {
-        (catalog.plan_replacement(dead_nodes, is_available, may_join))
+        (catalog.plan_replacement(dead_nodes, is_available, |_, node| may_join(node)))
             .is_ok_and(|moves| !moves.is_empty())
     };
     let is_moving = (catalog.iter_timelines()).any(|spec| spec.membership.replacement.is_some());
@@ -268,7 +281,12 @@ impl Replacer {
         } else if now >= turn.next_diagnosis_time {
             turn.next_diagnosis_time = now + MIN_TAKEOVER_DELAY;
             let is_stalled = now - turn.advance_time > self.settings.limits.stall_timeout;
-            self.status.blocker = find_replacement_blocker(catalog, &self.status.dead_nodes, loads)
+            let blocker = find_replacement_blocker(catalog, &self.status.dead_nodes, loads);
+            let timeline =
+                (turn.coordinator.find_oversized_timeline()).filter(|_| blocker.is_none());
+            self.status.oversized_timeline = timeline;
+            self.status.blocker = blocker
+                .or(timeline.map(|_| ReplacementBlocker::NoSpace))
                 .or(is_stalled.then_some(ReplacementBlocker::NoProgress));
         }
         changes

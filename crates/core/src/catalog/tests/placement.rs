@@ -121,7 +121,10 @@ fn reference_fleet_is_even_and_local() {
             .iter_shards()
             .all(|shard| catalog.get_shard_timeline_count(shard.id) == 250)
     );
-    assert_eq!(catalog.plan_rebalance(|_| true), Ok(Vec::new()));
+    assert_eq!(
+        catalog.plan_rebalance(|_| true, |_, _| true),
+        Ok(Vec::new())
+    );
 }
 
 #[test]
@@ -140,7 +143,9 @@ fn timelines_without_a_consumer_spread_over_the_fleet_and_can_move() {
     assert_even(compute_range(replica_counts), 0.1);
 
     catalog.apply_changes([register_log_node(90, 0)]).unwrap();
-    execute_plans(&mut catalog, |catalog| catalog.plan_rebalance(|_| true));
+    execute_plans(&mut catalog, |catalog| {
+        catalog.plan_rebalance(|_| true, |_, _| true)
+    });
     assert!(catalog.get_replica_count(NodeId(90)) > 900);
 }
 
@@ -196,7 +201,9 @@ fn skew_makes_an_uneven_fleet_that_rebalancing_repairs() {
         .collect();
     create_timelines(&mut catalog, &requests).unwrap();
     assert!(measure_quality("skewed", &catalog).replica_range.1 > 2.0);
-    execute_plans(&mut catalog, |catalog| catalog.plan_rebalance(|_| true));
+    execute_plans(&mut catalog, |catalog| {
+        catalog.plan_rebalance(|_| true, |_, _| true)
+    });
     assert_even(
         measure_quality("skewed, rebalanced", &catalog).replica_range,
         0.02,
@@ -219,7 +226,9 @@ fn rebalancing_fills_new_nodes_with_few_moves() {
                     .map(|(id, rack)| register_log_node(id, *rack)),
             )
             .unwrap();
-        let move_count = execute_plans(&mut catalog, |catalog| catalog.plan_rebalance(|_| true));
+        let move_count = execute_plans(&mut catalog, |catalog| {
+            catalog.plan_rebalance(|_| true, |_, _| true)
+        });
         let minimum_count = 150_000 * racks.len() / (90 + racks.len());
         let quality = measure_quality(
             &format!("{name} added, {move_count} moves for {minimum_count}"),
@@ -239,13 +248,13 @@ fn drained_rack_spreads_over_the_available_nodes() {
         .apply_changes(crate::fleet::plan_drain_start(&catalog, &nodes).unwrap())
         .unwrap();
     for planned in catalog
-        .plan_drain(&nodes, |node| node != NodeId(0))
+        .plan_drain(&nodes, |node| node != NodeId(0), |_, _| true)
         .unwrap()
     {
         assert!(planned.replacement.joining != NodeId(0) && !planned.staying.contains(&NodeId(0)));
     }
     execute_plans(&mut catalog, |catalog| {
-        catalog.plan_drain(&nodes, |node| !nodes.contains(&node))
+        catalog.plan_drain(&nodes, |node| !nodes.contains(&node), |_, _| true)
     });
     assert!(
         nodes
@@ -281,7 +290,7 @@ fn stored_spellings_of_one_rack_are_one_failure_domain() {
     create_timelines(&mut catalog, &requests).unwrap();
     assert_eq!(count_shared(&catalog), shared_count);
 
-    for planned in catalog.plan_rebalance(|_| true).unwrap() {
+    for planned in catalog.plan_rebalance(|_| true, |_, _| true).unwrap() {
         let (timeline, replacement) = (planned.timeline, planned.replacement);
         let version = crate::MembershipVersion(2);
         let changes = [

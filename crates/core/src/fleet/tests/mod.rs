@@ -1,12 +1,13 @@
+mod full_nodes;
 mod member_failures;
 mod replacement;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
 use crate::catalog::tests::{PAGE_SERVER, build_catalog, register_log_node};
 use crate::progress::Progress;
-use crate::{Instant, Lsn, MembershipVersion};
+use crate::{Instant, Lsn, MembershipVersion, TimelineId};
 
 const RETAINED_BYTES: u64 = 1 << 20;
 const DRAINED: NodeId = NodeId(0);
@@ -21,6 +22,10 @@ struct Fleet {
     unverified_nodes: BTreeSet<NodeId>,
     /// Nodes that answer as verified at membership version 1.
     stale_nodes: BTreeSet<NodeId>,
+    /// Replicas that stay unverified.
+    stalled_copies: BTreeSet<Probe>,
+    /// The flush and page-durable LSNs of timelines that do not retain [`RETAINED_BYTES`].
+    log_sizes: BTreeMap<TimelineId, (Lsn, Lsn)>,
 }
 
 impl Fleet {
@@ -31,7 +36,13 @@ impl Fleet {
             dead_nodes: BTreeSet::new(),
             unverified_nodes: BTreeSet::new(),
             stale_nodes: BTreeSet::new(),
+            stalled_copies: BTreeSet::new(),
+            log_sizes: BTreeMap::new(),
         }
+    }
+
+    fn set_log_size(&mut self, timeline: TimelineId, byte_count: u64, checkpointed_bytes: u64) {
+        (self.log_sizes).insert(timeline, (Lsn(byte_count), Lsn(checkpointed_bytes)));
     }
 
     fn start_drain(&mut self, limits: MoveLimits) -> Coordinator {
@@ -53,11 +64,15 @@ impl Fleet {
         } else {
             spec.membership.version
         };
-        let is_verified = !self.unverified_nodes.contains(&node);
+        let is_verified = !self.unverified_nodes.contains(&node)
+            && !self.stalled_copies.contains(&(node, timeline));
+        let (flush_lsn, page_durable_lsn) =
+            (self.log_sizes.get(&timeline).copied()).unwrap_or((Lsn(RETAINED_BYTES), Lsn(0)));
         ProbeAnswer::State(
             version,
             Progress {
-                flush_lsn: Lsn(RETAINED_BYTES),
+                flush_lsn,
+                page_durable_lsn,
                 is_verified,
                 ..Progress::default()
             },

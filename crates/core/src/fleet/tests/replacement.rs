@@ -1,3 +1,4 @@
+use super::full_nodes::LARGE_BYTES;
 use super::*;
 use crate::Generation;
 use crate::catalog::AdmissionChange;
@@ -10,6 +11,8 @@ struct DegradedFleet {
     fleet: Fleet,
     replacers: Vec<Replacer>,
     load: NodeLoad,
+    /// Replaces `load` for these nodes.
+    node_loads: BTreeMap<NodeId, NodeLoad>,
     begun_counts: [usize; 6],
 }
 
@@ -29,6 +32,7 @@ impl DegradedFleet {
                 disk_budget_bytes: 1 << 40,
                 ..NodeLoad::default()
             },
+            node_loads: BTreeMap::new(),
             begun_counts: [0; 6],
         };
         outage.kill_node(DRAINED);
@@ -59,7 +63,11 @@ impl DegradedFleet {
                 }
                 let mut probes = replacer.begin_round(fleet.now, &fleet.catalog);
                 probes.retain(|(node, _)| !fleet.dead_nodes.contains(node));
-                let loads = probes.iter().map(|(node, _)| (*node, self.load)).collect();
+                let get_load = |node| *self.node_loads.get(node).unwrap_or(&self.load);
+                let loads = probes
+                    .iter()
+                    .map(|(node, _)| (*node, get_load(node)))
+                    .collect();
                 let answers = probes.iter().map(|&it| (it, fleet.answer_probe(it)));
                 let changes = replacer.finish_round(fleet.now, &fleet.catalog, answers, &loads);
                 let changes = fleet.catalog.select_valid_changes(&changes);
@@ -69,6 +77,13 @@ impl DegradedFleet {
             }
             fleet.now = fleet.now + ROUND_INTERVAL;
         }
+    }
+
+    fn list_dead_replicas(&self) -> Vec<TimelineId> {
+        (self.fleet.catalog.iter_timelines())
+            .filter(|spec| spec.membership.contains(DRAINED))
+            .map(|spec| spec.id)
+            .collect()
     }
 
     fn get_begun_count(&self) -> usize {
@@ -202,6 +217,49 @@ fn moves_in_progress_count_against_the_free_space() {
     outage.load.disk_budget_bytes = 14 * RETAINED_BYTES;
     outage.run_seconds(REPLACEMENT_TIMEOUT.as_secs() + 2);
     assert_eq!(outage.begun_counts[1], 10);
+}
+
+#[test]
+fn oversized_replicas_block_no_others_and_move_once_they_fit() {
+    for has_new_node in [false, true] {
+        let mut outage = DegradedFleet::new(u64::MAX);
+        let small_load = NodeLoad {
+            disk_budget_bytes: LARGE_BYTES,
+            ..NodeLoad::default()
+        };
+        outage.node_loads = [(JOINING, small_load), (NodeId(6), small_load)].into();
+        let large_timelines = outage.list_dead_replicas().split_off(90);
+        for &timeline in &large_timelines {
+            outage.fleet.set_log_size(timeline, LARGE_BYTES, 0);
+        }
+        outage.run_seconds(20);
+        assert_eq!(outage.list_dead_replicas(), large_timelines);
+        assert_eq!(outage.get_blocker(), Some(ReplacementBlocker::NoSpace));
+        if has_new_node {
+            // The node with the fewest replicas is the one without space.
+            let changes = [register_log_node(6, 0)];
+            outage.fleet.catalog.apply_changes(changes).unwrap();
+            outage.node_loads.remove(&JOINING);
+        } else {
+            outage.fleet.log_sizes.clear();
+        }
+        outage.assert_completion();
+    }
+}
+
+#[test]
+fn checkpointed_bytes_of_an_incomplete_segment_need_no_space() {
+    let mut outage = DegradedFleet::new(u64::MAX);
+    outage.load.disk_budget_bytes = 1000;
+    let timelines = outage.list_dead_replicas();
+    for &timeline in &timelines {
+        outage.fleet.set_log_size(timeline, 1, 0);
+    }
+    outage.fleet.set_log_size(timelines[0], 1000, 900);
+    // Complete segments stay on the disk until they are uploaded.
+    (outage.fleet).set_log_size(timelines[1], LARGE_BYTES, LARGE_BYTES);
+    outage.run_seconds(30);
+    assert_eq!(outage.list_dead_replicas(), [timelines[1]]);
 }
 
 #[test]
