@@ -12,6 +12,19 @@
 
 ## What remains
 
-An abort is a catalog change, so during a store outage the timeline still waits. The cure is to copy before the quorum
-becomes joint. That needs a kind of membership that the nodes and clients of 0.4.0 do not know, and was not attempted. The test is
-`known_issue_move_blocks_two_members_during_a_store_outage`.
+An abort is a catalog change, so during a store outage the timeline still waits. The test is
+`known_issue_move_blocks_two_members_during_a_store_outage`. `status` reports the lost quorum, the store and the unfinished move.
+`timeline status` said only that two replicas can vote, and now names the move (`lost_quorum_names_a_move_only_if_its_abort_restores_the_quorum`).
+
+**While the joining node is silent too, as in that test, no fix exists.** D replaces C in {A, B, C}. A and B have answered D's fetches.
+A and C then reach neither B, D nor the store.
+
+1. B and D are dead, and the move is unfinished.
+2. B and D are behind a partition, with the store, the coordinator and a writer. The move finishes, and B and D commit a record.
+
+A and C have the same state and receive the same messages in both runs. If they commit in the first, they commit other bytes at that
+record's LSN in the second. `new_members_commit_while_two_old_ones_miss_the_end_of_the_move` executes the second run up to B and D's commit. Asking A or C
+before the finish only postpones the start of both runs to that answer.
+
+**While D answers and copies, the proof does not apply.** That wait ends with the copy. Copying before the quorum
+becomes joint would remove it. That needs a kind of membership that the nodes and clients of 0.4.0 do not know, and was not attempted.

@@ -22,3 +22,10 @@ If A loses its disk before C has caught up, it still waits for B, although the g
 the other peer. No fix exists: what A and B committed is then on B alone. A torn last write counts as damage too, because it
 cannot be told from a corrupt, acknowledged one. `status` reports `awaiting_verification`. The test is
 `known_issue_lost_disk_waits_beside_a_lagging_partner`.
+
+If C knows of those commits, it knows that no running disk has their bytes. If it does not, two runs are indistinguishable:
+
+1. All three logs end at LSN x. B dies and is excluded. A loses its disk before C has received its answer for the takeover.
+2. The same, but A and B first commit a record at x, and every message about it to C and the broker is lost. The writer dies with B.
+
+The empty A, C and the store have the same state in both. If A and C elect a writer at x in the first, they overwrite the record in the second.

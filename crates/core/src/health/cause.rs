@@ -28,7 +28,7 @@ macro_rules! define_causes {
 define_causes! {
     NoQuorum, "no_quorum", Critical,
     "no quorum, so appends cannot commit",
-    "Start or reconnect the log nodes that are down. A commit needs two verified replicas.";
+    "Start or reconnect the log nodes that are down. A commit needs two verified replicas, and during a move two of the old and two of the new members.";
     AwaitingVerification, "awaiting_verification", Critical,
     "no quorum until an unverified replica has reconciled, so appends cannot commit",
     "Start the log nodes that are down: an unverified replica waits for its peers. If a peer's disk is lost, run `walbroker node remove --declare-disk-lost` on that peer.";

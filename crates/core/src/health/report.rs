@@ -42,7 +42,7 @@ pub struct NodeReport {
     pub replicas: Vec<ReplicaDetail>,
     /// Present if the caller has asked a log node for them.
     pub tails: Option<Vec<TailReference>>,
-    /// Whether a log node knows that it counts toward no quorum.
+    /// Whether a log node knows that it is excluded, or has replicas that await readmission.
     pub is_excluded: bool,
     /// The log nodes that share a timeline with this one, and whose sessions with it are silent.
     pub silent_peers: Vec<NodeId>,

@@ -12,7 +12,7 @@ use super::{
 use crate::broker::{ReportView, TimelineView};
 use crate::catalog::TimelineSpec;
 use crate::progress::{LeasePromise, NodeRole, Progress};
-use crate::{Instant, Lsn, NodeId, StreamEpoch, Term, TimelineId};
+use crate::{Instant, Lsn, Membership, NodeId, Replacement, StreamEpoch, Term, TimelineId};
 
 const REPLICA_COUNT: usize = 3;
 
@@ -167,7 +167,16 @@ fn diagnose_quorum(observation: &TimelineObservation) -> Option<Finding> {
     let may_vote = ReplicaObservation::may_vote;
     let cause = find_quorum_cause(has_quorum(is_available), has_quorum(may_vote))?;
     let (count, total) = (count_replicas(may_vote), replicas.len().max(REPLICA_COUNT));
-    let detail = format!("{count} of {total} replicas can vote");
+    let mut detail = format!("{count} of {total} replicas can vote");
+    if let Some(spec) = observation.spec
+        && let Some(Replacement { leaving, joining }) = spec.membership.replacement
+        && Membership::new(spec.membership.members)
+            .has_quorum(|it| replicas.get(&it).is_some_and(may_vote))
+    {
+        detail += &format!(
+            ", which suffices once the catalog aborts the move from node {leaving} to node {joining}"
+        );
+    }
     Some(Finding::new(cause, detail))
 }
 

@@ -76,7 +76,7 @@ impl LogNode {
                 .filter_map(|timeline| Some(self.replicas.get_replica(*timeline)?.build_detail()))
                 .collect(),
             tails: None,
-            is_excluded: context.is_excluded(),
+            is_excluded: context.is_awaiting_admission(),
             silent_peers: self.list_silent_peers(now),
             moves: (observations.moving_timelines.iter())
                 .filter_map(|&timeline| Some((timeline, self.get_membership(timeline)?)))

@@ -109,6 +109,27 @@ fn running_node_that_is_excluded_counts_toward_no_quorum() {
 }
 
 #[test]
+fn lost_quorum_names_a_move_only_if_its_abort_restores_the_quorum() {
+    for (unverified_count, expected) in [(1, true), (2, false)] {
+        let mut observation = create_observation(0, 0, 0);
+        let (leaving, joining) = (MEMBERS[2], NodeId(4));
+        observation.spec.as_mut().unwrap().membership.replacement =
+            Some(crate::Replacement { leaving, joining });
+        let mut unverified = observation.replicas[&leaving].clone();
+        unverified.progress.as_mut().unwrap().is_verified = false;
+        for &node in MEMBERS[..unverified_count].iter().chain([&joining]) {
+            observation.replicas.insert(node, unverified.clone());
+        }
+        let diagnosis = diagnose_timeline(&observation).diagnosis;
+        let finding = diagnosis.find_cause(Cause::AwaitingVerification).unwrap();
+        assert_eq!(
+            finding.detail.contains("move from node 3 to node 4"),
+            expected
+        );
+    }
+}
+
+#[test]
 fn expired_reports_of_dead_nodes_do_not_restore_a_quorum() {
     let health = diagnose_view(&diagnose_reports(&[3], |_, _| {}), &[(3, false)]);
     assert_eq!(health.diagnosis.findings[0].cause, "no_quorum");

@@ -179,6 +179,18 @@ fn new_timeline_inherits_an_exclusion_across_a_start_but_not_across_a_return() {
     }
 }
 
+#[test]
+fn returned_node_reports_its_exclusion_until_both_peers_have_admitted_it() {
+    let (mut cluster, ..) = connect_to_excluded_node();
+    for (isolated_nodes, expected) in [(&[SECOND][..], true), (&[], false)] {
+        cluster.isolate_nodes(isolated_nodes);
+        cluster.run_millis(15_000);
+        let node = &cluster.nodes[ABSENT.0 as usize];
+        assert!(!node.context.is_excluded());
+        assert_eq!(node.inspect_health(cluster.now, &[]).is_excluded, expected);
+    }
+}
+
 /// Returns a client's session with [`ABSENT`], which has just learned of its exclusion.
 fn connect_to_excluded_node() -> (Cluster, SessionId, Generation) {
     let mut cluster = Cluster::start();

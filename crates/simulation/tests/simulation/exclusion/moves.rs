@@ -38,3 +38,25 @@ fn resumed_move_discards_no_takeover() {
         run.simulation.check_recovery();
     });
 }
+
+/// The two old members cannot detect this run, so they must not form a quorum by themselves.
+#[test]
+fn new_members_commit_while_two_old_ones_miss_the_end_of_the_move() {
+    let mut run = start_interrupted_move(0);
+    for node in run.peers {
+        run.simulation.add_fault(Fault::Isolation(node));
+        run.simulation
+            .add_fault(Fault::Store(node, StoreFault::Refusal));
+    }
+    run.simulation.start_node(OPERATOR);
+    run.simulation.wait_until(60, |simulation| {
+        simulation.get_count("catalog.FinishMove") == 1
+    });
+    run.timelines = vec![TIMELINE];
+    run.commit_everywhere(Duration::from_secs(15));
+    let commit_lsn = run.simulation.get_committed_lsn(TIMELINE);
+    for node in run.peers {
+        assert!(run.simulation.get_disk_range(node, TIMELINE).end < commit_lsn);
+    }
+    run.simulation.check_recovery();
+}
