@@ -26,5 +26,8 @@ A and C have the same state and receive the same messages in both runs. If they 
 record's LSN in the second. `new_members_commit_while_two_old_ones_miss_the_end_of_the_move` executes the second run up to B and D's commit. Asking A or C
 before the finish only postpones the start of both runs to that answer.
 
+**Failed attempt.** Counting only the old members until the finish ends the wait in the test. The models `a_move_is_safe_across_a_wipe` and
+`a_move_is_safe_across_an_election` then find a verified quorum that lacks a commit, in 22 and 23 steps.
+
 **While D answers and copies, the proof does not apply.** That wait ends with the copy. Copying before the quorum
 becomes joint would remove it. That needs a kind of membership that the nodes and clients of 0.4.0 do not know, and was not attempted.
