@@ -14,6 +14,9 @@ the fix: 63 ms.
 
 **Test.** `reader::tests::full_window_admits_small_reads_and_other_timelines`.
 
-**Rejected or open.** The client cannot tell which reads need the store. A large local read still waits behind large hung reads of
-its own timeline, or of 17 or more others: `known_issue_hung_reads_of_many_timelines_delay_a_large_read_of_the_same_reader`. An
-unbounded allowance could overflow the node's send queue of 64 MiB.
+**Remainder, fixed later.** A large local read still waited behind large hung reads of its own timeline, or of 17 or more others. A late read
+already probes its replica, and the answer has the replica's first local LSN. A waiting read at or above it is now marked as local, and such reads may
+always have 4 MiB outstanding. `read_replica` sends the probe if its window is full. Test: `only_local_reads_pass_the_hung_reads_of_any_number_of_timelines`.
+It was not run on real processes.
+
+**Rejected.** An unbounded allowance could overflow the node's send queue of 64 MiB.

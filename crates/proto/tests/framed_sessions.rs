@@ -399,7 +399,7 @@ async fn session_without_a_complete_hello_ends_with_deadline_exceeded() {
 }
 
 #[tokio::test]
-async fn known_issue_deferred_grpc_session_delays_other_grpc_clients() {
+async fn deferred_grpc_session_delays_no_other_grpc_client() {
     let transport = Transport::default();
     let mut server = TestServer::start(transport.clone(), true).await;
     let (mut clients, mut sessions) = (Vec::new(), Vec::new());
@@ -410,33 +410,66 @@ async fn known_issue_deferred_grpc_session_delays_other_grpc_clients() {
         clients.push(client.unwrap());
         sessions.push(session);
     }
-    // Returns whether the first session was deferred, and whether the second was read.
-    let mut poll_server = async || {
-        tokio::time::sleep(Duration::from_millis(10)).await;
+    // Each session sends more than all sessions may queue together.
+    let expected = build_appends();
+    clients[0].0.send_batch(expected.clone()).unwrap();
+    server.sessions.wait_for_input().await;
+    clients[1].0.send_batch(expected.clone()).unwrap();
+    for readable_session in sessions.into_iter().rev() {
+        let mut received = Vec::new();
+        while received.len() < expected.len() {
+            server.sessions.start_iteration();
+            match (server.sessions).next_event(|input| input.session == readable_session) {
+                Some(ServerEvent::Requests { session, requests })
+                    if session == readable_session =>
+                {
+                    received.extend(requests)
+                }
+                Some(_) => panic!("expected only requests of session {readable_session}"),
+                None => {
+                    tokio::time::timeout(Duration::from_secs(60), server.sessions.wait_for_input())
+                        .await
+                        .expect("the session waits behind a deferred one")
+                }
+            }
+        }
+        assert!(received == expected);
+    }
+}
+
+#[tokio::test]
+async fn full_account_ends_a_slow_reader_only_after_it_stops_reading() {
+    let transport = Transport::default();
+    let mut server = TestServer::start(transport.clone(), true).await;
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(16 << 10).unwrap();
+    let mut stream = socket
+        .connect(server.address.parse().unwrap())
+        .await
+        .unwrap();
+    let hello = encode_frames([build_hello(CLIENT_ROLE)]);
+    stream
+        .write_all(&[b"WALBRK1P", &hello[..]].concat())
+        .await
+        .unwrap();
+    let (session, _) = server.accept_session().await;
+    let responses = vec![build_reply(vec![0; MAX_CHUNK_BYTES].into()); 44];
+    assert!(server.sessions.send_responses(session, responses));
+    let mut check_stalls = async || {
+        tokio::time::sleep(Duration::from_secs(2)).await;
         server.sessions.start_iteration();
-        let mut is_deferred = false;
-        let event = server.sessions.next_event(|input| {
-            is_deferred |= input.session == sessions[0];
-            input.session != sessions[0]
-        });
-        (is_deferred, event.is_some())
+        server.sessions.close_stalled_sessions()
     };
-    let requests = build_appends()[..1].to_vec();
-    clients[0].0.send_batch(requests.clone()).unwrap();
-    while !poll_server().await.0 {}
-    clients[1].0.send_batch(requests).unwrap();
-    let mut shows = true;
-    for _ in 0..100 {
-        shows &= poll_server().await == (true, false);
+    for _ in 0..4 {
+        stream.read_exact(&mut vec![0; 256 << 10]).await.unwrap();
+        assert!(check_stalls().await.is_empty());
     }
-    assert!(
-        shows,
-        "known issue no longer shows: gRPC sessions are read independently; remove it from the README and invert this test"
-    );
-    for expected in sessions {
-        let event = server.next_event().await;
-        assert!(matches!(event, ServerEvent::Requests { session, .. } if session == expected));
+    for _ in 0..10 {
+        if check_stalls().await == [session] {
+            return;
+        }
     }
+    panic!("a session that reads nothing has kept a full account");
 }
 
 /// Returns the address of a proxy that forwards only connections that start like HTTP/2.

@@ -41,6 +41,8 @@ pub(super) struct ReaderTask {
     timeout: Duration,
     senders: FxHashMap<OperationId, oneshot::Sender<OperationResult>>,
     cancellation_time: Instant,
+    /// Why each node's last session closed. The pool forgets that when the next one opens.
+    close_errors: FxHashMap<NodeId, LinkError>,
 }
 
 impl ReaderTask {
@@ -58,6 +60,7 @@ impl ReaderTask {
             timeout,
             senders: FxHashMap::default(),
             cancellation_time: Instant::ZERO,
+            close_errors: FxHashMap::default(),
         }
     }
 
@@ -98,6 +101,11 @@ impl ReaderTask {
                     self.loads.lock().insert(node, heartbeat.load);
                 }
             }
+        }
+        if event == LinkEvent::Closed
+            && let Some(error) = self.pool.get_last_error(node)
+        {
+            self.close_errors.insert(node, error);
         }
         self.reader.handle_link_event(node, event);
     }
@@ -164,6 +172,9 @@ impl ReaderTask {
             | ReplicaFailure::Silent => {
                 let error = self.pool.get_last_error(node);
                 let error = error.filter(|error| *error != LinkError::Connecting);
+                let close_error = (self.close_errors.get(&node))
+                    .filter(|_| failure == ReplicaFailure::Disconnected);
+                let error = error.or_else(|| close_error.cloned());
                 error.unwrap_or(LinkError::Timeout(self.timeout)).into()
             }
             ReplicaFailure::Refused(refusal) => refusal.into(),

@@ -49,7 +49,7 @@ impl LogNode {
             SessionRole::Client { .. }
             | SessionRole::Consumer {
                 tenant: Some(_), ..
-            } if context.sessions.get_session_count() >= limit => {
+            } if !context.sessions.has_capacity(hello.role, limit) => {
                 return Err(SessionError::TooManySessions { limit });
             }
             SessionRole::Peer { node, generation } => {

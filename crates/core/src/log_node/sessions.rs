@@ -6,6 +6,7 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{LogNode, SessionId};
+use crate::flow::{MemoryOwner, TenantUsage};
 use crate::protocol::{Heartbeat, Hello, Request, Response, STREAM_WINDOW_BYTES, SessionRole};
 use crate::timeouts::{IDLE_SESSION_DELAY, MAX_HEARTBEAT_INTERVAL};
 use crate::{Instant, TimelineId};
@@ -47,6 +48,7 @@ struct Outbox {
 #[derive(Debug, Default)]
 pub(super) struct Sessions {
     sessions: FxHashMap<SessionId, Session>,
+    tenant_sessions: TenantUsage,
     outbox: Outbox,
     /// Accepted sessions whose first response waits for the node's return.
     pub(super) deferred_hellos: BTreeMap<SessionId, Hello>,
@@ -74,11 +76,28 @@ impl Sessions {
             responses: Vec::new(),
             last_response_count: 0,
         };
+        self.remove_session(id);
         self.sessions.insert(id, session);
+        if let MemoryOwner::Tenant(tenant) = hello.role.into() {
+            self.tenant_sessions.add_units(tenant, 1);
+        }
     }
 
     pub(super) fn remove_session(&mut self, id: SessionId) -> Option<Session> {
-        self.sessions.remove(&id)
+        let session = self.sessions.remove(&id)?;
+        if let MemoryOwner::Tenant(tenant) = session.role.into() {
+            self.tenant_sessions.release_units(tenant, 1);
+        }
+        Some(session)
+    }
+
+    /// Returns whether a client may open a session. One tenant can reach `limit`, so the others may
+    /// exceed it by a seventh.
+    pub(super) fn has_capacity(&self, role: SessionRole, limit: usize) -> bool {
+        let (session_count, max_count) = (self.get_session_count(), limit + limit / 7);
+        let has_share = matches!(role.into(), MemoryOwner::Tenant(tenant)
+            if self.tenant_sessions.get_available_units(tenant, max_count as u64) > 0);
+        session_count < limit || (session_count < max_count && has_share)
     }
 
     pub(super) fn get_session_count(&self) -> usize {

@@ -57,6 +57,19 @@ pub(super) struct Call {
     pub(super) operation: OperationId,
     pub(super) timeline: TimelineId,
     pub(super) query: Query,
+    /// A probe has shown that the replica serves this read without the object store.
+    pub(super) is_local: bool,
+}
+
+impl Call {
+    pub(super) fn new(operation: OperationId, timeline: TimelineId, query: Query) -> Self {
+        Self {
+            operation,
+            timeline,
+            query,
+            is_local: false,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -125,6 +138,11 @@ impl Session {
             entry.remove();
         }
         self.get_window_mut(call.query).finish_call(call);
+        if let Ok(Answer::State(sample)) = &result {
+            for window in &mut self.windows {
+                window.mark_local_read(call.operation, sample.state.progress.start_lsn);
+            }
+        }
         if let Ok(Answer::Read(read)) = &mut result {
             read.data.truncate(call.query.get_data_limit() as usize);
         }
@@ -146,6 +164,11 @@ impl Calls {
         self.links.connect_node(node);
         let session = self.sessions.entry(node).or_default();
         session.get_window_mut(call.query).push_call(call);
+    }
+
+    pub(super) fn is_window_full(&mut self, node: NodeId, query: Query) -> bool {
+        (self.sessions.get_mut(&node))
+            .is_some_and(|session| session.get_window_mut(query).is_full())
     }
 
     /// Sends the waiting calls that fit their windows, unless their operation has ended.

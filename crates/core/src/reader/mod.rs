@@ -91,7 +91,7 @@ impl ReadError {
 
 #[derive(Debug)]
 enum Procedure {
-    Query(NodeId),
+    Query(NodeId, Query),
     FindCommit(CommitSearch),
     ReadRange(RangeRead),
 }
@@ -123,14 +123,7 @@ impl Context<'_> {
             .failures
             .entry(node)
             .or_insert(ReplicaFailure::Silent);
-        self.calls.queue_call(
-            node,
-            Call {
-                operation: id,
-                timeline,
-                query,
-            },
-        );
+        self.calls.queue_call(node, Call::new(id, timeline, query));
     }
 
     /// Requests another step no later than `deadline`.
@@ -201,15 +194,13 @@ impl Reader {
         let id = self.last_id;
         let procedure = match operation {
             Operation::Query(node, query) => {
-                self.calls.queue_call(
-                    node,
-                    Call {
-                        operation: id,
-                        timeline,
-                        query,
-                    },
-                );
-                Procedure::Query(node)
+                self.calls.queue_call(node, Call::new(id, timeline, query));
+                // The answer shows whether the read may pass those that wait for the object store.
+                if matches!(query, Query::Read { .. }) && self.calls.is_window_full(node, query) {
+                    self.calls
+                        .queue_call(node, Call::new(id, timeline, Query::GetState));
+                }
+                Procedure::Query(node, query)
             }
             Operation::FindCommit => Procedure::FindCommit(CommitSearch::default()),
             Operation::ReadRange(range) => Procedure::ReadRange(RangeRead::new(range)),
@@ -308,7 +299,7 @@ impl Reader {
         let silent_nodes = (state.failures.iter())
             .filter_map(|(&node, failure)| (*failure == ReplicaFailure::Silent).then_some(node));
         let queried_node = match *procedure {
-            Procedure::Query(node) => Some(node),
+            Procedure::Query(node, _) => Some(node),
             _ => None,
         };
         state.progress_time = (silent_nodes.chain(queried_node))
@@ -322,7 +313,7 @@ impl Reader {
                 self.timers.insert((state.deadline, id));
                 return;
             }
-            (None, Procedure::Query(node)) => {
+            (None, Procedure::Query(node, _)) => {
                 Err(ReadError::Replica(*node, ReplicaFailure::Silent))
             }
             (None, _) => Err(ReadError::Timeout(std::mem::take(&mut state.failures))),
@@ -346,11 +337,11 @@ impl Procedure {
                 .map_err(ReadError::Catalog)
         };
         Ok(match (self, reply) {
-            (Self::Query(_), None) => None,
-            (Self::Query(_), Some(Reply { node, result, .. })) => {
+            (Self::Query(_, query), Some(Reply { node, call, result })) if call.query == *query => {
                 let answer = result.map_err(|failure| ReadError::Replica(node, failure))?;
                 Some(Outcome::Answer(answer))
             }
+            (Self::Query(..), _) => None,
             (Self::FindCommit(search), reply) => search
                 .run_step(context, &find_spec()?.membership, reply)?
                 .map(Outcome::CommitLsn),

@@ -257,6 +257,10 @@ fn slow_frame_postpones_the_timeout_only_of_unanswered_operations() {
     }
 }
 
+fn is_read((_, body): &SentRequest) -> bool {
+    matches!(body, RequestBody::Read(_))
+}
+
 /// Returns whether a read of `timeline` is sent while timelines `0..hung_count` have many unanswered reads.
 fn is_read_sent(hung_count: u128, timeline: u128, max_bytes: u64) -> bool {
     let mut fixture = Fixture::new(Operation::FindCommit);
@@ -264,7 +268,7 @@ fn is_read_sent(hung_count: u128, timeline: u128, max_bytes: u64) -> bool {
         let lsn = Lsn(0);
         let operation = Operation::Query(NodeId(0), Query::Read { lsn, max_bytes });
         (fixture.reader).start_operation(fixture.now, timeline.into(), operation);
-        !fixture.run_millis(1).is_empty()
+        fixture.run_millis(1).iter().any(is_read)
     };
     for index in 0..40 * hung_count {
         start_read(index / 40, u64::MAX);
@@ -280,10 +284,42 @@ fn full_window_admits_small_reads_and_other_timelines() {
 }
 
 #[test]
-fn known_issue_hung_reads_of_many_timelines_delay_a_large_read_of_the_same_reader() {
-    let shows = !is_read_sent(17, 100, u64::MAX);
-    assert!(
-        shows,
-        "known issue no longer shows: the read is sent; remove it from the README and invert this test"
-    );
+fn only_local_reads_pass_the_hung_reads_of_any_number_of_timelines() {
+    const START_LSN: Lsn = Lsn(1 << 30);
+    let max_bytes = 1 << 20;
+    for (timeline_count, is_query) in [(1, false), (40, false), (1, true), (40, true)] {
+        let mut fixture = Fixture::new(Operation::ReadRange(Lsn(0)..Lsn(1)));
+        let [request] = fixture.expect_requests(1);
+        let node = request.0;
+        fixture.send_data(request, "a");
+        let build_query = |lsn| Operation::Query(node, Query::Read { lsn, max_bytes });
+        let timelines = [fixture.timeline]
+            .into_iter()
+            .chain((1000..).map(TimelineId::from));
+        for timeline in timelines.take(timeline_count).cycle().take(80) {
+            (fixture.reader).start_operation(fixture.now, timeline, build_query(Lsn(0)));
+        }
+        fixture.run_millis(1);
+        for (lsn, expected_count) in [(Lsn(0), 0), (START_LSN, 4)] {
+            let operation = match is_query {
+                true => build_query(lsn),
+                false => Operation::ReadRange(lsn..lsn + max_bytes),
+            };
+            for _ in 0..6 {
+                (fixture.reader).start_operation(fixture.now, fixture.timeline, operation.clone());
+            }
+            for (node, _) in fixture.expect_requests::<6>(20) {
+                let mut state = ReplicaState::default();
+                state.progress.start_lsn = START_LSN;
+                fixture.send_reply(node, ReplyBody::State(state.into()));
+            }
+            let reads = fixture.run_millis(1);
+            assert_eq!(reads.len(), expected_count);
+            for read in reads.into_iter().take(2) {
+                assert!(matches!(&read.1, RequestBody::Read(read) if read.lsn == START_LSN));
+                fixture.send_data(read, "a");
+                assert!(fixture.expect_requests::<1>(1).iter().all(is_read));
+            }
+        }
+    }
 }

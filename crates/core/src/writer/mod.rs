@@ -17,6 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 pub use self::batch_interval::BatchIntervalController;
+use self::capacity::BufferUsage;
 pub use self::capacity::MAX_BUFFER_BYTES;
 use self::flow::FlowControl;
 use self::table::{TimelineIndex, TimelineTable};
@@ -101,7 +102,7 @@ struct Context {
     /// The last timeline that appended, and the LSN from which its buffer waits for further appends
     /// to share a request. Like bytes in the network, they may also arrive through a resend.
     unsent: Option<(TimelineIndex, Lsn)>,
-    buffered_bytes: u64,
+    buffer_usage: BufferUsage,
     flow: FlowControl,
 }
 
@@ -162,6 +163,7 @@ impl Writer {
     ) {
         self.close_timeline(spec.id);
         self.context.now = now;
+        self.context.buffer_usage.add_timeline(spec.tenant);
         let create = |index| TimelineWriter::new(index, spec, writer, candidacy);
         let timeline = self.timelines.insert_timeline(spec.id, create);
         timeline.start_election(&mut self.context, known_term);
@@ -172,7 +174,8 @@ impl Writer {
         self.send_unsent();
         if let Some(mut timeline) = self.timelines.remove_timeline(id) {
             timeline.announce_commit(&mut self.context);
-            self.context.buffered_bytes -= timeline.get_buffered_bytes();
+            (self.context.buffer_usage)
+                .remove_timeline(timeline.tenant, timeline.get_buffered_bytes());
             self.context.flow.queue.remove_flow(id);
         }
     }
@@ -364,7 +367,7 @@ impl Writer {
     /// Returns the uncommitted bytes of all timelines. The caller limits them with
     /// [`Self::has_capacity`].
     pub fn get_buffered_bytes(&self) -> u64 {
-        self.context.buffered_bytes
+        self.context.buffer_usage.total_bytes
     }
 
     /// Returns each replica of `timeline` with its unresolved refusal, to explain a timeout.

@@ -337,16 +337,67 @@ fn sessions_share_a_tenant_limit_equally() {
     );
 }
 
-#[test]
-fn tenant_limit_holds_within_one_percent_and_spares_other_tenants() {
-    let mut fleet = start_fleet([(1, 0), (2, 0)]);
+fn limit_first_tenant(fleet: &mut Fleet, rate: u64) {
     for node in &mut fleet.nodes {
-        let rates = [(TenantId(1), NonZeroU64::new(100_000).unwrap())];
+        let rates = [(TenantId(1), NonZeroU64::new(rate).unwrap())];
         node.state.set_tenant_limits(TenantLimits {
             default_rate: None,
             tenant_rates: rates.into_iter().collect(),
         });
     }
+}
+
+/// Returns the longest time for which a timeline commits nothing, while all are heavy for 20 s.
+fn measure_commit_gap_millis(fleet: &mut Fleet) -> u32 {
+    let count = fleet.timelines.len();
+    let (mut last_commits, mut max_millis) = (vec![(0, 0); count], 0);
+    for millis in (100..=20_000).step_by(100) {
+        fleet.run_steps(100, 0..count);
+        for (timeline, (byte_count, time)) in fleet.timelines.iter().zip(&mut last_commits) {
+            max_millis = max_millis.max(millis - *time);
+            if timeline.committed_bytes > *byte_count {
+                (*byte_count, *time) = (timeline.committed_bytes, millis);
+            }
+        }
+    }
+    max_millis
+}
+
+#[test]
+fn tenant_limit_starves_none_of_many_sessions_or_timelines() {
+    let results = [(32, 32), (100, 100), (64, 1)].map(|(timeline_count, writer_count)| {
+        let mut fleet = start_fleet((0..timeline_count).map(|index| (1, index % writer_count)));
+        limit_first_tenant(&mut fleet, 1 << 20);
+        fleet.record_bytes = 1 << 20;
+        // The first timeline has the whole rate for a second, and so a large lead.
+        fleet.run_steps(1000, 0..1);
+        let millis = measure_commit_gap_millis(&mut fleet);
+        (millis, fleet.sum_committed_bytes(0..timeline_count) >> 20)
+    });
+    let is_expected = |(millis, mib): &(u32, u64)| *millis < 7000 && (18..24).contains(mib);
+    assert!(results.iter().all(is_expected), "{results:?}");
+}
+
+#[test]
+fn limited_tenant_leaves_buffer_space_to_another_of_the_same_writer() {
+    let mut fleet = start_fleet(std::iter::repeat_n((1, 0), 1000).chain([(2, 0)]));
+    limit_first_tenant(&mut fleet, 1000);
+    for _ in 0..20 {
+        for index in 0..1000 {
+            fleet.append_record(index, 8 << 10);
+        }
+        fleet.run_steps(50, 0..0);
+    }
+    assert!(fleet.writers[0].get_buffered_bytes() > 48 << 20);
+    assert!((0..4).all(|_| fleet.append_record(1000, 128 << 10)));
+    fleet.run_steps(100, 0..0);
+    assert!(fleet.is_committed(1000..1001) && fleet.append_record(1000, 1 << 20));
+}
+
+#[test]
+fn tenant_limit_holds_within_one_percent_and_spares_other_tenants() {
+    let mut fleet = start_fleet([(1, 0), (2, 0)]);
+    limit_first_tenant(&mut fleet, 100_000);
     for _ in 0..10_000 {
         fleet.append_record(0, 1000);
         assert!(fleet.append_record(1, 10_000));
@@ -405,6 +456,23 @@ fn unread_responses_stop_the_pipelined_reads_of_only_their_tenant() {
         }
     }
     assert_eq!(send_queues.map(|queue| queue.get_size() >> 20), [30, 5]);
+}
+
+#[test]
+fn idle_sessions_of_one_tenant_leave_sessions_to_the_others() {
+    let mut fleet = start_fleet([(1, 0)]);
+    let (now, node) = (fleet.now, &mut fleet.nodes[0].state);
+    let get_ids = |tenant: u64| (tenant << 20..).take(20_000).map(SessionId);
+    for _ in 0..2 {
+        let session_counts = [1, 2, 3].map(|id| {
+            let tenant = Some(TenantId(id));
+            let hello = build_hello(LOG_NODES[0], SessionRole::Client { tenant });
+            let is_opened = |&session: &SessionId| node.open_session(now, session, &hello).is_ok();
+            get_ids(id.into()).take_while(is_opened).count()
+        });
+        assert_eq!(session_counts, [16_384, 2048, 256]);
+        ((1..=3).flat_map(get_ids)).for_each(|session| node.close_session(session));
+    }
 }
 
 #[test]

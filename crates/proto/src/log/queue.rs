@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::collections::vec_deque::Drain;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker};
 
 use futures::Stream;
@@ -120,6 +121,8 @@ struct Queue<T> {
     close_signal: Option<oneshot::Sender<Status>>,
     /// The stream's last item.
     close_status: Option<Status>,
+    /// In a server, the bytes that the session's connection has written.
+    output_counter: Arc<AtomicU64>,
 }
 
 impl<T> Queue<T> {
@@ -184,6 +187,14 @@ impl<T: BatchItem> BatchSender<T> {
         self.0.lock().items.get_usage()
     }
 
+    pub(super) fn get_written_bytes(&self) -> u64 {
+        self.0.lock().output_counter.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn set_output_counter(&self, counter: Arc<AtomicU64>) {
+        self.0.lock().output_counter = counter;
+    }
+
     pub(super) fn set_reservation(&self, reservation: Reservation) {
         self.0.lock().items.reservation = Some(reservation);
     }
@@ -221,6 +232,7 @@ pub(super) fn create_queue<T: BatchItem>()
         waker: None,
         close_signal: Some(close_signal),
         close_status: None,
+        output_counter: Arc::default(),
     }));
     let stream_handle = BatchSender::<T>(queue.clone());
     QueueEnds {

@@ -8,11 +8,12 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tonic::{Code, Status, Streaming};
 use walbroker_core::protocol::{Hello, Request, Response, SessionError, SessionRole};
 
 use super::queue::create_queue;
+use super::session_memory::UNCHARGED_BYTES;
 use super::{BatchItem, BatchSender, Convert, MAX_MESSAGE_BYTES};
 use crate::v1::log_server::{Log, LogServer};
 use crate::v1::{LogRequestBatch, LogResponseBatch};
@@ -20,8 +21,8 @@ use crate::{Routes, SessionRequests, Transport, create_stream_response};
 
 pub(super) const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The limit on the bytes in one [`SessionEvents`]. At the limit, sessions stop reading and HTTP/2
-/// flow control stops their senders.
+/// The limit on the bytes in one [`SessionEvents`]. At the limit, each session queues one more batch
+/// and stops reading, and HTTP/2 flow control stops its sender.
 const MAX_EVENT_BYTES: usize = 8 << 20;
 
 /// What an event counts toward [`MAX_EVENT_BYTES`] besides its requests.
@@ -74,73 +75,66 @@ pub enum SessionEvent {
     },
 }
 
+/// An event that holds its session's capacity until it is taken.
+#[derive(Debug)]
+pub(super) struct QueuedEvent {
+    pub(super) event: SessionEvent,
+    _permit: Option<OwnedSemaphorePermit>,
+    /// Dropping it resumes a session that had no permit.
+    _release: Option<oneshot::Sender<()>>,
+}
+
 /// The events of one class of sessions.
 #[derive(Debug)]
 pub struct SessionEvents {
-    events: mpsc::UnboundedReceiver<(SessionEvent, usize)>,
-    capacity: Arc<Semaphore>,
+    pub(super) receiver: mpsc::UnboundedReceiver<QueuedEvent>,
 }
 
 impl SessionEvents {
     /// Returns the next event, or `None` once the service and its sessions have ended. Cancel-safe.
     pub async fn next_event(&mut self) -> Option<SessionEvent> {
-        let entry = self.events.recv().await?;
-        Some(self.release_capacity(entry))
+        Some(self.receiver.recv().await?.event)
     }
 
     /// Returns the next event if one is ready.
     pub fn try_next_event(&mut self) -> Option<SessionEvent> {
-        let entry = self.events.try_recv().ok()?;
-        Some(self.release_capacity(entry))
-    }
-
-    fn release_capacity(&self, (event, byte_count): (SessionEvent, usize)) -> SessionEvent {
-        self.capacity.add_permits(byte_count);
-        event
-    }
-}
-
-impl Drop for SessionEvents {
-    fn drop(&mut self) {
-        self.capacity.close();
+        Some(self.receiver.try_recv().ok()?.event)
     }
 }
 
 #[derive(Clone)]
 struct EventSender {
-    /// Bounded by `capacity`.
-    events: mpsc::UnboundedSender<(SessionEvent, usize)>,
+    /// Bounded by the permits, and one more event of each session.
+    events: mpsc::UnboundedSender<QueuedEvent>,
     capacity: Arc<Semaphore>,
 }
 
 impl EventSender {
-    async fn send_event(&self, event: SessionEvent) -> Result<(), Status> {
-        let request_bytes = match &event {
-            SessionEvent::Requests { requests, .. } => {
-                requests.iter().map(Request::get_size_bound).sum()
-            }
-            SessionEvent::Opened { .. } | SessionEvent::Closed { .. } => 0,
+    /// Without a `permit`, waits until `event` is taken.
+    async fn send_event(
+        &self,
+        event: SessionEvent,
+        permit: Option<OwnedSemaphorePermit>,
+    ) -> Result<(), Status> {
+        let (release, released) = permit.is_none().then(oneshot::channel).unzip();
+        let entry = QueuedEvent {
+            event,
+            _permit: permit,
+            _release: release,
         };
-        let byte_count = MAX_EVENT_BYTES.min(EVENT_OVERHEAD_BYTES + request_bytes);
-        let build_status = || Status::unavailable("the log node is shutting down");
-        let permit = self.capacity.acquire_many(byte_count as u32).await;
-        permit.map_err(|_| build_status())?.forget();
-        self.events
-            .send((event, byte_count))
-            .map_err(|_| build_status())
+        (self.events.send(entry))
+            .map_err(|_| Status::unavailable("the log node is shutting down"))?;
+        if let Some(released) = released {
+            _ = released.await;
+        }
+        Ok(())
     }
 }
 
 fn create_event_channel() -> (EventSender, SessionEvents) {
-    let (sender, events) = mpsc::unbounded_channel();
+    let (events, receiver) = mpsc::unbounded_channel();
     let capacity = Arc::new(Semaphore::new(MAX_EVENT_BYTES));
-    (
-        EventSender {
-            events: sender,
-            capacity: capacity.clone(),
-        },
-        SessionEvents { events, capacity },
-    )
+    (EventSender { events, capacity }, SessionEvents { receiver })
 }
 
 /// The gRPC service of a log node and the events that it produces.
@@ -195,6 +189,7 @@ impl Log for SessionAcceptor {
         request: tonic::Request<Streaming<LogRequestBatch>>,
     ) -> Result<tonic::Response<Self::SessionStream>, Status> {
         let identity = self.transport.get_identity(&request)?;
+        let output_counter = Transport::get_output_counter(&request);
         let mut batches = SessionRequests::new(request, MAX_MESSAGE_BYTES);
         let mut first_batch = tokio::time::timeout(HELLO_TIMEOUT, batches.message())
             .await
@@ -208,10 +203,12 @@ impl Log for SessionAcceptor {
         };
         let session = self.next_session.fetch_add(1, Ordering::Relaxed);
         let queue = create_queue::<Response>();
+        queue.sender.set_output_counter(output_counter);
         let reader = SessionReader {
             session,
             batches,
             events,
+            own_capacity: Arc::new(Semaphore::new(UNCHARGED_BYTES)),
             slow_sessions: self.slow_sessions.clone(),
         };
         tokio::spawn(reader.run_session(hello, first_batch, queue.sender, queue.closed));
@@ -223,10 +220,27 @@ struct SessionReader {
     session: u64,
     batches: SessionRequests<LogRequestBatch>,
     events: EventSender,
+    /// What the session may queue while others hold all of [`MAX_EVENT_BYTES`].
+    own_capacity: Arc<Semaphore>,
     slow_sessions: SlowSessions,
 }
 
 impl SessionReader {
+    /// Queues `event` at once. Without capacity for it, waits until the log node has taken it.
+    async fn send_event(&mut self, event: SessionEvent) -> Result<(), Status> {
+        let request_bytes = match &event {
+            SessionEvent::Requests { requests, .. } => {
+                requests.iter().map(Request::get_size_bound).sum()
+            }
+            SessionEvent::Opened { .. } | SessionEvent::Closed { .. } => 0,
+        };
+        let byte_count = MAX_EVENT_BYTES.min(EVENT_OVERHEAD_BYTES + request_bytes) as u32;
+        let permit = [&self.own_capacity, &self.events.capacity]
+            .into_iter()
+            .find_map(|capacity| capacity.clone().try_acquire_many_owned(byte_count).ok());
+        self.events.send_event(event, permit).await
+    }
+
     async fn run_session(
         mut self,
         hello: Hello,
@@ -237,7 +251,6 @@ impl SessionReader {
         let session = self.session;
         let own_handle = responses.clone_handle();
         if self
-            .events
             .send_event(SessionEvent::Opened {
                 session,
                 hello,
@@ -255,9 +268,10 @@ impl SessionReader {
         };
         tracing::debug!(session, role = ?hello.role, cause = status.message(), "session closed");
         own_handle.close_session(status);
+        // The call and its memory reservation must outlive its queued requests.
         _ = self
             .events
-            .send_event(SessionEvent::Closed { session })
+            .send_event(SessionEvent::Closed { session }, None)
             .await;
     }
 
@@ -269,8 +283,7 @@ impl SessionReader {
         loop {
             let requests = Request::decode_batch(batch)?;
             if !requests.is_empty() {
-                self.events
-                    .send_event(SessionEvent::Requests { session, requests })
+                self.send_event(SessionEvent::Requests { session, requests })
                     .await?;
             }
             batch = (self.receive_batch().await?)

@@ -14,7 +14,7 @@ use walbroker_core::flow::{Account, MemoryBudget};
 use walbroker_core::protocol::{Hello, Request, Response, SessionError, SessionRole};
 
 use super::opening::accept_framed_session;
-use super::server::{SlowSessions, convert_session_error};
+use super::server::{QueuedEvent, SlowSessions, convert_session_error};
 use super::session_memory::{STALL_TIMEOUT, SessionMemory, SessionUsage};
 use super::{
     BatchItem, ResponseSender, SessionEvent, SessionEvents, SocketSet, create_log_service,
@@ -56,21 +56,25 @@ struct Session {
     role: SessionRole,
     /// `None` for a framed session.
     grpc_responses: Option<ResponseSender>,
+    /// The unread events of a gRPC session.
+    grpc_events: VecDeque<QueuedEvent>,
     /// The last iteration that read the session, and its bytes.
     usage: (u64, usize),
     memory: SessionMemory,
 }
 
-/// The gRPC sessions of one class, which share a queue.
+/// The gRPC sessions of one class. Each that has unread events is in one of the two lists.
 struct GrpcClass {
     events: SessionEvents,
-    head: Option<SessionEvent>,
+    head: Option<QueuedEvent>,
+    ready_sessions: VecDeque<u64>,
+    deferred_sessions: VecDeque<u64>,
 }
 
 impl GrpcClass {
     async fn wait_for_head(&mut self) {
         if self.head.is_none() {
-            self.head = self.events.next_event().await;
+            self.head = self.events.receiver.recv().await;
             if self.head.is_some() {
                 return;
             }
@@ -125,8 +129,12 @@ impl SessionServer {
             sockets: SocketSet::default(),
             accepted,
             next_accepted: None,
-            grpc_classes: [service.node_events, service.client_events]
-                .map(|events| GrpcClass { events, head: None }),
+            grpc_classes: [service.node_events, service.client_events].map(|events| GrpcClass {
+                events,
+                head: None,
+                ready_sessions: VecDeque::new(),
+                deferred_sessions: VecDeque::new(),
+            }),
             sessions: FxHashMap::default(),
             ready_classes: Default::default(),
             slow_sessions: service.slow_sessions,
@@ -163,12 +171,20 @@ impl SessionServer {
     /// Returns whether the last iteration has left input unread.
     pub fn has_backlog(&self) -> bool {
         self.sockets.has_ready_sessions()
-            || self.grpc_classes.iter().any(|class| class.head.is_some())
+            || self.grpc_classes.iter().any(|class| {
+                class.head.is_some()
+                    || !class.ready_sessions.is_empty()
+                    || !class.deferred_sessions.is_empty()
+            })
     }
 
     /// Finds the sessions that have input, and continues blocked writes.
     pub fn start_iteration(&mut self) {
         self.iteration += 1;
+        for class in &mut self.grpc_classes {
+            class.deferred_sessions.append(&mut class.ready_sessions);
+            std::mem::swap(&mut class.deferred_sessions, &mut class.ready_sessions);
+        }
         self.poll_sockets();
     }
 
@@ -197,6 +213,10 @@ impl SessionServer {
         self.stall_check_time = Instant::now();
         let mut stalls = Vec::new();
         for (&session, state) in &mut self.sessions {
+            let written_bytes = match &state.grpc_responses {
+                Some(sender) => sender.get_written_bytes(),
+                None => self.sockets.measure_written_bytes(session),
+            };
             let (usage, missing_bytes) = match &state.grpc_responses {
                 Some(sender) => (
                     SessionUsage {
@@ -210,7 +230,7 @@ impl SessionServer {
             stalls.extend(
                 state
                     .memory
-                    .check_stall(usage, missing_bytes)
+                    .check_stall(usage, missing_bytes, written_bytes)
                     .map(|cause| (session, cause)),
             );
         }
@@ -227,8 +247,8 @@ impl SessionServer {
     /// clients, and the sessions of each class in rotation.
     ///
     /// A session for which `may_read` returns false is left for the next iteration, in which it
-    /// comes first in its class, and flow control stops its peer. The gRPC sessions of a class share
-    /// one queue, so they wait together. `may_read` must bound [`PendingInput::byte_count`].
+    /// comes first in its class, and flow control stops its peer. `may_read` must bound
+    /// [`PendingInput::byte_count`].
     pub fn next_event(
         &mut self,
         mut may_read: impl FnMut(PendingInput) -> bool,
@@ -311,6 +331,7 @@ impl SessionServer {
         let state = Session {
             role: hello.role,
             grpc_responses,
+            grpc_events: VecDeque::new(),
             usage: (0, 0),
             memory: SessionMemory::new(&self.memory, owner),
         };
@@ -362,31 +383,48 @@ impl SessionServer {
         class: usize,
         may_read: &mut impl FnMut(PendingInput) -> bool,
     ) -> Option<ServerEvent> {
-        loop {
-            let GrpcClass { events, head } = &mut self.grpc_classes[class];
-            match head.take().or_else(|| events.try_next_event())? {
+        let class = &mut self.grpc_classes[class];
+        while let Some(entry) =
+            (class.head.take()).or_else(|| class.events.receiver.try_recv().ok())
+        {
+            match entry.event {
                 SessionEvent::Opened {
                     session,
                     hello,
                     responses,
                 } => return Some(self.insert_session(session, hello, Some(responses))),
-                SessionEvent::Requests { session, requests } => {
-                    let Some(state) = self.sessions.get_mut(&session) else {
-                        continue;
-                    };
-                    if !may_read(state.start_read(session, self.iteration)) {
-                        *head = Some(SessionEvent::Requests { session, requests });
-                        return None;
-                    }
-                    state.usage.1 += requests.iter().map(Request::get_size_bound).sum::<usize>();
-                    return Some(ServerEvent::Requests { session, requests });
-                }
-                SessionEvent::Closed { session } => {
-                    if self.sessions.remove(&session).is_some() {
-                        return Some(ServerEvent::Closed { session });
+                SessionEvent::Requests { session, .. } | SessionEvent::Closed { session } => {
+                    if let Some(state) = self.sessions.get_mut(&session) {
+                        (class.ready_sessions)
+                            .extend(state.grpc_events.is_empty().then_some(session));
+                        state.grpc_events.push_back(entry);
                     }
                 }
             }
+        }
+        loop {
+            let session = class.ready_sessions.pop_front()?;
+            let Some(state) = self.sessions.get_mut(&session) else {
+                continue;
+            };
+            let entry = (state.grpc_events.pop_front()).expect("a ready session has an event");
+            let has_requests = matches!(entry.event, SessionEvent::Requests { .. });
+            if has_requests && !may_read(state.start_read(session, self.iteration)) {
+                state.grpc_events.push_front(entry);
+                class.deferred_sessions.push_back(session);
+                continue;
+            }
+            let SessionEvent::Requests { requests, .. } = entry.event else {
+                self.sessions.remove(&session);
+                return Some(ServerEvent::Closed { session });
+            };
+            match state.grpc_events.is_empty() {
+                // An idle session keeps no large buffer.
+                true => state.grpc_events.shrink_to(4),
+                false => class.ready_sessions.push_back(session),
+            }
+            state.usage.1 += requests.iter().map(Request::get_size_bound).sum::<usize>();
+            return Some(ServerEvent::Requests { session, requests });
         }
     }
 }

@@ -4,6 +4,7 @@ use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -103,6 +104,12 @@ impl Transport {
     /// Returns the authenticated sender of a request that [`Self::serve_routes`] received.
     pub fn get_identity<T>(&self, request: &Request<T>) -> Result<Identity, Status> {
         self.identify_sender(request.extensions())
+    }
+
+    /// Returns the counter of the bytes that the connection of `request` has written.
+    pub(crate) fn get_output_counter<T>(request: &Request<T>) -> Arc<AtomicU64> {
+        let connection = request.extensions().get::<Arc<ConnectionMemory>>();
+        connection.map_or_else(Arc::default, |memory| memory.total_written_bytes.clone())
     }
 
     pub(super) fn identify_sender(&self, extensions: &Extensions) -> Result<Identity, Status> {

@@ -14,6 +14,8 @@ const MAX_WRITE_SLICE_COUNT: usize = 64;
 pub struct Socket {
     stream: TcpStream,
     tls: Option<Box<rustls::Connection>>,
+    /// The total that the kernel has accepted.
+    pub(crate) written_bytes: u64,
 }
 
 impl Socket {
@@ -31,7 +33,11 @@ impl Socket {
             (super::KEEPALIVE_INTERVAL + super::KEEPALIVE_TIMEOUT).as_millis() as u32,
         )?;
         let stream = stream.into_std()?;
-        Ok(Self { stream, tls })
+        Ok(Self {
+            stream,
+            tls,
+            written_bytes: 0,
+        })
     }
 
     /// Appends to `input` what has arrived, and returns whether more may have. It reads at most
@@ -71,8 +77,13 @@ impl Socket {
     /// once the socket is writable.
     pub(crate) fn write_chunks(&mut self, chunks: &mut VecDeque<Bytes>) -> io::Result<bool> {
         let result = match &mut self.tls {
-            None => write_plaintext(&mut self.stream, chunks),
-            Some(connection) => write_ciphertext(connection, &mut self.stream, chunks),
+            None => write_plaintext(&mut self.stream, chunks, &mut self.written_bytes),
+            Some(connection) => write_ciphertext(
+                connection,
+                &mut self.stream,
+                chunks,
+                &mut self.written_bytes,
+            ),
         };
         Ok(ignore_would_block(result)?.is_some())
     }
@@ -111,7 +122,11 @@ fn decrypt_bytes(
     }
 }
 
-fn write_plaintext(stream: &mut TcpStream, chunks: &mut VecDeque<Bytes>) -> io::Result<()> {
+fn write_plaintext(
+    stream: &mut TcpStream,
+    chunks: &mut VecDeque<Bytes>,
+    written_bytes: &mut u64,
+) -> io::Result<()> {
     while let Some(first) = chunks.front() {
         let mut byte_count = if chunks.len() == 1 {
             stream.write(first)?
@@ -119,6 +134,7 @@ fn write_plaintext(stream: &mut TcpStream, chunks: &mut VecDeque<Bytes>) -> io::
             let slices = chunks.iter().take(MAX_WRITE_SLICE_COUNT);
             stream.write_vectored(&Vec::from_iter(slices.map(|chunk| IoSlice::new(chunk))))?
         };
+        *written_bytes += byte_count as u64;
         while let Some(chunk) = chunks.pop_front_if(|chunk| chunk.len() <= byte_count) {
             byte_count -= chunk.len();
         }
@@ -133,10 +149,11 @@ fn write_ciphertext(
     connection: &mut rustls::Connection,
     stream: &mut TcpStream,
     chunks: &mut VecDeque<Bytes>,
+    written_bytes: &mut u64,
 ) -> io::Result<()> {
     loop {
         while connection.wants_write() {
-            connection.write_tls(stream)?;
+            *written_bytes += connection.write_tls(stream)? as u64;
         }
         if chunks.is_empty() {
             return Ok(());

@@ -18,9 +18,13 @@ const BURST_DURATION: Duration = Duration::from_secs(1);
 const QUIET_BURST_DURATION: Duration = Duration::from_millis(1400);
 /// A reservation is this fraction of the rate, or twice that for one append, so that timelines alternate.
 const RESERVATION_DIVISOR: u64 = 8;
+/// The least to which many waiting timelines reduce a reservation.
+const MIN_SHARED_RESERVATION_BYTES: u64 = 1 << 10;
 /// Small appends can keep the balance below what a larger one needs. If no timeline that has been refused
 /// for this long is served for this long, one of them may overdraw the bucket.
 const STARVATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest wait for a timeline's lead. Repaying a whole burst at once could outlast its writer's timeout.
+const MAX_LEAD_DELAY: Duration = Duration::from_secs(3);
 
 /// The limits in bytes per second. By default there is none.
 #[derive(Clone, Debug, Default)]
@@ -99,7 +103,7 @@ impl RefusalTimes {
 
 impl TenantBucket {
     /// Takes `byte_count` if the balance covers `required_bytes` of it. A timeline that is ahead of
-    /// its share must leave that lead to the others, up to half of the bucket.
+    /// its share must leave that lead to each other session, up to half of the bucket.
     pub(in crate::log_node) fn take_bytes(
         &mut self,
         now: Instant,
@@ -110,16 +114,19 @@ impl TenantBucket {
     ) -> Result<(), Refusal> {
         self.remove_expired_flows(now);
         self.queue.advance_time(self.queue.get_first());
+        let first_time = (self.queue.get_value_mut(timeline)).and_then(|times| times.first);
+        let wait_duration = first_time.map_or(Duration::ZERO, |time| now - time);
         let (burst, lead_bytes) = match uncommitted_bytes < SMALL_APPEND_BYTES {
             true => (QUIET_BURST_DURATION, 0),
+            false if wait_duration >= MAX_LEAD_DELAY => (BURST_DURATION, 0),
             false => (BURST_DURATION, self.queue.get_lead(timeline)),
         };
+        let lead_bytes = lead_bytes.saturating_mul((self.queue.get_group_count() - 1).max(1));
         let required_bytes = required_bytes + lead_bytes.min(self.bytes_per_second / 2);
-        let first_time = (self.queue.get_value_mut(timeline)).and_then(|times| times.first);
-        let is_late = first_time.is_some_and(|time| now - time >= STARVATION_TIMEOUT);
+        let is_late = wait_duration >= STARVATION_TIMEOUT;
         let may_overdraw = is_late
             && now - self.late_grant_time >= STARVATION_TIMEOUT
-            && byte_count <= self.get_max_reservation(byte_count)
+            && byte_count <= self.get_max_reservation(session, byte_count)
             && self.refill_tokens(now, QUIET_BURST_DURATION) >= 0.0;
         if !may_overdraw && self.refill_tokens(now, burst) < required_bytes as f64 {
             let (first, last) = (first_time.or(Some(now)), now);
@@ -147,8 +154,15 @@ impl TenantBucket {
         charged_bytes
     }
 
-    pub(in crate::log_node) fn get_max_reservation(&self, first_bytes: u64) -> u64 {
-        let min_bytes = self.bytes_per_second.div_ceil(RESERVATION_DIVISOR);
+    /// All waiting timelines are served within two seconds, so that none reaches its writer's timeout.
+    pub(in crate::log_node) fn get_max_reservation(
+        &self,
+        session: SessionId,
+        first_bytes: u64,
+    ) -> u64 {
+        let share_bytes = self.queue.compute_share(session, self.bytes_per_second);
+        let min_bytes = (self.bytes_per_second.div_ceil(RESERVATION_DIVISOR))
+            .min(share_bytes.max(MIN_SHARED_RESERVATION_BYTES));
         first_bytes.clamp(min_bytes, 2 * min_bytes)
     }
 

@@ -149,7 +149,7 @@ impl Replica {
             return Err(Refusal::Backpressure);
         }
         if let Some(bucket) = context.admission.tenants.find_bucket(self.spec.tenant) {
-            byte_count = byte_count.min(bucket.get_max_reservation(first_bytes));
+            byte_count = byte_count.min(bucket.get_max_reservation(session, first_bytes));
             let added_bytes = byte_count.saturating_sub(self.reserved_bytes);
             let flow = (session, self.spec.id);
             bucket.take_bytes(

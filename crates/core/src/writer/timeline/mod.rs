@@ -246,7 +246,7 @@ impl TimelineWriter {
         if let Throttle::Blocked(refusal) = &self.throttle {
             return Err(WriterError::Refused((**refusal).clone()));
         }
-        context.buffered_bytes += data.len() as u64;
+        (context.buffer_usage).add_bytes(self.tenant, data.len() as u64);
         while !data.is_empty() {
             let chunk = data.split_to(data.len().min(MAX_CHUNK_BYTES));
             self.submit_chunk(context, chunk);
@@ -493,7 +493,7 @@ impl TimelineWriter {
     }
 
     fn release_buffer(&mut self, context: &mut Context, commit_lsn: Lsn) {
-        context.buffered_bytes -= commit_lsn - self.commit_lsn;
+        (context.buffer_usage).release_bytes(self.tenant, commit_lsn - self.commit_lsn);
         self.commit_lsn = commit_lsn;
         if self.led_terms.len() > 1 {
             self.led_terms = vec![self.term];

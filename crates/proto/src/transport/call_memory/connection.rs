@@ -1,6 +1,7 @@
 //! The memory that the HTTP/2 layer holds for one connection.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -10,12 +11,11 @@ use tokio_util::sync::CancellationToken;
 use walbroker_core::flow::{Account, MemoryBudget, MemoryOwner, Reservation};
 
 use super::{STALL_CHECK_COUNT, STALL_CHECK_INTERVAL};
+use crate::log::MIN_PROGRESS_BYTES;
 use crate::transport::CONNECTION_WINDOW_BYTES;
 
 /// The unread input that a connection may hold outside the budget.
 const UNCHARGED_INPUT_BYTES: usize = 64 << 10;
-/// Less output is not progress, because the heartbeats of other calls would hide a stalled one.
-const MIN_PROGRESS_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 enum Peer {
@@ -102,6 +102,7 @@ pub(in crate::transport) struct ConnectionMemory {
     /// Its holder is the connection's only waiter for memory, and for `responses_sent`.
     response_queue: tokio::sync::Mutex<()>,
     responses_sent: Notify,
+    pub(in crate::transport) total_written_bytes: Arc<AtomicU64>,
 }
 
 impl ConnectionMemory {
@@ -112,6 +113,7 @@ impl ConnectionMemory {
             state: Mutex::default(),
             response_queue: Default::default(),
             responses_sent: Notify::new(),
+            total_written_bytes: Arc::default(),
         }
     }
 
@@ -157,9 +159,11 @@ impl ConnectionMemory {
     }
 
     pub(in crate::transport) fn record_write(&self, byte_count: usize) {
+        self.total_written_bytes
+            .fetch_add(byte_count as u64, Ordering::Relaxed);
         let mut state = self.state.lock();
         state.written_bytes += byte_count;
-        if state.written_bytes >= MIN_PROGRESS_BYTES {
+        if state.written_bytes as u64 >= MIN_PROGRESS_BYTES {
             state.record_output_progress();
         }
     }

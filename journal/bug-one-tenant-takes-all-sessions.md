@@ -1,0 +1,13 @@
+# One tenant's idle sessions excluded all other tenants
+
+**Found by.** A model developer, from reading the session limit.
+
+**Symptom.** In a test of the state machine, one tenant opened all of a log node's 16,384 sessions, and no other client could open one.
+
+**Cause.** The limit counted no tenants.
+
+**Fix.** Beyond the limit, a node accepts a seventh more, of which each tenant leaves an eighth to the next. A lone tenant keeps the limit of 0.4.0.
+
+**Cost.** Up to 18,724 sessions instead of 16,384.
+
+**Test.** `idle_sessions_of_one_tenant_leave_sessions_to_the_others`.
