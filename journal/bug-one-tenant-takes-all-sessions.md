@@ -11,3 +11,6 @@
 **Cost.** Up to 18,724 sessions instead of 16,384.
 
 **Test.** `idle_sessions_of_one_tenant_leave_sessions_to_the_others`.
+
+**Same mistake.** With `RLIMIT_NOFILE` at 512, one tenant's 200 idle framed or gRPC connections made a real node reset those of all others. A tenant's connections now get 7/8 of the
+descriptors that others leave, so a lone tenant has an eighth fewer. Test: `each_tenant_leaves_descriptors_for_the_next_and_returns_its_own`. A gRPC connection counts only from its first call.

@@ -1,6 +1,7 @@
 //! The start of a framed session, which runs in a task so that no event loop waits for it.
 
 use std::io;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -54,13 +55,17 @@ pub(super) async fn accept_framed_session(
     stream: TcpStream,
 ) -> Result<(Socket, Hello), OpenError> {
     let deadline = Instant::now() + HELLO_TIMEOUT;
+    let descriptor = stream.as_raw_fd();
     let accepted = timeout_at(deadline, transport.accept_framed(stream)).await;
     let (mut stream, identity) = accepted.map_err(io::Error::from)??;
     let hello = (timeout_at(deadline, read_item(&mut stream)).await)
         .unwrap_or_else(|_| Err(create_hello_timeout_status().into()));
     let hello = hello.and_then(|hello: Hello| {
-        let role = identity?.authorize_role(hello.role)?;
-        Ok(Hello { role, ..hello })
+        let identity = identity?;
+        let role = identity.authorize_role(hello.role)?;
+        let permit =
+            (transport.tenant_connections).admit_connection(identity.into(), descriptor)?;
+        Ok((Hello { role, ..hello }, permit))
     });
     if let Err(OpenError::Refused(status)) = &hello {
         let mut writer = FrameWriter::default();
@@ -71,8 +76,10 @@ pub(super) async fn accept_framed_session(
         });
         writing.await.map_err(io::Error::from)??;
     }
-    let hello = hello?;
-    Ok((finish_handshake(stream)?, hello))
+    let (hello, permit) = hello?;
+    let mut socket = finish_handshake(stream)?;
+    socket.permit = Some(permit);
+    Ok((socket, hello))
 }
 
 /// Reads one frame and no byte beyond it.

@@ -14,6 +14,15 @@ const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 2048;
 /// After `EMFILE` the connection stays in the backlog, so an immediate retry would spin.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
+fn get_descriptor_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+pub(super) fn get_first_reserved_descriptor() -> u64 {
+    let limit = get_descriptor_limit();
+    limit - MAX_RESERVED_DESCRIPTOR_COUNT.min(limit / 2)
+}
+
 /// Returns the next connection, and closes those that would occupy a reserved descriptor.
 /// Cancel-safe.
 pub async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
@@ -21,12 +30,12 @@ pub async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr
     loop {
         let cause = match listener.accept().await {
             Ok((stream, address)) => {
-                let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-                let first_reserved = limit - MAX_RESERVED_DESCRIPTOR_COUNT.min(limit / 2);
+                let first_reserved = get_first_reserved_descriptor();
                 // POSIX assigns the lowest unused descriptor, so this covers all listeners.
                 if (stream.as_raw_fd() as u64) < first_reserved {
                     return (stream, address);
                 }
+                let limit = get_descriptor_limit();
                 format!("{first_reserved} file descriptors are open, and RLIMIT_NOFILE is {limit}")
             }
             Err(error) => {

@@ -1,6 +1,5 @@
 //! Connections between processes: plaintext or mutual TLS, with one set of HTTP/2 parameters.
 
-#[cfg(feature = "server")]
 mod accept;
 #[cfg(feature = "server")]
 mod authority;
@@ -22,6 +21,7 @@ mod routes;
 mod server;
 mod socket;
 mod socket_configs;
+mod tenant_connections;
 mod verifier;
 
 use std::error::Error;
@@ -132,6 +132,7 @@ pub struct Transport {
     allow_insecure: bool,
     memory: MemoryBudget,
     memory_queues: Arc<memory_queue::MemoryQueues>,
+    pub(crate) tenant_connections: Arc<tenant_connections::TenantConnections>,
 }
 
 impl From<Identity> for MemoryOwner {

@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -165,12 +166,11 @@ struct Connection {
 
 impl Connection {
     fn new(stream: TcpStream, transport: &Transport, closed: CancellationToken) -> Self {
+        let mut memory = ConnectionMemory::new(transport.memory.clone(), closed.clone());
+        memory.descriptor = stream.as_raw_fd();
         Self {
             stream,
-            memory: Arc::new(ConnectionMemory::new(
-                transport.memory.clone(),
-                closed.clone(),
-            )),
+            memory: Arc::new(memory),
             _close_on_drop: closed.clone().drop_guard(),
             closed: Box::pin(closed.cancelled_owned()),
             read_delay: None,

@@ -7,6 +7,8 @@ use std::os::fd::{AsRawFd, RawFd};
 
 use bytes::{Buf, Bytes};
 
+use super::tenant_connections::ConnectionPermit;
+
 const MAX_WRITE_SLICE_COUNT: usize = 64;
 
 /// A non-blocking TCP connection, with TLS if its [`super::Transport`] has it.
@@ -16,6 +18,8 @@ pub struct Socket {
     tls: Option<Box<rustls::Connection>>,
     /// The total that the kernel has accepted.
     pub(crate) written_bytes: u64,
+    /// Present in a server.
+    pub(crate) permit: Option<ConnectionPermit>,
 }
 
 impl Socket {
@@ -37,6 +41,7 @@ impl Socket {
             stream,
             tls,
             written_bytes: 0,
+            permit: None,
         })
     }
 

@@ -1,21 +1,26 @@
 //! The memory that the HTTP/2 layer holds for one connection.
 
-use std::sync::Arc;
+use std::os::fd::RawFd;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
+use tonic::Status;
 use walbroker_core::flow::{Account, MemoryBudget, MemoryOwner, Reservation};
 
 use super::{STALL_CHECK_COUNT, STALL_CHECK_INTERVAL};
 use crate::log::MIN_PROGRESS_BYTES;
 use crate::transport::CONNECTION_WINDOW_BYTES;
+use crate::transport::tenant_connections::{ConnectionPermit, TenantConnections};
 
 /// The unread input that a connection may hold outside the budget.
 const UNCHARGED_INPUT_BYTES: usize = 64 << 10;
+/// How long a refused connection stays open, so that its client receives the cause.
+const REFUSAL_DURATION: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 enum Peer {
@@ -103,6 +108,9 @@ pub(in crate::transport) struct ConnectionMemory {
     response_queue: tokio::sync::Mutex<()>,
     responses_sent: Notify,
     pub(in crate::transport) total_written_bytes: Arc<AtomicU64>,
+    pub(in crate::transport) descriptor: RawFd,
+    /// Decided at the first call, which identifies the peer.
+    permit: OnceLock<Result<ConnectionPermit, Status>>,
 }
 
 impl ConnectionMemory {
@@ -114,7 +122,28 @@ impl ConnectionMemory {
             response_queue: Default::default(),
             responses_sent: Notify::new(),
             total_written_bytes: Arc::default(),
+            descriptor: 0,
+            permit: OnceLock::new(),
         }
+    }
+
+    /// Fails every call of a connection beyond its tenant's share, and then closes that.
+    pub(super) fn admit_connection(
+        &self,
+        connections: &TenantConnections,
+        owner: MemoryOwner,
+    ) -> Result<(), Status> {
+        let permit = self.permit.get_or_init(|| {
+            let result = connections.admit_connection(owner, self.descriptor);
+            result.inspect_err(|_| {
+                let closed = self.closed.clone();
+                tokio::spawn(async move {
+                    sleep(REFUSAL_DURATION).await;
+                    closed.cancel();
+                });
+            })
+        });
+        permit.as_ref().map(|_| ()).map_err(Status::clone)
     }
 
     /// Waits for `admission`, or until the connection has no unsent response. So a connection can

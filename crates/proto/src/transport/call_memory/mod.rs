@@ -80,6 +80,7 @@ impl Call {
 
     /// Returns the memory that the call holds until it ends.
     fn admit_call(&self, path: &str) -> Result<Option<Reservation>, Status> {
+        (self.connection).admit_connection(&self.transport.tenant_connections, self.owner)?;
         self.reserve_burst(Account::Responses(self.owner), 0)?;
         let byte_count = match path {
             "/grpc.health.v1.Health/Watch" => CALL_BYTES,
