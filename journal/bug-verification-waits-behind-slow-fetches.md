@@ -10,7 +10,9 @@ which discarded them. Since slow frames count as activity, it stayed open.
 **Fix.** On a log node's replication sessions an incomplete frame counts as silence in every second period of 20 s, starting with the first.
 Counting it always was rejected: a late reply is applied, and is the only progress of a node whose links are all slow.
 
-**Cost.** By construction, not measured: an answer can still wait about 23 s behind abandoned replies. A node whose peer links all need over 3 s
-for a frame copies only half of the time, and never completes a frame that takes over about 26 s (0.4.0: 3 s).
+That alone never completed a frame of over about 26 s (0.4.0: 3 s). The limit now applies only within 40 s of the pool's start, or of the last MiB fetched from any peer.
 
-**Test.** `slow_frame_ends_a_session_of_a_pool_that_limits_them`.
+**Cost.** By construction, not measured: an answer can still wait about 23 s behind abandoned replies. A node whose peer links all need over 3 s
+for a frame copies only about half of the time.
+
+**Tests.** `slow_frame_ends_a_session_of_a_pool_that_limits_them`, `slow_frames_count_as_silence_only_while_fetches_complete`.

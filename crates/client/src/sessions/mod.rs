@@ -1,6 +1,7 @@
 //! The driver of [`walbroker_core::links`]: one session per log node.
 
 mod link;
+mod slow_frames;
 #[cfg(test)]
 mod tests;
 
@@ -27,6 +28,7 @@ use walbroker_proto::{Socket, Transport};
 
 use self::link::LinkContext;
 pub use self::link::LinkError;
+use self::slow_frames::SlowFrameLimit;
 use crate::{Clock, Pacer, reset_timer};
 
 /// The limit on unhandled response batches of gRPC sessions. At the limit, they stop reading.
@@ -40,13 +42,6 @@ const MAX_CANCELLED_DURATION: Duration = Duration::from_millis(1);
 
 /// The checks within one silence timeout. Each follows a read of the sockets.
 const SILENCE_CHECK_COUNT: u32 = 8;
-
-/// The length of each alternating period of [`SessionPool::limit_slow_frames`].
-const SLOW_FRAME_PERIOD: Duration = Duration::from_secs(20);
-
-fn is_slow_frame_silence(pool_age: Duration) -> bool {
-    (pool_age.as_secs() / SLOW_FRAME_PERIOD.as_secs()).is_multiple_of(2)
-}
 
 enum Connection {
     Framed(Socket),
@@ -90,7 +85,7 @@ pub struct SessionPool {
     clock: Clock,
     /// Whether commands were executed since the last iteration.
     has_flushed: bool,
-    limits_slow_frames: bool,
+    slow_frame_limit: Option<SlowFrameLimit>,
     /// The start of the first wait since the last iteration.
     wait_start_time: Option<Instant>,
     peers: PeerTable,
@@ -135,7 +130,7 @@ impl SessionPool {
             peers: PeerTable::new(clock.now(), timeouts),
             clock,
             has_flushed: false,
-            limits_slow_frames: false,
+            slow_frame_limit: None,
             wait_start_time: None,
             silence_check_time: Instant::now(),
             timer: None,
@@ -146,10 +141,11 @@ impl SessionPool {
 
     /// Counts an incomplete frame as silence half of the time, for a caller that abandons slow
     /// requests. Only the session's end discards their replies, which delay all later ones. In the
-    /// other half slow frames complete, for a caller that has no faster node.
+    /// other half, and while no fetch completes, slow frames count as activity, for a caller that has no
+    /// faster node.
     #[must_use]
     pub fn limit_slow_frames(mut self) -> Self {
-        self.limits_slow_frames = true;
+        self.slow_frame_limit = Some(SlowFrameLimit::default());
         self
     }
 
@@ -382,9 +378,11 @@ impl SessionPool {
     }
 
     fn record_input(&mut self, node: NodeId, responses: Vec<Response>) {
-        let is_ignored = self.limits_slow_frames
-            && responses.is_empty()
-            && is_slow_frame_silence(self.clock.now() - walbroker_core::Instant::ZERO);
+        let is_ignored = self.slow_frame_limit.as_mut().is_some_and(|limit| {
+            let now = self.clock.now();
+            limit.record_responses(now, &responses);
+            responses.is_empty() && limit.is_silence(now)
+        });
         if self.sessions.contains_key(&node) && !is_ignored {
             self.peers.record_response(self.clock.now(), node);
             (self.events).push_back((node, LinkEvent::Responses(responses)));

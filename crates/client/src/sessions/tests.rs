@@ -1,3 +1,6 @@
+use walbroker_core::protocol::{Fetched, MAX_CHUNK_BYTES, ReplyBody};
+
+use super::slow_frames::is_slow_frame_silence;
 use super::*;
 
 #[tokio::test]
@@ -41,14 +44,18 @@ fn limited_slow_frames_may_complete_in_every_second_period() {
 }
 
 #[test]
-fn known_issue_peer_frame_that_needs_half_a_minute_always_counts_as_silence() {
-    let count_silent_seconds = |start: u64| {
-        let ages = (start..start + 30).map(Duration::from_secs);
-        ages.filter(|&age| is_slow_frame_silence(age)).count()
-    };
-    let shows = (0..120).all(|start| count_silent_seconds(start) >= 10);
-    assert!(
-        shows,
-        "known issue no longer shows: such a frame can complete; remove it from the README and invert this test"
-    );
+fn slow_frames_count_as_silence_only_while_fetches_complete() {
+    let get_time = |seconds| walbroker_core::Instant::ZERO + Duration::from_secs(seconds);
+    let mut limit = SlowFrameLimit::default();
+    for (start, expected) in [(40, 0), (80, 20), (120, 0)] {
+        let fetched = Fetched {
+            state: Default::default(),
+            lsn: Default::default(),
+            data: vec![0; MAX_CHUNK_BYTES / 2].into(),
+        };
+        let (timeline, body) = (TimelineId::from(1), ReplyBody::Fetched(fetched.into()));
+        limit.record_responses(get_time(start), &[Response::Reply { timeline, body }]);
+        let silent_seconds = (start..600).filter(|&seconds| limit.is_silence(get_time(seconds)));
+        assert_eq!(silent_seconds.count(), expected);
+    }
 }
