@@ -55,7 +55,8 @@ Uncommitted bytes can be neither trimmed nor offloaded, and an election or a mov
 held a different tail of half a disk waited for each other forever ([seed 10400](simulation.md#results)). `6c636d8` limits
 a timeline's uncommitted bytes to 1/16 of the budget, and to an equal share of 1/8 once the node holds that many. An append
 at the commit LSN is always accepted, so every timeline advances. With the limit removed,
-`fleet_converges_after_each_node_was_sent_a_tail_of_half_its_disk` fails.
+`fleet_converges_after_each_node_was_sent_a_tail_of_half_its_disk` fails. That test once required every tail to be committed, and failed for 6 of 60
+start delays: the two replicas without an unacknowledged tail had voted first, and rightly dropped it. It now checks convergence for 20 delays.
 
 The limit follows the node's own budget. A peer with a much smaller one can still be unable to copy the tails.
 

@@ -259,7 +259,18 @@ fn slowed_writers_are_refused_once_offloading_fails() {
 
 #[test]
 fn fleet_converges_after_each_node_was_sent_a_tail_of_half_its_disk() {
+    // A quorum without its holder may drop an unacknowledged tail, and then nothing is copied.
+    let delays = (0..20).map(|step| Duration::from_millis(37 * step));
+    let count = delays
+        .filter(|&delay| send_tail_to_each_node(delay))
+        .count();
+    assert!(count >= 10, "only {count} of 20 runs committed every tail");
+}
+
+/// Checks the convergence, and returns whether all three tails were committed.
+fn send_tail_to_each_node(start_delay: Duration) -> bool {
     let mut simulation = start_small_disks(4 * SEGMENT_BYTES);
+    simulation.run_for(start_delay);
     let [second, third] = [(); 2].map(|()| simulation.create_timeline(MEMBERS, Lsn(0)));
     // By its turn, no two replicas can confirm an election with each other.
     simulation.open_timeline(RIVAL_WRITER, third);
@@ -293,9 +304,9 @@ fn fleet_converges_after_each_node_was_sent_a_tail_of_half_its_disk() {
         simulation.restart_node(node, Shutdown::PowerLoss);
     }
     simulation.check_recovery();
-    for timeline in [TIMELINE, second, third] {
-        assert!(simulation.get_committed_lsn(timeline) > Lsn(0));
-    }
+    [TIMELINE, second, third]
+        .into_iter()
+        .all(|timeline| simulation.get_committed_lsn(timeline) > Lsn(0))
 }
 
 /// Offloads 30 timelines, and completes the segments of all but the returned ones.
