@@ -25,4 +25,5 @@ Letting a promise expire while no replica follows its term was rejected by readi
 replicas with such a promise can also be the voters of a real successor. Only the third replica's answer tells the two apart.
 
 **Tests.** `promises_to_earlier_failed_openings_fence_no_writer`, `writer_is_fenced_if_its_voters_have_witnessed_the_bytes_of_a_successor`,
-`copied_promise_to_a_failed_opening_fences_no_writer`, `successor_that_misses_a_member_fences_the_writer`, `known_issue_copied_promise_fences_a_writer_beside_a_dead_replica`.
+`copied_promise_to_a_failed_opening_fences_no_writer`, `successor_that_misses_a_member_fences_the_writer`, `known_issue_copied_promise_fences_a_writer_beside_a_dead_replica`,
+`known_issue_copied_promise_fences_a_writer_after_a_tail_recovery`.

@@ -11,7 +11,9 @@ use walbroker_core::{
     Generation, Lsn, Membership, NodeId, SegmentIndex, ShardId, TenantId, TimelineId,
 };
 
-use crate::process::{Input, LogNodeProcess, OperatorProcess, PageServerProcess, WriterProcess};
+use crate::process::{
+    FaultyClientProcess, Input, LogNodeProcess, OperatorProcess, PageServerProcess, WriterProcess,
+};
 use crate::store::Manifest;
 use crate::world::World;
 use crate::{FAULTY_WRITER, LOG_NODES, OPERATOR, PAGE_SERVERS, SEGMENT_BYTES, Simulation};
@@ -131,6 +133,12 @@ impl Simulation {
         self.send_input(FAULTY_WRITER, Input::Request(timeline, Some(node), body));
     }
 
+    /// Returns the concatenated results of the reads of [`FAULTY_WRITER`]'s current process.
+    pub fn get_faulty_read_data(&self) -> &[u8] {
+        self.find_process::<FaultyClientProcess>(FAULTY_WRITER)
+            .map_or(&[], |process| &process.read_data)
+    }
+
     /// Makes [`FAULTY_WRITER`] append in the terms of other writers, instead of random requests.
     pub fn start_impersonation(&mut self) {
         self.start_node(FAULTY_WRITER);
@@ -145,6 +153,11 @@ impl Simulation {
     /// Makes every later heartbeat look like one of version 0.4.0.
     pub fn disable_peer_acknowledgements(&mut self) {
         self.world.history.lacks_peer_acknowledgements = true;
+    }
+
+    /// Permits adjacent committed bytes to be on different quorums of disks.
+    pub fn expect_mixed_quorums(&mut self) {
+        self.world.history.has_mixed_quorums = true;
     }
 
     /// Permits the log nodes to raise `alarm`.

@@ -173,6 +173,12 @@ impl Log {
         self.version = context.allocate_id();
     }
 
+    /// Invalidates the cached bytes, and the uncommitted ones of the reads in flight.
+    pub(super) fn invalidate_cache(&mut self, context: &mut Context) {
+        self.cache_cursor = CacheCursor::default();
+        self.change_version(context);
+    }
+
     pub(super) fn discard_suffix(&mut self, context: &mut Context, lsn: Lsn) {
         let timeline = self.timeline;
         self.queue_write(context, WriteOperation::Truncate { timeline, lsn });

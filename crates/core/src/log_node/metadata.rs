@@ -82,6 +82,8 @@ pub(super) struct ReplicaMetadata {
     pub(super) evidence: Option<CommitEvidence>,
     /// Present while the bytes from this LSN are overdue for a comparison with a peer's.
     pub(super) uncompared_lsn: Option<Lsn>,
+    /// Committed bytes that are not served until they have matched the store.
+    pub(super) withheld_range: Option<Range<Lsn>>,
 }
 
 pub(super) fn encode_metadata(metadata: &impl Serialize) -> Bytes {

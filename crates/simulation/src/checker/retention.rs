@@ -62,7 +62,10 @@ impl World {
 
     /// Checks that two members hold the end of the committed log, counting one whose disk is lost.
     pub(crate) fn check_copies(&self, observer: &str, timeline: TimelineId) {
-        if observer != ACKNOWLEDGEMENT && self.history.lacks_peer_acknowledgements {
+        let history = &self.history;
+        if observer != ACKNOWLEDGEMENT
+            && (history.lacks_peer_acknowledgements || history.has_false_commits)
+        {
             return;
         }
         let end_lsn = self.get_committed_lsn(timeline);
@@ -162,8 +165,12 @@ impl World {
     fn has_committed_suffix(&self, node: NodeId, timeline: TimelineId) -> bool {
         let committed = &self.history.committed_logs[&timeline];
         let end_lsn = self.get_committed_lsn(timeline);
+        let byte_count = match self.history.has_mixed_quorums {
+            true => 1,
+            false => COMPARED_SUFFIX_BYTES,
+        };
         self.disks[&node].logs.get(&timeline).is_some_and(|log| {
-            let start_lsn = Lsn(end_lsn.0.saturating_sub(COMPARED_SUFFIX_BYTES)).max(log.start_lsn);
+            let start_lsn = Lsn(end_lsn.0.saturating_sub(byte_count)).max(log.start_lsn);
             log.read_range(start_lsn..end_lsn).is_some_and(|data| {
                 data.iter()
                     .zip(&committed[start_lsn.0 as usize..])

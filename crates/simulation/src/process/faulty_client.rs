@@ -35,6 +35,8 @@ pub(crate) struct FaultyClientProcess {
     /// Present once a scenario chooses its requests. They wait until every session is open.
     script: Option<Vec<(TimelineId, Option<NodeId>, RequestBody)>>,
     is_impersonating: bool,
+    /// The bytes of all replies to its reads.
+    pub(crate) read_data: Vec<u8>,
 }
 
 /// Returns `value` with probability 1/2, and otherwise a nearby, small or huge number.
@@ -70,6 +72,7 @@ impl FaultyClientProcess {
             won_term: Term(0),
             script: None,
             is_impersonating: false,
+            read_data: Vec::new(),
         }
     }
 
@@ -167,6 +170,10 @@ impl FaultyClientProcess {
                 body: ReplyBody::Flushed(flushed),
                 ..
             } if flushed.term == self.history.get_term() => self.won_term = flushed.term,
+            Response::Reply {
+                body: ReplyBody::Read(reply),
+                ..
+            } => self.read_data.extend(reply.data),
             _ => {}
         }
     }

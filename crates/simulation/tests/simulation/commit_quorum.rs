@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use walbroker_core::protocol::{Alarm, Candidacy};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use walbroker_core::protocol::{Alarm, Candidacy, Read, RequestBody};
 use walbroker_core::{Lsn, NodeId};
 use walbroker_simulation::*;
 
@@ -155,4 +157,204 @@ fn known_issue_second_content_is_served_after_a_crash_directly_behind_its_append
         !simulation.has_committed_content(MEMBERS[0], TIMELINE),
         "known issue no longer shows: a restarted replica commits its own content; remove it from the README and invert this test"
     );
+}
+
+/// Returns what `node` serves of the 8 bytes at `lsn`.
+fn read_bytes(simulation: &mut Simulation, node: NodeId, lsn: u64) -> Vec<u8> {
+    let offset = simulation.get_faulty_read_data().len();
+    let read = Read {
+        request_id: 0,
+        lsn: Lsn(lsn),
+        max_bytes: 8,
+    };
+    simulation.send_faulty_request_to(node, TIMELINE, RequestBody::Read(read));
+    simulation.run_seconds(2);
+    simulation.get_faulty_read_data()[offset..].to_vec()
+}
+
+/// The first member gets `data` at LSN 100, and hears its peers only after they have trimmed it.
+fn trim_before_comparison(seed: u64, data: &'static [u8]) -> Simulation {
+    let (mut simulation, node) = (start_faulty_term(seed, Candidacy::Open), MEMBERS[0]);
+    cut_from_peers(&mut simulation, node);
+    simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
+    // The sessions time out, so no acknowledgement arrives late.
+    simulation.run_seconds(20);
+    for (member, data) in MEMBERS.into_iter().zip([data, &[7; 8], &[7; 8]]) {
+        simulation.send_faulty_request_to(member, TIMELINE, build_faulty_append(100, 108, data));
+    }
+    simulation.send_faulty_request(TIMELINE, build_faulty_append(108, 1108, &[9; 1000]));
+    simulation.wait_until(60, |it| {
+        (MEMBERS[1..].iter())
+            .all(|&peer| it.get_disk_range(peer, TIMELINE).start.0 >= SEGMENT_BYTES)
+    });
+    // The checker compares a replica's disk with the log, whether or not it serves those bytes.
+    simulation.expect_false_commits(data != [7; 8]);
+    reconnect_to_peers(&mut simulation, node);
+    simulation.wait_until(20, |it| get_commit_lsns(it) == [1108; 3]);
+    simulation
+}
+
+#[test]
+fn second_content_is_not_served_after_the_peers_have_trimmed_its_range() {
+    for seed in 0..6 {
+        let (mut simulation, misled) = (trim_before_comparison(seed, &[8; 8]), MEMBERS[0]);
+        assert_eq!(read_bytes(&mut simulation, misled, 100), []);
+        simulation.expect_alarm(Alarm::SegmentMismatch);
+        simulation.remove_fault(Fault::Store(misled, StoreFault::Refusal));
+        simulation.wait_until(20, |it| it.get_count("event.AlarmRaised") > 0);
+        simulation.restart_node(
+            misled,
+            [Shutdown::Crash, Shutdown::PowerLoss][seed as usize % 2],
+        );
+        simulation.run_seconds(10);
+        assert_eq!(read_bytes(&mut simulation, misled, 96).len(), 4);
+        assert_eq!(read_bytes(&mut simulation, misled, 100), []);
+        assert_eq!(read_bytes(&mut simulation, misled, 1100), [9; 8]);
+    }
+}
+
+#[test]
+fn bytes_that_the_peers_have_trimmed_are_served_once_they_match_the_store() {
+    let (mut simulation, node) = (trim_before_comparison(0, &[7; 8]), MEMBERS[0]);
+    simulation.remove_fault(Fault::Store(node, StoreFault::Refusal));
+    simulation.run_seconds(5);
+    assert_eq!(read_bytes(&mut simulation, node, 100), [7; 8]);
+    simulation.stop_node(FAULTY_WRITER, Shutdown::Crash);
+    check_timeline_is_usable(&mut simulation);
+}
+
+#[test]
+fn known_issue_three_contents_stop_delivery_until_a_disk_is_replaced() {
+    let mut simulation = start_faulty_term(0, Candidacy::Open);
+    simulation.expect_alarm(Alarm::SegmentMismatch);
+    for (node, data) in MEMBERS.into_iter().zip([&[6; 8], &[7; 8], &[8; 8]]) {
+        simulation.send_faulty_request_to(node, TIMELINE, build_faulty_append(100, 108, data));
+    }
+    simulation.run_seconds(1);
+    simulation.stop_node(FAULTY_WRITER, Shutdown::Crash);
+    simulation.run_seconds(60);
+    let shows =
+        get_commit_lsns(&simulation) == [100; 3] && simulation.get_count("event.AlarmRaised") > 0;
+    simulation.stop_node(MEMBERS[0], Shutdown::Crash);
+    assert!(simulation.lose_disk(MEMBERS[0], DiskLoss::Wipe));
+    simulation.start_node(MEMBERS[0]);
+    simulation.wait_until(20, |it| get_commit_lsns(it) == [108; 3]);
+    check_timeline_is_usable(&mut simulation);
+    assert!(
+        shows,
+        "known issue no longer shows: three contents stop the commits with an alarm; remove it from the README and invert this test"
+    );
+}
+
+/// Cuts and pauses only: a crash directly behind an append is a known issue.
+#[test]
+fn one_misled_replica_converges_after_random_cuts_and_pauses() {
+    for seed in 0..200 {
+        println!("seed {seed}");
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let mut simulation = start_faulty_term(seed, Candidacy::Open);
+        simulation.expect_alarm(Alarm::SegmentMismatch);
+        simulation.expect_mixed_quorums();
+        let (misled, mut lsn, mut faults) = (MEMBERS[seed as usize % 3], 100, Vec::new());
+        for _ in 0..random.random_range(1..30) {
+            let [from, to] = [(); 2].map(|()| MEMBERS[random.random_range(0..3)]);
+            match random.random_range(0..6) {
+                0 | 1 => {
+                    let fault = if from == to {
+                        Fault::Pause(to)
+                    } else {
+                        Fault::Cut { from, to }
+                    };
+                    simulation.add_fault(fault);
+                    faults.push(fault);
+                }
+                2 => faults.drain(..).for_each(|it| simulation.remove_fault(it)),
+                _ => {}
+            }
+            let byte_count = random.random_range(1..30);
+            let commit_lsn = lsn + random.random_range(0..=byte_count) as u64;
+            for node in MEMBERS {
+                let data = if node == misled && random.random() {
+                    &[8; 30]
+                } else {
+                    &[7; 30]
+                };
+                let append = build_faulty_append(lsn, commit_lsn, &data[..byte_count]);
+                simulation.send_faulty_request_to(node, TIMELINE, append);
+            }
+            lsn += byte_count as u64;
+            simulation.run_for(Duration::from_millis(1 << random.random_range(0..10)));
+        }
+        simulation.stop_node(FAULTY_WRITER, Shutdown::Crash);
+        faults.drain(..).for_each(|it| simulation.remove_fault(it));
+        simulation.run_seconds(seed % 2 * 10);
+        check_timeline_is_usable(&mut simulation);
+    }
+}
+
+#[test]
+fn known_issue_second_content_is_served_after_an_empty_disk_has_copied_it() {
+    let [misled, replaced, third] = MEMBERS;
+    let mut simulation = start_faulty_term(0, Candidacy::Open);
+    cut_from_peers(&mut simulation, misled);
+    simulation.stop_node(WRITER, Shutdown::Crash);
+    send_two_contents(&mut simulation, misled);
+    simulation.run_seconds(20);
+    assert_eq!(get_commit_lsns(&simulation), [100, 108, 108]);
+    simulation.expect_false_commits(true);
+    simulation.stop_node(replaced, Shutdown::Crash);
+    assert!(simulation.lose_disk(replaced, DiskLoss::Wipe));
+    simulation.add_fault(Fault::Pause(third));
+    for (from, to) in [(misled, replaced), (replaced, misled)] {
+        simulation.remove_fault(Fault::Cut { from, to });
+    }
+    simulation.start_node(replaced);
+    simulation.run_seconds(10);
+    simulation.remove_fault(Fault::Pause(third));
+    simulation.run_seconds(10);
+    assert_eq!(read_bytes(&mut simulation, third, 100), [7; 8]);
+    let shows = read_bytes(&mut simulation, misled, 100) == [8; 8];
+    assert!(
+        shows,
+        "known issue no longer shows: a copy on a new disk makes a second content committed; remove it from the README and invert this test"
+    );
+}
+
+#[test]
+fn range_commits_if_each_of_its_parts_has_another_quorum() {
+    let mut simulation = start_faulty_term(0, Candidacy::Open);
+    simulation.expect_alarm(Alarm::SegmentMismatch);
+    simulation.expect_mixed_quorums();
+    for (node, data) in MEMBERS
+        .into_iter()
+        .zip([b"xxxdefgh", b"abcxxfgh", b"abcdexxx"])
+    {
+        simulation.send_faulty_request_to(node, TIMELINE, build_faulty_append(100, 108, data));
+    }
+    simulation.wait_until(20, |it| get_commit_lsns(it) == [108; 3]);
+    for node in MEMBERS {
+        assert_eq!(read_bytes(&mut simulation, node, 100), b"abcdefgh");
+    }
+}
+
+#[test]
+fn replica_discards_a_second_content_that_its_peers_have_trimmed() {
+    for seed in 0..6 {
+        let (mut simulation, misled) = (start_faulty_term(seed, Candidacy::Open), MEMBERS[2]);
+        simulation.expect_alarm(Alarm::SegmentMismatch);
+        // The peers' checksums arrive, but no fetch reaches them.
+        for &to in &MEMBERS[..2] {
+            simulation.add_fault(Fault::Cut { from: misled, to });
+        }
+        send_two_contents(&mut simulation, misled);
+        simulation.send_faulty_request(TIMELINE, build_faulty_append(108, 1108, &[9; 1000]));
+        simulation.wait_until(60, |it| {
+            (MEMBERS[..2].iter()).all(|&peer| it.get_disk_range(peer, TIMELINE).start > Lsn(0))
+        });
+        reconnect_to_peers(&mut simulation, misled);
+        simulation.wait_until(20, |it| get_commit_lsns(it) == [1108; 3]);
+        assert_eq!(read_bytes(&mut simulation, misled, 100), [7; 8]);
+        simulation.stop_node(FAULTY_WRITER, Shutdown::Crash);
+        check_timeline_is_usable(&mut simulation);
+    }
 }

@@ -104,15 +104,19 @@ fn open_after_failed_openings(seed: u64) -> Simulation {
     simulation
 }
 
-/// Lets a reboot copy those promises to the second member while the writer is paused.
 fn copy_promises_of_failed_openings(seed: u64) -> Simulation {
     let mut simulation = open_after_failed_openings(seed);
+    copy_promises(&mut simulation);
+    simulation
+}
+
+/// Lets a reboot copy those promises to the second member while the writer is paused.
+fn copy_promises(simulation: &mut Simulation) {
     simulation.add_fault(Fault::Pause(WRITER));
     simulation.start_node(MEMBERS[0]);
     simulation.restart_node(MEMBERS[1], Shutdown::PowerLoss);
     simulation.run_seconds(10);
     simulation.remove_fault(Fault::Pause(WRITER));
-    simulation
 }
 
 #[test]
@@ -154,6 +158,29 @@ fn known_issue_copied_promise_fences_a_writer_beside_a_dead_replica() {
     assert!(
         shows,
         "known issue no longer shows: a writer without a successor is fenced; remove it from the README and invert this test"
+    );
+}
+
+#[test]
+fn known_issue_copied_promise_fences_a_writer_after_a_tail_recovery() {
+    let mut simulation = open_after_failed_openings(9);
+    // The append reaches one replica, so only an election can commit it.
+    let (from, to) = (WRITER, MEMBERS[1]);
+    simulation.add_fault(Fault::Cut { from, to });
+    simulation.append_bytes(WRITER, TIMELINE, 100);
+    simulation.wait_until(1, |it| {
+        it.get_disk_range(MEMBERS[2], TIMELINE).end == Lsn(300)
+    });
+    simulation.add_fault(Fault::Pause(WRITER));
+    simulation.wait_until(10, |it| it.get_count("event.TailRecovered") > 0);
+    copy_promises(&mut simulation);
+    simulation.remove_fault(Fault::Cut { from, to });
+    simulation.run_seconds(10);
+    assert_eq!(simulation.get_applied_lsn(TIMELINE), Some(Lsn(300)));
+    let shows = simulation.get_count("writer.Fenced") == 1;
+    assert!(
+        shows,
+        "known issue no longer shows: a writer without a successor is fenced after a tail recovery; remove it from the README and invert this test"
     );
 }
 

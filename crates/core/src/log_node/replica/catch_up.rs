@@ -292,16 +292,18 @@ impl Replica {
         self.update_acceptor(context, |acceptor| acceptor.follow_donor(state));
         // What the donor has trimmed is committed, uploaded and checkpointed.
         let lsn = state.progress.start_lsn;
-        // No fetch returns those bytes. Their segments are compared with the store before a trim.
         if !self.has_diverged_peer() {
-            self.accept_content(lsn);
+            self.accept_trimmed_content(context, lsn);
         }
-        if self.acceptor.end_lsn < lsn {
+        if self.quorum.matched_lsn < lsn {
             self.learn_commit(state.progress.term, lsn);
             if (self.detachment.is_none() && self.is_awaiting_comparison(context, &state.progress))
                 || !self.detach_for_catch_up(context, lsn)
             {
                 return self.queue_comparison(context);
+            }
+            if lsn <= self.acceptor.end_lsn {
+                return self.discard_diverged_prefix(context, lsn);
             }
             self.reset_log(context, lsn);
             self.log.record_when_durable(

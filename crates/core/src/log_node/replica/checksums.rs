@@ -159,6 +159,8 @@ impl Replica {
                 }
                 match entry.actual == entry.expected {
                     true => content.record_match(quorum_lsn, range),
+                    // The current term may have dropped the peer's bytes of an earlier one.
+                    false if entry.term < acceptor.history.get_term() => {}
                     false => content.diverged_lsn = content.diverged_lsn.max(range.end),
                 }
                 false
@@ -256,7 +258,9 @@ impl Replica {
         let overlap = data.slice(..data.len().min((end_lsn - lsn) as usize));
         let mut checksum = RangeChecksum::new(lsn, 0);
         checksum.add_bytes(&overlap);
-        if (self.quorum.find_member(donor)).is_some_and(|it| it.content.diverged_lsn > quorum_lsn) {
+        let mut is_diverged =
+            (self.quorum.find_member(donor)).is_some_and(|it| it.content.diverged_lsn > quorum_lsn);
+        if is_diverged {
             let commit_lsn = state.progress.commit_lsn.min(checksum.end_lsn);
             let offsets = (quorum_lsn - lsn) as usize..(commit_lsn - lsn) as usize;
             let is_replaced = (lsn..commit_lsn).contains(&quorum_lsn)
@@ -264,11 +268,18 @@ impl Replica {
             if !is_replaced && self.alarm.is_none() {
                 self.raise_alarm(context, Alarm::SegmentMismatch);
             }
+            is_diverged = !is_replaced;
         }
         // Bytes that the disk budget refuses count as a miss, and are fetched again.
         self.extend_log(context, lsn, data).ok();
         let content = &mut (self.quorum.get_member_mut(&self.spec.membership, donor)).content;
         if !overlap.is_empty() {
+            // Each part of a range can have another quorum, so an equal prefix must count.
+            for exponent in (0..=overlap.len().ilog2()).filter(|_| is_diverged) {
+                let mut prefix = RangeChecksum::new(lsn, 0);
+                prefix.add_bytes(&overlap[..1 << exponent]);
+                content.add_checksum(state.history.get_term(), prefix);
+            }
             content.add_checksum(state.history.get_term(), checksum);
         }
         if end_lsn < self.acceptor.end_lsn {

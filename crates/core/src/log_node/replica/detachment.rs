@@ -164,7 +164,7 @@ impl Replica {
     }
 
     /// Frees the space of the copied bytes, so that a log of any size can be detached.
-    fn trim_detached_segments(&mut self, context: &mut Context, lsn: Lsn) {
+    pub(super) fn trim_detached_segments(&mut self, context: &mut Context, lsn: Lsn) {
         self.skip_comparisons(lsn);
         self.log.release_extents(context, lsn);
         if lsn > self.log.get_start_lsn() {

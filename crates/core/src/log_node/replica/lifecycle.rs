@@ -44,6 +44,7 @@ impl Replica {
             confirmed_lsn: None,
             evidence: None,
             uncompared_lsn: None,
+            withheld_range: None,
         };
         let mut replica = Self::restore(context, index, metadata, None);
         if spec.membership.replacement.is_some() {
@@ -89,6 +90,7 @@ impl Replica {
             takeover: (metadata.takeover).map(|completed| Box::new(Takeover::new(Some(completed)))),
             alarm: None,
             comparisons: SegmentComparisons::new(spec.segment_size, &log),
+            withheld_range: metadata.withheld_range.map(Box::new),
             detachment: None,
             log,
             page_durable_lsn: metadata.page_durable_lsn,
@@ -140,6 +142,7 @@ impl Replica {
             confirmed_lsn: Some(self.acceptor.confirmed_lsn),
             evidence: Some(self.evidence),
             uncompared_lsn: self.quorum.get_uncompared_lsn(),
+            withheld_range: self.get_withheld_range(),
         })
     }
 

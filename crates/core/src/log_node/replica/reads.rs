@@ -164,6 +164,12 @@ impl Replica {
                 byte_count = byte_count.min(excess.range.start - range.start);
             }
         }
+        if let Some(withheld) = self
+            .get_withheld_range()
+            .filter(|it| range.start < it.start)
+        {
+            byte_count = byte_count.min(withheld.start - range.start);
+        }
         range.start..range.start + byte_count
     }
 
@@ -196,6 +202,12 @@ impl Replica {
             store_owner: None,
             reservation: None,
         };
+        if let Some(Range { start, end }) = self.get_withheld_range()
+            && read.range.start.max(start) < read.range.end.min(end)
+        {
+            let cause = format!("its bytes from LSN {start} to {end} have not matched the store");
+            return self.abort_read(context, &read, cause);
+        }
         match cached {
             Some(data) => self.deliver_read(context, read, data),
             None => self.queue_read(context, read),
@@ -268,6 +280,10 @@ impl Replica {
         if lsn < self.get_readable_lsn() {
             (context.observations).record_read_failure(context.now, read.timeline, lsn, &error);
         }
+        self.abort_read(context, read, error);
+    }
+
+    fn abort_read(&mut self, context: &mut Context, read: &PendingRead, error: String) {
         match read.purpose {
             ReadPurpose::Stream(epoch) => self.handle_unsubscribe(context, read.session, epoch),
             ReadPurpose::Checksum { .. } => self.quorum.is_reading = false,

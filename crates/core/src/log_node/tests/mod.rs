@@ -1,6 +1,7 @@
 //! Scripted schedules for orders of events that the simulation reaches rarely or never.
 
 mod catalog;
+mod checksums;
 mod comparison;
 mod confirmed_commits;
 mod donors;
