@@ -18,6 +18,8 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A peer's first answers can predate the commit of the missing bytes.
 const ALARM_ANSWER_COUNT: u8 = 3;
+/// A replacement needs two answers of the peer that has committed the bytes, among up to three peers.
+const MAX_POSTPONEMENT_COUNT: u8 = 7;
 
 /// The queue in which a fetch waits for the node's budget.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +58,8 @@ pub(super) struct CatchUp {
     /// For each peer, the consecutive answers without a better log since the target last changed.
     short_answer_counts: [u8; Membership::MAX_NODE_COUNT],
     recovery_deadline: Option<Instant>,
+    /// The first uncompared byte, and how many answers have postponed the verification for it.
+    postponement: (Lsn, u8),
     /// The latest expiry of the grants of the peers that have answered a joining replica. `None` if
     /// one is unknown, or if this replica may have granted at its membership version.
     peer_grant_expiry: Option<Instant>,
@@ -75,6 +79,7 @@ impl CatchUp {
             miss_count: 0,
             short_answer_counts: Default::default(),
             recovery_deadline: None,
+            postponement: Default::default(),
             peer_grant_expiry: None,
             refused_writer: None,
         }
@@ -229,6 +234,17 @@ impl CatchUp {
         *count = if is_short { count.saturating_add(1) } else { 0 };
         let mut counts = membership.iter_nodes().zip(self.short_answer_counts);
         counts.all(|(peer, count)| peer == node || count >= ALARM_ANSWER_COUNT)
+    }
+
+    /// Returns whether the verification waits for another answer, to compare the bytes from `lsn`.
+    /// The wait is bounded, because the only peer that has committed them may have stopped.
+    pub(super) fn postpone_verification(&mut self, lsn: Lsn) -> bool {
+        let (previous_lsn, count) = self.postponement;
+        let count = if lsn == previous_lsn { count } else { 0 };
+        self.postponement = (lsn, count.saturating_add(1));
+        // The backoff from the wait for the peers' first answers must not delay the verification.
+        self.miss_count = self.miss_count.min(u32::from(count > 2));
+        count < MAX_POSTPONEMENT_COUNT
     }
 
     pub(super) fn reset_answer_counts(&mut self) {

@@ -292,31 +292,52 @@ fn one_misled_replica_converges_after_random_cuts_and_pauses() {
     }
 }
 
-#[test]
-fn known_issue_second_content_is_served_after_an_empty_disk_has_copied_it() {
+/// The second member commits 8 bytes with the third, loses its disk, and copies another content from
+/// the first. Returns what each member then serves.
+fn rebuild_from_misled_replica(seed: u64, is_commit_shared: bool) -> [Vec<u8>; 3] {
     let [misled, replaced, third] = MEMBERS;
-    let mut simulation = start_faulty_term(0, Candidacy::Open);
-    cut_from_peers(&mut simulation, misled);
+    let mut simulation = start_faulty_term(seed, Candidacy::Open);
+    simulation.expect_alarm(Alarm::SegmentMismatch);
     simulation.stop_node(WRITER, Shutdown::Crash);
+    cut_from_peers(&mut simulation, misled);
+    if !is_commit_shared {
+        simulation.add_fault(Fault::Cut {
+            from: replaced,
+            to: third,
+        });
+    }
     send_two_contents(&mut simulation, misled);
     simulation.run_seconds(20);
-    assert_eq!(get_commit_lsns(&simulation), [100, 108, 108]);
-    simulation.expect_false_commits(true);
+    assert_eq!(read_bytes(&mut simulation, replaced, 100), [7; 8]);
+    simulation.expect_false_commits(!is_commit_shared);
     simulation.stop_node(replaced, Shutdown::Crash);
     assert!(simulation.lose_disk(replaced, DiskLoss::Wipe));
-    simulation.add_fault(Fault::Pause(third));
-    for (from, to) in [(misled, replaced), (replaced, misled)] {
-        simulation.remove_fault(Fault::Cut { from, to });
+    if !is_commit_shared {
+        // The restart discards the delayed acknowledgement.
+        simulation.restart_node(third, Shutdown::Crash);
     }
+    simulation.add_fault(Fault::Pause(third));
+    reconnect_to_peers(&mut simulation, replaced);
     simulation.start_node(replaced);
     simulation.run_seconds(10);
     simulation.remove_fault(Fault::Pause(third));
-    simulation.run_seconds(10);
-    assert_eq!(read_bytes(&mut simulation, third, 100), [7; 8]);
-    let shows = read_bytes(&mut simulation, misled, 100) == [8; 8];
+    simulation.wait_until(30, |it| get_commit_lsns(it) == [108; 3]);
+    MEMBERS.map(|node| read_bytes(&mut simulation, node, 100))
+}
+
+#[test]
+fn rebuilt_replica_replaces_a_copied_content_by_the_committed_one() {
+    for seed in 0..20 {
+        println!("seed {seed}");
+        assert_eq!(rebuild_from_misled_replica(seed, true), [[7; 8]; 3]);
+    }
+}
+
+#[test]
+fn known_issue_second_content_is_served_after_the_loss_of_the_only_committed_copy() {
     assert!(
-        shows,
-        "known issue no longer shows: a copy on a new disk makes a second content committed; remove it from the README and invert this test"
+        rebuild_from_misled_replica(0, false) == [[8; 8]; 3],
+        "known issue no longer shows: a second content replaces one that a lost disk has served; remove it from the README and invert this test"
     );
 }
 

@@ -264,7 +264,10 @@ impl Replica {
             }
             catch_up.record_peer_grant(context.now, state.grant_remaining_millis);
         }
-        let is_accepted = reconciliation.accepts_donor(&self.acceptor, state);
+        // A donor with a prefix of the same log changes nothing but the comparison of contents.
+        let is_accepted = reconciliation.accepts_donor(&self.acceptor, state)
+            || (reconciliation.is_complete(&self.acceptor)
+                && state.history.get_term() == self.acceptor.history.get_term());
         if reconciliation.has_enough_answers() && !previous.has_enough_answers() {
             let expiry = (self.catch_up.as_ref()).and_then(|state| state.get_peer_grant_expiry());
             self.uploader.restart_grantor(context, expiry);
@@ -322,6 +325,17 @@ impl Replica {
         };
         if reconciliation.is_complete(&self.acceptor) && !self.has_tail(context, TailState::Suspect)
         {
+            // A donor's uncommitted bytes may differ from those that another peer has committed.
+            let matched_lsn = self.quorum.matched_lsn;
+            if matched_lsn
+                < self
+                    .quorum
+                    .proven_lsn
+                    .min(reconciliation.get_witnessed_lsn())
+                && (self.catch_up.as_mut()).is_some_and(|it| it.postpone_verification(matched_lsn))
+            {
+                return;
+            }
             self.reconciliation = None;
             self.request_review();
             self.clear_alarm(Alarm::LogLost);
@@ -363,7 +377,7 @@ impl Replica {
 
     fn finish_attempt(&mut self, context: &mut Context, has_advanced: bool) {
         let needs_other_answers = match &self.reconciliation {
-            Some(reconciliation) => !reconciliation.has_enough_answers(),
+            Some(it) => !it.has_enough_answers() || it.is_complete(&self.acceptor),
             None => self.find_due_takeover(context).is_some(),
         };
         let end_lsn = self.acceptor.end_lsn;

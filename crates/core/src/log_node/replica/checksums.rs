@@ -170,6 +170,8 @@ impl Replica {
             }
         }
         let lsn = self.spec.membership.get_quorum_value(|node| match node {
+            // A lost disk may have formed a quorum with another content.
+            _ if node == context.node && !self.is_verified() => Lsn(0),
             _ if node == context.node => self.log.get_flush_lsn(),
             _ => self.get_peer_matched_lsn(node),
         });
@@ -235,7 +237,8 @@ impl Replica {
         let member = self.quorum.find_member(donor);
         let is_pending = member.is_some_and(|it| it.content.has_checksum(lsn, end_lsn));
         // Another content must not block a reconciliation.
-        let may_compare = self.is_verified() || !self.has_diverged_peer();
+        let may_compare = !self.has_diverged_peer()
+            || (self.reconciliation.as_ref()).is_none_or(|it| it.is_complete(&self.acceptor));
         match lsn < self.quorum.get_target_lsn() && !is_pending && may_compare {
             true => lsn,
             false => end_lsn,
