@@ -11,8 +11,7 @@ the disk, and commits only what a quorum holds with its content. It fetches a ra
 restores its later bytes in the same write. A first fix only compared whole terms at elections, and raised an alarm after both contents were served.
 
 **Cost.** Up to three checksum passes over appended bytes, and a metadata write when bytes stay uncompared for a sweep. While no two reachable replicas agree, the timeline
-delivers nothing and raises `segment_mismatch`: an absent replica may have committed either content. Three different contents need a disk's replacement, and so does a
-differing replica whose later bytes exceed a fetch and have left its cache.
+delivers nothing and raises `segment_mismatch`: an absent replica may have committed either content. Three different contents need a disk's replacement.
 
 **Remainder.** A replica accepts its own content in two cases, and the comparison of the stored segment raises the alarm later:
 

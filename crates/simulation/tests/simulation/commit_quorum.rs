@@ -379,3 +379,41 @@ fn replica_discards_a_second_content_that_its_peers_have_trimmed() {
         check_timeline_is_usable(&mut simulation);
     }
 }
+
+#[test]
+fn replica_replaces_a_content_whose_later_bytes_exceed_a_fetch_and_are_not_cached() {
+    static SUFFIX: [u8; 1 << 20] = [9; 1 << 20];
+    let (mut simulation, misled) = (start_faulty_term(0, Candidacy::Open), MEMBERS[0]);
+    simulation.expect_alarm(Alarm::SegmentMismatch);
+    simulation.impair_member_uploads(StoreFault::Refusal);
+    cut_from_peers(&mut simulation, misled);
+    send_two_contents(&mut simulation, misled);
+    let end_lsn = 108 + SUFFIX.len() as u64;
+    simulation.send_faulty_request(TIMELINE, build_faulty_append(108, end_lsn, &SUFFIX));
+    simulation.run_seconds(20);
+    assert_eq!(
+        simulation.get_disk_range(misled, TIMELINE).end,
+        Lsn(end_lsn)
+    );
+    reconnect_to_peers(&mut simulation, misled);
+    simulation.wait_until(20, |it| get_commit_lsns(it) == [end_lsn; 3]);
+    assert_eq!(read_bytes(&mut simulation, misled, 100), [7; 8]);
+    assert!(simulation.has_committed_content(misled, TIMELINE));
+}
+
+#[test]
+fn known_issue_delivery_needs_a_link_between_two_replicas() {
+    let mut simulation = start_scenario(0);
+    simulation.commit_bytes(100);
+    simulation.wait_for_delivery();
+    simulation.stop_node(MEMBERS[2], Shutdown::Crash);
+    cut_from_peers(&mut simulation, MEMBERS[0]);
+    simulation.commit_bytes(100);
+    simulation.run_seconds(20);
+    let shows = simulation.get_applied_lsn(TIMELINE) == Some(Lsn(100));
+    simulation.check_recovery();
+    assert!(
+        shows,
+        "known issue no longer shows: two replicas without a link deliver no commit; remove it from the README and invert this test"
+    );
+}

@@ -176,9 +176,14 @@ impl Replica {
             _ => self.get_peer_matched_lsn(node),
         });
         self.accept_content(lsn);
-        if let Some(range) = uncached_range.filter(|range| !range.is_empty())
-            && !std::mem::replace(&mut self.quorum.is_reading, true)
-        {
+        if let Some(range) = uncached_range {
+            self.request_local_read(context, range);
+        }
+    }
+
+    /// Reads a prefix of `range` for [`Self::handle_checksum_read`], unless such a read is in flight.
+    pub(super) fn request_local_read(&mut self, context: &mut Context, range: Range<Lsn>) {
+        if !range.is_empty() && !std::mem::replace(&mut self.quorum.is_reading, true) {
             let log_version = self.log.get_version();
             context.reads.push_local_read(PendingRead {
                 timeline: self.spec.id,
@@ -194,6 +199,7 @@ impl Replica {
     /// Continues the pending checksums with `data`, which the disk has at `lsn`.
     pub(super) fn handle_checksum_read(&mut self, context: &mut Context, lsn: Lsn, data: &[u8]) {
         self.quorum.is_reading = false;
+        self.continue_reload(context, lsn, data);
         let members = self.quorum.members.iter_mut();
         for entry in members.flat_map(|member| &mut member.content.pending) {
             let start_lsn = entry.actual.end_lsn;
@@ -300,7 +306,8 @@ impl Replica {
         let (commit_lsn, end_lsn) = (lsn + data.len() as u64, self.acceptor.end_lsn);
         let (mut next_lsn, mut chunks) = (commit_lsn, vec![data]);
         while next_lsn < end_lsn {
-            let Some(chunk) = self.log.read_cached(context, next_lsn..end_lsn) else {
+            let Some(chunk) = self.read_reloaded(context, next_lsn..end_lsn) else {
+                self.start_reload(context, lsn);
                 return false;
             };
             next_lsn = next_lsn + chunk.len() as u64;

@@ -5,6 +5,7 @@
 
 use super::Replica;
 use super::checksums::PeerContent;
+use super::reload::Reload;
 use crate::log_node::context::Context;
 use crate::log_node::disk_queue::Output;
 use crate::protocol::{PeerFlushed, RangeChecksum, ReplicaState, RequestBody};
@@ -41,6 +42,7 @@ pub(super) struct CommitQuorum {
     is_comparison_overdue: bool,
     /// Whether a comparison waits for the disk.
     pub(super) is_reading: bool,
+    pub(super) reload: Option<Box<Reload>>,
     /// Covers the bytes since `sealed`.
     pub(super) checksum: RangeChecksum,
     /// The replica's last acknowledgement, which counts once its batch is durable.
