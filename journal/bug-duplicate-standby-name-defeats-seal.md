@@ -1,4 +1,4 @@
-# Two standbys with one name confirmed the commits of a sealed primary
+# Two standbys with one name confirmed the commits of a sealed primary (partly open)
 
 **Found by.** A model tester of the clients and connectors.
 
@@ -7,9 +7,16 @@
 **Cause.** PostgreSQL counts connections, not names. The manual and the check of the setting assumed one standby for each name.
 
 **Fix.** `failover` and a linking `init` refuse the names that standbys share by default: `walreceiver` and the server's `cluster_name`.
-The manual and the error require a unique name. No command can enforce that for names that an operator sets twice, because the old
-primary may be unreachable, and a second standby can connect to it at any time.
+The manual and the error require a unique name.
+
+**Why no fix is possible for a name that an operator sets twice.** Take two runs in which a partition separates the primary and its one
+standby from every walbroker process, and the operator then seals the timeline. In the second run, another standby with the same name
+connects to the primary after the partition. walbroker receives the same messages in both runs. It must complete the failover in the first,
+so it does in the second, where PostgreSQL counts two connections and confirms commits with no message from or to walbroker. Refusing every
+list with a second name would not close this either: `failover` reads only the new primary's setting, and the old one's can be reloaded
+during the partition. `synchronous_standby_names` has no form that requires one name and also one of the others.
 
 **Cost.** A single synchronous standby with a default name must be renamed before a failover.
 
-**Test.** `postgres::standbys::failover_refuses_a_synchronous_standby_name_that_is_a_default`.
+**Test.** `postgres::standbys::failover_refuses_a_synchronous_standby_name_that_is_a_default`. The remainder is
+`known_issue_two_standbys_with_one_name_confirm_commits_after_a_seal`.

@@ -7,10 +7,12 @@
 **Cause.** `restore-wal` built history files from the links alone, and the manual's base backup omitted the server's own file.
 
 **Fix.** `restore-wal` keeps the earlier entries of the server's own history files. The manual's backup uses `--wal-method stream`, which
-includes that file.
+includes that file. For backups without WAL, `init` makes the server copy its history to the data directory, where `restore-wal` reads it.
 
-**Open.** A backup with `--wal-method none` has no such file, and the catalog keeps no link of a timeline that is not live. A fix must store
-the history at `init`, in a format that nodes of 0.4.0 accept, and was not built.
+**Cost.** One SQL session and one small file, for an unlinked `init` on a server that was once promoted.
 
-**Test.** `postgres::histories::history_keeps_the_timelines_before_the_lineage`. The remainder is
-`known_issue_rewind_fails_after_a_backup_without_the_history_file`.
+**Open.** A role that may only replicate cannot write that file, so `init` only warns, and a lineage of 0.4.0 has none. The catalog keeps no
+link of a timeline that is not live. Storing the history there needs a format that nodes of 0.4.0 accept, and was not built.
+
+**Test.** `history_keeps_the_timelines_before_the_lineage` and `rewind_succeeds_after_a_backup_without_wal` in `postgres::histories`.
+The remainder is `known_issue_rewind_fails_after_a_backup_without_the_history_file`.

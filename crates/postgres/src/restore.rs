@@ -14,8 +14,10 @@ use walbroker_remote_store::StoreError;
 use crate::ancestor_segments::write_ancestor_segments;
 use crate::history::History;
 use crate::history_digests::format_segment_digests;
+use crate::initial_history::format_initial_history_name;
 use crate::lineage::{Entry, Lineage, look_up_timeline};
 use crate::names::{parse_history_name, parse_timeline_number};
+use crate::old_slots::{iter_ancestor_slots, remove_unloaded_slots};
 use crate::promotion::{has_seal_promise, poll_seal_promise};
 use crate::records::{
     build_segment_header, find_divergence, has_page_address, has_switch_record, has_valid_record,
@@ -75,7 +77,7 @@ pub async fn read_wal_file(
     }
     if let Some(number) = parse_history_name(name) {
         let owner = timeline.with_postgres_timeline(number);
-        let content = read_history_file(client, owner, &data_directory.join("pg_wal")).await?;
+        let content = read_history_file(client, owner, data_directory).await?;
         match content {
             Some(_) => record_history_request(data_directory, number),
             None => rename_abandoned_history(data_directory, name)?,
@@ -292,7 +294,7 @@ fn build_abandoned_header(
 async fn read_history_file(
     client: &Client,
     timeline: TimelineId,
-    wal_directory: &Path,
+    data_directory: &Path,
 ) -> Result<Option<Bytes>, PostgresError> {
     let spec = match look_up_timeline(client, timeline).await? {
         Entry::Live(spec) => spec,
@@ -304,26 +306,30 @@ async fn read_history_file(
     let mut lineage = Lineage::default();
     lineage.load_ancestors(client, timeline).await?;
     let mut history = lineage.build_history(timeline);
-    prepend_local_ancestors(
-        &mut history,
-        timeline.get_postgres_timeline(),
-        wal_directory,
-    )?;
+    // No `ingest` can use the slot of a timeline that has a linked successor.
+    remove_unloaded_slots(data_directory, iter_ancestor_slots(timeline, &history));
+    prepend_local_ancestors(&mut history, timeline, data_directory)?;
+    let wal_directory = &data_directory.join("pg_wal");
     let content = history.to_string() + &format_segment_digests(wal_directory, spec.segment_size);
     Ok((!content.is_empty()).then(|| content.into()))
 }
 
-/// Extends the `history` of timeline `number` by the ancestors that only the server's own files name:
+/// Extends the `history` of `timeline` by the ancestors that only the server's own files name:
 /// those before `init`, and deleted ones. `pg_rewind` compares two histories from their first entries.
 fn prepend_local_ancestors(
     history: &mut History,
-    number: u32,
-    wal_directory: &Path,
+    timeline: TimelineId,
+    data_directory: &Path,
 ) -> Result<(), PostgresError> {
+    let number = timeline.get_postgres_timeline();
     let oldest_entry = history.0.first().copied();
     let numbers = Vec::from_iter(history.0.iter().map(|entry| entry.0).chain([number]));
-    for &number in &numbers {
-        let content = read_optional_file(&wal_directory.join(format!("{number:08X}.history")))?;
+    let initial_name = format_initial_history_name(timeline.with_postgres_timeline(numbers[0]));
+    let files = (numbers.iter())
+        .map(|&number| (number, format!("pg_wal/{number:08X}.history")))
+        .chain([(numbers[0], initial_name)]);
+    for (number, path) in files {
+        let content = read_optional_file(&data_directory.join(path))?;
         let local = History::parse(&String::from_utf8_lossy(&content.unwrap_or_default()));
         let mut entries = local.unwrap_or_default().0;
         // A later file without the oldest link is from an unlinked server.

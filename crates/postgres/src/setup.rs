@@ -8,6 +8,7 @@ use walbroker_core::{NodeId, TenantId, TimelineId};
 use walbroker_remote_store::StoreError;
 
 use crate::connection::Connection;
+use crate::initial_history::save_initial_history;
 use crate::names::SlotName;
 use crate::promotion::{Successor, find_predecessor, read_seal_promise};
 use crate::replication::SlotState;
@@ -107,6 +108,7 @@ pub async fn create_timeline(
         }
         Err(error) => return Err(build_pending_error(ClientError::from(error).into())),
     };
+    let history = server.history.clone();
     let create_slot = async {
         server.connection.drop_slot(temporary_slot).await?;
         drop(server);
@@ -115,6 +117,12 @@ pub async fn create_timeline(
             .await
     };
     create_slot.await.map_err(build_pending_error)?;
+    // Only `pg_rewind` needs this file, and a role that may only replicate cannot write it.
+    if !history.0.is_empty()
+        && let Err(error) = save_initial_history(primary, timeline, &history).await
+    {
+        tracing::warn!(%error, "cannot save the server's timeline history, which pg_rewind needs: take base backups with --wal-method stream");
+    }
     Ok(spec)
 }
 

@@ -1,14 +1,16 @@
 //! History files of lineages that start after PostgreSQL timeline 1.
 
 use walbroker_harness::cluster::Signal;
-use walbroker_harness::postgres::read_output;
+use walbroker_harness::postgres::{PASSWORD, read_output};
 
 use super::fixture::*;
 use crate::support::expect_failure;
 
 /// Starts a lineage at timeline 2, fails over `failover_count` times among standbys from base backups
 /// with `wal_method`, and returns the result of `pg_rewind` on the lineage's first primary.
+/// `init_role` is `postgres`, or `replicator`, which is no superuser.
 pub(super) async fn rewind_first_primary(
+    init_role: &str,
     wal_method: &str,
     failover_count: usize,
 ) -> anyhow::Result<String> {
@@ -20,7 +22,10 @@ pub(super) async fn rewind_first_primary(
         )
         .unwrap();
     complete_recovery(&mut server).await;
-    let timeline = fixture.run_init(&server, &["--independent"]).await;
+    let sql = format!("CREATE ROLE replicator LOGIN REPLICATION PASSWORD '{PASSWORD}'");
+    server.run_query(&sql).await.unwrap();
+    let flags = ["--independent", "--pg-user", init_role];
+    let timeline = fixture.run_init(&server, &flags).await;
     fixture.attach_primary(server, &timeline).await;
     let command = fixture.format_shell_command("restore-wal", "%f %p --timeout 90s");
     let mut servers = Vec::new();
@@ -58,7 +63,13 @@ pub(super) async fn rewind_first_primary(
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn history_keeps_the_timelines_before_the_lineage() {
-    rewind_first_primary("stream", 2).await.unwrap();
+    rewind_first_primary("postgres", "stream", 2).await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn rewind_succeeds_after_a_backup_without_wal() {
+    rewind_first_primary("postgres", "none", 2).await.unwrap();
 }
 
 #[tokio::test]

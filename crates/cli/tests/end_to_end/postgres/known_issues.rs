@@ -1,13 +1,14 @@
 //! Expected failures: each test passes only while its known issue shows.
 
 use walbroker_core::Lsn;
+use walbroker_harness::cluster::Signal;
 
 use super::fixture::*;
 use super::histories::rewind_first_primary;
 use super::ingestion::hide_segment;
 use super::operations::*;
 use super::promotions::recover_rows;
-use super::slots::demote_primary;
+use super::slots::restart_primary_as_standby;
 use super::standbys::fail_over_behind_standby;
 use crate::support::wait_until;
 
@@ -82,7 +83,7 @@ async fn known_issue_new_ingest_needs_the_store_after_a_crash_of_the_primary() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn known_issue_rewind_fails_after_a_backup_without_the_history_file() {
-    let result = rewind_first_primary("none", 1).await;
+    let result = rewind_first_primary("replicator", "none", 1).await;
     let shows = result
         .as_ref()
         .is_err_and(|error| error.to_string().contains("could not find common ancestor"));
@@ -97,11 +98,49 @@ async fn known_issue_rewind_fails_after_a_backup_without_the_history_file() {
 async fn known_issue_former_primary_keeps_its_slot_as_a_standby() {
     let mut fixture = Fixture::start().await;
     let slot = format!("walbroker_{}", fixture.spec.id);
-    let mut standby = demote_primary(&mut fixture).await;
+    let mut standby = fixture.start_standby("standby", "").await;
+    // The former primary restarts before the link exists.
+    let command = fixture.format_shell_command("restore-wal", "%f %p --timeout 90s");
+    fixture.primary.stop_server(Signal::INT).await.unwrap();
+    fixture.ingest.kill_process().unwrap();
+    restart_primary_as_standby(&mut fixture.primary, &command).await;
+    fixture.run_failover(&standby).await;
+    std::mem::swap(&mut fixture.primary, &mut standby);
+    fixture.restart_ingest();
+    fixture.insert_rows(1).await;
     wait_for_rows(&mut standby, 1).await;
     let shows = list_slots(&standby).await == slot;
     assert!(
         shows,
         "known issue no longer shows: a former primary loses its slot; remove it from the README and invert this test"
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn known_issue_two_standbys_with_one_name_confirm_commits_after_a_seal() {
+    let mut fixture = Fixture::start().await;
+    let backup = fixture.create_backup("recovery.signal").await;
+    let settings = format_upstream_setting(&fixture.primary)
+        .replace("user=", "application_name=reporting user=");
+    let _first = fixture.start_standby("first", &settings).await;
+    let _second = fixture.start_standby("second", &settings).await;
+    fixture.insert_rows(1).await;
+    let primary = &mut fixture.primary;
+    primary
+        .append_settings("synchronous_standby_names = '2 (walbroker, reporting)'")
+        .unwrap();
+    primary.run_query("SELECT pg_reload_conf()").await.unwrap();
+    let condition = "count(*) = 2 FROM pg_stat_replication WHERE sync_priority = 2";
+    primary.wait_for_condition(condition).await.unwrap();
+    fixture.fence_timeline().await;
+    fixture.ingest.kill_process().unwrap();
+
+    let sql = "INSERT INTO transfers VALUES (1, 1, 0)";
+    let shows =
+        fixture.primary.run_query(sql).await.is_ok() && recover_rows(backup, "").await == "1";
+    assert!(
+        shows,
+        "known issue no longer shows: the sealed primary's commit fails or is recovered; remove it from the README and invert this test"
     );
 }
