@@ -12,8 +12,8 @@ reached no such write.
 its shards have failed for 2 s. One failing shard does not count: a damaged one would move through the whole fleet.
 An owner that still serves a shard keeps it until its substitute has loaded it, since the store may deny the manifests to both.
 
-**Cost.** A server that can load but not claim takes its shards back after its replacement, and loses them again about 12 s later. Checkpoints
-then advance in bursts, as they already did when only the PUTs of runs were denied.
+**Cost.** A server that can load but not claim takes its shards back after its replacement, and loses them again about 12 s later.
+`bug-server-regains-shards-that-it-cannot-claim.md` limits how often.
 
 **Test.** `owner_that_cannot_read_its_manifests_is_replaced`, `owner_that_cannot_claim_its_shards_is_replaced` and
 `server_that_cannot_write_keeps_its_shards_until_a_peer_has_loaded_them`.

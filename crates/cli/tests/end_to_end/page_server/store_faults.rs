@@ -7,8 +7,8 @@ use walbroker_core::page::{PAGE_SIZE, Record};
 use walbroker_harness::store_service::{FaultRule, RequestMethod, StoreFault};
 use walbroker_remote_store::keys::CHECKPOINTS_PREFIX;
 
-use super::fixture::{Fixture, create_checkpoint_fault, encode_record};
-use super::shard_moves::start_owner_and_successor;
+use super::fixture::{FIRST_SERVER_ID, Fixture, create_checkpoint_fault, encode_record};
+use super::shard_moves::{start_owner_and_successor, wait_for_shard_counts};
 use crate::support::wait_until;
 
 async fn add_run_fault(fixture: &Fixture, rule: FaultRule) {
@@ -146,4 +146,18 @@ async fn owner_that_cannot_claim_its_shards_is_replaced() {
     fixture.get_first_server().start_process().unwrap();
     fixture.append_updates().await;
     fixture.wait_until_trimmed().await;
+}
+
+#[tokio::test]
+async fn server_that_cannot_claim_does_not_take_its_shards_back_at_once() {
+    let mut fixture = start_owner_and_successor("owner").await;
+    deny_manifest_requests(&fixture, "owner", RequestMethod::Put).await;
+    fixture.get_first_server().kill_process().unwrap();
+    fixture.get_first_server().start_process().unwrap();
+    wait_for_shard_counts(&fixture, &[0, 32]).await;
+    let mut updates = fixture.client.get_catalog_client().subscribe();
+    let reversal =
+        updates.wait_for(|catalog| catalog.iter_owned_shards(FIRST_SERVER_ID).count() > 0);
+    let has_returned = (tokio::time::timeout(Duration::from_secs(15), reversal).await).is_ok();
+    assert!(!has_returned);
 }

@@ -7,6 +7,7 @@ mod balance;
 mod exit;
 mod neighbours;
 mod plans;
+mod return_backoff;
 #[cfg(test)]
 mod simulation;
 mod store_probes;
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use self::exit::{LoadAges, needs_third_servers};
 use self::neighbours::Neighbours;
+use self::return_backoff::ReturnBackoff;
 pub use self::store_probes::StoreProbe;
 use self::store_probes::StoreProbes;
 use super::ShardLags;
@@ -140,6 +142,7 @@ pub struct PeerMonitor {
     silent_peers: BTreeSet<NodeId>,
     contested_peers: BTreeSet<NodeId>,
     store_probes: StoreProbes,
+    return_backoff: ReturnBackoff,
     load_ages: LoadAges,
     owned_shards: BTreeSet<ShardId>,
     /// For each shard that this server streams, the rounds in a row in which its owner has lacked a source.
@@ -246,6 +249,12 @@ impl PeerMonitor {
             false => &self.contested_peers & &silent_peers,
         };
         self.silent_peers = silent_peers;
+        let has_lost_shard = !self.owned_shards.is_subset(&self.neighbours.owned_shards);
+        (self.return_backoff).handle_round(round.is_checkpoint_failing, has_lost_shard);
+        // Probes that show a failure also show its end.
+        if self.store_probes.has_probe_failure() {
+            self.return_backoff = ReturnBackoff::default();
+        }
         self.owned_shards.clone_from(&self.neighbours.owned_shards);
         round.own_reply.has_store_failure = self.has_store_failure();
         round.own_reply.accepts_shards &= !self.is_isolated() && !self.has_store_failure();

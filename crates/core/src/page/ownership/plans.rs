@@ -172,6 +172,7 @@ impl<'a> Planner<'a> {
         {
             Some(successor) => {
                 let is_ready = successor == node
+                    && !self.monitor.return_backoff.is_active()
                     && self.is_available(node)
                     && self.get_lag(shard, node) != UNLOADED
                     && self.get_reply(servers.owner).is_some()
@@ -192,7 +193,9 @@ impl<'a> Planner<'a> {
     }
 
     fn plan_balance(&self) -> Vec<Change> {
-        if self.monitor.connected_round_count < STABLE_ROUND_COUNT {
+        if self.monitor.connected_round_count < STABLE_ROUND_COUNT
+            || self.monitor.return_backoff.is_active()
+        {
             return Vec::new();
         }
         let node = self.monitor.node;

@@ -62,8 +62,12 @@ impl StoreProbes {
         self.failure_count > 0 || !self.write_counts.is_empty()
     }
 
+    pub(super) fn has_probe_failure(&self) -> bool {
+        self.failure_count >= FAILURE_COUNT
+    }
+
     pub(super) fn has_own_failure(&self) -> bool {
-        self.failure_count >= FAILURE_COUNT || self.is_checkpoint_failing
+        self.has_probe_failure() || self.is_checkpoint_failing
     }
 
     /// Returns whether `peer` cannot write although this server can.

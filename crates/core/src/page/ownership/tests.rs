@@ -11,6 +11,8 @@ struct Fleet {
     move_count: usize,
     /// The servers whose writes to the store fail.
     unwritable_servers: Vec<usize>,
+    /// The servers whose claims fail while their store probes pass.
+    claim_failure_servers: Vec<usize>,
     probe_nonces: BTreeMap<NodeId, u64>,
     urgent_shards: BTreeSet<ShardId>,
     /// The servers that have no source for a timeline of shard 0.
@@ -30,6 +32,7 @@ impl Fleet {
             monitors: Vec::new(),
             move_count: 0,
             unwritable_servers: Vec::new(),
+            claim_failure_servers: Vec::new(),
             probe_nonces: BTreeMap::new(),
             urgent_shards: BTreeSet::new(),
             unsourced_servers: Vec::new(),
@@ -123,7 +126,8 @@ impl Fleet {
                 lacks_sources: !LOG_NODES.into_iter().any(is_reachable)
                     && self.get_shard_counts()[index] > 0,
                 has_store_error: !is_writable && self.get_shard_counts()[index] > 0,
-                is_checkpoint_failing: false,
+                is_checkpoint_failing: self.claim_failure_servers.contains(&index)
+                    && self.get_shard_counts()[index] > 0,
                 store_probe,
                 urgent_shards: self.urgent_shards.clone(),
             };
@@ -268,6 +272,31 @@ fn server_that_cannot_write_loses_its_shards_until_it_can() {
     fleet.run_rounds(3, |_, _| true);
     assert_eq!(fleet.get_shard_counts(), [16; 3]);
     assert!((fleet.monitors.iter()).all(|monitor| monitor.plan_store_probe().is_none()));
+}
+
+#[test]
+fn server_that_cannot_claim_takes_its_shards_back_with_exponential_backoff() {
+    let mut fleet = Fleet::new(3);
+    fleet.claim_failure_servers = vec![0];
+    fleet.run_rounds(60, |_, _| true);
+    assert_eq!(fleet.move_count, 16);
+    // The delays of 60, 120 and 240 s end, and each return is followed by a loss.
+    fleet.run_rounds(540, |_, _| true);
+    assert_eq!(fleet.move_count, 7 * 16);
+    fleet.claim_failure_servers.clear();
+    fleet.run_rounds(480, |_, _| true);
+    assert_eq!(fleet.get_shard_counts(), [16; 3]);
+}
+
+#[test]
+fn return_backoff_delays_no_failover() {
+    let mut fleet = Fleet::new(2);
+    fleet.claim_failure_servers = vec![0];
+    fleet.run_rounds(20, |_, _| true);
+    assert_eq!(fleet.get_shard_counts(), [0, 32]);
+    fleet.claim_failure_servers.clear();
+    fleet.run_rounds(FAILURE_ROUND_COUNT + 1, |node, _| node != 1);
+    assert_eq!(fleet.get_shard_counts(), [32, 0]);
 }
 
 #[test]
