@@ -167,6 +167,26 @@ impl RegistrationRequest {
         Ok((changes, new_generation))
     }
 
+    /// If `error` may result from a stale catalog, returns changes without effect that commit only if
+    /// the node's entry is current. The driver commits them before it reports `error`, which is final.
+    pub fn plan_refusal_check(&self, error: &AdmissionError) -> Option<Vec<Change>> {
+        let AdmissionError::Superseded(spec) = error else {
+            return None;
+        };
+        let (node, expected) = (spec.id, Some(spec.clone()));
+        // Only a node's own registration commits while no peer runs.
+        let registration = NodeRegistration {
+            id: node,
+            role: spec.role,
+            rack: spec.rack.clone(),
+            address: spec.address.clone(),
+        };
+        (!self.disk.history.is_duplicate).then_some(vec![
+            Change::RequireNode { node, expected },
+            Change::RegisterNode(registration),
+        ])
+    }
+
     /// Forgets a commit that the catalog has refused, and that was planned when the history had
     /// `request_count` requests. If a stale catalog led to it, another disk has had its generation.
     pub fn cancel_commit(&mut self, request_count: usize) {

@@ -57,10 +57,15 @@ impl NodeServer {
                 let request_count = request.disk.history.requests.len();
                 let plan = request.plan_commit(&current, probes);
                 save_changes(&request.disk)?;
-                let changes;
-                (changes, new_generation) = plan?;
+                let changes = match &plan {
+                    Ok((changes, _)) => changes.clone(),
+                    Err(error) => request.plan_refusal_check(error).ok_or(error.clone())?,
+                };
                 match catalog.commit_unconditionally(changes.clone()).await {
-                    Ok(_) => break,
+                    Ok(_) => {
+                        (_, new_generation) = plan?;
+                        break;
+                    }
                     Err(error) if error.is_transient() => {
                         tracing::warn!(%error, "waiting for the object store");
                         tokio::time::sleep(RETRY_DELAY).await;

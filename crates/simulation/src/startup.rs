@@ -3,7 +3,9 @@
 use std::rc::Rc;
 
 use rand::seq::IteratorRandom;
-use walbroker_core::admission::{DiskState, ProbeResult, ProbeResults, RegistrationRequest};
+use walbroker_core::admission::{
+    AdmissionError, DiskState, ProbeResult, ProbeResults, RegistrationRequest,
+};
 use walbroker_core::catalog::{Catalog, Change, NodeRegistration};
 use walbroker_core::log_node::DiskVerification;
 use walbroker_core::{Generation, NodeId};
@@ -38,6 +40,10 @@ impl Disk {
         self.history = state.history.clone();
         self.has_damage_flag |= state.verification == DiskVerification::Damaged;
     }
+}
+
+fn report_refusal(node: NodeId, error: &AdmissionError) -> ! {
+    panic!("identity: node {node} cannot start: {error}")
 }
 
 impl World {
@@ -79,13 +85,20 @@ impl World {
         }
         if let Some(stale) = self.draw_stale_catalog(node) {
             let request_count = request.disk.history.requests.len();
-            let (changes, _) = self.plan_registration(&mut request, &stale);
+            let changes = match self.plan_registration(&mut request, &stale) {
+                Ok((changes, _)) => changes,
+                Err(error) => (request.plan_refusal_check(&error))
+                    .filter(|changes| self.catalog.plan_batch(changes.clone()).is_err())
+                    .unwrap_or_else(|| report_refusal(node, &error)),
+            };
             if self.catalog.plan_batch(changes).is_err() {
                 self.coverage.count_path("start.stale_catalog");
                 request.cancel_commit(request_count);
             }
         }
-        let (changes, new_generation) = self.plan_registration(&mut request, &self.catalog.clone());
+        let (changes, new_generation) = (self
+            .plan_registration(&mut request, &self.catalog.clone()))
+        .unwrap_or_else(|error| report_refusal(node, &error));
         if last_step >= StartupStep::CommitGeneration {
             assert!(changes.into_iter().all(|change| self.commit_change(change)));
         }
@@ -115,7 +128,7 @@ impl World {
         &mut self,
         request: &mut RegistrationRequest,
         catalog: &Catalog,
-    ) -> (Vec<Change>, Option<Generation>) {
+    ) -> Result<(Vec<Change>, Option<Generation>), AdmissionError> {
         let node = request.registration.id;
         let registered = match catalog.get_node(node) {
             Some(spec) if spec.address == request.registration.address => ProbeResult::ThisProcess,
@@ -125,8 +138,7 @@ impl World {
             advertised: ProbeResult::ThisProcess,
             registered,
         };
-        let plan = (request.plan_commit(catalog, probes))
-            .unwrap_or_else(|error| panic!("identity: node {node} cannot start: {error}"));
+        let plan = request.plan_commit(catalog, probes);
         self.get_disk_mut(node).save_state(&request.disk);
         plan
     }

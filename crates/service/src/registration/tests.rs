@@ -72,6 +72,43 @@ async fn request_of_an_empty_disk_for_an_older_generation_counts_only_if_it_was_
     }
 }
 
+#[tokio::test]
+async fn restored_backup_is_admitted_although_the_store_hides_its_last_address_change() {
+    let directory = tempfile::tempdir().unwrap();
+    let catalog = open_catalog(&directory).await;
+    let mut registration = start_server(&catalog, 1).await.registration.clone();
+    let mut silent_listeners = Vec::new();
+    let mut disk = DiskState {
+        generation: Generation(1),
+        ..DiskState::default()
+    };
+    for _ in 0..2 {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        registration.address = listener.local_addr().unwrap().to_string();
+        (catalog.register_generation(registration.clone()).await).unwrap();
+        silent_listeners.push(listener);
+    }
+    let first_address = silent_listeners[0].local_addr().unwrap().to_string();
+    disk.history.requests = vec![(first_address, disk.generation)];
+    let server = start_server(&catalog, 1).await;
+    add_generation(&catalog, &server).await;
+
+    // A dangling link is absent for reads and listings, but fails a conditional create.
+    let batches = std::fs::read_dir(directory.path().join("catalog/batches")).unwrap();
+    let batch_path = batches.map(|entry| entry.unwrap().path()).max().unwrap();
+    let hidden_path = directory.path().join("hidden");
+    std::fs::rename(&batch_path, &hidden_path).unwrap();
+    std::os::unix::fs::symlink("absent", &batch_path).unwrap();
+    let stale = open_catalog(&directory).await;
+    assert!(stale.get_catalog().get_version() < catalog.get_catalog().get_version());
+    let end_fault = async {
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        std::fs::rename(&hidden_path, &batch_path).unwrap();
+    };
+    let (refusal, ()) = tokio::join!(find_refusal(&server, &stale, disk), end_fault);
+    assert_eq!(refusal, None);
+}
+
 /// Two catalogs of one cluster model an address that leads the clone to itself, and the peer to the original.
 async fn register_clone(reaches_peer: bool) -> Option<AdmissionError> {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
