@@ -15,3 +15,5 @@
   `empty_disk_with_a_new_address_or_id_waits_until_the_operator_vouches_for_the_store`,
   `rebooted_disk_that_predates_an_outdated_copy_does_not_register_on_it`. `empty_disk_starts_on_a_moved_store_beside_a_dead_node`
   shows that the wait ends.
+- **Still open.** `known_issue_older_disk_with_a_new_address_registers_on_an_outdated_copy` shows the registration after 5 s. Waiting nodes
+  could publish their addresses in the store instead. That needs a new kind of object, and was not tried.

@@ -8,3 +8,5 @@
 - **Cost.** After a bucket move, catalog changes wait for that round: up to 6 s beside a frozen node.
 - **Test.** `two_of_three_nodes_apply_no_deletion_from_a_copy_with_another_name`.
 - **Remainder.** If no node of the original answers, the two see the same as after a move beside a dead node, and confirm each other.
+  `known_issue_two_nodes_apply_a_deletion_from_a_renamed_copy_while_the_third_is_down` shows it. The other run is a move after which a `--store`
+  client has deleted the timeline.

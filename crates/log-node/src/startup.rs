@@ -19,7 +19,7 @@ use walbroker_log_store::{
 };
 use walbroker_remote_store::{
     CatalogClient, DetachedFiles, HistoryFile, RemoteStore, read_tail_substitution,
-    write_initial_extents,
+    retry_transient, write_initial_extents,
 };
 use walbroker_service::{CatalogOpener, LocalHistory, NodeServer, ServiceContext, StoreGuard};
 
@@ -31,6 +31,7 @@ use crate::removed_disk::report_lost_commits;
 const STORE_ACCESS_TIMEOUT: Duration = Duration::from_secs(1);
 /// Exists in the cache directory while the cached catalog rests only on an unchecked store.
 const UNCONFIRMED_FLAG_NAME: &str = "unconfirmed";
+const DELETION_WAIT_REASON: &str = "waiting for another log node to confirm the object store, whose catalog deletes replicas of this node. Start a log node that reaches this node and the store";
 
 pub(crate) struct RecoveredNode {
     pub(crate) node: LogNode,
@@ -137,12 +138,12 @@ pub(crate) async fn recover_node(
     if needs_check && deletes_replica && !guard.has_matching_node() {
         create_flag(&flag_path)?;
         is_catalog_unconfirmed = true;
-        tracing::warn!(
-            "waiting for another log node to confirm the object store, whose catalog deletes replicas of this node"
-        );
-        // Nodes that are started in turn would otherwise wait for each other.
-        context.readiness.set_ready(true);
-        guard.wait_for_matching_node().await?;
+        tracing::warn!("{DELETION_WAIT_REASON}");
+        let readiness = &context.readiness;
+        readiness.set_wait_reason(Some(DELETION_WAIT_REASON));
+        let result = guard.wait_for_matching_node().await;
+        readiness.set_wait_reason(None);
+        result?;
     }
     if new_generation.is_some() {
         guard.confirm_new_location().await?;
@@ -236,6 +237,10 @@ pub(crate) async fn open_inputs(
     }
     let flag_path = get_cache_directory(settings).join(UNCONFIRMED_FLAG_NAME);
     if flag_path.try_exists()? {
+        // The recovery of a restored store needs the cache.
+        if let Some(position) = recovered.or(applied) {
+            retry_transient(|| remote.check_catalog_position(position)).await?;
+        }
         CatalogClient::remove_cache(get_cache_directory(settings))?;
     }
     let opener = CatalogOpener::new(&context.transport, &settings.fleet, &settings.store);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 
 use crate::ServiceContext;
@@ -41,15 +41,18 @@ async fn get_liveness(State(context): State<ServiceContext>) -> (StatusCode, &'s
     }
 }
 
-async fn get_readiness(State(context): State<ServiceContext>) -> (StatusCode, &'static str) {
+async fn get_readiness(State(context): State<ServiceContext>) -> Response {
     if context.shutdown.is_cancelled() {
-        (StatusCode::SERVICE_UNAVAILABLE, "draining\n")
+        (StatusCode::SERVICE_UNAVAILABLE, "draining\n").into_response()
     } else if context.liveness.get_stall_duration() >= MAX_STALL_DURATION {
-        STALLED_RESPONSE
+        STALLED_RESPONSE.into_response()
     } else if context.readiness.is_ready() {
-        (StatusCode::OK, "ready\n")
+        (StatusCode::OK, "ready\n").into_response()
+    } else if let Some(reason) = context.readiness.get_wait_reason() {
+        let body = format!("not ready: {reason}\n");
+        (StatusCode::SERVICE_UNAVAILABLE, body).into_response()
     } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
+        (StatusCode::SERVICE_UNAVAILABLE, "not ready\n").into_response()
     }
 }
 

@@ -14,11 +14,11 @@ pub async fn fetch_text(address: SocketAddr, path: &str) -> anyhow::Result<Strin
         .get(format!("http://{address}{path}").parse()?)
         .await?;
     let status = response.status();
+    let body = response.collect().await?.to_bytes();
     anyhow::ensure!(
         status.is_success(),
-        "GET http://{address}{path} returned {status}"
+        "GET http://{address}{path} returned {status}: {}",
+        String::from_utf8_lossy(&body).trim_end()
     );
-    Ok(String::from_utf8(
-        response.collect().await?.to_bytes().into(),
-    )?)
+    Ok(String::from_utf8(body.into())?)
 }

@@ -1,5 +1,7 @@
 //! What a log node's start needs from its store, and what it records first.
 
+use std::collections::BTreeSet;
+
 use walbroker_core::catalog::ConsumerSpec;
 
 use super::recovery::*;
@@ -144,14 +146,17 @@ async fn empty_disk_with_a_new_address_or_id_waits_until_the_operator_vouches_fo
     }
 }
 
-#[tokio::test]
-async fn rebooted_disk_that_predates_an_outdated_copy_does_not_register_on_it() {
+/// Reboots a lone node whose disk predates an outdated copy, and returns how many batches it adds to that.
+async fn count_batches_of_older_disk(has_new_address: bool) -> usize {
     let (mut cluster, client, store) = start_log_nodes(&[]).await;
     cluster.stop_node(LOG_NODES[2]).await.unwrap();
     let copy = copy_store(&cluster, &store, "copy").await;
     create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
     cluster.stop_nodes().await.unwrap();
     set_store(&mut cluster, &LOG_NODES, &copy);
+    if has_new_address {
+        cluster.get_node_mut(LOG_NODES[2]).address = cluster.allocate_address().unwrap();
+    }
     let (node, batch_count) = (cluster.get_node_mut(LOG_NODES[2]), count_batches(&copy));
     std::fs::remove_dir_all(&node.runtime_directory).unwrap();
     node.start_process().unwrap();
@@ -160,7 +165,33 @@ async fn rebooted_disk_that_predates_an_outdated_copy_does_not_register_on_it() 
         log.contains("confirm the new store location")
     })
     .await;
-    assert_eq!(count_batches(&copy), batch_count);
+    // Each check of the store writes the node's counter with a new nonce.
+    let read_counters = || {
+        let entries = std::fs::read_dir(copy.join("probes/counters")).unwrap();
+        BTreeSet::from_iter(entries.filter_map(|entry| std::fs::read(entry.ok()?.path()).ok()))
+    };
+    let mut counters = read_counters();
+    let first_count = counters.len();
+    wait_until("the node has repeated its check", async || {
+        counters.extend(read_counters());
+        counters.len() >= first_count + 4
+    })
+    .await;
+    count_batches(&copy) - batch_count
+}
+
+#[tokio::test]
+async fn rebooted_disk_that_predates_an_outdated_copy_does_not_register_on_it() {
+    assert_eq!(count_batches_of_older_disk(false).await, 0);
+}
+
+/// The first node of a fleet that changes its bucket and all addresses has the same inputs.
+#[tokio::test]
+async fn known_issue_older_disk_with_a_new_address_registers_on_an_outdated_copy() {
+    assert!(
+        count_batches_of_older_disk(true).await > 0,
+        "known issue no longer shows: the node leaves the copy unchanged; remove it from the README and invert this test"
+    );
 }
 
 #[tokio::test]
