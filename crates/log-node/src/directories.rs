@@ -19,6 +19,7 @@ fn is_own_name(name: &str) -> bool {
         "damaged",
         "detached",
         "erasure",
+        "erasure-tracking",
         "identity",
         "incomplete-timelines",
         "manifest",
