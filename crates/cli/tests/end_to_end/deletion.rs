@@ -129,7 +129,10 @@ impl Fixture {
             change(&node.data_directory, &snapshot).unwrap();
         }
         for name in LOG_NODES {
-            self.cluster.start_node(name).await.unwrap();
+            self.cluster.get_node_mut(name).start_process().unwrap();
+        }
+        for name in LOG_NODES {
+            self.cluster.wait_until_ready(name).await.unwrap();
         }
     }
 }

@@ -98,7 +98,7 @@ async fn two_of_three_nodes_apply_no_deletion_from_a_copy_with_another_name() {
 }
 
 /// Starts the first log node, and waits until `/readyz` names its wait for a second one.
-async fn start_waiting_node(cluster: &mut TestCluster) {
+pub(super) async fn start_waiting_node(cluster: &mut TestCluster) {
     let node = cluster.get_node_mut(LOG_NODES[0]);
     node.start_process().unwrap();
     wait_until("/readyz names the wait", async || {

@@ -3,6 +3,7 @@
 use walbroker_core::catalog::ConsumerSpec;
 use walbroker_remote_store::HistoryFile;
 
+use super::changed_copies::start_waiting_node;
 use super::recovery::*;
 use super::*;
 use crate::support::{build_command, expect_warning};
@@ -54,7 +55,10 @@ async fn node_starts_alone_after_the_deletion_of_its_expected_segment() {
     catalog.delete_timelines(&[log.timeline]).await.unwrap();
     std::fs::remove_file(store.join(format_segment_key(log.timeline, SegmentIndex(0)))).unwrap();
     change_addresses(&mut cluster, &LOG_NODES);
-    cluster.start_node(LOG_NODES[0]).await.unwrap();
+    // This wait follows the store check and the registration. Only the deletion needs a second node.
+    start_waiting_node(&mut cluster).await;
+    cluster.start_node(LOG_NODES[1]).await.unwrap();
+    cluster.wait_until_ready(LOG_NODES[0]).await.unwrap();
 }
 
 #[tokio::test]
