@@ -16,4 +16,7 @@ move causes one too.
 
 **What remains.** Freed blocks of the device are not overwritten.
 
-**Tests.** `deleted_bytes_leave_every_file_across_restarts_and_other_bytes_stay`.
+**A refuted lead.** A model tester saw no decrease within 280 s on 120 MiB volumes. The pass replaces run files first, and those large
+appends were in log files. In a longer run, a pass over 82 files had removed all of them after 14 minutes.
+
+**Tests.** `deleted_bytes_leave_every_file_across_restarts_and_other_bytes_stay`, `pass_ends_on_a_nearly_full_disk_under_continuing_writes`.

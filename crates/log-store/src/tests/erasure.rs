@@ -6,6 +6,7 @@ use walbroker_core::storage::WriteOperation;
 use walbroker_core::{Lsn, TimelineId};
 
 use super::fixture::Fixture;
+use crate::policy::Activity;
 
 const PAYLOAD: &[u8] = b"DELETED PAYLOAD";
 const TIMELINE: TimelineId = TimelineId { high: 1, low: 0 };
@@ -64,7 +65,7 @@ fn assert_erasure(handle_deletion: fn(&mut Fixture)) {
                 },
             ]);
             fixture.append_bytes(100..104, 3000);
-            fixture.finish_compaction(crate::policy::Activity::Busy);
+            fixture.finish_compaction(Activity::Busy);
         }
         fixture.write_batch(vec![WriteOperation::Delete { timeline }]);
         assert!(has_payload(&fixture));
@@ -90,5 +91,55 @@ fn assert_erasure(handle_deletion: fn(&mut Fixture)) {
         });
         assert!(is_finished && !has_payload(&fixture), "seed {seed}");
         fixture.assert_verified_restart();
+    }
+}
+
+#[test]
+fn pass_ends_on_a_nearly_full_disk_under_continuing_writes() {
+    for (seed, append_length) in [1, 100, 3000, 20_000].into_iter().enumerate() {
+        let (mut fixture, timeline) = (Fixture::with_steps(seed as u64, 0), TIMELINE);
+        let (metadata, lsn) = ("node".into(), Lsn(0));
+        fixture.write_batch(vec![
+            WriteOperation::SetNodeMetadata { metadata },
+            WriteOperation::Reset { timeline, lsn },
+        ]);
+        for index in 0..100 {
+            let lsn = fixture.model.timelines[&timeline].get_end_lsn();
+            let data = PAYLOAD.repeat([2, 100][index % 2]).into();
+            fixture.write_batch(vec![WriteOperation::Append {
+                timeline,
+                lsn,
+                data,
+            }]);
+            fixture.append_bytes(100..102, [2000, 20_000][index % 2]);
+            fixture.finish_compaction(Activity::Low);
+        }
+        fixture.write_batch(vec![WriteOperation::Delete { timeline }]);
+        fixture.finish_compaction(Activity::Idle);
+        let shared = fixture.get_store().create_reader().shared;
+        let mut disk = fixture.file_system.lock_disk();
+        disk.capacity = Some(disk.get_used_bytes() * 16 / 15);
+        drop(disk);
+        assert!(has_payload(&fixture));
+        // One step for each file, and a few to leave the current log file.
+        let step_count = shared.directory.list_files().len() as u64 + 5;
+        let is_finished = (1..=step_count).any(|hour| {
+            fixture.append_bytes([200], append_length);
+            let timeline = TimelineId::from(200);
+            let lsn = fixture.model.timelines[&timeline].get_end_lsn();
+            fixture.write_batch(vec![WriteOperation::Trim { timeline, lsn }]);
+            fixture.finish_compaction(Activity::Busy);
+            let now = Instant::now() + Duration::from_hours(hour);
+            fixture
+                .get_store()
+                .merger
+                .lock()
+                .advance_erasure(now)
+                .unwrap();
+            !shared.directory.has_erasure_flag().unwrap()
+        });
+        assert!(is_finished, "append_length {append_length}");
+        assert!(!has_payload(&fixture), "append_length {append_length}");
+        fixture.assert_content();
     }
 }
