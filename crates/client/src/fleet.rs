@@ -21,6 +21,7 @@ use walbroker_proto::Transport;
 use walbroker_remote_store::{CatalogClient, StoreError};
 
 use crate::page_handover::wait_for_page_handover;
+use crate::segment_handover::wait_for_segment_handover;
 use crate::{Clock, LogReader, ReplicaError};
 
 /// Bounds how long a frozen node delays a round.
@@ -65,6 +66,8 @@ impl FleetClient {
     }
 
     /// Moves every replica and shard away from `nodes`, which may be dead. They stay draining.
+    ///
+    /// It stalls while a running one holds a segment that it has not found in the store.
     pub async fn drain_nodes(
         &self,
         nodes: &[NodeId],
@@ -156,8 +159,11 @@ impl FleetClient {
         self.catalog
             .commit_changes(|catalog| plan_drain_start(catalog, nodes))
             .await?;
-        self.run_rounds(FleetGoal::Drain(nodes.to_vec()), policy, report_progress)
-            .await
+        let goal = FleetGoal::Drain(nodes.to_vec());
+        let progress = self.run_rounds(goal, policy, report_progress).await?;
+        let (catalog, timeout) = (self.catalog.get_catalog(), self.limits.stall_timeout);
+        wait_for_segment_handover(&self.transport, &catalog, nodes, timeout).await?;
+        Ok(progress)
     }
 
     async fn run_rounds(

@@ -11,6 +11,7 @@ mod page_handover;
 mod page_reader;
 pub mod progress;
 mod reader;
+mod segment_handover;
 mod sessions;
 mod writer;
 
@@ -45,5 +46,6 @@ pub mod internal {
     pub use crate::catalog::{ChainLink, connect_catalog_relay, identify_store, receive_update};
     pub use crate::clock::{Clock, reset_timer};
     pub use crate::pacer::Pacer;
+    pub use crate::segment_handover::fetch_dependency_report;
     pub use crate::sessions::{SessionOptions, SessionPool};
 }

@@ -261,7 +261,7 @@ impl EventLoop {
                 }
                 self.node.handle_catalog(self.clock.now(), &catalog);
             }
-            Some(inspection) = self.health.inspections.recv() => self.health.answer_inspection(self.clock.now(), &mut self.node, inspection),
+            Some(inspection) = self.health.inspections.recv() => self.health.answer_inspection(self.clock.now(), &mut self.node, &self.disk.detached, inspection),
         }
         Ok(())
     }

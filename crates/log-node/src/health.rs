@@ -12,6 +12,7 @@ use walbroker_client::internal::Clock;
 use walbroker_core::health::{Cause, LogNodeFacts, ProcessFacts};
 use walbroker_core::log_node::{LogNode, RefusalCounts};
 use walbroker_core::{Instant, TimelineId};
+use walbroker_remote_store::DetachedFiles;
 use walbroker_service::{Inspection, add_metric};
 
 use crate::LogNodeSettings;
@@ -107,6 +108,7 @@ impl HealthHooks {
         &mut self,
         now: Instant,
         node: &mut LogNode,
+        detached: &DetachedFiles,
         query: Inspection,
     ) {
         node.handle_findings(&query.findings);
@@ -120,6 +122,11 @@ impl HealthHooks {
             tails: query.needs_tails.then(|| node.list_tail_references()),
             ..node.inspect_health(now, &query.timelines)
         };
+        if query.needs_tails {
+            facts.uncompared_timelines = node.list_uncompared_timelines();
+            let files = detached.list_files();
+            (facts.uncompared_timelines).extend(files.iter().map(|file| file.segments.timeline));
+        }
         for (&cause, details) in self.problems.0.lock().iter() {
             let problems = details
                 .iter()

@@ -171,6 +171,11 @@ impl Simulation {
         self.world.is_committed(timeline, log.start_lsn, &log.data)
     }
 
+    /// Returns whether the object store has `segment`.
+    pub fn has_stored_segment(&self, timeline: TimelineId, segment: SegmentIndex) -> bool {
+        self.world.store.segments.contains_key(&(timeline, segment))
+    }
+
     /// Stores wrong content under the key of a segment.
     pub fn corrupt_segment(&mut self, timeline: TimelineId, segment: SegmentIndex) {
         self.world.history.corrupted_timelines.insert(timeline);

@@ -3,16 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow};
 use futures::StreamExt;
 use tokio::time::{Instant, sleep};
+use walbroker_client::internal::fetch_dependency_report;
 use walbroker_client::{Client, ReplicaStates};
 use walbroker_core::catalog::{CatalogPosition, NodeSpec, TimelineSpec};
-use walbroker_core::health::{NodeReport, TailReference};
+use walbroker_core::health::TailReference;
 use walbroker_core::{Lsn, NodeId};
-use walbroker_proto::Identity;
-use walbroker_proto::v1::GetNodeHealthRequest;
-use walbroker_proto::v1::node_health_client::NodeHealthClient;
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -36,26 +34,8 @@ pub(super) async fn query_dependencies(
     node: &NodeSpec,
     timeout: Duration,
 ) -> anyhow::Result<NodeDependencies> {
-    let exchange = async {
-        let connection =
-            (client.get_transport()).connect_channel(&node.address, Identity::LogNode(node.id));
-        let mut service =
-            NodeHealthClient::new(connection.await?).max_decoding_message_size(usize::MAX);
-        let request = GetNodeHealthRequest {
-            needs_tails: true,
-            ..GetNodeHealthRequest::default()
-        };
-        (service.get_node_health(request).await)
-            .and_then(|response| response.get_ref().parse_value::<NodeReport>())
-            .map_err(|status| anyhow!("{}", status.message()))
-    };
-    let report = (tokio::time::timeout(timeout, exchange).await)
-        .map_err(|_| anyhow!("no answer within {timeout:?}"))??;
-    ensure!(
-        report.node == node.id,
-        "node {} has its address",
-        report.node
-    );
+    let report = (fetch_dependency_report(client.get_transport(), node, timeout).await)
+        .map_err(|cause| anyhow!(cause))?;
     Ok(NodeDependencies {
         catalog_position: CatalogPosition {
             cluster: report.cluster,

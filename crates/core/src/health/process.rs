@@ -65,7 +65,8 @@ pub struct LogNodeFacts {
     /// Those of the requested timelines.
     pub replicas: Vec<ReplicaDetail>,
     pub tails: Option<Vec<super::TailReference>>,
-    /// See [`super::NodeReport`] for these four.
+    /// See [`super::NodeReport`] for these five.
+    pub uncompared_timelines: Vec<TimelineId>,
     pub is_excluded: bool,
     pub silent_peers: Vec<NodeId>,
     pub moves: BTreeMap<TimelineId, Membership>,

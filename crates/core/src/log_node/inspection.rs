@@ -76,6 +76,7 @@ impl LogNode {
                 .filter_map(|timeline| Some(self.replicas.get_replica(*timeline)?.build_detail()))
                 .collect(),
             tails: None,
+            uncompared_timelines: Vec::new(),
             is_excluded: context.is_awaiting_admission(),
             silent_peers: self.list_silent_peers(now),
             moves: (observations.moving_timelines.iter())
@@ -90,6 +91,14 @@ impl LogNode {
                 .filter_map(|timeline| Some((timeline, self.get_membership(timeline)?.members)))
                 .collect(),
         }
+    }
+
+    /// Returns the timelines whose replica would detach a segment if it moved away now.
+    pub fn list_uncompared_timelines(&self) -> Vec<TimelineId> {
+        (self.replicas.iter_replicas())
+            .filter(|replica| replica.has_detachable_segment())
+            .map(|replica| replica.spec.id)
+            .collect()
     }
 
     fn get_membership(&self, timeline: TimelineId) -> Option<Membership> {

@@ -10,6 +10,7 @@ use futures::{StreamExt, stream};
 use tokio::task::spawn_blocking;
 use walbroker_client::LogReader;
 use walbroker_core::SegmentIndex;
+use walbroker_core::catalog::NodeState;
 use walbroker_core::health::Cause;
 use walbroker_core::log_node::{
     Completion, DetachedSegmentState, DetachedSegments, WrittenSegment,
@@ -52,14 +53,17 @@ impl Storage {
         }
     }
 
-    /// Never returns. Above 1/16 of `budget_bytes`, other nodes may stand in for a failing store.
+    /// Never returns. Above 1/16 of `budget_bytes`, and for a drain, other nodes may stand in for a
+    /// failing store.
     pub(crate) async fn compare_detached_segments(self, problems: TaskProblems, budget_bytes: u64) {
         let mut unmatched = BTreeMap::<u64, UnmatchedSegments>::new();
         loop {
             tokio::time::sleep(RETRY_INTERVAL).await;
+            let is_draining = (self.catalog.get_catalog().get_node(self.node))
+                .is_some_and(|spec| spec.state == NodeState::Draining);
             let pass = &ComparisonPass {
                 storage: &self,
-                may_delegate: self.detached.get_byte_count() > budget_bytes / 16,
+                may_delegate: is_draining || self.detached.get_byte_count() > budget_bytes / 16,
                 peers: self.peers.lock().await.clone(),
                 reader: OnceLock::new(),
             };

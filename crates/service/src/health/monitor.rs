@@ -209,6 +209,7 @@ impl HealthMonitor {
         if let Some(node) = &mut facts.log_node {
             (report.tails, report.is_excluded) = (node.tails.take(), node.is_excluded);
             report.replicas = std::mem::take(&mut node.replicas);
+            report.uncompared_timelines = node.uncompared_timelines.drain(..).collect();
             report.silent_peers = std::mem::take(&mut node.silent_peers);
             report.moves = std::mem::take(&mut node.moves);
             let unconsumed = &node.unconsumed_timelines;

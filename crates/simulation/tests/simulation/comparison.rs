@@ -173,3 +173,74 @@ fn replica_without_the_store_trims_what_a_peer_finds_and_stays_in_the_quorum() {
     assert!(!(0..32).any(|_| is_append_blocked(&mut simulation, SEGMENT_BYTES)));
     simulation.check_recovery();
 }
+
+/// Makes commits need `ABSENT_NODE`, which has one uncompared segment, during a store outage.
+fn require_detachment(budget_bytes: u64) -> (Simulation, Lsn) {
+    let (mut simulation, end_lsn) = return_with_failing_store();
+    for node in LOG_NODES.into_iter().filter(|&node| node != ABSENT_NODE) {
+        simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
+    }
+    simulation.set_node_disk_budget(ABSENT_NODE, budget_bytes);
+    simulation.run_seconds(2);
+    simulation.stop_node(MEMBERS[0], Shutdown::Crash);
+    (simulation, end_lsn)
+}
+
+#[test]
+fn catch_up_detaches_a_segment_into_the_last_sixteenth_of_the_budget() {
+    let (mut simulation, end_lsn) = require_detachment(2 * SEGMENT_BYTES + 64);
+    assert!(!is_append_blocked(&mut simulation, 10));
+    simulation.set_node_disk_budget(ABSENT_NODE, 64 * SEGMENT_BYTES);
+    restore_lost_segment(simulation, end_lsn);
+}
+
+#[test]
+fn known_issue_catch_up_without_the_store_needs_space_for_a_segment() {
+    let (mut simulation, end_lsn) = require_detachment(2 * SEGMENT_BYTES - 64);
+    let shows = is_append_blocked(&mut simulation, 10);
+    simulation.remove_fault(Fault::Store(ABSENT_NODE, StoreFault::Refusal));
+    simulation.wait_until(60, |simulation| {
+        simulation.get_committed_lsn(TIMELINE) > end_lsn
+    });
+    assert!(
+        shows,
+        "known issue no longer shows: a replica catches up without the store or space for a copy; remove it from the README and invert this test"
+    );
+}
+
+/// Returns whether `ABSENT_NODE` keeps the first segment while it cannot compare it, if it has
+/// crashed `crash_delay` after its flush of that segment.
+fn is_segment_kept_after_a_crash(crash_delay: Duration) -> bool {
+    let mut simulation = start_scenario(0);
+    simulation.impair_member_uploads(StoreFault::Refusal);
+    simulation.append_bytes(WRITER, TIMELINE, SEGMENT_BYTES);
+    simulation.wait_until(10, |simulation| {
+        simulation.get_disk_range(ABSENT_NODE, TIMELINE).end.0 == SEGMENT_BYTES
+    });
+    simulation.run_for(crash_delay);
+    simulation.stop_node(ABSENT_NODE, Shutdown::Crash);
+    for node in MEMBERS {
+        simulation.remove_fault(Fault::Store(node, StoreFault::Refusal));
+    }
+    simulation.run_seconds(5);
+    // Its commits remove the first term from the peers' histories.
+    simulation.open_timeline(RIVAL_WRITER, TIMELINE);
+    simulation.run_seconds(5);
+    simulation.append_bytes(RIVAL_WRITER, TIMELINE, SEGMENT_BYTES);
+    simulation.run_seconds(60);
+    assert_eq!(simulation.get_trimmed_lsn().0, 2 * SEGMENT_BYTES);
+    simulation.add_fault(Fault::Store(ABSENT_NODE, StoreFault::Refusal));
+    simulation.start_node(ABSENT_NODE);
+    simulation.run_seconds(30);
+    simulation.get_disk_range(ABSENT_NODE, TIMELINE) == (Lsn(0)..Lsn(SEGMENT_BYTES))
+        || simulation.has_detached_segment(ABSENT_NODE, TIMELINE, SegmentIndex(0))
+}
+
+#[test]
+fn known_issue_crash_before_a_confirmation_discards_an_uncompared_segment() {
+    assert!(is_segment_kept_after_a_crash(Duration::from_secs(2)));
+    assert!(
+        !is_segment_kept_after_a_crash(Duration::ZERO),
+        "known issue no longer shows: a segment with an unconfirmed commit is kept; remove it from the README and invert this test"
+    );
+}

@@ -384,7 +384,12 @@ fn rewrite_survives_a_power_loss_after_its_put_or_its_delete() {
 }
 
 pub(crate) fn start_with_offloaded_tails() -> Simulation {
-    let mut simulation = start_small_disks(1500);
+    start_offloading_scenario(SimulationSettings::default())
+}
+
+pub(crate) fn start_offloading_scenario(mut settings: SimulationSettings) -> Simulation {
+    settings.disk_budget_bytes = 1500;
+    let mut simulation = start_scenario_with(settings);
     simulation.commit_bytes(900);
     simulation.wait_until(10, |simulation| {
         simulation.get_count("event.Offloaded") == 3

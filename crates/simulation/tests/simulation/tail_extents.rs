@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use walbroker_core::{Lsn, TimelineId};
+use walbroker_core::{Lsn, SegmentIndex, TimelineId};
 use walbroker_simulation::*;
 
 use crate::disk_pressure::*;
@@ -71,15 +71,35 @@ fn extent_that_no_peer_supplies_does_not_block_the_repair_of_its_object() {
     simulation.check_recovery();
 }
 
-#[test]
-fn known_issue_range_that_every_replica_has_lost_blocks_a_move() {
-    let mut simulation = crate::disk_pressure::start_with_offloaded_tails();
+fn start_with_lost_range(settings: SimulationSettings) -> Simulation {
+    let mut simulation = start_offloading_scenario(settings);
     simulation.set_disk_budget(64 * SEGMENT_BYTES);
     // The bytes leave the record caches.
     simulation.run_seconds(10);
     MEMBERS
         .into_iter()
         .for_each(|node| simulation.lose_tails(node));
+    simulation
+}
+
+#[test]
+fn segments_after_a_range_that_every_replica_has_lost_are_stored() {
+    let mut settings = SimulationSettings::default();
+    settings.log_node.transfer_bytes = 16 * SEGMENT_BYTES;
+    let mut simulation = start_with_lost_range(settings);
+    simulation.commit_bytes(SEGMENT_BYTES - simulation.get_committed_lsn(TIMELINE).0);
+    // The failures of the first segment shrink the upload windows to one segment.
+    simulation.run_seconds(120);
+    simulation.commit_bytes(8 * SEGMENT_BYTES);
+    simulation.wait_until(30, |simulation| {
+        (1..9).all(|index| simulation.has_stored_segment(TIMELINE, SegmentIndex(index)))
+    });
+    assert_eq!(simulation.get_stored_lsn(TIMELINE), Lsn(0));
+}
+
+#[test]
+fn known_issue_range_that_every_replica_has_lost_blocks_a_move() {
+    let mut simulation = start_with_lost_range(SimulationSettings::default());
     simulation.begin_move(MEMBERS[0]);
     simulation.run_seconds(60);
     let shows = !simulation

@@ -1,5 +1,8 @@
 //! A log node gives up segments that it cannot compare with its store.
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+
 use walbroker_core::Replacement;
 use walbroker_core::catalog::{Change, ConsumerSpec};
 use walbroker_core::progress::Progress;
@@ -209,9 +212,9 @@ async fn detached_segment_that_differs_keeps_the_alarm_until_the_object_is_remov
     wait_for_status_text(&fixture.cluster, "differs from the committed log", false).await;
 }
 
-#[tokio::test]
-async fn replica_that_has_moved_away_keeps_its_segments_until_it_can_compare_them() {
-    let mut fixture = Fixture::start_with_lagging_node(4).await;
+/// Moves the replica of `LAGGING_NODE` away while that node is down.
+async fn start_with_moved_replica() -> Fixture {
+    let fixture = Fixture::start_with_lagging_node(4).await;
     let (timeline, joining) = (fixture.log.timeline, NodeId(4));
     let replacement = Replacement {
         leaving: LAGGING_NODE,
@@ -238,6 +241,12 @@ async fn replica_that_has_moved_away_keeps_its_segments_until_it_can_compare_the
         .commit_unconditionally(vec![Change::FinishMove { timeline, version }])
         .await
         .unwrap();
+    fixture
+}
+
+#[tokio::test]
+async fn replica_that_has_moved_away_keeps_its_segments_until_it_can_compare_them() {
+    let mut fixture = start_with_moved_replica().await;
     fixture.remove_first_segment().await;
     fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
     wait_until("the segments are detached", async || {
@@ -274,4 +283,44 @@ async fn node_without_the_store_trims_only_segments_that_a_peer_finds() {
     fixture.cluster.stop_node(LOG_NODES[1]).await.unwrap();
     fixture.log.extend_to(&fixture.client, 19).await;
     fixture.log.verify_content(&fixture.client, 0).await;
+}
+
+#[tokio::test]
+async fn removal_waits_until_the_store_has_the_segments_of_the_leaving_node() {
+    let mut fixture = start_with_moved_replica().await;
+    let path = fixture.get_first_segment_path();
+    let backup_path = fixture.cluster.get_directory().join("segment");
+    std::fs::copy(&path, &backup_path).unwrap();
+    fixture.remove_first_segment().await;
+    fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
+    let build_removal = |timeout| {
+        (fixture.cluster).build_command(&["node", "remove", "1", "--stall-timeout", timeout])
+    };
+    wait_until("the segments are detached", async || {
+        fixture.has_detached_files()
+    })
+    .await;
+    crate::support::expect_failure(build_removal("5s"), "the only copy of segments").await;
+    // The node's own store still fails, so its peers look for the segment.
+    std::fs::rename(backup_path, path).unwrap();
+    crate::support::expect_success(build_removal("2m"), b"").await;
+    fixture.log.verify_content(&fixture.client, 0).await;
+}
+
+#[tokio::test]
+async fn start_makes_a_used_data_directory_private() {
+    let mut fixture = Fixture::start_with_lagging_node(3).await;
+    fixture.commit_with_lagging_node().await;
+    fixture.kill_lagging_node();
+    let directory = fixture
+        .cluster
+        .get_node(LAGGING_NAME)
+        .data_directory
+        .clone();
+    std::fs::set_permissions(&directory, Permissions::from_mode(0o755)).unwrap();
+    fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
+    assert_eq!(
+        directory.metadata().unwrap().permissions().mode() & 0o077,
+        0
+    );
 }

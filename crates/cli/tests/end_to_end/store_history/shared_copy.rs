@@ -157,6 +157,35 @@ async fn node_serves_no_segment_of_a_diverged_copy_before_it_is_suspended() {
 }
 
 #[tokio::test]
+async fn known_issue_node_without_peers_refuses_a_segment_whose_digest_it_lacks() {
+    let mut fixture = Fixture::start().await;
+    fixture.cluster.stop_nodes().await.unwrap();
+    let (node, timeline) = (fixture.nodes[0], fixture.log.timeline);
+    let name = NodeName::LogNode(node);
+    // Version 0.4.0 does not write this file.
+    let directory = &fixture.cluster.get_node(name).data_directory;
+    std::fs::remove_file(directory.join("segment-digests")).unwrap();
+    fixture.cluster.start_node(name).await.unwrap();
+    let reader = fixture.client.get_reader();
+    wait_until("the node asks for a confirmation", async || {
+        let error = reader.read_replica(node, timeline, Lsn(0), 100).await.err();
+        assert!(
+            error.is_some(),
+            "known issue no longer shows: a lone node serves an unverified segment; remove it from the README and invert this test"
+        );
+        format!("{error:?}").contains("no other log node has found")
+    })
+    .await;
+    let peer = NodeName::LogNode(fixture.nodes[1]);
+    fixture.cluster.start_node(peer).await.unwrap();
+    wait_until("the node serves the confirmed segment", async || {
+        (reader.read_replica(node, timeline, Lsn(0), 100).await)
+            .is_ok_and(|reply| reply.data == fixture.log.content[..100])
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn node_without_peers_serves_its_verified_segments_but_no_diverged_copy() {
     let mut fixture = Fixture::start().await;
     for node in fixture.nodes {

@@ -61,6 +61,10 @@ impl Replica {
         self.queue_detachment(context)
     }
 
+    pub(in crate::log_node) fn has_detachable_segment(&self) -> bool {
+        self.comparisons.matched_lsn < self.spec.segment_size.round_down(self.log.get_flush_lsn())
+    }
+
     fn start_detachment(&mut self, context: &Context, end_lsn: Lsn) -> &mut Detachment {
         self.detachment.get_or_insert_with(|| {
             Box::new(Detachment {
@@ -100,16 +104,23 @@ impl Replica {
         let used_bytes = context.disk_usage.used_bytes
             + context.disk.get_unsynced_bytes()
             + context.detachments.get_active_bytes();
+        let Range { start, end } = detachment.remaining_range;
+        // Offloaded bytes are not copied.
+        let disk_lsn = start.max(self.log.get_start_lsn());
+        let mut limit_lsn =
+            disk_lsn + compute_reconciliation_allowance(used_bytes, budget_bytes, 0);
+        // A trim follows the copy and frees as much, so one segment may use most of the reserve.
+        let segment_end_lsn = start + segment_size.to_bytes();
+        if segment_end_lsn <= detachment.trimmable_lsn
+            && context.detachments.get_active_bytes() == 0
+            && used_bytes + (segment_end_lsn - disk_lsn) <= budget_bytes - budget_bytes / 64
+        {
+            limit_lsn = limit_lsn.max(segment_end_lsn);
+        }
         let max_bytes = (budget_bytes / 64)
             .min(MAX_DETACHMENT_BYTES)
-            .max(segment_size.to_bytes())
-            .min(compute_reconciliation_allowance(
-                used_bytes,
-                budget_bytes,
-                0,
-            ));
-        let Range { start, end } = detachment.remaining_range;
-        let end_lsn = end.min(start + max_bytes).min(self.log.get_flush_lsn());
+            .max(segment_size.to_bytes());
+        let end_lsn = (end.min(start + max_bytes).min(limit_lsn)).min(self.log.get_flush_lsn());
         let range = start..segment_size.round_down(end_lsn);
         if range.is_empty()
             || start < self.comparisons.matched_lsn
@@ -127,7 +138,7 @@ impl Replica {
             segment_size,
             range: range.clone(),
             tail_parts: tail_parts.collect(),
-            disk_lsn: self.log.get_start_lsn().clamp(range.start, range.end),
+            disk_lsn: disk_lsn.min(range.end),
             uploaded_lsn: (self.uploader.get_uploaded_lsn()).min(self.acceptor.commit_lsn),
             history: self.acceptor.history.clone(),
             catalog_version: context.catalog_version,

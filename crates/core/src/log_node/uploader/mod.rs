@@ -14,6 +14,7 @@ use self::lease::LeaseRound;
 use super::context::Context;
 use super::disk_queue::BatchNumber;
 use super::log::Log;
+use super::tail_table::TailState;
 use super::upload_queue::WaitingUpload;
 use super::{Action, Event, UploadOutcome};
 use crate::catalog::TimelineSpec;
@@ -339,7 +340,8 @@ impl Uploader {
         first_segment..end_segment
     }
 
-    /// Returns the first segment that is readable, and neither stored nor in flight.
+    /// Returns the first segment that is readable, and neither stored nor in flight. One whose tail
+    /// object may be lost comes last, because its failures leave a window of only one upload.
     fn find_next_segment(
         &mut self,
         context: &Context,
@@ -351,7 +353,15 @@ impl Uploader {
         while backlog.has_started(context, replica, backlog.cursor) {
             backlog.cursor = backlog.cursor.next();
         }
-        Some(backlog.cursor).filter(|&segment| segment < segments.end)
+        let range = replica.spec.segment_size.get_range(backlog.cursor);
+        let has_suspect_extent = replica.log.get_extents().iter().any(|extent| {
+            range.contains(&extent.range.start)
+                && context.tails.get_state(context.now, extent.tail) != TailState::Stored
+        });
+        (backlog.cursor.0 + u64::from(has_suspect_extent)..segments.end.0)
+            .map(SegmentIndex)
+            .find(|&segment| !backlog.has_started(context, replica, segment))
+            .or(Some(backlog.cursor).filter(|&segment| segment < segments.end))
     }
 
     fn start_upload(
