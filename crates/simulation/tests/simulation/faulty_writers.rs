@@ -106,6 +106,19 @@ fn false_commit_that_a_dead_replica_has_reported_blocks_no_opening() {
 fn writer_is_fenced_if_its_voters_have_witnessed_the_bytes_of_a_successor() {
     let mut simulation = start_scenario(0);
     simulation.disable_peer_acknowledgements();
+    append_after_minority_commit(&mut simulation);
+    simulation.wait_until(5, |it| it.get_count("writer.Fenced") == 1);
+}
+
+#[test]
+fn writer_continues_if_no_replica_believes_the_commit_of_a_successor() {
+    let mut simulation = start_scenario(0);
+    append_after_minority_commit(&mut simulation);
+    simulation.wait_until(10, |it| it.get_applied_lsn(TIMELINE) == Some(Lsn(150)));
+    assert_eq!(simulation.get_count("writer.Fenced"), 0);
+}
+
+fn append_after_minority_commit(simulation: &mut Simulation) {
     let end_lsn = simulation.commit_bytes(100);
     simulation.run_seconds(2);
     let source = simulation.get_source(TIMELINE).unwrap();
@@ -121,7 +134,6 @@ fn writer_is_fenced_if_its_voters_have_witnessed_the_bytes_of_a_successor() {
     simulation.send_faulty_request_to(source, TIMELINE, build_faulty_append(100, 108, &[7; 8]));
     simulation.run_seconds(2);
     simulation.append_bytes(WRITER, TIMELINE, 50);
-    simulation.wait_until(5, |it| it.get_count("writer.Fenced") == 1);
 }
 
 /// A stored segment is permanent, and the next election may drop its bytes.
