@@ -11,6 +11,9 @@
 **Cost.** If its donor's commit lags behind another peer's, a replica fetches the bytes between them twice. If no comparison advances, the verification waits for seven
 more answers, of which four follow a retry delay. An unbounded wait would stop the timeline when that peer dies.
 
+**Tried.** The first version failed the case in one of two runs: the donor replaced its bytes and committed them, and the earlier match made that commit
+count for the copy. A donor's commit now counts only for the bytes of the same answer.
+
 **Remainder.** No reachable peer in the replica's term knows of the commit.
 
 **Tests.** `rebuilt_replica_replaces_a_copied_content_by_the_committed_one`, `known_issue_second_content_is_served_after_the_loss_of_the_only_committed_copy`.

@@ -321,6 +321,10 @@ fn rebuild_from_misled_replica(seed: u64, is_commit_shared: bool) -> [Vec<u8>; 3
     simulation.start_node(replaced);
     simulation.run_seconds(10);
     simulation.remove_fault(Fault::Pause(third));
+    // The donor can then replace and commit its bytes before the copy is compared.
+    if seed % 2 == 1 {
+        reconnect_to_peers(&mut simulation, misled);
+    }
     simulation.wait_until(30, |it| get_commit_lsns(it) == [108; 3]);
     MEMBERS.map(|node| read_bytes(&mut simulation, node, 100))
 }

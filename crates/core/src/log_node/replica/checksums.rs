@@ -45,6 +45,8 @@ struct PendingChecksum {
     expected: RangeChecksum,
     /// Covers the replica's own bytes that have been read so far.
     actual: RangeChecksum,
+    /// The peer had committed these bytes. It can still replace any others.
+    is_committed: bool,
 }
 
 /// How one peer's bytes compare with the replica's.
@@ -55,11 +57,17 @@ pub(super) struct PeerContent {
     matched_range: Range<Lsn>,
     /// The end of the last range with another content.
     diverged_lsn: Lsn,
+    /// From the peer's last answer to a fetch.
+    commit_lsn: Lsn,
     pending: Vec<PendingChecksum>,
 }
 
 impl PeerContent {
     pub(super) fn add_checksum(&mut self, term: Term, expected: RangeChecksum) {
+        self.push_pending(term, expected, false);
+    }
+
+    fn push_pending(&mut self, term: Term, expected: RangeChecksum, is_committed: bool) {
         if self.pending.len() == MAX_PENDING_COUNT {
             self.merge_smallest_pair();
         }
@@ -67,6 +75,7 @@ impl PeerContent {
             term,
             expected,
             actual: RangeChecksum::new(expected.start_lsn, expected.start_checksum),
+            is_committed,
         });
     }
 
@@ -83,6 +92,7 @@ impl PeerContent {
             self.pending.remove(0);
             return;
         };
+        self.pending[index].is_committed &= self.pending[index + 1].is_committed;
         let second = self.pending.remove(index + 1).expected;
         let first = &mut self.pending[index].expected;
         (first.end_lsn, first.end_checksum) = (second.end_lsn, second.end_checksum);
@@ -131,6 +141,7 @@ impl Replica {
     pub(super) fn compare_checksums(&mut self, context: &mut Context) {
         let (quorum, log, acceptor) = (&mut self.quorum, &self.log, &self.acceptor);
         let (quorum_lsn, mut uncached_range) = (quorum.matched_lsn, None::<Range<Lsn>>);
+        let mut committed_lsn = quorum_lsn;
         for member in &mut quorum.members {
             let content = &mut member.content;
             let mut pending = std::mem::take(&mut content.pending);
@@ -158,6 +169,9 @@ impl Replica {
                     entry.actual.add_bytes(&data);
                 }
                 match entry.actual == entry.expected {
+                    true if entry.is_committed && range.start <= quorum_lsn => {
+                        committed_lsn = committed_lsn.max(range.end)
+                    }
                     true => content.record_match(quorum_lsn, range),
                     // The current term may have dropped the peer's bytes of an earlier one.
                     false if entry.term < acceptor.history.get_term() => {}
@@ -175,7 +189,7 @@ impl Replica {
             _ if node == context.node => self.log.get_flush_lsn(),
             _ => self.get_peer_matched_lsn(node),
         });
-        self.accept_content(lsn);
+        self.accept_content(lsn.max(committed_lsn));
         if let Some(range) = uncached_range {
             self.request_local_read(context, range);
         }
@@ -239,8 +253,14 @@ impl Replica {
 
     /// Returns where a fetch from `donor` starts: below the log's end if a commit awaits a comparison.
     pub(super) fn find_fetch_lsn(&self, donor: NodeId) -> Lsn {
-        let (lsn, end_lsn) = (self.get_peer_matched_lsn(donor), self.acceptor.end_lsn);
+        let (quorum_lsn, end_lsn) = (self.quorum.matched_lsn, self.acceptor.end_lsn);
         let member = self.quorum.find_member(donor);
+        // Unless the two form a quorum, the donor may have replaced equal bytes before its commit.
+        let is_quorum = self.is_verified() && self.spec.membership.replacement.is_none();
+        let lsn = match !is_quorum && member.is_some_and(|it| it.content.commit_lsn > quorum_lsn) {
+            true => quorum_lsn,
+            false => self.get_peer_matched_lsn(donor),
+        };
         let is_pending = member.is_some_and(|it| it.content.has_checksum(lsn, end_lsn));
         // Another content must not block a reconciliation.
         let may_compare = !self.has_diverged_peer()
@@ -280,7 +300,7 @@ impl Replica {
             is_diverged = !is_replaced;
         }
         // Bytes that the disk budget refuses count as a miss, and are fetched again.
-        self.extend_log(context, lsn, data).ok();
+        self.extend_log(context, lsn, data.clone()).ok();
         let content = &mut (self.quorum.get_member_mut(&self.spec.membership, donor)).content;
         if !overlap.is_empty() {
             // Each part of a range can have another quorum, so an equal prefix must count.
@@ -294,10 +314,16 @@ impl Replica {
         if end_lsn < self.acceptor.end_lsn {
             content.record_match(quorum_lsn, end_lsn..self.acceptor.end_lsn);
         }
-        self.accept_content(
-            self.get_peer_matched_lsn(donor)
-                .min(state.progress.commit_lsn),
-        );
+        content.commit_lsn = state.progress.commit_lsn;
+        let commit_lsn =
+            (content.commit_lsn.min(lsn + data.len() as u64)).min(self.acceptor.end_lsn);
+        if end_lsn <= quorum_lsn {
+            self.accept_content(commit_lsn);
+        } else if (lsn..commit_lsn).contains(&quorum_lsn) {
+            let mut committed = RangeChecksum::new(lsn, 0);
+            committed.add_bytes(&data[..(commit_lsn - lsn) as usize]);
+            content.push_pending(state.history.get_term(), committed, true);
+        }
     }
 
     /// Overwrites the log at `lsn` with committed `data`. The later bytes may be acknowledged, so the
