@@ -136,7 +136,8 @@ async fn batch_writer_commits_although_its_caller_cancels_every_wait() {
 async fn commit_is_announced_although_the_writer_is_not_polled_again() {
     let (mut cluster, client, timeline) = start_cluster().await;
     let (_writer, end_lsn) = commit_record(&client, timeline).await;
-    // A replica on its own can learn of the commit only from the writer.
+    // A replica on its own can learn of the commit only from the writer. Its `commit_lsn` also needs
+    // a peer's acknowledgement, which the pause may precede.
     let mut flushed_nodes = Vec::new();
     for id in 1..=3 {
         get_log_node(&mut cluster, id).pause_process().unwrap();
@@ -146,11 +147,12 @@ async fn commit_is_announced_although_the_writer_is_not_polled_again() {
         let mut progress = None;
         wait_until("the replica knows its log to be committed", async || {
             let state = client.get_reader().get_replica_state(NodeId(id), timeline);
-            progress = state.await.ok().map(|state| state.progress);
-            progress.is_some_and(|progress| progress.commit_lsn == progress.flush_lsn)
+            let state = state.await.ok();
+            progress = state.as_ref().map(|state| state.progress);
+            state.is_some_and(|state| state.witnessed_lsn == state.progress.flush_lsn)
         })
         .await;
-        flushed_nodes.extend(progress.filter(|progress| progress.commit_lsn == end_lsn));
+        flushed_nodes.extend(progress.filter(|progress| progress.flush_lsn == end_lsn));
         get_log_node(&mut cluster, id).pause_process().unwrap();
     }
     assert!(flushed_nodes.len() >= 2);
