@@ -179,6 +179,8 @@ fn trim_before_comparison(seed: u64, data: &'static [u8]) -> Simulation {
     simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
     // The sessions time out, so no acknowledgement arrives late.
     simulation.run_seconds(20);
+    // The checker compares a replica's disk with the log, whether or not it serves those bytes.
+    simulation.expect_false_commits(data != [7; 8]);
     for (member, data) in MEMBERS.into_iter().zip([data, &[7; 8], &[7; 8]]) {
         simulation.send_faulty_request_to(member, TIMELINE, build_faulty_append(100, 108, data));
     }
@@ -187,8 +189,6 @@ fn trim_before_comparison(seed: u64, data: &'static [u8]) -> Simulation {
         (MEMBERS[1..].iter())
             .all(|&peer| it.get_disk_range(peer, TIMELINE).start.0 >= SEGMENT_BYTES)
     });
-    // The checker compares a replica's disk with the log, whether or not it serves those bytes.
-    simulation.expect_false_commits(data != [7; 8]);
     reconnect_to_peers(&mut simulation, node);
     simulation.wait_until(20, |it| get_commit_lsns(it) == [1108; 3]);
     simulation
@@ -420,4 +420,13 @@ fn known_issue_delivery_needs_a_link_between_two_replicas() {
         shows,
         "known issue no longer shows: two replicas without a link deliver no commit; remove it from the README and invert this test"
     );
+}
+
+#[test]
+fn replica_without_a_link_to_any_peer_trims_what_they_have_trimmed() {
+    let (mut simulation, node) = (start_scenario(0), MEMBERS[2]);
+    cut_from_peers(&mut simulation, node);
+    let end_lsn = simulation.commit_bytes(3 * SEGMENT_BYTES);
+    simulation.wait_until(40, |it| it.get_disk_range(node, TIMELINE).start == end_lsn);
+    simulation.check_recovery();
 }

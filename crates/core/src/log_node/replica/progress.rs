@@ -64,6 +64,10 @@ impl Replica {
         peer: NodeId,
         progress: &Progress,
     ) {
+        // A replica that reaches no peer must still trim, or it would fill its node's disk.
+        if progress.term == self.acceptor.history.get_term() && !self.has_diverged_peer() {
+            self.accept_trimmed_content(context, progress.start_lsn);
+        }
         self.learn_reported_commit(context, peer, progress);
         self.update_uploader(|uploader, view| uploader.learn_lease(context, view, progress.lease));
         self.page_durable_lsn = self.page_durable_lsn.max(progress.page_durable_lsn);

@@ -1,0 +1,13 @@
+# A replica without links to its peers filled its disk
+
+**Found by** a model tester (review of the acknowledgements between replicas).
+
+**Symptom.** A node was cut from both peers of some busy timelines, but not from their writers. It never trimmed them, and then refused the appends of its other timelines. Version 0.4.0 trimmed.
+
+**Cause.** A commit needs a peer's checksum. The [exception for trimmed bytes](bug-second-content-after-a-trim.md) applied only to the answer to a fetch.
+
+**Fix.** It also applies to a peer's report through the broker, in the replica's own term.
+
+**Cost.** Such a replica commits only up to its peers' trim point. It does not offload its incomplete segment, and without a broker it still trims nothing.
+
+**Test.** `replica_without_a_link_to_any_peer_trims_what_they_have_trimmed`.
