@@ -179,12 +179,13 @@ fn trim_before_comparison(seed: u64, data: &'static [u8]) -> Simulation {
     simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
     // The sessions time out, so no acknowledgement arrives late.
     simulation.run_seconds(20);
-    // The checker compares a replica's disk with the log, whether or not it serves those bytes.
-    simulation.expect_false_commits(data != [7; 8]);
     for (member, data) in MEMBERS.into_iter().zip([data, &[7; 8], &[7; 8]]) {
         simulation.send_faulty_request_to(member, TIMELINE, build_faulty_append(100, 108, data));
     }
     simulation.send_faulty_request(TIMELINE, build_faulty_append(108, 1108, &[9; 1000]));
+    simulation.wait_until(10, |it| it.get_applied_lsn(TIMELINE) == Some(Lsn(1108)));
+    // The checker compares a replica's disk with the log, whether or not it serves those bytes.
+    simulation.expect_false_commits(data != [7; 8]);
     simulation.wait_until(60, |it| {
         (MEMBERS[1..].iter())
             .all(|&peer| it.get_disk_range(peer, TIMELINE).start.0 >= SEGMENT_BYTES)
