@@ -10,4 +10,4 @@
 
 **Cost.** Such a replica commits only up to its peers' trim point. It does not offload its incomplete segment, and without a broker it still trims nothing.
 
-**Test.** `replica_without_a_link_to_any_peer_trims_what_they_have_trimmed`.
+**Tests.** `replica_without_a_link_to_any_peer_trims_what_they_have_trimmed`, `known_issue_replica_without_a_peer_or_a_broker_trims_nothing`.
