@@ -17,4 +17,4 @@
 The writer's backlog then outlasts its timeout of 10 s, so a slow consumer would fail appends. The change also had no effect on 32 sessions, which committed
 20 MiB/s at every minimum, because each session's least grant is 128 KiB. A fix needs smaller grants, and a writer's backlog that follows the granted rate.
 
-**Test.** `known_issue_slow_consumer_slows_no_writer_below_8_mib_per_second`.
+**Tests.** `known_issue_slow_consumer_slows_no_writer_below_8_mib_per_second`, `known_issue_many_sessions_exceed_the_rate_of_a_slow_consumer`.

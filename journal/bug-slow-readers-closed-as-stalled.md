@@ -7,10 +7,13 @@
 **Cause.** The readers filled their tenant's share of memory. The stall check then counted only whole batches as progress, and a batch of 1 MiB took over 2 s.
 The client lost the cause of a closure as soon as its next session opened.
 
-**Fix.** 4 KiB of output are progress, on framed and gRPC sessions. The check retries a blocked framed write itself, because the poller reports a socket as
-writable only after a third of its buffer has drained. A read's error names the cause of the closure; that part has no test.
+**Fix.** Slow sessions no longer fill the share. Once 16 MiB of a lone tenant's 32 are used, a session that was admitted 256 KiB gets no further read until
+its responses are sent. The stall check is that of 0.4.0. A read's error names the cause of a closure; that part has no test.
 
-**Cost.** Slow readers keep their tenant's share full, which delays its fast readers. A gRPC session is measured by its whole connection, so a stalled one beside
-busy calls ends after a minute instead of 2 s. With a full share, a batch that needs over a minute still ends its session.
+**Failed attempt.** Counting 4 KiB of output as progress [starved fast readers](bug-slow-readers-starve-fast-clients.md).
 
-**Tests.** `full_account_ends_a_slow_reader_only_after_it_stops_reading`, `output_within_one_batch_is_progress_for_a_minute`.
+**Cost.** While half of the share is used, a session has one large read at a time. Throughput was not measured.
+
+**Open.** Each slow session still holds one response of 1 MiB, so over about 16 can fill the share: `known_issue_full_account_ends_a_slow_reader`.
+
+**Test.** `slow_sessions_leave_their_account_capacity_for_a_fast_one`.

@@ -13,6 +13,6 @@ Counting it always was rejected: a late reply is applied, and is the only progre
 That alone never completed a frame of over about 26 s (0.4.0: 3 s). The limit now applies only within 40 s of the pool's start, or of the last MiB fetched from any peer.
 
 **Cost.** By construction, not measured: an answer can still wait about 23 s behind abandoned replies. A node whose peer links all need over 3 s
-for a frame copies only about half of the time.
+for a frame copies only about half of the time: `known_issue_slow_peer_links_count_as_silent_half_of_the_time`.
 
 **Tests.** `slow_frame_ends_a_session_of_a_pool_that_limits_them`, `slow_frames_count_as_silence_only_while_fetches_complete`.

@@ -344,6 +344,7 @@ impl EventLoop {
             }
             self.node.recycle_responses(responses);
         }
+        (self.node).release_read_backlogs(|session| self.sessions.has_unsent_responses(session.0));
         if self.peers.execute_commands(self.node.links_mut()) > 0 {
             self.peer_reply_deadline = tokio::time::Instant::now() + PEER_REPLY_TIMEOUT;
         }

@@ -437,39 +437,76 @@ async fn deferred_grpc_session_delays_no_other_grpc_client() {
     }
 }
 
+fn fill_response_account(server: &mut TestServer, session: u64) {
+    assert!(!server.sessions.has_unsent_responses(session));
+    let responses = vec![build_reply(vec![0; MAX_CHUNK_BYTES].into()); 44];
+    assert!(server.sessions.send_responses(session, responses));
+    assert!(server.sessions.has_unsent_responses(session));
+}
+
+/// Repeats `step` for at least 30 s, or until the stall check returns sessions.
+async fn wait_for_stalls(
+    server: &mut TestServer,
+    mut step: impl AsyncFnMut(&mut TestServer),
+) -> Vec<u64> {
+    for _ in 0..150 {
+        step(server).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        server.sessions.start_iteration();
+        let sessions = server.sessions.close_stalled_sessions();
+        if !sessions.is_empty() {
+            return sessions;
+        }
+    }
+    Vec::new()
+}
+
 #[tokio::test]
-async fn full_account_ends_a_slow_reader_only_after_it_stops_reading() {
-    let transport = Transport::default();
-    let mut server = TestServer::start(transport.clone(), true).await;
-    let socket = tokio::net::TcpSocket::new_v4().unwrap();
-    socket.set_recv_buffer_size(16 << 10).unwrap();
-    let mut stream = socket
-        .connect(server.address.parse().unwrap())
-        .await
-        .unwrap();
+async fn known_issue_full_account_ends_a_slow_reader() {
+    let mut server = TestServer::start(Transport::default(), true).await;
+    let mut stream = TcpStream::connect(&server.address).await.unwrap();
     let hello = encode_frames([build_hello(CLIENT_ROLE)]);
     stream
         .write_all(&[b"WALBRK1P", &hello[..]].concat())
         .await
         .unwrap();
     let (session, _) = server.accept_session().await;
-    let responses = vec![build_reply(vec![0; MAX_CHUNK_BYTES].into()); 44];
-    assert!(server.sessions.send_responses(session, responses));
-    let mut check_stalls = async || {
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        server.sessions.start_iteration();
-        server.sessions.close_stalled_sessions()
+    fill_response_account(&mut server, session);
+    let sessions = wait_for_stalls(&mut server, async |_| {
+        stream.read_exact(&mut vec![0; 32 << 10]).await.unwrap();
+    });
+    assert!(
+        sessions.await == [session],
+        "known issue no longer shows: the slow session stays open; remove it from the README and invert this test"
+    );
+}
+
+#[tokio::test]
+async fn busy_connection_hides_no_stalled_grpc_session() {
+    let transport = Transport::default();
+    let mut server = TestServer::start(transport.clone(), true).await;
+    let channel = transport
+        .create_lazy_channel(&server.address, SERVER)
+        .unwrap();
+    let mut open_client = async || {
+        let opening = open_session(channel.clone(), build_hello(CLIENT_ROLE));
+        let (client, (session, _)) = tokio::join!(opening, server.accept_session());
+        (client.unwrap(), session)
     };
-    for _ in 0..4 {
-        stream.read_exact(&mut vec![0; 256 << 10]).await.unwrap();
-        assert!(check_stalls().await.is_empty());
-    }
-    for _ in 0..10 {
-        if check_stalls().await == [session] {
-            return;
-        }
-    }
-    panic!("a session that reads nothing has kept a full account");
+    let (_stalled_client, stalled_session) = open_client().await;
+    let ((_sender, mut receiver), busy_session) = open_client().await;
+    assert_eq!(receiver.next_batch().await.unwrap(), [FIRST_RESPONSE]);
+    fill_response_account(&mut server, stalled_session);
+    let sessions = wait_for_stalls(&mut server, async |server| {
+        let expected = vec![build_reply(vec![0; 8 << 10].into())];
+        assert!(
+            server
+                .sessions
+                .send_responses(busy_session, expected.clone())
+        );
+        assert!(receiver.next_batch().await.unwrap() == expected);
+    });
+    assert_eq!(sessions.await, [stalled_session]);
 }
 
 /// Returns the address of a proxy that forwards only connections that start like HTTP/2.

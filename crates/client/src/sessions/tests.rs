@@ -43,19 +43,43 @@ fn limited_slow_frames_may_complete_in_every_second_period() {
     );
 }
 
+fn get_time(seconds: u64) -> walbroker_core::Instant {
+    walbroker_core::Instant::ZERO + Duration::from_secs(seconds)
+}
+
+fn build_fetch_reply(byte_count: usize) -> Response {
+    let fetched = Fetched {
+        state: Default::default(),
+        lsn: Default::default(),
+        data: vec![0; byte_count].into(),
+    };
+    let (timeline, body) = (TimelineId::from(1), ReplyBody::Fetched(fetched.into()));
+    Response::Reply { timeline, body }
+}
+
 #[test]
 fn slow_frames_count_as_silence_only_while_fetches_complete() {
-    let get_time = |seconds| walbroker_core::Instant::ZERO + Duration::from_secs(seconds);
     let mut limit = SlowFrameLimit::default();
     for (start, expected) in [(40, 0), (80, 20), (120, 0)] {
-        let fetched = Fetched {
-            state: Default::default(),
-            lsn: Default::default(),
-            data: vec![0; MAX_CHUNK_BYTES / 2].into(),
-        };
-        let (timeline, body) = (TimelineId::from(1), ReplyBody::Fetched(fetched.into()));
-        limit.record_responses(get_time(start), &[Response::Reply { timeline, body }]);
+        limit.record_responses(get_time(start), &[build_fetch_reply(MAX_CHUNK_BYTES / 2)]);
         let silent_seconds = (start..600).filter(|&seconds| limit.is_silence(get_time(seconds)));
         assert_eq!(silent_seconds.count(), expected);
     }
+}
+
+#[test]
+fn known_issue_slow_peer_links_count_as_silent_half_of_the_time() {
+    let (mut limit, mut silent_seconds) = (SlowFrameLimit::default(), 0);
+    for seconds in 0..400 {
+        if limit.is_silence(get_time(seconds)) {
+            silent_seconds += 1;
+        } else if seconds % 8 == 7 {
+            limit.record_responses(get_time(seconds), &[build_fetch_reply(MAX_CHUNK_BYTES)]);
+        }
+    }
+    assert!(silent_seconds <= 200, "{silent_seconds} of 400 s");
+    assert!(
+        silent_seconds == 200,
+        "known issue no longer shows: frames of 8 s count as activity; remove it from the README and invert this test"
+    );
 }

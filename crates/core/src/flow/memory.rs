@@ -155,6 +155,11 @@ impl MemoryBudget {
         self.lock_ledger().get_limit(account)
     }
 
+    /// Returns the sum of the reservations of `account`.
+    pub(crate) fn get_used_bytes(&self, account: Account) -> u64 {
+        self.lock_ledger().get_used_bytes(account)
+    }
+
     /// Returns an empty reservation.
     pub fn create_reservation(&self, account: Account) -> Reservation {
         Reservation {

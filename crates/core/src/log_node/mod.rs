@@ -189,6 +189,12 @@ impl LogNode {
         context.sessions.poll_responses(context.now)
     }
 
+    /// The driver calls this after sending the responses. A session without unsent ones may start a
+    /// read while slower sessions wait.
+    pub fn release_read_backlogs(&mut self, has_unsent_responses: impl Fn(SessionId) -> bool) {
+        self.context.reads.release_backlogs(has_unsent_responses);
+    }
+
     /// Returns the sessions to peers.
     pub fn links_mut(&mut self) -> &mut Links {
         self.context.writer.links_mut()

@@ -21,6 +21,10 @@ const MAX_NODE_READ_COUNT: usize = 1024;
 const GUARANTEED_WAITING_COUNT: usize = 32;
 /// What clients may copy from the cache in one iteration of the driver.
 const MAX_UNSENT_BYTES: u64 = 4 << 20;
+/// What a session may read between two moments at which it has no unsent response.
+const GUARANTEED_SESSION_BYTES: u64 = 256 << 10;
+/// Further reads get this fraction of their account's limit, so that slow sessions leave it capacity.
+const PIPELINING_DIVISOR: u64 = 3;
 
 /// The request that a read answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,6 +78,13 @@ impl NodeUsage {
     }
 }
 
+/// A client's reads since it last had neither an active local read nor an unsent response.
+#[derive(Debug, Default)]
+struct SessionBacklog {
+    admitted_bytes: u64,
+    active_local_count: usize,
+}
+
 #[derive(Debug)]
 struct SessionReads {
     owner: MemoryOwner,
@@ -94,6 +105,7 @@ pub(super) struct ReadQueue {
     node_usages: [NodeUsage; 2],
     /// The cost of each client's active reads of the object store.
     client_store_bytes: FxHashMap<MemoryOwner, u64>,
+    backlogs: FxHashMap<SessionId, SessionBacklog>,
     /// The memory of the responses that the driver has not taken.
     unsent_responses: Vec<Reservation>,
     unsent_bytes: u64,
@@ -178,6 +190,11 @@ impl ReadQueue {
             }
         } else if let Some(owner) = read.store_owner {
             *self.client_store_bytes.entry(owner).or_default() += read.get_cost();
+        } else {
+            self.backlogs
+                .entry(read.session)
+                .or_default()
+                .active_local_count += 1;
         }
         self.active_reads.insert(task, (read, plan));
     }
@@ -194,6 +211,10 @@ impl ReadQueue {
             && byte_count > read.get_cost()
         {
             (self.client_store_bytes).insert(owner, byte_count - read.get_cost());
+        } else if read.store_owner.is_none()
+            && let Some(backlog) = self.backlogs.get_mut(&read.session)
+        {
+            backlog.active_local_count -= 1;
         }
         Some((read, plan))
     }
@@ -211,6 +232,12 @@ impl ReadQueue {
         self.is_interrupted |= std::mem::take(&mut self.unsent_bytes) >= MAX_UNSENT_BYTES;
     }
 
+    pub(super) fn release_backlogs(&mut self, has_unsent_responses: impl Fn(SessionId) -> bool) {
+        self.backlogs.retain(|&session, backlog| {
+            backlog.active_local_count > 0 || has_unsent_responses(session)
+        });
+    }
+
     fn pop_client_read(&mut self) -> Option<PendingRead> {
         self.is_interrupted = false;
         if self.client_reads.is_empty() || self.unsent_bytes >= MAX_UNSENT_BYTES {
@@ -220,12 +247,22 @@ impl ReadQueue {
         let mut queues = self.client_reads.iter_after(None);
         let (position, reservation) = queues.find_map(|(position, queue)| {
             let (read, account) = (queue.reads.front()?, Account::Responses(queue.owner));
-            let share = (queue.owner, read.store_owner);
+            let is_pipelined = (self.backlogs.get(&read.session))
+                .is_some_and(|backlog| backlog.admitted_bytes >= GUARANTEED_SESSION_BYTES);
+            let share = (queue.owner, read.store_owner, is_pipelined);
             if full_share.replace(share) == Some(share) {
                 return None;
             }
             let store_bytes = (read.store_owner).and_then(|it| self.client_store_bytes.get(&it));
             if store_bytes.is_some_and(|&bytes| bytes >= self.memory.get_limit(account) / 2) {
+                return None;
+            }
+            // Reads that hang in the store must not serialize the local ones.
+            let exempt_bytes = self.client_store_bytes.get(&queue.owner).unwrap_or(&0);
+            if is_pipelined
+                && self.memory.get_used_bytes(account)
+                    >= exempt_bytes + self.memory.get_limit(account) / PIPELINING_DIVISOR
+            {
                 return None;
             }
             Some((position, self.memory.try_reserve(account, read.get_cost())?))
@@ -240,6 +277,10 @@ impl ReadQueue {
         let queue = &mut self.client_reads;
         queue.charge_flow(key, tenant, reservation.get_size());
         queue.advance_time(Some(position).filter(|_| !queue.is_empty()));
+        self.backlogs
+            .entry(read.session)
+            .or_default()
+            .admitted_bytes += reservation.get_size();
         read.reservation = Some(reservation);
         Some(read)
     }

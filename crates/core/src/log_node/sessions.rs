@@ -91,13 +91,11 @@ impl Sessions {
         Some(session)
     }
 
-    /// Returns whether a client may open a session. One tenant can reach `limit`, so the others may
-    /// exceed it by a seventh.
+    /// Returns whether a client's next session is within `limit` and its tenant's share of that.
     pub(super) fn has_capacity(&self, role: SessionRole, limit: usize) -> bool {
-        let (session_count, max_count) = (self.get_session_count(), limit + limit / 7);
-        let has_share = matches!(role.into(), MemoryOwner::Tenant(tenant)
-            if self.tenant_sessions.get_available_units(tenant, max_count as u64) > 0);
-        session_count < limit || (session_count < max_count && has_share)
+        let exceeds_share = matches!(role.into(), MemoryOwner::Tenant(tenant)
+            if self.tenant_sessions.get_available_units(tenant, limit as u64) == 0);
+        self.get_session_count() < limit && !exceeds_share
     }
 
     pub(super) fn get_session_count(&self) -> usize {

@@ -22,7 +22,7 @@ pub enum SessionError {
         generation: Generation,
         current: Generation,
     },
-    #[error("the node has reached its limit of {limit} sessions")]
+    #[error("the node has reached its limit of {limit} sessions, or the tenant its share of them")]
     TooManySessions { limit: usize },
 }
 

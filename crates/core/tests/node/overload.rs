@@ -3,13 +3,14 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
+use walbroker_core::catalog::TimelineRequest;
 use walbroker_core::flow::{Account, MemoryBudget, MemoryOwner};
 use walbroker_core::links::{LinkCommand, LinkEvent};
 use walbroker_core::log_node::{SessionId, TenantLimits};
 use walbroker_core::protocol::*;
-use walbroker_core::{Lsn, MembershipVersion, TenantId, Term, TimelineId};
+use walbroker_core::{Lsn, MembershipVersion, TenantId, Term, TimelineId, WriterId};
 
-use crate::fixture::{LOG_NODES, build_hello};
+use crate::fixture::{LOG_NODES, build_catalog, build_hello};
 use crate::fleet::{DISK_BYTES, Fleet, Timeline};
 
 /// Opens a timeline for each pair of tenant and writer.
@@ -206,6 +207,21 @@ fn known_issue_slow_consumer_slows_no_writer_below_8_mib_per_second() {
 }
 
 #[test]
+fn known_issue_many_sessions_exceed_the_rate_of_a_slow_consumer() {
+    let mut fleet = start_fleet((0..32).map(|writer| (1, writer)));
+    (fleet.has_slow_consumer, fleet.record_bytes) = (true, 16 << 10);
+    fleet.run_steps(10_000, 0..32);
+    let start_bytes = fleet.sum_committed_bytes(0..32);
+    fleet.run_steps(2000, 0..32);
+    let mib_per_second = (fleet.sum_committed_bytes(0..32) - start_bytes) >> 21;
+    assert!(mib_per_second < 32, "{mib_per_second} MiB/s");
+    assert!(
+        mib_per_second >= 16,
+        "known issue no longer shows: 32 sessions commit {mib_per_second} MiB/s; remove it from the README and invert this test"
+    );
+}
+
+#[test]
 fn quiet_session_never_waits_for_heavy_ones_of_any_tenant() {
     for has_slow_consumer in [false, true] {
         let mut fleet = start_fleet([(1, 0), (1, 1), (1, 2), (1, 3), (2, 4)]);
@@ -378,10 +394,8 @@ fn tenant_limit_starves_none_of_many_sessions_or_timelines() {
     assert!(results.iter().all(is_expected), "{results:?}");
 }
 
-#[test]
-fn limited_tenant_leaves_buffer_space_to_another_of_the_same_writer() {
-    let mut fleet = start_fleet(std::iter::repeat_n((1, 0), 1000).chain([(2, 0)]));
-    limit_first_tenant(&mut fleet, 1000);
+fn fill_buffer_of_limited_tenant(fleet: &mut Fleet) {
+    limit_first_tenant(fleet, 1000);
     for _ in 0..20 {
         for index in 0..1000 {
             fleet.append_record(index, 8 << 10);
@@ -389,6 +403,27 @@ fn limited_tenant_leaves_buffer_space_to_another_of_the_same_writer() {
         fleet.run_steps(50, 0..0);
     }
     assert!(fleet.writers[0].get_buffered_bytes() > 48 << 20);
+}
+
+#[test]
+fn limited_tenant_leaves_buffer_space_to_one_that_opens_its_timeline_later() {
+    let mut fleet = start_fleet(std::iter::repeat_n((1, 0), 1000));
+    fill_buffer_of_limited_tenant(&mut fleet);
+    let (id, writer) = (TimelineId::from(1000), &mut fleet.writers[0]);
+    let catalog = build_catalog(&[TimelineRequest {
+        tenant: TenantId(2),
+        ..TimelineRequest::new(id)
+    }]);
+    let spec = catalog.iter_timelines().next().unwrap();
+    writer.open_timeline(fleet.now, spec, WriterId(1), Candidacy::Open);
+    assert!(writer.get_buffered_bytes() > 88 << 20);
+    assert!(writer.has_capacity(id, 1 << 20));
+}
+
+#[test]
+fn limited_tenant_leaves_buffer_space_to_another_of_the_same_writer() {
+    let mut fleet = start_fleet(std::iter::repeat_n((1, 0), 1000).chain([(2, 0)]));
+    fill_buffer_of_limited_tenant(&mut fleet);
     assert!((0..4).all(|_| fleet.append_record(1000, 128 << 10)));
     fleet.run_steps(100, 0..0);
     assert!(fleet.is_committed(1000..1001) && fleet.append_record(1000, 1 << 20));
@@ -413,8 +448,9 @@ fn tenant_limit_holds_within_one_percent_and_spares_other_tenants() {
     assert!(fleet.is_committed(1..2));
 }
 
-#[test]
-fn unread_responses_stop_the_pipelined_reads_of_only_their_tenant() {
+/// Opens one session after another for each timeline index and read count. Returns the MiB that each
+/// is sent, while only those that are `is_reading` take their responses.
+fn measure_sent_mib<const COUNT: usize>(sessions: [(u64, usize, bool); COUNT]) -> [u64; COUNT] {
     let mut fleet = start_fleet([(1, 0), (2, 0)]);
     assert!((0..2048).all(|index| fleet.append_record(index % 2, 1024)));
     fleet.run_steps(100, 0..0);
@@ -424,8 +460,9 @@ fn unread_responses_stop_the_pipelined_reads_of_only_their_tenant() {
         MemoryBudget::default(),
     );
     node.set_memory_budget(budget.clone());
-    let mut send_queues = [(0, 3000), (1, 5)].map(|(index, read_count)| {
-        let (session, tenant) = (SessionId(10 + index), TenantId(1 + index as u32));
+    let (mut send_queues, mut sent_bytes) = (Vec::new(), [0; COUNT]);
+    for (id, (index, read_count, _)) in (10..).zip(sessions) {
+        let (session, tenant) = (SessionId(id), TenantId(1 + index as u32));
         let role = SessionRole::Client {
             tenant: Some(tenant),
         };
@@ -438,24 +475,49 @@ fn unread_responses_stop_the_pipelined_reads_of_only_their_tenant() {
         });
         let timeline = TimelineId::from(u128::from(index));
         node.handle_requests(now, session, vec![Request { timeline, body }; read_count]);
-        budget.create_reservation(Account::Responses(MemoryOwner::Tenant(tenant)))
-    });
-    for _ in 0..100 {
-        while node.poll_action().is_some() {}
-        while let Some((session, responses)) = node.poll_responses() {
-            for response in responses {
-                if let Response::Reply {
-                    body: ReplyBody::Read(reply),
-                    ..
-                } = response
-                {
-                    let queue = &mut send_queues[session.0 as usize - 10];
-                    queue.set_size(queue.get_size() + reply.data.len() as u64);
+        send_queues
+            .push(budget.create_reservation(Account::Responses(MemoryOwner::Tenant(tenant))));
+        for _ in 0..100 {
+            while node.poll_action().is_some() {}
+            while let Some((session, responses)) = node.poll_responses() {
+                for response in responses {
+                    if let Response::Reply {
+                        body: ReplyBody::Read(reply),
+                        ..
+                    } = response
+                    {
+                        let index = session.0 as usize - 10;
+                        sent_bytes[index] += reply.data.len() as u64;
+                        let (_, _, is_reading) = sessions[index];
+                        send_queues[index].set_size(u64::from(!is_reading) * sent_bytes[index]);
+                    }
                 }
             }
+            node.release_read_backlogs(|session| {
+                send_queues[session.0 as usize - 10].get_size() > 0
+            });
         }
     }
-    assert_eq!(send_queues.map(|queue| queue.get_size() >> 20), [30, 5]);
+    sent_bytes.map(|byte_count| byte_count >> 20)
+}
+
+#[test]
+fn unread_responses_stop_the_pipelined_reads_of_only_their_tenant() {
+    assert_eq!(measure_sent_mib([(0, 3000, false), (1, 5, false)]), [16, 5]);
+    let mut sessions = [(0, 30, false); 41];
+    sessions[40] = (1, 5, false);
+    let [slow_mib @ .., other_mib] = measure_sent_mib(sessions);
+    assert_eq!((slow_mib.iter().sum::<u64>(), other_mib), (32, 5));
+}
+
+#[test]
+fn slow_sessions_leave_their_account_capacity_for_a_fast_one() {
+    let mut sessions = [(0, 30, false); 13];
+    sessions[12] = (0, 30, true);
+    assert_eq!(
+        measure_sent_mib(sessions),
+        [16, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 30]
+    );
 }
 
 #[test]
@@ -470,7 +532,7 @@ fn idle_sessions_of_one_tenant_leave_sessions_to_the_others() {
             let is_opened = |&session: &SessionId| node.open_session(now, session, &hello).is_ok();
             get_ids(id.into()).take_while(is_opened).count()
         });
-        assert_eq!(session_counts, [16_384, 2048, 256]);
+        assert_eq!(session_counts, [14_336, 1792, 224]);
         ((1..=3).flat_map(get_ids)).for_each(|session| node.close_session(session));
     }
 }

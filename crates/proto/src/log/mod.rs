@@ -23,7 +23,7 @@ pub use queue::{BatchSender, SessionClosed};
 #[cfg(feature = "server")]
 pub use server::{LogService, ResponseSender, SessionEvent, SessionEvents, create_log_service};
 #[cfg(feature = "server")]
-pub(crate) use session_memory::{MIN_PROGRESS_BYTES, STALL_TIMEOUT, UNCHARGED_BYTES};
+pub(crate) use session_memory::{STALL_TIMEOUT, UNCHARGED_BYTES};
 #[cfg(feature = "server")]
 pub use session_server::{PendingInput, ServerEvent, SessionRoutes, SessionServer};
 pub use socket_set::{Received, SocketSet};

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::collections::vec_deque::Drain;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker};
 
 use futures::Stream;
@@ -121,8 +120,6 @@ struct Queue<T> {
     close_signal: Option<oneshot::Sender<Status>>,
     /// The stream's last item.
     close_status: Option<Status>,
-    /// In a server, the bytes that the session's connection has written.
-    output_counter: Arc<AtomicU64>,
 }
 
 impl<T> Queue<T> {
@@ -187,14 +184,6 @@ impl<T: BatchItem> BatchSender<T> {
         self.0.lock().items.get_usage()
     }
 
-    pub(super) fn get_written_bytes(&self) -> u64 {
-        self.0.lock().output_counter.load(Ordering::Relaxed)
-    }
-
-    pub(super) fn set_output_counter(&self, counter: Arc<AtomicU64>) {
-        self.0.lock().output_counter = counter;
-    }
-
     pub(super) fn set_reservation(&self, reservation: Reservation) {
         self.0.lock().items.reservation = Some(reservation);
     }
@@ -232,7 +221,6 @@ pub(super) fn create_queue<T: BatchItem>()
         waker: None,
         close_signal: Some(close_signal),
         close_status: None,
-        output_counter: Arc::default(),
     }));
     let stream_handle = BatchSender::<T>(queue.clone());
     QueueEnds {

@@ -189,7 +189,6 @@ impl Log for SessionAcceptor {
         request: tonic::Request<Streaming<LogRequestBatch>>,
     ) -> Result<tonic::Response<Self::SessionStream>, Status> {
         let identity = self.transport.get_identity(&request)?;
-        let output_counter = Transport::get_output_counter(&request);
         let mut batches = SessionRequests::new(request, MAX_MESSAGE_BYTES);
         let mut first_batch = tokio::time::timeout(HELLO_TIMEOUT, batches.message())
             .await
@@ -203,7 +202,6 @@ impl Log for SessionAcceptor {
         };
         let session = self.next_session.fetch_add(1, Ordering::Relaxed);
         let queue = create_queue::<Response>();
-        queue.sender.set_output_counter(output_counter);
         let reader = SessionReader {
             session,
             batches,

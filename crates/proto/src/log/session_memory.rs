@@ -13,14 +13,6 @@ pub(crate) const UNCHARGED_BYTES: usize = 16 << 10;
 /// While an account is full, its sessions end if they hold memory without progress for this long.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Less output per [`STALL_TIMEOUT`] is not progress, because the heartbeats of a connection's other
-/// calls would hide a stalled one.
-pub(crate) const MIN_PROGRESS_BYTES: u64 = 4 << 10;
-
-/// The checks for which output within one batch is progress. A gRPC connection's output may belong
-/// to its other calls.
-const MAX_SLOW_BATCH_CHECK_COUNT: u32 = 30;
-
 /// One direction of a session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct BufferUsage {
@@ -51,9 +43,6 @@ pub(super) struct SessionMemory {
     /// At the last call of [`Self::check_stall`].
     checked_usage: SessionUsage,
     checked_missing_bytes: usize,
-    checked_written_bytes: u64,
-    /// The consecutive checks that found the same unsent batch.
-    slow_batch_check_count: u32,
 }
 
 impl SessionMemory {
@@ -64,8 +53,6 @@ impl SessionMemory {
             frame: None,
             checked_usage: SessionUsage::default(),
             checked_missing_bytes: 0,
-            checked_written_bytes: 0,
-            slow_batch_check_count: 0,
         }
     }
 
@@ -108,12 +95,10 @@ impl SessionMemory {
     }
 
     /// Called every [`STALL_TIMEOUT`]. Returns why the session must end, if it must.
-    /// `written_bytes` is the total output of its connection.
     pub(super) fn check_stall(
         &mut self,
         mut usage: SessionUsage,
         missing_bytes: usize,
-        written_bytes: u64,
     ) -> Option<&'static str> {
         if self.frame.is_none() {
             usage.input = BufferUsage::default();
@@ -128,15 +113,7 @@ impl SessionMemory {
         {
             return Some("has not completed its frame");
         }
-        let previous_bytes = std::mem::replace(&mut self.checked_written_bytes, written_bytes);
-        if !usage.output.is_stalled_since(previous.output) {
-            self.slow_batch_check_count = 0;
-            return None;
-        }
-        self.slow_batch_check_count += 1;
-        let has_output = written_bytes >= previous_bytes + MIN_PROGRESS_BYTES
-            && self.slow_batch_check_count <= MAX_SLOW_BATCH_CHECK_COUNT;
-        (!has_output && is_full(Account::Responses(self.owner)))
+        (usage.output.is_stalled_since(previous.output) && is_full(Account::Responses(self.owner)))
             .then_some("has not read its responses")
     }
 }
@@ -152,24 +129,7 @@ mod tests {
         usage.input.byte_count = 100;
         memory.reserve_frame(usage.input);
         let stalls = [90, 80, 70, 70]
-            .map(|missing_bytes| memory.check_stall(usage, missing_bytes, 0).is_some());
+            .map(|missing_bytes| memory.check_stall(usage, missing_bytes).is_some());
         assert_eq!(stalls, [false, false, false, true]);
-    }
-
-    #[test]
-    fn output_within_one_batch_is_progress_for_a_minute() {
-        for (bytes_per_check, expected) in [(0, 1), (4095, 1), (4096, 31)] {
-            let (budget, owner) = (MemoryBudget::new(100), MemoryOwner::Operator);
-            let _reservation = budget.try_reserve(Account::Responses(owner), 100);
-            let mut memory = SessionMemory::new(&budget, owner);
-            let mut usage = SessionUsage::default();
-            usage.output.byte_count = 100;
-            let stall_index = (0..100).find(|index| {
-                memory
-                    .check_stall(usage, 0, index * bytes_per_check)
-                    .is_some()
-            });
-            assert_eq!(stall_index, Some(expected));
-        }
     }
 }

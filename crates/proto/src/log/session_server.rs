@@ -213,10 +213,6 @@ impl SessionServer {
         self.stall_check_time = Instant::now();
         let mut stalls = Vec::new();
         for (&session, state) in &mut self.sessions {
-            let written_bytes = match &state.grpc_responses {
-                Some(sender) => sender.get_written_bytes(),
-                None => self.sockets.measure_written_bytes(session),
-            };
             let (usage, missing_bytes) = match &state.grpc_responses {
                 Some(sender) => (
                     SessionUsage {
@@ -230,7 +226,7 @@ impl SessionServer {
             stalls.extend(
                 state
                     .memory
-                    .check_stall(usage, missing_bytes, written_bytes)
+                    .check_stall(usage, missing_bytes)
                     .map(|cause| (session, cause)),
             );
         }
@@ -290,6 +286,16 @@ impl SessionServer {
             Some(Some(sender)) => sender.get_queued_bytes(),
             _ => self.sockets.get_queued_bytes(session),
         }
+    }
+
+    /// Returns whether the session's unsent responses count toward its account.
+    pub fn has_unsent_responses(&self, session: u64) -> bool {
+        let usage = match (self.sessions.get(&session)).map(|state| &state.grpc_responses) {
+            Some(Some(sender)) => sender.get_usage(),
+            Some(None) => self.sockets.get_usage(session).0.output,
+            None => return false,
+        };
+        usage.byte_count > 0
     }
 
     /// Ends the session with the status code that `log.proto` assigns to `error`.

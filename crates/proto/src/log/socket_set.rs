@@ -209,18 +209,6 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
         (SessionUsage { input, output }, missing_bytes)
     }
 
-    /// Continues a blocked write, and returns the total that the socket has accepted. The poller
-    /// reports a socket as writable only after a third of its buffer has drained.
-    pub(super) fn measure_written_bytes(&mut self, id: u64) -> u64 {
-        let Some(session) = self.sessions.get_mut(&id) else {
-            return 0;
-        };
-        if session.is_write_blocked {
-            session.write_output();
-        }
-        session.socket.written_bytes
-    }
-
     /// Continues blocked writes, and appends the sessions that have input to `ids`. The caller must
     /// pass each of them to [`Self::read_items`] or [`Self::defer_session`].
     pub fn poll_sockets(&mut self, ids: &mut impl Extend<u64>) {

@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -36,6 +35,9 @@ const LISTEN_BACKLOG: u32 = 4096;
 
 /// How long requests in flight may continue after the shutdown signal.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// How long a connection without a call may hold a scarce descriptor.
+const FIRST_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The delays of a connection that waits for memory.
 const READ_BACKOFF: Backoff = Backoff::new(MEMORY_POLL_INTERVAL, Duration::from_millis(20));
@@ -107,12 +109,6 @@ impl Transport {
         self.identify_sender(request.extensions())
     }
 
-    /// Returns the counter of the bytes that the connection of `request` has written.
-    pub(crate) fn get_output_counter<T>(request: &Request<T>) -> Arc<AtomicU64> {
-        let connection = request.extensions().get::<Arc<ConnectionMemory>>();
-        connection.map_or_else(Arc::default, |memory| memory.total_written_bytes.clone())
-    }
-
     pub(super) fn identify_sender(&self, extensions: &Extensions) -> Result<Identity, Status> {
         if self.credentials.is_none() {
             return Ok(Identity::Unrestricted);
@@ -168,9 +164,11 @@ impl Connection {
     fn new(stream: TcpStream, transport: &Transport, closed: CancellationToken) -> Self {
         let mut memory = ConnectionMemory::new(transport.memory.clone(), closed.clone());
         memory.descriptor = stream.as_raw_fd();
+        let memory = Arc::new(memory);
+        memory.start_first_call_timeout(FIRST_CALL_TIMEOUT);
         Self {
             stream,
-            memory: Arc::new(memory),
+            memory,
             _close_on_drop: closed.clone().drop_guard(),
             closed: Box::pin(closed.cancelled_owned()),
             read_delay: None,

@@ -16,8 +16,6 @@ const MAX_WRITE_SLICE_COUNT: usize = 64;
 pub struct Socket {
     stream: TcpStream,
     tls: Option<Box<rustls::Connection>>,
-    /// The total that the kernel has accepted.
-    pub(crate) written_bytes: u64,
     /// Present in a server.
     pub(crate) permit: Option<ConnectionPermit>,
 }
@@ -40,7 +38,6 @@ impl Socket {
         Ok(Self {
             stream,
             tls,
-            written_bytes: 0,
             permit: None,
         })
     }
@@ -82,13 +79,8 @@ impl Socket {
     /// once the socket is writable.
     pub(crate) fn write_chunks(&mut self, chunks: &mut VecDeque<Bytes>) -> io::Result<bool> {
         let result = match &mut self.tls {
-            None => write_plaintext(&mut self.stream, chunks, &mut self.written_bytes),
-            Some(connection) => write_ciphertext(
-                connection,
-                &mut self.stream,
-                chunks,
-                &mut self.written_bytes,
-            ),
+            None => write_plaintext(&mut self.stream, chunks),
+            Some(connection) => write_ciphertext(connection, &mut self.stream, chunks),
         };
         Ok(ignore_would_block(result)?.is_some())
     }
@@ -127,11 +119,7 @@ fn decrypt_bytes(
     }
 }
 
-fn write_plaintext(
-    stream: &mut TcpStream,
-    chunks: &mut VecDeque<Bytes>,
-    written_bytes: &mut u64,
-) -> io::Result<()> {
+fn write_plaintext(stream: &mut TcpStream, chunks: &mut VecDeque<Bytes>) -> io::Result<()> {
     while let Some(first) = chunks.front() {
         let mut byte_count = if chunks.len() == 1 {
             stream.write(first)?
@@ -139,7 +127,6 @@ fn write_plaintext(
             let slices = chunks.iter().take(MAX_WRITE_SLICE_COUNT);
             stream.write_vectored(&Vec::from_iter(slices.map(|chunk| IoSlice::new(chunk))))?
         };
-        *written_bytes += byte_count as u64;
         while let Some(chunk) = chunks.pop_front_if(|chunk| chunk.len() <= byte_count) {
             byte_count -= chunk.len();
         }
@@ -154,11 +141,10 @@ fn write_ciphertext(
     connection: &mut rustls::Connection,
     stream: &mut TcpStream,
     chunks: &mut VecDeque<Bytes>,
-    written_bytes: &mut u64,
 ) -> io::Result<()> {
     loop {
         while connection.wants_write() {
-            *written_bytes += connection.write_tls(stream)? as u64;
+            connection.write_tls(stream)?;
         }
         if chunks.is_empty() {
             return Ok(());

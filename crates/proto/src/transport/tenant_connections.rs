@@ -13,6 +13,17 @@ use super::accept::get_first_reserved_descriptor;
 /// A tenant may have this many connections per free descriptor, which is 7/8 of what others leave.
 const CONNECTIONS_PER_FREE_DESCRIPTOR: u64 = 7;
 
+/// Returns whether `descriptor` is among those that a lone tenant must leave to others.
+#[cfg(feature = "server")]
+pub(super) fn is_descriptor_scarce(descriptor: RawFd) -> bool {
+    is_share_full(descriptor as u64, descriptor)
+}
+
+fn is_share_full(connection_count: u64, descriptor: RawFd) -> bool {
+    let free_count = get_first_reserved_descriptor().saturating_sub(descriptor as u64);
+    connection_count / CONNECTIONS_PER_FREE_DESCRIPTOR >= free_count
+}
+
 /// Counts as one connection of its tenant until it is dropped.
 #[derive(Debug)]
 pub(crate) struct ConnectionPermit {
@@ -33,11 +44,10 @@ impl TenantConnections {
         let MemoryOwner::Tenant(tenant) = owner else {
             return Ok(ConnectionPermit { _counter: None });
         };
-        let free_count = get_first_reserved_descriptor().saturating_sub(descriptor as u64);
         let mut counters = self.0.lock();
         let counter = counters.entry(owner).or_default();
         let connection_count = Arc::strong_count(counter) as u64 - 1;
-        if connection_count / CONNECTIONS_PER_FREE_DESCRIPTOR >= free_count {
+        if is_share_full(connection_count, descriptor) {
             return Err(Status::resource_exhausted(format!(
                 "tenant {tenant} has {connection_count} connections, which is its share of the node's RLIMIT_NOFILE"
             )));

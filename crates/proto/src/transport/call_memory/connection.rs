@@ -1,7 +1,6 @@
 //! The memory that the HTTP/2 layer holds for one connection.
 
 use std::os::fd::RawFd;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -13,12 +12,15 @@ use tonic::Status;
 use walbroker_core::flow::{Account, MemoryBudget, MemoryOwner, Reservation};
 
 use super::{STALL_CHECK_COUNT, STALL_CHECK_INTERVAL};
-use crate::log::MIN_PROGRESS_BYTES;
 use crate::transport::CONNECTION_WINDOW_BYTES;
-use crate::transport::tenant_connections::{ConnectionPermit, TenantConnections};
+use crate::transport::tenant_connections::{
+    ConnectionPermit, TenantConnections, is_descriptor_scarce,
+};
 
 /// The unread input that a connection may hold outside the budget.
 const UNCHARGED_INPUT_BYTES: usize = 64 << 10;
+/// Less output is not progress, because the heartbeats of other calls would hide a stalled one.
+const MIN_PROGRESS_BYTES: usize = 4 << 10;
 /// How long a refused connection stays open, so that its client receives the cause.
 const REFUSAL_DURATION: Duration = Duration::from_millis(100);
 
@@ -107,7 +109,6 @@ pub(in crate::transport) struct ConnectionMemory {
     /// Its holder is the connection's only waiter for memory, and for `responses_sent`.
     response_queue: tokio::sync::Mutex<()>,
     responses_sent: Notify,
-    pub(in crate::transport) total_written_bytes: Arc<AtomicU64>,
     pub(in crate::transport) descriptor: RawFd,
     /// Decided at the first call, which identifies the peer.
     permit: OnceLock<Result<ConnectionPermit, Status>>,
@@ -121,9 +122,22 @@ impl ConnectionMemory {
             state: Mutex::default(),
             response_queue: Default::default(),
             responses_sent: Notify::new(),
-            total_written_bytes: Arc::default(),
             descriptor: 0,
             permit: OnceLock::new(),
+        }
+    }
+
+    /// Closes the connection if its descriptor is scarce and it makes no call within `timeout`.
+    /// Until its first call, it counts for no tenant.
+    pub(in crate::transport) fn start_first_call_timeout(self: &Arc<Self>, timeout: Duration) {
+        if is_descriptor_scarce(self.descriptor) {
+            let connection = self.clone();
+            tokio::spawn(self.closed.clone().run_until_cancelled_owned(async move {
+                sleep(timeout).await;
+                if matches!(connection.state.lock().peer, Peer::Unknown) {
+                    connection.closed.cancel();
+                }
+            }));
         }
     }
 
@@ -188,11 +202,9 @@ impl ConnectionMemory {
     }
 
     pub(in crate::transport) fn record_write(&self, byte_count: usize) {
-        self.total_written_bytes
-            .fetch_add(byte_count as u64, Ordering::Relaxed);
         let mut state = self.state.lock();
         state.written_bytes += byte_count;
-        if state.written_bytes as u64 >= MIN_PROGRESS_BYTES {
+        if state.written_bytes >= MIN_PROGRESS_BYTES {
             state.record_output_progress();
         }
     }
