@@ -1,7 +1,7 @@
 //! The wire protocol of walbroker: gRPC messages, their conversions, and the [`Transport`].
 
 // Frames, queues and handshakes have both ends in one module.
-#![cfg_attr(not(feature = "server"), allow(dead_code))]
+#![cfg_attr(not(feature = "server"), allow(dead_code, unreachable_pub))]
 
 pub mod broker;
 

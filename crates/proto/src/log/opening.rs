@@ -11,10 +11,11 @@ use tonic::Status;
 use walbroker_core::protocol::{Hello, Response};
 
 use super::frame::{FrameItem, FrameWriter, LENGTH_BYTES, read_frame_size};
-use super::server::{HELLO_TIMEOUT, create_hello_timeout_status};
 use super::{decode_frames, encode_frames};
 use crate::transport::{Handshake, finish_handshake};
 use crate::{Identity, Socket, Transport};
+
+pub(super) const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a refused client may delay the write of its status.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -47,6 +48,10 @@ pub async fn open_framed_session(
     stream.flush().await?;
     let response = read_item(&mut stream).await?;
     Ok((finish_handshake(stream)?, response))
+}
+
+pub(super) fn create_hello_timeout_status() -> Status {
+    Status::deadline_exceeded(format!("no hello within {HELLO_TIMEOUT:?}"))
 }
 
 /// Returns the session of an accepted connection, with its role authorized.

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -12,14 +11,13 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tonic::{Code, Status, Streaming};
 use walbroker_core::protocol::{Hello, Request, Response, SessionError, SessionRole};
 
+use super::opening::{HELLO_TIMEOUT, create_hello_timeout_status};
 use super::queue::create_queue;
 use super::session_memory::UNCHARGED_BYTES;
 use super::{BatchItem, BatchSender, Convert, MAX_MESSAGE_BYTES};
 use crate::v1::log_server::{Log, LogServer};
 use crate::v1::{LogRequestBatch, LogResponseBatch};
 use crate::{Routes, SessionRequests, Transport, create_stream_response};
-
-pub(super) const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The limit on the bytes in one [`SessionEvents`]. At the limit, each session queues one more batch
 /// and stops reading, and HTTP/2 flow control stops its sender.
@@ -39,10 +37,6 @@ impl ResponseSender {
     pub fn refuse_session(self, error: SessionError) {
         self.close_session(convert_session_error(error));
     }
-}
-
-pub(super) fn create_hello_timeout_status() -> Status {
-    Status::deadline_exceeded(format!("no hello within {HELLO_TIMEOUT:?}"))
 }
 
 pub(super) fn convert_session_error(error: SessionError) -> Status {

@@ -3,13 +3,14 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tonic::Extensions;
-use walbroker_core::flow::{Account, MemoryOwner, Reservation};
+use walbroker_core::flow::{Account, Reservation};
+#[cfg(feature = "server")]
+use {futures::FutureExt, tonic::Extensions, walbroker_core::flow::MemoryOwner};
 
 use super::Transport;
+#[cfg(feature = "server")]
 use super::call_memory::ConnectionMemory;
 
 /// The budget notifies nobody of free memory, so the first waiter of each account polls it.
@@ -20,6 +21,7 @@ pub(super) type MemoryQueues = Mutex<FxHashMap<Account, Weak<tokio::sync::Mutex<
 
 impl Transport {
     /// Waits until the call of `owner` with `extensions` may return a small response. Cancel-safe.
+    #[cfg(feature = "server")]
     pub async fn admit_response(&self, owner: MemoryOwner, extensions: &Extensions) {
         let reserve_memory = || self.reserve_memory(Account::Responses(owner), 0);
         if reserve_memory().now_or_never().is_none() {
