@@ -394,6 +394,22 @@ fn tenant_limit_starves_none_of_many_sessions_or_timelines() {
     assert!(results.iter().all(is_expected), "{results:?}");
 }
 
+#[test]
+fn known_issue_session_of_many_timelines_starves_another_at_a_tenant_limit() {
+    let mut fleet = start_fleet(std::iter::repeat_n((1, 0), 3000).chain([(1, 1)]));
+    limit_first_tenant(&mut fleet, 1 << 20);
+    fleet.record_bytes = 1 << 20;
+    assert!((0..3000).all(|index| fleet.append_record(index, 20_000)));
+    fleet.run_steps(4000, 3000..3001);
+    let start_bytes = fleet.sum_committed_bytes(3000..3001);
+    fleet.run_steps(10_000, 3000..3001);
+    let byte_count = fleet.sum_committed_bytes(3000..3001) - start_bytes;
+    assert!(
+        byte_count < 2 << 20,
+        "known issue no longer shows: the session commits {byte_count} bytes of its 5 MiB; remove it from the README and invert this test"
+    );
+}
+
 fn fill_buffer_of_limited_tenant(fleet: &mut Fleet) {
     limit_first_tenant(fleet, 1000);
     for _ in 0..20 {
