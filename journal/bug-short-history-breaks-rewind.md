@@ -11,7 +11,7 @@ includes that file. For backups without WAL, `init` makes the server copy its hi
 
 **Cost.** One SQL session and one small file, for an unlinked `init` on a server that was once promoted.
 
-**Open.** A role that may only replicate cannot write that file, so `init` only warns, and a lineage of 0.4.0 has none. The catalog keeps no
+**Open.** A role that may only replicate cannot write that file, so `init` only logs that, and a lineage of 0.4.0 has none. The catalog keeps no
 link of a timeline that is not live. Storing the history there needs a format that nodes of 0.4.0 accept, and was not built.
 
 **Test.** `history_keeps_the_timelines_before_the_lineage` and `rewind_succeeds_after_a_backup_without_wal` in `postgres::histories`.

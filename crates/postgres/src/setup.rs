@@ -121,7 +121,8 @@ pub async fn create_timeline(
     if !history.0.is_empty()
         && let Err(error) = save_initial_history(primary, timeline, &history).await
     {
-        tracing::warn!(%error, "cannot save the server's timeline history, which pg_rewind needs: take base backups with --wal-method stream");
+        // Client commands log only this level by default.
+        tracing::error!(%error, "the timeline is created, but init cannot save the server's timeline history, which pg_rewind needs: take base backups with --wal-method stream");
     }
     Ok(spec)
 }
