@@ -96,7 +96,7 @@ pub enum PostgresError {
     ReplayStalled { replay_lsn: Lsn, end_lsn: Lsn },
     #[error("the standby is still in recovery {0:?} after pg_promote: repeat the failover")]
     PromotionPending(Duration),
-    #[error("the standby lacks the WAL file at LSN {}, so it cannot be compared with the timeline: check its log and restore_command, and repeat the failover", format_lsn(*.0))]
+    #[error("the standby lacks the WAL file at LSN {}, so it cannot be compared with the timeline: check its log and restore_command, and repeat the failover; if a restart point has removed that file, run `postgres fence` and recover a base backup", format_lsn(*.0))]
     StandbyLacksWal(Lsn),
     #[error(
         "the failover has changed nothing, because the catalog does not accept a new timeline: {0}"

@@ -87,7 +87,7 @@ pub(crate) fn rename_abandoned_history(
 }
 
 /// Returns the PostgreSQL timeline and the LSN of the checkpoint in the `control` file.
-fn parse_checkpoint(control: &[u8]) -> Option<(u32, Lsn)> {
+pub(crate) fn parse_checkpoint(control: &[u8]) -> Option<(u32, Lsn)> {
     let number = u32::from_ne_bytes(*control.get(CHECKPOINT_TIMELINE_OFFSET..)?.first_chunk()?);
     let lsn = u64::from_ne_bytes(*control.get(CHECKPOINT_LSN_OFFSET..)?.first_chunk()?);
     Some((number, Lsn(lsn)))

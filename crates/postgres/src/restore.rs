@@ -309,8 +309,7 @@ async fn read_history_file(
     // No `ingest` can use the slot of a timeline that has a linked successor.
     remove_unloaded_slots(data_directory, iter_ancestor_slots(timeline, &history));
     prepend_local_ancestors(&mut history, timeline, data_directory)?;
-    let wal_directory = &data_directory.join("pg_wal");
-    let content = history.to_string() + &format_segment_digests(wal_directory, spec.segment_size);
+    let content = history.to_string() + &format_segment_digests(data_directory, spec.segment_size);
     Ok((!content.is_empty()).then(|| content.into()))
 }
 

@@ -2,8 +2,11 @@
 
 use walbroker_harness::cluster::Signal;
 use walbroker_harness::postgres::{PASSWORD, read_output};
+use walbroker_postgres::format_lsn;
 
 use super::fixture::*;
+use super::operations::query_lsn;
+use super::promotions::count_rows;
 use crate::support::expect_failure;
 
 /// Starts a lineage at timeline 2, fails over `failover_count` times among standbys from base backups
@@ -91,4 +94,29 @@ async fn failover_from_the_highest_timeline_number_seals_nothing() {
         .run_query("CREATE TABLE items ()")
         .await
         .unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn init_links_a_recovery_that_has_read_many_switched_segments_ahead() {
+    let mut fixture = Fixture::start().await;
+    let mut server = fixture.create_backup("recovery.signal").await;
+    let mut switch_lsns = Vec::new();
+    for _ in 0..20 {
+        fixture.insert_rows(1).await;
+        switch_lsns.push(query_lsn(&fixture.primary, "pg_switch_wal()").await);
+    }
+    fixture.fence_timeline().await;
+    let target_lsn =
+        format_lsn(fixture.spec.segment_size.round_down(switch_lsns[0]) + SEGMENT_BYTES);
+    let settings = format!(
+        "recovery_target_lsn = '{target_lsn}'\nrecovery_target_inclusive = off\nrecovery_target_action = promote"
+    );
+    server.append_settings(&settings).unwrap();
+    complete_recovery(&mut server).await;
+    enable_synchronous_ingest(&mut server).await;
+    let timeline = fixture.run_init(&server, &["--branch"]).await;
+    fixture.attach_primary(server, &timeline).await;
+    fixture.insert_rows(1).await;
+    assert_eq!(count_rows(&fixture.primary).await, "2");
 }

@@ -2,6 +2,7 @@
 
 use walbroker_core::Lsn;
 use walbroker_harness::cluster::Signal;
+use walbroker_harness::postgres::read_output;
 
 use super::fixture::*;
 use super::histories::rewind_first_primary;
@@ -142,5 +143,41 @@ async fn known_issue_two_standbys_with_one_name_confirm_commits_after_a_seal() {
     assert!(
         shows,
         "known issue no longer shows: the sealed primary's commit fails or is recovered; remove it from the README and invert this test"
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn known_issue_failover_refuses_a_healthy_standby_after_a_restart_point() {
+    let mut fixture = Fixture::start().await;
+    let mut standby = fixture.start_streaming_standby("standby").await;
+    fixture.insert_rows(1).await;
+    fixture.ingest.kill_process().unwrap();
+    // The timeline ends exactly with the switched segment.
+    let switch_lsn = query_lsn(&fixture.primary, "pg_switch_wal()").await;
+    let name = format_file_name(switch_lsn.0 / SEGMENT_BYTES);
+    let segment = std::fs::read(fixture.primary.data_directory.join("pg_wal").join(name)).unwrap();
+    let writer = fixture.client.open_writer(fixture.spec.id).await.unwrap();
+    let offset = (writer.append("").await.unwrap().0 % SEGMENT_BYTES) as usize;
+    writer.append(segment[offset..].to_vec()).await.unwrap();
+    fixture.primary.run_query("CHECKPOINT").await.unwrap();
+    insert_local_rows(&fixture.primary, 1).await;
+    wait_for_rows(&mut standby, 2).await;
+    fixture.primary.stop_server(Signal::QUIT).await.unwrap();
+    standby.run_query("CHECKPOINT").await.unwrap();
+
+    let arguments = ["failover", &fixture.spec.id.to_string(), "--timeout=20s"];
+    let result = read_output(&mut build_primary_command(
+        &fixture.cluster,
+        &standby,
+        &arguments,
+    ))
+    .await;
+    let shows = result
+        .as_ref()
+        .is_err_and(|error| error.to_string().contains("the standby lacks the WAL file"));
+    assert!(
+        shows,
+        "known issue no longer shows: failover returns {result:?}; remove it from the README and invert this test"
     );
 }
