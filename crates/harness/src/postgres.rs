@@ -6,7 +6,7 @@ use std::os::unix::fs::{PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 
@@ -20,6 +20,8 @@ const UNPRIVILEGED_ID: u32 = 65534;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(120);
 
+const DROP_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// One data directory and its server. Dropping it kills the server.
 pub struct LocalPostgres {
     /// The working directory of every program, and the parent of `data_directory`.
@@ -29,6 +31,20 @@ pub struct LocalPostgres {
     binary_directory: PathBuf,
     owner: Option<u32>,
     process: Option<ChildProcess>,
+}
+
+impl Drop for LocalPostgres {
+    /// SIGKILL alone would leak the server's System V segment, of which a machine has 4,096.
+    fn drop(&mut self) {
+        if let Some(process) = &mut self.process
+            && process.send_signal(Signal::QUIT).is_ok()
+        {
+            let start_time = Instant::now();
+            while matches!(process.poll_exit(), Ok(None)) && start_time.elapsed() < DROP_TIMEOUT {
+                std::thread::sleep(Duration::from_millis(5));
+            }
+        }
+    }
 }
 
 impl LocalPostgres {
