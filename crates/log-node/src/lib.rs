@@ -21,7 +21,7 @@ mod store_recovery;
 mod tasks;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use tokio_util::sync::CancellationToken;
@@ -49,6 +49,8 @@ pub use crate::store_recovery::{StoreRecovery, recover_store};
 const MIN_MEMORY: ByteSize = ByteSize::mib(256);
 /// Each attempt to start on a full, unverified disk commits a generation to the catalog.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(10));
+/// How long the last incarnation's writer thread may take to release `data_directory`.
+const UNLOCK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Runs a log node until `context.shutdown` is cancelled and the node has drained.
 pub async fn run_log_node(
@@ -66,6 +68,7 @@ pub async fn run_log_node(
     let _memory_task =
         AbortOnDropHandle::new(tokio::spawn(walbroker_service::release_free_memory()));
     let mut backoff = RETRY_BACKOFF;
+    let mut unlock_deadline = Instant::now();
     loop {
         let result = run_incarnation(&settings, &context, &metrics).await;
         context.readiness.set_ready(false);
@@ -95,6 +98,13 @@ pub async fn run_log_node(
             }
             Err(error) if error.is::<removed_disk::NodeRemoved>() => {
                 tracing::warn!(%error, "reopening the disk to compare it with the current replicas");
+                unlock_deadline = Instant::now() + UNLOCK_TIMEOUT;
+            }
+            Err(error)
+                if matches!(error.downcast_ref(), Some(StoreError::Locked { .. }))
+                    && Instant::now() < unlock_deadline =>
+            {
+                tokio::time::sleep(backoff.next_delay()).await;
             }
             result => return result,
         }
