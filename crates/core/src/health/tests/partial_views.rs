@@ -109,6 +109,32 @@ fn running_node_that_is_excluded_counts_toward_no_quorum() {
 }
 
 #[test]
+fn known_issue_admitted_replica_of_a_returning_node_counts_as_excluded() {
+    let mut observation = create_observation(0, 0, 0);
+    observation
+        .replicas
+        .get_mut(&MEMBERS[0])
+        .unwrap()
+        .is_excluded = true;
+    let lost_quorums = [false, true].map(|is_excluded| {
+        let report = NodeReport {
+            is_excluded,
+            ..NodeReport::default()
+        };
+        let answering_replica = observation.replicas.get_mut(&MEMBERS[1]).unwrap();
+        answering_replica.add_report(&report, observation.spec.unwrap().id);
+        diagnose_timeline(&observation)
+            .diagnosis
+            .find_cause(Cause::NoQuorum)
+            .is_some()
+    });
+    assert!(
+        lost_quorums == [false, true],
+        "known issue no longer shows: the replica's own answer counts; remove it from the README and invert this test"
+    );
+}
+
+#[test]
 fn lost_quorum_names_a_move_only_if_its_abort_restores_the_quorum() {
     for (unverified_count, expected) in [(1, true), (2, false)] {
         let mut observation = create_observation(0, 0, 0);
