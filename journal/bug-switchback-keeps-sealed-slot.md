@@ -1,4 +1,4 @@
-# A failover to a former primary left its old slot (partly open)
+# A failover to a former primary left its old slot
 
 **Found by.** A model tester of the clients and connectors.
 
@@ -7,14 +7,14 @@
 **Cause.** The link dropped only the slots of failovers, not the one through which the server had streamed an earlier timeline.
 
 **Fix.** Once every ancestor is sealed, `failover` and `init` drop the slot of each timeline in the server's history. No command connects to
-a former primary while it is a standby. So `restore-wal` removes the directories of the linked ancestors' slots when a starting standby asks
-for a history file, which is before PostgreSQL loads its slots.
+a former primary while it is a standby, so the manual names that slot.
 
 **Cost.** Two queries for each ancestor.
 
-**Open.** A loaded slot can be dropped only through a connection, for which `restore-wal` has no credentials. So a standby that starts before
-the link keeps the slot until a restart, and one without `restore-wal` keeps it for good. It also survives a start without `global/pg_internal.init`,
-the evidence that the slots are not loaded: PostgreSQL removes it at each start and after some catalog changes, until the next session.
+**Undone.** In 432a478, `restore-wal` renamed the slot's directory while the former primary started as a standby, before PostgreSQL loads its
+slots. A model tester of that change showed that it also hits a diverged server, whose start then fails. Without the slot, the crash recovery of
+`pg_rewind` recycled WAL that it needs, and the server needed a new base backup. The change also depended on the undocumented order of PostgreSQL's
+start-up. A loaded slot can be dropped only through a connection, for which `restore-wal` has no credentials.
 
-**Test.** `failover_to_a_former_primary_drops_its_old_slot` and `former_primary_loses_its_slot_when_it_starts_as_a_standby` in
-`postgres::slots`. The remainder is `known_issue_former_primary_keeps_its_slot_as_a_standby`.
+**Test.** `postgres::slots::failover_to_a_former_primary_drops_its_old_slot`. The remainder is
+`known_issue_former_primary_keeps_its_slot_as_a_standby`.

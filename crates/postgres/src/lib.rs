@@ -19,7 +19,6 @@ mod initial_history;
 mod lineage;
 mod link_owner;
 mod names;
-mod old_slots;
 mod prefetch;
 mod promotion;
 mod records;

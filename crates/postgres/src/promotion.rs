@@ -20,7 +20,6 @@ use crate::failover::check_catalog_writes;
 use crate::lineage::{Entry, Lineage, look_up_timeline};
 use crate::link_owner::{LinkOwner, plan_tombstone};
 use crate::names::SlotName;
-use crate::old_slots::iter_ancestor_slots;
 use crate::replication::SlotState;
 use crate::server::Server;
 use crate::slots::SlotManager;
@@ -185,7 +184,9 @@ impl Successor<'_> {
             }
         }
         // A former primary still has the slots of its sealed timelines, which would retain all WAL.
-        let old_slots = iter_ancestor_slots(timeline, &server.history);
+        let old_slots = (server.history.0.iter())
+            .map(|&(number, _)| timeline.with_postgres_timeline(number))
+            .flat_map(|ancestor| [SlotName::Ingest(ancestor), SlotName::Replacement(ancestor)]);
         self.slots.drop_slots(&Vec::from_iter(old_slots)).await?;
         if !self.may_seal && !was_unknown {
             return Err(PostgresError::AlreadyInitialized(timeline));

@@ -17,7 +17,6 @@ use crate::history_digests::format_segment_digests;
 use crate::initial_history::format_initial_history_name;
 use crate::lineage::{Entry, Lineage, look_up_timeline};
 use crate::names::{parse_history_name, parse_timeline_number};
-use crate::old_slots::{iter_ancestor_slots, remove_unloaded_slots};
 use crate::promotion::{has_seal_promise, poll_seal_promise};
 use crate::records::{
     build_segment_header, find_divergence, has_page_address, has_switch_record, has_valid_record,
@@ -306,8 +305,6 @@ async fn read_history_file(
     let mut lineage = Lineage::default();
     lineage.load_ancestors(client, timeline).await?;
     let mut history = lineage.build_history(timeline);
-    // No `ingest` can use the slot of a timeline that has a linked successor.
-    remove_unloaded_slots(data_directory, iter_ancestor_slots(timeline, &history));
     prepend_local_ancestors(&mut history, timeline, data_directory)?;
     let content = history.to_string() + &format_segment_digests(data_directory, spec.segment_size);
     Ok((!content.is_empty()).then(|| content.into()))

@@ -9,7 +9,7 @@ use super::histories::rewind_first_primary;
 use super::ingestion::hide_segment;
 use super::operations::*;
 use super::promotions::recover_rows;
-use super::slots::restart_primary_as_standby;
+use super::slots::demote_primary;
 use super::standbys::fail_over_behind_standby;
 use crate::support::wait_until;
 
@@ -99,16 +99,7 @@ async fn known_issue_rewind_fails_after_a_backup_without_the_history_file() {
 async fn known_issue_former_primary_keeps_its_slot_as_a_standby() {
     let mut fixture = Fixture::start().await;
     let slot = format!("walbroker_{}", fixture.spec.id);
-    let mut standby = fixture.start_standby("standby", "").await;
-    // The former primary restarts before the link exists.
-    let command = fixture.format_shell_command("restore-wal", "%f %p --timeout 90s");
-    fixture.primary.stop_server(Signal::INT).await.unwrap();
-    fixture.ingest.kill_process().unwrap();
-    restart_primary_as_standby(&mut fixture.primary, &command).await;
-    fixture.run_failover(&standby).await;
-    std::mem::swap(&mut fixture.primary, &mut standby);
-    fixture.restart_ingest();
-    fixture.insert_rows(1).await;
+    let mut standby = demote_primary(&mut fixture).await;
     wait_for_rows(&mut standby, 1).await;
     let shows = list_slots(&standby).await == slot;
     assert!(

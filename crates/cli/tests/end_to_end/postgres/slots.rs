@@ -179,7 +179,7 @@ async fn failover_retains_wal_despite_the_idle_slot_of_an_earlier_attempt() {
 }
 
 /// Replaces the stopped primary, and returns it as a standby of its successor.
-async fn demote_primary(fixture: &mut Fixture) -> LocalPostgres {
+pub(super) async fn demote_primary(fixture: &mut Fixture) -> LocalPostgres {
     let mut server = fixture.start_standby("standby", "").await;
     let command = fixture.format_shell_command("restore-wal", "%f %p --timeout 90s");
     fixture.primary.stop_server(Signal::INT).await.unwrap();
@@ -187,58 +187,19 @@ async fn demote_primary(fixture: &mut Fixture) -> LocalPostgres {
     std::mem::swap(&mut fixture.primary, &mut server);
     fixture.restart_ingest();
     fixture.insert_rows(1).await;
-    restart_primary_as_standby(&mut server, &command).await;
-    server
-}
 
-/// Starts the stopped first primary as a standby whose `restore_command` is `command`.
-pub(super) async fn restart_primary_as_standby(server: &mut LocalPostgres, command: &str) {
     let settings = format!("restore_command = {command}\nwal_retrieve_retry_interval = '200ms'");
     server.append_settings(&settings).unwrap();
     server.write_file("primary/standby.signal", b"").unwrap();
     server.start_server().await.unwrap();
-}
-
-#[tokio::test]
-#[ignore = "needs PostgreSQL"]
-async fn former_primary_loses_its_slot_when_it_starts_as_a_standby() {
-    let mut fixture = Fixture::start().await;
-    let sql = "SELECT pg_create_physical_replication_slot('unrelated')";
-    fixture.primary.run_query(sql).await.unwrap();
-    let mut standby = demote_primary(&mut fixture).await;
-    wait_for_rows(&mut standby, 1).await;
-    assert_eq!(list_slots(&standby).await, "unrelated");
+    server
 }
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn failover_to_a_former_primary_drops_its_old_slot() {
     let mut fixture = Fixture::start().await;
-    let slot = format!("walbroker_{}", fixture.spec.id);
     let server = demote_primary(&mut fixture).await;
-    // A server that restarts before the link still has this slot.
-    let sql = format!("SELECT pg_create_physical_replication_slot('{slot}', true)");
-    server.run_query(&sql).await.unwrap();
-    // A history request must not remove the files of a slot that the server has loaded.
-    let timeline = fixture.spec.id.to_string();
-    let arguments = [
-        "postgres",
-        "restore-wal",
-        &timeline,
-        "00000002.history",
-        "../history",
-    ];
-    let mut command = fixture.cluster.build_command(&arguments);
-    read_output(command.current_dir(&server.data_directory))
-        .await
-        .unwrap();
-    assert!(
-        server
-            .data_directory
-            .join("pg_replslot")
-            .join(slot)
-            .exists()
-    );
     let timeline = fixture.run_failover(&server).await;
     assert_eq!(list_slots(&server).await, format!("walbroker_{timeline}"));
     fixture.attach_primary(server, &timeline).await;
