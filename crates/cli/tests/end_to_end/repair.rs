@@ -46,14 +46,9 @@ async fn fetch_metric(cluster: &TestCluster, node: NodeId, name: &str) -> f64 {
     node.fetch_metric(&name).await.unwrap()
 }
 
-#[tokio::test]
-async fn corrupt_block_is_repaired_from_a_peer_without_a_new_generation() {
-    let content: Vec<u8> = (0..500_000).map(|_| rand::random()).collect();
-    let (mut cluster, client) = start_with_content(&content).await;
-    // The restart empties the node's cache.
+/// Inverts a byte near offset 200,000 of `content` on the disk of [`NODE`].
+fn corrupt_block(cluster: &TestCluster, content: &[u8]) {
     let name = NodeName::LogNode(NODE);
-    cluster.stop_node(name).await.unwrap();
-    cluster.start_node(name).await.unwrap();
     let mut damaged_count = 0;
     for entry in std::fs::read_dir(&cluster.get_node(name).data_directory).unwrap() {
         let path = entry.unwrap().path();
@@ -71,6 +66,17 @@ async fn corrupt_block_is_repaired_from_a_peer_without_a_new_generation() {
         }
     }
     assert!(damaged_count > 0);
+}
+
+#[tokio::test]
+async fn corrupt_block_is_repaired_from_a_peer_without_a_new_generation() {
+    let content: Vec<u8> = (0..500_000).map(|_| rand::random()).collect();
+    let (mut cluster, client) = start_with_content(&content).await;
+    // The restart empties the node's cache.
+    let name = NodeName::LogNode(NODE);
+    cluster.stop_node(name).await.unwrap();
+    cluster.start_node(name).await.unwrap();
+    corrupt_block(&cluster, &content);
 
     wait_until("the replica serves its log again", async || {
         let reader = client.get_reader();
@@ -88,6 +94,66 @@ async fn corrupt_block_is_repaired_from_a_peer_without_a_new_generation() {
     assert_eq!(fetch_metric(&cluster, NODE, "corruptions_total").await, 0.0);
     let catalog = client.get_catalog_client().refresh_catalog().await.unwrap();
     assert_eq!(catalog.get_node(NODE).unwrap().generation.0, 1);
+}
+
+#[tokio::test]
+async fn known_issue_corrupt_block_is_not_repaired_before_its_comparison() {
+    let content: Vec<u8> = (0..500_000).map(|_| rand::random()).collect();
+    let (mut cluster, client) = start_with_content(&content[..100]).await;
+    let (name, peers) = (NodeName::LogNode(NODE), [2, 3].map(NodeId));
+    let (reader, end_lsn) = (client.get_reader(), Lsn(content.len() as u64));
+    let writer = client.open_writer(TIMELINE).await.unwrap();
+    // With one peer down, this commit proves that `NODE` follows the writer.
+    cluster
+        .stop_node(NodeName::LogNode(peers[0]))
+        .await
+        .unwrap();
+    writer.append(content[100..200].to_vec()).await.unwrap();
+    cluster
+        .get_node_mut(NodeName::LogNode(peers[1]))
+        .kill_process()
+        .unwrap();
+    // `NODE` stores the append without a peer's checksum, and is paused while its peers commit it.
+    let (result, ()) = tokio::join!(writer.append(content[200..].to_vec()), async {
+        wait_until("the replica has flushed the append", async || {
+            let state = reader.get_replica_state(NODE, TIMELINE).await;
+            state.is_ok_and(|state| state.progress.flush_lsn == end_lsn)
+        })
+        .await;
+        // Until then, the node would compare the bytes in its cache.
+        tokio::time::sleep(3 * walbroker_core::timeouts::CACHE_DURATION).await;
+        cluster.get_node_mut(name).pause_process().unwrap();
+        cluster.start_nodes().await.unwrap();
+    });
+    assert_eq!(result.unwrap(), end_lsn);
+    for peer in peers {
+        wait_until("the peer has the commit", async || {
+            let state = reader.get_replica_state(peer, TIMELINE).await;
+            state.is_ok_and(|state| state.progress.commit_lsn == end_lsn)
+        })
+        .await;
+    }
+    corrupt_block(&cluster, &content);
+    cluster.get_node_mut(name).resume_process().unwrap();
+
+    wait_until("the replica serves its whole log", async || {
+        let reply = reader.read_replica(NODE, TIMELINE, Lsn(0), u64::MAX).await;
+        reply.is_ok_and(|reply| {
+            assert!(
+                content.starts_with(&reply.data),
+                "the replica served a wrong byte"
+            );
+            reply.data.len() == content.len()
+        })
+    })
+    .await;
+    let log = std::fs::read_to_string(&cluster.get_node(name).log_path).unwrap();
+    let shows = log.contains("is not known to be committed")
+        && fetch_metric(&cluster, NODE, "corruptions_total").await > 0.0;
+    assert!(
+        shows,
+        "known issue no longer shows: a node reopens its disk for a block that both peers have committed; remove it from the README and invert this test"
+    );
 }
 
 #[tokio::test]

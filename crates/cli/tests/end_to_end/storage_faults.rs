@@ -1,5 +1,7 @@
 //! Log nodes with full disks, damaged files and objects, and few descriptors.
 
+mod removal;
+
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 

@@ -193,7 +193,7 @@ pub fn build_command(directory: &Path, arguments: &[&str]) -> Command {
     command
 }
 
-async fn collect_output(command: Command, input: &[u8]) -> Output {
+pub async fn collect_output(command: Command, input: &[u8]) -> Output {
     let mut input_file = tempfile::tempfile().unwrap();
     input_file.write_all(input).unwrap();
     input_file.rewind().unwrap();

@@ -244,6 +244,14 @@ impl LogNodeProcess {
             .check_responses(environment.world, id, responses);
         for (session, mut responses) in batches {
             for response in &mut responses {
+                if let walbroker_core::protocol::Response::Reply {
+                    body: walbroker_core::protocol::ReplyBody::Fetched(fetched),
+                    ..
+                } = response
+                {
+                    (environment.world.coverage)
+                        .add_count("fetch.bytes", fetched.data.len() as u64);
+                }
                 if let walbroker_core::protocol::Response::Heartbeat(heartbeat) = response {
                     heartbeat.accepts_flushed &=
                         !environment.world.history.lacks_peer_acknowledgements;

@@ -447,3 +447,36 @@ fn known_issue_replica_without_a_peer_or_a_broker_trims_nothing() {
         "known issue no longer shows: a replica without a peer or a broker retains its log; remove it from the README and invert this test"
     );
 }
+
+/// Simulated peer links have no bandwidth limit, so this counts the bytes that saturate a slow one.
+#[test]
+fn known_issue_replicas_fetch_bytes_that_they_hold_after_missed_checksums() {
+    const BYTE_COUNT: u64 = 800;
+    let count_fetched_bytes = |has_cut: bool| {
+        let mut simulation = start_scenario(0);
+        simulation.commit_bytes(100);
+        simulation.stop_node(MEMBERS[2], Shutdown::Crash);
+        simulation.run_seconds(13);
+        if has_cut {
+            cut_from_peers(&mut simulation, MEMBERS[0]);
+        }
+        simulation.run_seconds(3);
+        let end_lsn = simulation.commit_bytes(BYTE_COUNT);
+        simulation.run_seconds(3);
+        for &node in &MEMBERS[..2] {
+            assert_eq!(simulation.get_disk_range(node, TIMELINE).end, end_lsn);
+        }
+        let initial_bytes = simulation.get_count("fetch.bytes");
+        if has_cut {
+            reconnect_to_peers(&mut simulation, MEMBERS[0]);
+        }
+        simulation.wait_until(20, |it| get_commit_lsns(it)[..2] == [end_lsn.0; 2]);
+        simulation.wait_for_delivery();
+        simulation.get_count("fetch.bytes") - initial_bytes
+    };
+    assert_eq!(count_fetched_bytes(false), 0);
+    assert!(
+        count_fetched_bytes(true) >= BYTE_COUNT,
+        "known issue no longer shows: replicas fetch bytes that they hold, only to compare them; remove it from the README and invert this test"
+    );
+}

@@ -308,6 +308,29 @@ async fn removal_waits_until_the_store_has_the_segments_of_the_leaving_node() {
 }
 
 #[tokio::test]
+async fn known_issue_removal_skips_a_paused_node_with_the_only_copy_of_a_segment() {
+    let mut fixture = start_with_moved_replica().await;
+    fixture.remove_first_segment().await;
+    fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
+    wait_until("the segments are detached", async || {
+        fixture.has_detached_files()
+    })
+    .await;
+    let arguments = ["node", "remove", "1", "--stall-timeout", "5s"];
+    let [first_removal, second_removal] =
+        [(); 2].map(|()| fixture.cluster.build_command(&arguments));
+    crate::support::expect_failure(first_removal, "the only copy of segments").await;
+    let node = fixture.cluster.get_node_mut(LAGGING_NAME);
+    node.pause_process().unwrap();
+    let output = crate::support::collect_output(second_removal, b"").await;
+    node.kill_process().unwrap();
+    assert!(
+        output.status.success() && !fixture.get_first_segment_path().exists(),
+        "known issue no longer shows: a paused node is removed with a segment's only copy; remove it from the README and invert this test: {output:?}"
+    );
+}
+
+#[tokio::test]
 async fn start_makes_a_used_data_directory_private() {
     let mut fixture = Fixture::start_with_lagging_node(3).await;
     fixture.commit_with_lagging_node().await;
