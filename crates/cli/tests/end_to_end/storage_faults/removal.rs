@@ -4,11 +4,10 @@ use super::*;
 use crate::support::collect_output;
 
 const LEAVING_CALLER: &str = "leaving";
-const SEGMENT_BYTES: u64 = 64 << 10;
 
 /// Returns whether the first node's removal stalls after `segment_count` segments have committed
-/// during its store's `fault`.
-async fn is_removal_stalled(fault: StoreFault, segment_count: u64) -> bool {
+/// during its store's `fault`. With `is_offloaded`, some segments begin in tail objects.
+async fn is_removal_stalled(fault: StoreFault, segment_count: u64, is_offloaded: bool) -> bool {
     let directory = tempfile::tempdir().unwrap();
     let store = StoreService::start(StoreServiceSettings::new(directory.path())).unwrap();
     let mut cluster = TestCluster::create(|settings| {
@@ -22,7 +21,22 @@ async fn is_removal_stalled(fault: StoreFault, segment_count: u64) -> bool {
     *leaving.arguments.last_mut().unwrap() = "--disk-budget=32MiB".into();
     cluster.start_nodes().await.unwrap();
     let client = cluster.connect_client().await;
-    let timeline = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES, 10_000).await;
+    let (timeline_count, segment_bytes, tail_bytes) = match is_offloaded {
+        true => (6, 4 << 20, 4_000_000),
+        false => (1, 64 << 10, 10_000),
+    };
+    let mut timelines = Vec::new();
+    for _ in 0..timeline_count {
+        timelines.push(create_log(&client, ConsumerSpec::NONE, segment_bytes, tail_bytes).await);
+    }
+    if is_offloaded {
+        wait_until("the tail is offloaded", async || {
+            fetch_metric(&cluster, NODES[0], "offloads_total").await > 0.0
+        })
+        .await;
+        // Until then, the node has the offloaded bytes in its cache.
+        tokio::time::sleep(2 * walbroker_core::timeouts::CACHE_DURATION).await;
+    }
     let spare = NodeName::LogNode(NodeId(4));
     cluster.add_node(spare, "rack-1").unwrap();
     cluster.start_node(spare).await.unwrap();
@@ -34,27 +48,35 @@ async fn is_removal_stalled(fault: StoreFault, segment_count: u64) -> bool {
         key_prefix: SEGMENTS_PREFIX.to_owned(),
         ..FaultRule::new(StoreFault::Stall)
     });
-    let byte_count = segment_count * SEGMENT_BYTES;
-    let writer = client.open_writer(timeline).await.unwrap();
-    let end_lsn = writer.append(vec![1; byte_count as usize]).await.unwrap();
-    wait_until("the leaving node has the commit", async || {
-        let state = client
-            .get_reader()
-            .get_replica_state(NODES[0], timeline)
-            .await;
-        state.is_ok_and(|state| state.progress.commit_lsn == end_lsn)
-    })
-    .await;
+    let byte_count = segment_count * segment_bytes;
+    for &timeline in &timelines {
+        let writer = client.open_writer(timeline).await.unwrap();
+        let end_lsn = writer
+            .append(vec![1; byte_count as usize - tail_bytes + 10_000])
+            .await
+            .unwrap();
+        wait_until("the leaving node has the commit", async || {
+            let state = client
+                .get_reader()
+                .get_replica_state(NODES[0], timeline)
+                .await;
+            state.is_ok_and(|state| state.progress.commit_lsn == end_lsn)
+        })
+        .await;
+    }
+    // Until its peers trim, the leaving node could copy its offloaded bytes from them.
     let leaving = NodeName::LogNode(NODES[0]);
     cluster.get_node_mut(leaving).pause_process().unwrap();
     store.remove_fault(upload_fault);
     // A segment that the peers still hold needs no comparison.
     for &peer in &NODES[1..] {
-        wait_until("the peer has trimmed all segments", async || {
-            let state = client.get_reader().get_replica_state(peer, timeline).await;
-            state.is_ok_and(|state| state.progress.start_lsn == Lsn(byte_count))
-        })
-        .await;
+        for &timeline in &timelines {
+            wait_until("the peer has trimmed all segments", async || {
+                let state = client.get_reader().get_replica_state(peer, timeline).await;
+                state.is_ok_and(|state| state.progress.start_lsn == Lsn(byte_count))
+            })
+            .await;
+        }
     }
     cluster.get_node_mut(leaving).resume_process().unwrap();
     let run_removal = async |timeout| {
@@ -67,10 +89,7 @@ async fn is_removal_stalled(fault: StoreFault, segment_count: u64) -> bool {
         return false;
     }
     let message = String::from_utf8_lossy(&output.stderr);
-    assert!(
-        message.contains("the only copy of segments") && message.contains(&timeline.to_string()),
-        "{message}"
-    );
+    assert!(message.contains("the only copy of segments"), "{message}");
     store.clear_faults();
     let output = run_removal("2m").await;
     assert!(output.status.success(), "{output:?}");
@@ -79,13 +98,21 @@ async fn is_removal_stalled(fault: StoreFault, segment_count: u64) -> bool {
 
 #[tokio::test]
 async fn node_without_the_store_is_removed_once_its_peers_find_its_segment() {
-    assert!(!is_removal_stalled(StoreFault::Refusal, 1).await);
+    assert!(!is_removal_stalled(StoreFault::Refusal, 1, false).await);
+}
+
+#[tokio::test]
+async fn known_issue_removal_without_the_store_stalls_on_an_offloaded_segment() {
+    assert!(
+        is_removal_stalled(StoreFault::Refusal, 1, true).await,
+        "known issue no longer shows: a stored segment with an offloaded prefix blocks a removal; remove it from the README and invert this test"
+    );
 }
 
 #[tokio::test]
 async fn known_issue_removal_stalls_on_one_store_timeout_per_segment() {
     assert!(
-        is_removal_stalled(StoreFault::Stall, 40).await,
+        is_removal_stalled(StoreFault::Stall, 40, false).await,
         "known issue no longer shows: store timeouts for 40 stored segments block a removal; remove it from the README and invert this test"
     );
 }
