@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use walbroker_core::protocol::{Alarm, Candidacy, Read, RequestBody};
-use walbroker_core::{Lsn, NodeId};
+use walbroker_core::{Lsn, NodeId, SegmentIndex};
 use walbroker_simulation::*;
 
 use crate::faulty_clients::*;
@@ -478,5 +478,23 @@ fn known_issue_replicas_fetch_bytes_that_they_hold_after_missed_checksums() {
     assert!(
         count_fetched_bytes(true) >= BYTE_COUNT,
         "known issue no longer shows: replicas fetch bytes that they hold, only to compare them; remove it from the README and invert this test"
+    );
+}
+
+#[test]
+fn known_issue_cut_replica_keeps_a_second_content_and_uploads_it() {
+    let (mut simulation, misled) = (trim_before_comparison(0, &[8; 8]), MEMBERS[0]);
+    simulation.expect_alarm(Alarm::SegmentMismatch);
+    simulation.remove_fault(Fault::Store(misled, StoreFault::Refusal));
+    simulation.run_seconds(120);
+    assert_eq!(read_bytes(&mut simulation, MEMBERS[1], 100), [7; 8]);
+    let is_retained = simulation.get_disk_range(misled, TIMELINE).start == Lsn(0)
+        && !simulation.has_committed_content(misled, TIMELINE);
+    simulation.delete_segment(TIMELINE, SegmentIndex(0));
+    simulation.run_seconds(120);
+    let contents = MEMBERS.map(|node| read_bytes(&mut simulation, node, 100));
+    assert!(
+        is_retained && contents == [[8; 8]; 3],
+        "known issue no longer shows: is_retained is {is_retained}, and the replicas serve {contents:?}; remove it from the README and invert this test"
     );
 }
