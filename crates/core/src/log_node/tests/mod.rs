@@ -10,6 +10,7 @@ mod exclusion;
 mod fixture;
 mod hung_store;
 mod impersonation;
+mod read_pipelining;
 mod signed_votes;
 mod silent_writer;
 mod slow_writes;

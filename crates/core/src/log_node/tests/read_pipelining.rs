@@ -1,0 +1,52 @@
+//! The limit on the pipelined reads of slow sessions.
+
+use crate::flow::MemoryOwner;
+use crate::log_node::read_queue::{PendingRead, ReadPurpose, ReadQueue};
+use crate::log_node::{ReadPlan, SessionId, TaskId};
+use crate::{Lsn, TenantId, TimelineId};
+
+/// 12 sessions of one tenant request 30 reads of 1 MiB, one session after another, and no read
+/// completes. Returns how many each session starts.
+fn count_started_reads(needs_store: bool) -> [u64; 12] {
+    let (tenant, timeline, range) = (TenantId(1), TimelineId::from(1), Lsn(0)..Lsn(1 << 20));
+    let (mut queue, owner) = (ReadQueue::default(), MemoryOwner::Tenant(tenant));
+    let mut read_counts = [0; 12];
+    for session in (0..12).map(SessionId) {
+        for request_id in 0..30 {
+            let read = PendingRead {
+                timeline,
+                session,
+                range: range.clone(),
+                purpose: ReadPurpose::Client { request_id },
+                store_owner: needs_store.then_some(owner),
+                reservation: None,
+            };
+            queue.push_read(owner, tenant, read);
+        }
+        for _ in 0..100 {
+            while let Some(read) = queue.pop_admissible(0) {
+                read_counts[read.session.0 as usize] += 1;
+                let plan = ReadPlan {
+                    timeline,
+                    segment_size: Default::default(),
+                    range: range.clone(),
+                    parts: Vec::new(),
+                    segments_end_lsn: if needs_store { range.end } else { range.start },
+                };
+                queue.start_read(TaskId(read_counts.iter().sum()), read, plan);
+            }
+            queue.release_backlogs(|_| false);
+        }
+    }
+    read_counts
+}
+
+#[test]
+fn known_issue_reads_of_trimmed_log_exceed_the_pipelining_limit() {
+    let [local_counts, store_counts] = [false, true].map(count_started_reads);
+    assert_eq!(local_counts, [16, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1]);
+    assert!(
+        store_counts[0] > local_counts[0] && store_counts[1..] == [0; 11],
+        "known issue no longer shows: the sessions start {store_counts:?} store reads; remove it from the README and invert this test"
+    );
+}
