@@ -4,10 +4,7 @@
 
 After a stall, the generator offers all overdue records at once. The busy timeline gets 6.25 MiB/s and may buffer 8 MiB, so a stall
 of over 1.3 s overflows it, whatever the fleet does. A model developer paused only the writer process: 0.5 s gave no violation, and
-1.6 s gave 79 overflows, with an upload lag of 1 s.
+1.6 s gave 79 overflows, with an upload lag of 1 s. Neither the scenario nor the generator was changed.
 
-After a stall of 100 ms or more, a record that finds the buffer full now waits for at most the stall's duration, which is the time that the
-generator has taken from the fleet. Every record is still offered, and its latency counts from its due time. Classes with `allow_overflow`
-do not wait. The scenario and the checker are unchanged.
-
-Tests: `stalled_load_generator_overflows_no_buffer`, and `stalled_fleet_overflows_the_buffer` for the opposite case.
+In f17c6d4, a record that found the buffer full after such a stall waited for as long as the stall had lasted. That was undone, because it eased
+every scenario: a model tester paused all log nodes for 2.5 s, which failed about 287 records, and none when the writer was also paused for 2 s.

@@ -85,38 +85,6 @@ define_scenario_tests! {
     #[ignore] dead_and_live_nodes_are_removed: "fleet-shrink",
 }
 
-/// Pauses `targets` for as long as one timeline needs to fill its buffer four times.
-async fn count_failed_records_after_pause(targets: &str) -> u64 {
-    let _permit = acquire_cluster_permit().await;
-    let directory = tempfile::tempdir().unwrap();
-    let text = format!(
-        "duration = '8s'
-        fleet = {{ log_nodes = 3, page_servers = 1, segment_size = '1MiB', checkpoint_interval = '2s' }}
-        load.writers = 1
-        faults = [
-            {{ kind = 'store_latency', targets = ['log-node:*'], at = '0s', delay = '200ms' }},
-            {{ kind = 'pause', targets = ['{targets}'], at = '1s', duration = '5s' }},
-        ]
-        classes.busy = {{ rate = 200, record_sizes = [{{ size = '32KiB', weight = 1 }}] }}"
-    );
-    std::fs::write(directory.path().join("test.toml"), text).unwrap();
-    let command = build_command(directory.path(), &["scenario", "run", "test.toml"]);
-    let report = expect_clean_report(command).await;
-    report["records_failed"].as_u64().unwrap()
-}
-
-#[tokio::test]
-#[ignore]
-async fn stalled_load_generator_overflows_no_buffer() {
-    assert_eq!(count_failed_records_after_pause("writer:0").await, 0);
-}
-
-#[tokio::test]
-#[ignore]
-async fn stalled_fleet_overflows_the_buffer() {
-    assert!(count_failed_records_after_pause("log-node:*").await > 0);
-}
-
 #[tokio::test]
 async fn violation_fails_the_command_and_is_in_the_report() {
     let _permit = acquire_cluster_permit().await;

@@ -1,6 +1,5 @@
 //! Appends the records that are due, and records what becomes of each.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Index, IndexMut, Range};
 
 use bytes::{Bytes, BytesMut};
@@ -21,9 +20,6 @@ use crate::history::{
 
 /// The limit on the records of one timeline that wait for its election. Further ones fail.
 const MAX_WAITING_RECORDS: usize = 1 << 16;
-
-/// A record that is offered this late shows that the process has stalled.
-const MIN_STALL_DURATION: Micros = 100_000;
 
 /// The timelines whose state fits the processor's first cache.
 const PREFETCH_COUNT: usize = 32;
@@ -83,11 +79,6 @@ pub(super) struct Appender<'a> {
     timelines: TimelineStates<'a>,
     /// Timelines to open once this process's catalog has them.
     unknown_timelines: Vec<TimelineIndex>,
-    /// After a stall, all overdue records arrive at once. The fleet gets the stall's duration, which
-    /// it would have had for them, before a full buffer counts as an overflow.
-    catch_up_deadline: Micros,
-    /// The due time and the deadline of each record that waits for buffer space after a stall.
-    deferred_records: BTreeMap<TimelineIndex, VecDeque<(Micros, Micros)>>,
     /// Elections and records in progress.
     outstanding_count: usize,
     offered_count: u64,
@@ -125,8 +116,6 @@ impl<'a> Appender<'a> {
             seed,
             timelines: TimelineStates { positions, states },
             unknown_timelines: Vec::new(),
-            catch_up_deadline: 0,
-            deferred_records: BTreeMap::new(),
             outstanding_count: 0,
             offered_count: 0,
             page: Box::new([0; PAGE_SIZE]),
@@ -136,7 +125,7 @@ impl<'a> Appender<'a> {
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.outstanding_count == 0 && self.deferred_records.is_empty()
+        self.outstanding_count == 0
     }
 
     pub(super) fn get_commit_lsn(&self, index: TimelineIndex) -> Lsn {
@@ -164,50 +153,15 @@ impl<'a> Appender<'a> {
                 lag: now - due_time,
                 record_count: records.len() as u64,
             });
-            if now - due_time >= MIN_STALL_DURATION {
-                self.catch_up_deadline = self.catch_up_deadline.max(now + (now - due_time));
-            }
         }
-        self.offer_deferred_records(now);
         for records in records.chunks(PREFETCH_COUNT) {
             let timelines = records.iter().map(|record| record.1);
             self.prefetch_timelines(timelines.clone());
             (self.writer).prefetch_timelines(timelines.map(|index| self.timelines[index].id));
             for &(due_time, index) in records {
-                let deadline = self.catch_up_deadline;
-                if self.deferred_records.contains_key(&index)
-                    || (now < deadline && self.needs_buffer_space(index))
-                {
-                    let records = self.deferred_records.entry(index).or_default();
-                    records.push_back((due_time, deadline));
-                } else {
-                    self.offer_record(now, index, due_time);
-                }
-            }
-        }
-    }
-
-    fn offer_deferred_records(&mut self, now: Micros) {
-        for (index, mut records) in std::mem::take(&mut self.deferred_records) {
-            while let Some(&(due_time, deadline)) = records.front() {
-                if now < deadline && self.needs_buffer_space(index) {
-                    self.deferred_records.insert(index, records);
-                    break;
-                }
-                records.pop_front();
                 self.offer_record(now, index, due_time);
             }
         }
-    }
-
-    /// Returns whether the next record of timeline `index` would overflow without `allow_overflow`.
-    fn needs_buffer_space(&self, index: TimelineIndex) -> bool {
-        let state = &self.timelines[index];
-        let has_capacity =
-            |end_lsn: Lsn| (self.writer).has_capacity(state.id, (end_lsn - state.end_lsn) as usize);
-        state.phase == Phase::Open
-            && !state.generator.class.allow_overflow
-            && !(state.generator.get_record_end(state.end_lsn)).is_none_or(has_capacity)
     }
 
     /// Writes the history. It must precede each poll of the writer, which sends the appends: the
