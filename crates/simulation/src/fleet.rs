@@ -155,6 +155,11 @@ impl Simulation {
         self.world.history.lacks_peer_acknowledgements = true;
     }
 
+    /// Permits committed bytes to lose their quorum of disks after their acknowledgement.
+    pub fn expect_replaced_commits(&mut self, is_expected: bool) {
+        self.world.history.has_replaced_commits = is_expected;
+    }
+
     /// Permits adjacent committed bytes to be on different quorums of disks.
     pub fn expect_mixed_quorums(&mut self) {
         self.world.history.has_mixed_quorums = true;

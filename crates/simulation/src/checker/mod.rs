@@ -43,6 +43,8 @@ pub(crate) struct History {
     pub(crate) lacks_peer_acknowledgements: bool,
     /// Replicas may treat bytes as committed that no quorum holds.
     pub(crate) has_false_commits: bool,
+    /// A rebuild can replace a faulty writer's committed content with its second one.
+    pub(crate) has_replaced_commits: bool,
     /// A faulty writer's contents can leave adjacent committed bytes on different quorums.
     pub(crate) has_mixed_quorums: bool,
     pub(crate) expected_alarm: Option<Alarm>,

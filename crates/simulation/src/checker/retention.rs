@@ -64,7 +64,7 @@ impl World {
     pub(crate) fn check_copies(&self, observer: &str, timeline: TimelineId) {
         let history = &self.history;
         if observer != ACKNOWLEDGEMENT
-            && (history.lacks_peer_acknowledgements || history.has_false_commits)
+            && (history.lacks_peer_acknowledgements || history.has_replaced_commits)
         {
             return;
         }

@@ -311,6 +311,7 @@ fn rebuild_from_misled_replica(seed: u64, is_commit_shared: bool) -> [Vec<u8>; 3
     simulation.run_seconds(20);
     assert_eq!(read_bytes(&mut simulation, replaced, 100), [7; 8]);
     simulation.expect_false_commits(!is_commit_shared);
+    simulation.expect_replaced_commits(!is_commit_shared);
     simulation.stop_node(replaced, Shutdown::Crash);
     assert!(simulation.lose_disk(replaced, DiskLoss::Wipe));
     if !is_commit_shared {

@@ -264,7 +264,7 @@ fn fleet_converges_after_each_node_was_sent_a_tail_of_half_its_disk() {
     let count = delays
         .filter(|&delay| send_tail_to_each_node(delay))
         .count();
-    assert!(count >= 10, "only {count} of 20 runs committed every tail");
+    assert!(count >= 15, "only {count} of 20 runs committed every tail");
 }
 
 /// Checks the convergence, and returns whether all three tails were committed.
