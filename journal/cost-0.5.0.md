@@ -15,3 +15,5 @@ in the log nodes at the median. No run broke a promise.
 
 The scenario's bounds (30 ms, and 50 ms for reads) were missed by two runs of 0.4.0 and by all three of a043d89. The generator was saturated
 in the first run of a043d89. The cause of the longer stall is not known.
+
+These runs precede the [acknowledgements between replicas](bug-false-commit-replaces-bytes.md), which cost far more.
