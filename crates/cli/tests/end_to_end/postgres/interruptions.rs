@@ -82,7 +82,7 @@ async fn failover_waits_for_a_segment_that_the_standby_replaces() {
     // Like PostgreSQL before it syncs a restored segment, but for as long as `pause_path` exists.
     let arguments = fixture.format_shell_command("restore-wal", "%f %p --timeout 90s");
     let settings = format!(
-        "restore_command = '{} && while test -e {}; do rm -f pg_wal/%f; sleep 0.1; done'",
+        "restore_command = '{} && while test -e {}; do rm -f pg_wal/%f; touch is_paused; sleep 0.1; done'",
         arguments.trim_matches('\''),
         pause_path.display()
     );
@@ -96,7 +96,12 @@ async fn failover_waits_for_a_segment_that_the_standby_replaces() {
     let name = fixture.primary.run_query(sql).await.unwrap();
     let path = standby.data_directory.join("pg_wal").join(name);
     fs::write(&pause_path, "").unwrap();
-    wait_until("the segment is absent", async || !path.exists()).await;
+    // Before the command pauses, the segment is also absent while PostgreSQL itself replaces it.
+    let marker_path = standby.data_directory.join("is_paused");
+    wait_until("the segment stays absent", async || {
+        marker_path.exists() && !path.exists()
+    })
+    .await;
 
     let arguments = ["failover", &fixture.spec.id.to_string(), "--timeout=5s"];
     let command = build_primary_command(&fixture.cluster, &standby, &arguments);
