@@ -1,18 +1,31 @@
-# A cut replica keeps a minority content, and uploads it if the object is absent
-
-**Status.** Open. No fix was tried.
+# A cut replica kept a minority content, and uploaded it if the object was absent
 
 **Found by** a model tester (review of the last fixes).
 
-**Symptom.** A faulty writer sends one replica a second content while it has no peer link for about 20 s. Its peers upload and trim the range.
+**Symptom.** A faulty writer sent one replica a second content while it had no peer link for about 20 s. Its peers uploaded and trimmed the range.
 
-1. After the link returns, `segment_mismatch` stays, and the replica does not trim.
-2. If the object is then lost or removed, the replica uploads the bytes that it had withheld, and all three replicas serve them.
+1. After the link returned, `segment_mismatch` stayed, and the replica did not trim.
+2. If the object was then lost or removed, the replica uploaded the bytes that it had withheld, and all three replicas served them.
 
-**Version 0.4.0** does not have the wrong answer: it uploads nothing, and refuses the read. The tester gave no result for the first effect on 0.4.0. Both are regressions of the [fix that lets a cut replica trim](bug-cut-replica-never-trims.md).
+Both were regressions of the [fix that lets a cut replica trim](bug-cut-replica-never-trims.md). Version 0.4.0 uploaded nothing.
 
-**Cause.** `replica/progress.rs` commits uncompared bytes on a report through the broker, so a later checksum no longer shows the difference. `replica/comparison.rs` issues `CompareSegment` for a segment in `withheld_range` as for any other, and that uploads a missing object.
+**Cause.** Only reads knew of `withheld_range`. A comparison uploaded any missing segment, and took any difference for a wrong object.
 
-**Untested lead.** Upload a withheld segment only if its digest equals a peer's. If it differs from an object that has the peers' digest, call `discard_diverged_prefix`.
+**Fix.** `VerifyObject` also says whether the node's `segment-digests` has a digest. Withheld bytes replace a missing object only if a member has
+verified their digest. If none has, and one has verified the stored object, the replica discards its bytes. Otherwise the alarm stays.
 
-**Test.** `known_issue_cut_replica_keeps_a_second_content_and_uploads_it` shows both effects in the simulation.
+**The same mistake** was in four more paths, found by reading:
+
+| Path | Now |
+|---|---|
+| Detached segments | Withheld or uncompared ones follow the same rule. |
+| `--recover-store` | It leaves them to the running node, which can ask its peers. |
+| The lease holder, after a recovery has lowered `uploaded_lsn` | It uploads nothing until a peer has reported the withheld range as uploaded. |
+| Offloading, whose objects a recovery copies between nodes | It skips withheld bytes. |
+
+**Cost.** One field in `VerifyObjectResponse`, and one in a detached index. Correct but uncompared bytes no longer replace a lost object if no member
+has its digest, as when those that trimmed it ran 0.4.0 or have lost their disks. The replica then keeps them, and trims nothing of that timeline.
+
+**Rejected.** Never uploading withheld bytes would leave the last copy of a correct writer's segment unused after any cut.
+
+**Tests.** `cut_replica_discards_a_second_content_that_differs_from_the_verified_object`, `withheld_bytes_replace_a_lost_object_only_if_it_had_their_digest`.

@@ -384,7 +384,10 @@ impl EventLoop {
                 plan,
                 segment,
                 may_delegate,
-            } => self.start_task(|storage| storage.compare_segment(plan, segment, may_delegate)),
+                is_withheld,
+            } => self.start_task(|storage| {
+                storage.compare_segment(plan, segment, may_delegate, is_withheld)
+            }),
             Action::DetachSegments(segments) => {
                 self.start_task(|storage| storage.detach_segments(*segments))
             }

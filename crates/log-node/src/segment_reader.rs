@@ -25,10 +25,12 @@ impl SegmentReader {
         verifier: Arc<ObjectVerifier>,
         digests: DigestFile,
     ) -> Self {
+        let digests = Arc::new(digests);
+        verifier.set_digest_file(digests.clone());
         Self {
             store,
             verifier,
-            digests: Arc::new(digests),
+            digests,
             write_lock: Default::default(),
         }
     }

@@ -200,7 +200,8 @@ impl Uploader {
         let mut segment_count = 0;
         for file in files.list_files() {
             let (timeline, segments) = (file.segments.timeline, &file.segments);
-            let end_index = segments.segment_size.get_index(segments.uploaded_lsn);
+            let end_index =
+                (segments.segment_size).get_index(segments.uploaded_lsn.min(segments.compared_lsn));
             let is_needed =
                 |&index: &_| index < end_index && catalog.get_timeline(timeline).is_some();
             for index in segments.iter_segments().filter(is_needed) {
@@ -257,7 +258,8 @@ impl Uploader {
         let (timeline, segment_size) = (replica.spec.id, replica.spec.segment_size);
         let range = segment_size.get_range(index);
         let mut gaps = replica.find_gaps(range.clone(), &self.tails);
-        let can_upload = gaps.is_empty() && range.end <= replica.committed_range.end;
+        let can_upload =
+            gaps.is_empty() && range.end <= replica.committed_range.end.min(replica.compared_lsn);
         let check = async || {
             self.store
                 .check_segment(timeline, segment_size, index)

@@ -243,6 +243,7 @@ mod tests {
             tail_parts: vec![(tail, 50..150)],
             disk_lsn: Lsn(1124),
             uploaded_lsn: Lsn(3072),
+            compared_lsn: Lsn(3072),
             history: Default::default(),
             catalog_version: Default::default(),
         };

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use walbroker_core::log_node::DetachedSegments;
 use walbroker_core::{NodeId, SegmentIndex, TimelineId};
 
+use crate::store::StoreReply;
 use crate::world::World;
 use crate::{SEGMENT_BYTES, Simulation};
 
@@ -13,6 +14,7 @@ pub(crate) struct DetachedSegment {
     data: Bytes,
     pub(crate) disk_bytes: u64,
     is_uploaded: bool,
+    is_compared: bool,
 }
 
 impl World {
@@ -45,6 +47,7 @@ impl World {
                 data: Bytes::copy_from_slice(data),
                 disk_bytes: segments.get_disk_offsets(segment).len() as u64,
                 is_uploaded: range.end <= segments.uploaded_lsn,
+                is_compared: range.end <= segments.compared_lsn,
             };
             self.coverage.count_path("disk.detach");
             self.get_disk_mut(node)
@@ -64,7 +67,10 @@ impl World {
         segments.retain(
             |&(timeline, segment),
              DetachedSegment {
-                 data, is_uploaded, ..
+                 data,
+                 is_uploaded,
+                 is_compared,
+                 ..
              }| {
                 let Some(spec) = self.catalog.get_timeline(timeline) else {
                     return false;
@@ -77,6 +83,11 @@ impl World {
                 let is_needed = *is_uploaded
                     || (logs.any(|log| log.start_lsn >= range.end)
                         && self.is_committed(timeline, range.start, data));
+                let key = (timeline, segment);
+                if is_needed && !*is_compared && !self.is_verified_by_member(node, key, data) {
+                    let reply = self.compare_unproven_segment(node, key, data);
+                    return matches!(reply, StoreReply::Failure | StoreReply::Conflict);
+                }
                 is_needed
                     && self
                         .store

@@ -18,6 +18,8 @@ use crate::world::World;
 pub(crate) struct Disk {
     pub(crate) logs: BTreeMap<TimelineId, LogExtent>,
     pub(crate) detached_segments: BTreeMap<(TimelineId, SegmentIndex), DetachedSegment>,
+    /// The content stands for its digest.
+    pub(crate) verified_segments: BTreeMap<(TimelineId, SegmentIndex), Bytes>,
     timeline_metadata: BTreeMap<TimelineId, Bytes>,
     node_metadata: Option<Bytes>,
     /// Discarded bytes that compaction has not freed yet.

@@ -150,6 +150,12 @@ impl Simulation {
         self.world.history.has_false_commits = is_expected;
     }
 
+    /// Permits `node` to report a commit over a second content that its peers have trimmed. It must
+    /// still neither serve nor upload it.
+    pub fn expect_withheld_content(&mut self, node: NodeId) {
+        self.world.history.withholding_node = Some(node);
+    }
+
     /// Makes every later heartbeat look like one of version 0.4.0.
     pub fn disable_peer_acknowledgements(&mut self) {
         self.world.history.lacks_peer_acknowledgements = true;

@@ -94,8 +94,8 @@ pub(crate) struct TailObject {
 #[derive(Clone, Debug)]
 pub(crate) enum StoreRequest {
     PutSegment(TimelineId, SegmentIndex, Bytes),
-    /// Reads the digest, and stores and verifies the bytes unless it matches.
-    CompareSegment(TimelineId, SegmentIndex, Bytes),
+    /// Reads the digest, and stores and verifies the bytes unless it matches. The flag is `is_withheld`.
+    CompareSegment(TimelineId, SegmentIndex, Bytes, bool),
     PutTail(NodeId, TailId, TailObject),
     PutIntent(NodeId, DeletionIntent),
     DeleteTail(NodeId, TailId),
@@ -130,6 +130,8 @@ pub(crate) enum StoreReply {
     Failure,
     /// A conditional write met other content.
     Conflict,
+    /// See [`walbroker_core::log_node::UploadOutcome::Superseded`].
+    Superseded,
     Tails(TailListing),
     Manifest(Manifest),
 }
@@ -169,7 +171,7 @@ impl ObjectStore {
     fn apply_request(&mut self, request: StoreRequest) -> StoreReply {
         match request {
             StoreRequest::PutSegment(timeline, segment, data)
-            | StoreRequest::CompareSegment(timeline, segment, data) => {
+            | StoreRequest::CompareSegment(timeline, segment, data, _) => {
                 if *self
                     .segments
                     .entry((timeline, segment))

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::seq::SliceRandom;
-use walbroker_core::NodeId;
 use walbroker_core::store_verification::{
     HEDGE_SETTINGS, VerificationResult, VerificationRound, VerifierReply,
 };
+use walbroker_core::{NodeId, SegmentIndex, TimelineId};
 
 use crate::process::Input;
 use crate::store::{StoreReply, StoreRequest};
@@ -19,6 +20,40 @@ impl World {
     pub(crate) fn request_verification(&mut self, process: ProcessId, request: StoreRequest) {
         let latency = self.draw_latency();
         self.schedule_event(latency, Event::Store(request, Some(process)));
+    }
+
+    /// Returns whether `node`, or a member that it reaches, has verified `data` as the segment `key`.
+    pub(crate) fn is_verified_by_member(
+        &self,
+        node: NodeId,
+        key: (TimelineId, SegmentIndex),
+        data: &Bytes,
+    ) -> bool {
+        let is_reachable = |&peer: &NodeId| {
+            self.disks[&peer].marker.is_some()
+                && !(self.faults.iter())
+                    .any(|it| it.blocks_packet(node, peer) || it.blocks_packet(peer, node))
+        };
+        (self.catalog.get_timeline(key.0).into_iter())
+            .flat_map(|spec| spec.membership.iter_peers(node))
+            .filter(is_reachable)
+            .chain([node])
+            .any(|member| self.disks[&member].verified_segments.get(&key) == Some(data))
+    }
+
+    /// Compares `data`, which no member has verified, with the segment `key`, and stores nothing.
+    pub(crate) fn compare_unproven_segment(
+        &self,
+        node: NodeId,
+        key: (TimelineId, SegmentIndex),
+        data: &Bytes,
+    ) -> StoreReply {
+        match self.store.segments.get(&key) {
+            None => StoreReply::Failure,
+            Some(stored) if stored == data => StoreReply::Success,
+            Some(stored) if self.is_verified_by_member(node, key, stored) => StoreReply::Superseded,
+            Some(_) => StoreReply::Conflict,
+        }
     }
 
     fn is_trusted(&self, process: ProcessId) -> bool {
@@ -40,13 +75,20 @@ impl Simulation {
                     false => (StoreReply::Failure, Duration::ZERO),
                 }
             }
-            CompareSegment(timeline, segment, _) if is_relocated => {
+            CompareSegment(timeline, segment, ..) if is_relocated => {
                 match self.world.store.copied_segments.insert((timeline, segment)) {
                     true => self.verify_object(process),
                     false => (StoreReply::Success, Duration::ZERO),
                 }
             }
-            CompareSegment(timeline, segment, _) => {
+            CompareSegment(timeline, segment, ref data, true)
+                if !(self.world).is_verified_by_member(process.node, (timeline, segment), data) =>
+            {
+                let reply =
+                    (self.world).compare_unproven_segment(process.node, (timeline, segment), data);
+                (reply, Duration::ZERO)
+            }
+            CompareSegment(timeline, segment, ..) => {
                 let is_found = self.world.store.segments.contains_key(&(timeline, segment))
                     && !self.world.draw_false_not_found();
                 match self.world.apply_store_request(request.clone()) {
@@ -71,6 +113,15 @@ impl Simulation {
             }
             _ => (StoreReply::Failure, Duration::ZERO),
         };
+        if let VerifySegment(timeline, segment)
+        | CompareSegment(timeline, segment, ..)
+        | DelegateComparison(timeline, segment, _) = request
+            && matches!(reply, StoreReply::Success)
+            && let Some(data) = self.world.store.segments.get(&(timeline, segment)).cloned()
+        {
+            let disk = self.world.get_disk_mut(process.node);
+            disk.verified_segments.insert((timeline, segment), data);
+        }
         let delay = duration + self.world.draw_latency();
         self.world
             .schedule_input(delay, process, Input::StoreReply(request, reply));

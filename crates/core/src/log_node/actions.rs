@@ -80,6 +80,9 @@ pub enum Action {
         segment: SegmentIndex,
         /// If the store fails, it suffices that other log nodes find the digest in theirs.
         may_delegate: bool,
+        /// The bytes may be a faulty writer's second content. Upload them only if a member has
+        /// verified an object with their digest.
+        is_withheld: bool,
     },
     /// Copy these segments durably out of the log. Until each has been compared as for
     /// `CompareSegment`, count the copy in [`DiskUsage`] and ignore `DeleteTail` for its objects.
@@ -133,6 +136,8 @@ pub enum UploadOutcome {
     /// The object has the committed content, and another node has found it.
     Stored,
     Mismatch,
+    /// Withheld bytes differ from an object whose digest a member has verified.
+    Superseded,
     Failed,
 }
 

@@ -19,6 +19,8 @@ pub struct DetachedSegments {
     pub disk_lsn: Lsn,
     /// The bytes below it are known to be committed and uploaded.
     pub uploaded_lsn: Lsn,
+    /// A segment that ends above it is uploaded only if a member has verified its digest.
+    pub compared_lsn: Lsn,
     pub history: TermHistory,
     /// From this version on, a catalog lacks the timeline only through its deletion.
     pub catalog_version: CatalogVersion,
@@ -91,6 +93,7 @@ mod tests {
             tail_parts: Vec::new(),
             disk_lsn: Lsn(0),
             uploaded_lsn: Lsn(0),
+            compared_lsn: Lsn(1024),
             history: TermHistory::default().start_term(Term(1), Lsn(0)),
             catalog_version: CatalogVersion(1),
         };

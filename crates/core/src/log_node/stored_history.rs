@@ -35,6 +35,8 @@ pub struct StoredReplica {
     /// The LSNs of each offloaded extent, its object, and its offset there. The extents are
     /// contiguous and end at the start of `committed_range`.
     pub extents: Vec<(Range<Lsn>, TailId, u64)>,
+    /// The bytes from it may be a faulty writer's second content, which only running peers can tell.
+    pub compared_lsn: Lsn,
     history: TermHistory,
     end_lsn: Lsn,
     /// The highest values in the summaries of this replica and its peers.
@@ -62,6 +64,7 @@ impl StoredReplica {
             spec,
             committed_range: spec.start_lsn..spec.start_lsn,
             extents: Vec::new(),
+            compared_lsn: spec.start_lsn,
             history: TermHistory::default(),
             end_lsn: spec.start_lsn,
             discarded_lsn: spec.start_lsn,
@@ -136,6 +139,9 @@ pub fn list_stored_replicas(stored: &StoredState) -> Result<Vec<StoredReplica>, 
         Ok(StoredReplica {
             spec: metadata.spec,
             committed_range: timeline.start_lsn..commit_lsn,
+            compared_lsn: (metadata.withheld_range.as_ref().map(|range| range.start))
+                .or(metadata.uncompared_lsn)
+                .unwrap_or(timeline.end_lsn),
             end_lsn: timeline.end_lsn,
             discarded_lsn: timeline.start_lsn,
             trimmed_lsn: find_trimmed_lsn(&metadata, timeline.start_lsn),

@@ -177,8 +177,19 @@ impl ComparisonPass<'_> {
             | (DetachedSegmentState::Unprovable, Ok(Some(_))) => return Ok(None),
             _ => bail!("no replica proves whether segment {segment} is committed"),
         };
-        if last_mismatch.is_some() && stored_digest == last_mismatch {
-            return Ok(last_mismatch);
+        let is_proven = segment_size.get_range(segment).end <= file.segments.compared_lsn;
+        if let Some(digest) = last_mismatch.filter(|_| stored_digest == last_mismatch) {
+            // A member that has verified the object may have been down.
+            let key = format_segment_key(timeline, segment);
+            let object = ObjectReference { key, digest };
+            if is_proven
+                || !storage
+                    .verifier
+                    .is_verified_by_member(timeline, &object)
+                    .await
+            {
+                return Ok(last_mismatch);
+            }
         }
         let byte_count = file.segments.range.end - file.segments.range.start;
         let permits = storage.reserve_comparison_bytes(byte_count).await?;
@@ -190,21 +201,38 @@ impl ComparisonPass<'_> {
         if stored_digest == Some(digest) {
             return Ok(None);
         }
-        // The reads can outlast the sweeps that follow a deletion.
-        storage.catalog.get_catalog().require_timeline(timeline)?;
-        match storage.remote.upload_segment(timeline, segment, data).await {
-            Err(StoreError::Mismatch { .. }) => return Ok(Some(stored_digest.unwrap_or_default())),
+        let written = WrittenSegment {
+            timeline,
+            segment,
+            digest,
+        };
+        let upload = async {
+            if !is_proven
+                && storage
+                    .is_segment_superseded(written, stored_digest)
+                    .await?
+            {
+                return Ok(false);
+            }
+            // The reads can outlast the sweeps that follow a deletion.
+            storage.catalog.get_catalog().require_timeline(timeline)?;
+            storage
+                .remote
+                .upload_segment(timeline, segment, data)
+                .await?;
+            anyhow::Ok(true)
+        };
+        let is_uploaded = match upload.await {
+            Err(error) if matches!(error.downcast_ref(), Some(StoreError::Mismatch { .. })) => {
+                return Ok(Some(stored_digest.unwrap_or_default()));
+            }
             result => result?,
         };
         drop(permits);
-        tracing::warn!(%timeline, %segment, "stored a detached segment that this node's store did not return");
-        storage
-            .cross_check_segment(WrittenSegment {
-                timeline,
-                segment,
-                digest,
-            })
-            .await?;
+        if is_uploaded {
+            tracing::warn!(%timeline, %segment, "stored a detached segment that this node's store did not return");
+            storage.cross_check_segment(written).await?;
+        }
         Ok(None)
     }
 

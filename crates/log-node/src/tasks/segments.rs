@@ -1,5 +1,6 @@
 //! Uploading complete segments, and comparing stored ones with this node's bytes.
 
+use anyhow::Context;
 use bytes::Bytes;
 use tokio::sync::SemaphorePermit;
 use walbroker_core::SegmentIndex;
@@ -50,10 +51,11 @@ impl Storage {
         plan: ReadPlan,
         segment: SegmentIndex,
         may_delegate: bool,
+        is_withheld: bool,
     ) -> Completion {
         let timeline = plan.timeline;
         let result = (self
-            .match_or_store_segment(plan, segment, may_delegate)
+            .match_or_store_segment(plan, segment, may_delegate, is_withheld)
             .await)
             .inspect_err(
                 |error| tracing::warn!(%timeline, %segment, %error, "segment comparison failed"),
@@ -61,7 +63,7 @@ impl Storage {
         Completion::CompareSegment {
             timeline,
             segment,
-            outcome: to_outcome(result),
+            outcome: result.unwrap_or_else(|error| to_outcome(Err(error))),
         }
     }
 
@@ -70,7 +72,8 @@ impl Storage {
         plan: ReadPlan,
         segment: SegmentIndex,
         may_delegate: bool,
-    ) -> anyhow::Result<()> {
+        is_withheld: bool,
+    ) -> anyhow::Result<UploadOutcome> {
         let (key, byte_count) = (
             format_segment_key(plan.timeline, segment),
             plan.get_byte_count(),
@@ -99,7 +102,10 @@ impl Storage {
                 (self.verifier.confirm_segment(&object).await).map_err(|_| error)?;
             }
             self.segment_reader.record_verified_segment(object).await;
-            return Ok(());
+            return Ok(UploadOutcome::Stored);
+        }
+        if is_withheld && self.is_segment_superseded(written, stored_digest?).await? {
+            return Ok(UploadOutcome::Superseded);
         }
         self.store_segment(written, data).await?;
         drop(permits);
@@ -107,7 +113,44 @@ impl Storage {
             key,
             "stored an uploaded segment that this node's store did not return"
         );
-        self.cross_check_segment(written).await
+        self.cross_check_segment(written).await?;
+        Ok(UploadOutcome::Stored)
+    }
+
+    /// Decides between uncompared bytes and a missing or different object. Returns false if a member
+    /// has verified the digest of `own`, and true if one has verified `stored_digest` instead.
+    pub(super) async fn is_segment_superseded(
+        &self,
+        own: WrittenSegment,
+        stored_digest: Option<ObjectDigest>,
+    ) -> anyhow::Result<bool> {
+        let key = format_segment_key(own.timeline, own.segment);
+        let build_object = |digest| ObjectReference {
+            key: key.clone(),
+            digest,
+        };
+        if (self.verifier)
+            .is_verified_by_member(own.timeline, &build_object(own.digest))
+            .await
+        {
+            return Ok(false);
+        }
+        let stored = build_object(stored_digest.with_context(|| {
+            format!("object {key} is missing, and no member has verified this node's digest of it")
+        })?);
+        if !self
+            .verifier
+            .is_verified_by_member(own.timeline, &stored)
+            .await
+        {
+            return Err(StoreError::Mismatch { key }.into());
+        }
+        tracing::error!(
+            key,
+            "discarding bytes that differ from the verified segment"
+        );
+        self.segment_reader.record_verified_segment(stored).await;
+        Ok(true)
     }
 
     /// Returns `None` if the segment or its checksums are missing.

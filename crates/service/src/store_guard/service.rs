@@ -53,6 +53,7 @@ impl ObjectVerification for ObjectVerifier {
                 checksum: request.checksum,
             },
         };
+        let has_verified_digest = self.has_verified_digest(&object);
         let store = self.catalog.get_store().clone();
         let is_trusted = self.is_trusted() && !store.get_suspension().is_active();
         // The caller cancels after another verifier's answer, and a cancelled GET closes its connection.
@@ -66,6 +67,7 @@ impl ObjectVerification for ObjectVerifier {
         Ok(Response::new(VerifyObjectResponse {
             has_object,
             is_trusted,
+            has_verified_digest,
             has_empty_disk: self.has_empty_disk.load(Relaxed),
         }))
     }

@@ -1,7 +1,7 @@
 //! Asks log nodes to find this process's objects in their own store.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -23,7 +23,7 @@ use walbroker_proto::v1::object_verification_client::ObjectVerificationClient;
 use walbroker_proto::v1::{VerifyObjectRequest, VerifyObjectResponse};
 use walbroker_proto::{Identity, Transport};
 use walbroker_remote_store::keys::parse_segment_key;
-use walbroker_remote_store::{CatalogClient, ObjectReference, StoreError};
+use walbroker_remote_store::{CatalogClient, DigestFile, ObjectReference, StoreError};
 
 use super::recent_segments::RecentSegments;
 
@@ -63,6 +63,8 @@ pub struct ObjectVerifier {
     /// Whether this process has found the node's earlier writes in its store.
     pub(super) has_checked_history: AtomicBool,
     pub(super) recent_segments: RecentSegments,
+    /// Present once a log node has started.
+    digests: OnceLock<Arc<DigestFile>>,
     /// Orders the verifiers, so that processes spread over them.
     seed: u128,
     /// By node and address.
@@ -96,6 +98,7 @@ impl ObjectVerifier {
             result_lock: Mutex::default(),
             has_checked_history: false.into(),
             recent_segments: RecentSegments::new(),
+            digests: OnceLock::new(),
             seed: rand::random(),
             clients: Mutex::default(),
             preferred_nodes: Mutex::default(),
@@ -168,6 +171,47 @@ impl ObjectVerifier {
         Err(StoreError::Unverified {
             key: object.key.clone(),
         })
+    }
+
+    /// Supplies the segments that this log node has verified. Only the first call has an effect.
+    pub fn set_digest_file(&self, digests: Arc<DigestFile>) {
+        _ = self.digests.set(digests);
+    }
+
+    pub(super) fn has_verified_digest(&self, object: &ObjectReference) -> bool {
+        (self.digests.get()).is_some_and(|digests| digests.has_segment(object))
+    }
+
+    /// Returns whether this node or a member of `timeline` has verified the segment `object` before,
+    /// even if the store has lost it since.
+    pub async fn is_verified_by_member(
+        &self,
+        timeline: TimelineId,
+        object: &ObjectReference,
+    ) -> bool {
+        if self.has_verified_digest(object) {
+            return true;
+        }
+        let catalog = self.catalog.get_catalog();
+        let Some(spec) = catalog.get_timeline(timeline) else {
+            return false;
+        };
+        let peers = spec
+            .membership
+            .iter_peers(self.node)
+            .filter_map(|peer| catalog.get_node(peer));
+        let calls = FuturesUnordered::from_iter(
+            peers.map(|peer| self.call_verifier(peer, build_request(&catalog, object))),
+        );
+        let is_verified =
+            calls.any(|reply| std::future::ready(reply.is_some_and(|it| it.has_verified_digest)));
+        timeout(ROUND_TIMEOUT, is_verified)
+            .await
+            .unwrap_or_else(|_| {
+                // A connection may be half-open.
+                (self.clients.lock()).retain(|&(node, _), _| !spec.membership.contains(node));
+                false
+            })
     }
 
     /// Returns whether [`Self::confirm_segment`] fails at once, because no log node has just answered.
@@ -263,12 +307,7 @@ impl ObjectVerifier {
         let mut nodes = self.list_verifiers(&catalog);
         let hedge_delay =
             (self.hedging.lock().get_hedge_delay()).min(round_timeout / MIN_VERIFIER_COUNT);
-        let request = VerifyObjectRequest {
-            cluster: catalog.get_cluster_id().to_string(),
-            key: object.key.clone(),
-            byte_count: object.digest.byte_count,
-            checksum: object.digest.checksum,
-        };
+        let request = build_request(&catalog, object);
         let mut round = VerificationRound::new(self.is_trusted(), nodes.len());
         let is_awaited = |node: &NodeId| !self.hedging.lock().is_silent(start_time, node);
         let mut awaited_nodes = Vec::from_iter(nodes.iter().map(|spec| spec.id).filter(is_awaited));
@@ -374,6 +413,15 @@ impl ObjectVerifier {
     }
 }
 
+fn build_request(catalog: &Catalog, object: &ObjectReference) -> VerifyObjectRequest {
+    VerifyObjectRequest {
+        cluster: catalog.get_cluster_id().to_string(),
+        key: object.key.clone(),
+        byte_count: object.digest.byte_count,
+        checksum: object.digest.checksum,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tempfile::TempDir;
@@ -407,7 +455,7 @@ mod tests {
             VerifyObjectResponse {
                 has_object,
                 is_trusted,
-                has_empty_disk: false,
+                ..VerifyObjectResponse::default()
             },
         )
     }

@@ -43,6 +43,8 @@ pub(crate) struct History {
     pub(crate) lacks_peer_acknowledgements: bool,
     /// Replicas may treat bytes as committed that no quorum holds.
     pub(crate) has_false_commits: bool,
+    /// Its disk may have a second content below its `commit_lsn`, where a peer has trimmed the log.
+    pub(crate) withholding_node: Option<NodeId>,
     /// A rebuild can replace a faulty writer's committed content with its second one.
     pub(crate) has_replaced_commits: bool,
     /// A faulty writer's contents can leave adjacent committed bytes on different quorums.

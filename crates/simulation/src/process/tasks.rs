@@ -50,6 +50,7 @@ fn build_request(
             plan,
             segment,
             may_delegate,
+            is_withheld,
         } => {
             let timeline = plan.timeline;
             let data =
@@ -60,7 +61,7 @@ fn build_request(
                 })?;
             Ok(match may_delegate && !world.draw_store_success(node) {
                 true => StoreRequest::DelegateComparison(timeline, segment, data),
-                false => StoreRequest::CompareSegment(timeline, segment, data),
+                false => StoreRequest::CompareSegment(timeline, segment, data, is_withheld),
             })
         }
         Action::DetachSegments(segments) => Err(Completion::DetachSegments {
@@ -130,6 +131,7 @@ pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Opt
     let outcome = match reply {
         StoreReply::Success => UploadOutcome::Stored,
         StoreReply::Conflict => UploadOutcome::Mismatch,
+        StoreReply::Superseded => UploadOutcome::Superseded,
         _ => UploadOutcome::Failed,
     };
     match (request, reply) {
@@ -150,7 +152,7 @@ pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Opt
             outcome,
         }),
         (
-            &(StoreRequest::CompareSegment(timeline, segment, _)
+            &(StoreRequest::CompareSegment(timeline, segment, ..)
             | StoreRequest::DelegateComparison(timeline, segment, _)),
             _,
         ) => Some(Completion::CompareSegment {

@@ -184,8 +184,9 @@ fn trim_before_comparison(seed: u64, data: &'static [u8]) -> Simulation {
     }
     simulation.send_faulty_request(TIMELINE, build_faulty_append(108, 1108, &[9; 1000]));
     simulation.wait_until(10, |it| it.get_applied_lsn(TIMELINE) == Some(Lsn(1108)));
-    // The checker compares a replica's disk with the log, whether or not it serves those bytes.
-    simulation.expect_false_commits(data != [7; 8]);
+    if data != [7; 8] {
+        simulation.expect_withheld_content(node);
+    }
     simulation.wait_until(60, |it| {
         (MEMBERS[1..].iter())
             .all(|&peer| it.get_disk_range(peer, TIMELINE).start.0 >= SEGMENT_BYTES)
@@ -200,6 +201,8 @@ fn second_content_is_not_served_after_the_peers_have_trimmed_its_range() {
     for seed in 0..6 {
         let (mut simulation, misled) = (trim_before_comparison(seed, &[8; 8]), MEMBERS[0]);
         assert_eq!(read_bytes(&mut simulation, misled, 100), []);
+        // Without a peer's digest, the object may be the wrong one.
+        cut_from_peers(&mut simulation, misled);
         simulation.expect_alarm(Alarm::SegmentMismatch);
         simulation.remove_fault(Fault::Store(misled, StoreFault::Refusal));
         simulation.wait_until(20, |it| it.get_count("event.AlarmRaised") > 0);
@@ -208,6 +211,10 @@ fn second_content_is_not_served_after_the_peers_have_trimmed_its_range() {
             [Shutdown::Crash, Shutdown::PowerLoss][seed as usize % 2],
         );
         simulation.run_seconds(10);
+        simulation.add_fault(Fault::Store(misled, StoreFault::Refusal));
+        simulation.run_seconds(1);
+        reconnect_to_peers(&mut simulation, misled);
+        simulation.run_seconds(20);
         assert_eq!(read_bytes(&mut simulation, misled, 96).len(), 4);
         assert_eq!(read_bytes(&mut simulation, misled, 100), []);
         assert_eq!(read_bytes(&mut simulation, misled, 1100), [9; 8]);
@@ -483,19 +490,33 @@ fn known_issue_replicas_fetch_bytes_that_they_hold_after_missed_checksums() {
 }
 
 #[test]
-fn known_issue_cut_replica_keeps_a_second_content_and_uploads_it() {
-    let (mut simulation, misled) = (trim_before_comparison(0, &[8; 8]), MEMBERS[0]);
-    simulation.expect_alarm(Alarm::SegmentMismatch);
-    simulation.remove_fault(Fault::Store(misled, StoreFault::Refusal));
-    simulation.run_seconds(120);
-    assert_eq!(read_bytes(&mut simulation, MEMBERS[1], 100), [7; 8]);
-    let is_retained = simulation.get_disk_range(misled, TIMELINE).start == Lsn(0)
-        && !simulation.has_committed_content(misled, TIMELINE);
-    simulation.delete_segment(TIMELINE, SegmentIndex(0));
-    simulation.run_seconds(120);
-    let contents = MEMBERS.map(|node| read_bytes(&mut simulation, node, 100));
-    assert!(
-        is_retained && contents == [[8; 8]; 3],
-        "known issue no longer shows: is_retained is {is_retained}, and the replicas serve {contents:?}; remove it from the README and invert this test"
-    );
+fn cut_replica_discards_a_second_content_that_differs_from_the_verified_object() {
+    for seed in 0..6 {
+        let (mut simulation, misled) = (trim_before_comparison(seed, &[8; 8]), MEMBERS[0]);
+        if seed % 2 == 1 {
+            simulation.restart_node(misled, Shutdown::Crash);
+        }
+        simulation.remove_fault(Fault::Store(misled, StoreFault::Refusal));
+        simulation.wait_until(20, |it| it.get_disk_range(misled, TIMELINE).start > Lsn(0));
+        assert_eq!(read_bytes(&mut simulation, misled, 100), [7; 8]);
+        assert_eq!(read_bytes(&mut simulation, misled, 1100), [9; 8]);
+        simulation.stop_node(FAULTY_WRITER, Shutdown::Crash);
+        check_timeline_is_usable(&mut simulation);
+    }
+}
+
+#[test]
+fn withheld_bytes_replace_a_lost_object_only_if_it_had_their_digest() {
+    for data in [&[7; 8], &[8; 8]] {
+        let mut simulation = trim_before_comparison(0, data);
+        simulation.lose_segment(TIMELINE, SegmentIndex(0));
+        simulation.remove_fault(Fault::Store(MEMBERS[0], StoreFault::Refusal));
+        simulation.run_seconds(120);
+        let is_stored = simulation.has_stored_segment(TIMELINE, SegmentIndex(0));
+        assert_eq!(is_stored, data == &[7; 8]);
+        for node in MEMBERS {
+            let expected: &[u8] = if is_stored { &[7; 8] } else { &[] };
+            assert_eq!(read_bytes(&mut simulation, node, 100), expected);
+        }
+    }
 }

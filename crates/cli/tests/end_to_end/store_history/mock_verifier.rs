@@ -21,6 +21,7 @@ impl ObjectVerification for MockVerifier {
         Ok(Response::new(VerifyObjectResponse {
             has_empty_disk: false,
             has_object: true,
+            has_verified_digest: false,
             is_trusted: true,
         }))
     }

@@ -179,6 +179,7 @@ impl Replica {
         }
         if let Some(segment) = self.find_due_comparison(context) {
             let plan = self.plan_read(self.spec.segment_size.get_range(segment));
+            let is_withheld = self.has_withheld_bytes(&plan.range);
             let resumption_count = context.store.resumption_count;
             (context.comparisons).start_transfer((self.spec.id, segment), 0, resumption_count);
             let may_delegate = self.is_under_disk_pressure(context);
@@ -186,6 +187,7 @@ impl Replica {
                 plan,
                 segment,
                 may_delegate,
+                is_withheld,
             });
             self.queue_comparison(context);
         }
@@ -213,6 +215,10 @@ impl Replica {
             pending.cursor = pending.cursor.min(segment);
             if segment == next_segment {
                 self.record_comparison_failure(context, outcome);
+                let range = segment_size.get_range(segment);
+                if outcome == UploadOutcome::Superseded && self.has_withheld_bytes(&range) {
+                    self.discard_diverged_prefix(context, range.end);
+                }
             }
             return;
         }

@@ -140,6 +140,8 @@ impl Replica {
             tail_parts: tail_parts.collect(),
             disk_lsn: disk_lsn.min(range.end),
             uploaded_lsn: (self.uploader.get_uploaded_lsn()).min(self.acceptor.commit_lsn),
+            compared_lsn: (self.get_withheld_range())
+                .map_or(self.quorum.matched_lsn, |withheld| withheld.start),
             history: self.acceptor.history.clone(),
             catalog_version: context.catalog_version,
         };
@@ -176,6 +178,9 @@ impl Replica {
 
     /// Frees the space of the copied bytes, so that a log of any size can be detached.
     pub(super) fn trim_detached_segments(&mut self, context: &mut Context, lsn: Lsn) {
+        if self.has_withheld_bytes(&(Lsn(0)..lsn)) {
+            self.log.invalidate_cache(context);
+        }
         self.skip_comparisons(lsn);
         self.log.release_extents(context, lsn);
         if lsn > self.log.get_start_lsn() {

@@ -203,7 +203,7 @@ impl Replica {
             reservation: None,
         };
         if let Some(Range { start, end }) = self.get_withheld_range()
-            && read.range.start.max(start) < read.range.end.min(end)
+            && self.has_withheld_bytes(&read.range)
         {
             let cause = format!("its bytes from LSN {start} to {end} have not matched the store");
             return self.abort_read(context, &read, cause);

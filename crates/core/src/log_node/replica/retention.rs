@@ -27,7 +27,8 @@ impl Replica {
         } else {
             range.start..end_lsn
         })
-        .filter(|_| self.alarm.is_none())
+        // A recovery of the bucket copies extents from any node's tail objects.
+        .filter(|range| self.alarm.is_none() && !self.has_withheld_bytes(range))
     }
 
     /// Returns the end of the prefix of `range` that an extent can replace now: the checkpointed

@@ -154,8 +154,13 @@ impl Replica {
         &mut self,
         update: impl FnOnce(&mut Uploader, &mut ReplicaView<'_>) -> T,
     ) -> T {
+        // A recovery of the bucket can lower `uploaded_lsn` below withheld bytes.
+        let waiting_range = self.uploader.get_uploaded_lsn()..self.get_readable_lsn();
         let mut view = ReplicaView {
-            readable_lsn: self.get_readable_lsn(),
+            readable_lsn: match self.has_withheld_bytes(&waiting_range) {
+                true => waiting_range.start,
+                false => waiting_range.end,
+            },
             commit_lsn: self.acceptor.commit_lsn,
             confirmed_lsn: self.acceptor.confirmed_lsn,
             witnessed_lsn: self.witnessed.lsn,

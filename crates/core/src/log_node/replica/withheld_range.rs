@@ -1,7 +1,8 @@
 //! Bytes that a peer has trimmed before this replica compared them with any peer's.
 //!
 //! A faulty writer may have sent this replica another content. It commits them, so that later bytes
-//! need no store, but serves them only once their segments have matched the store.
+//! need no store, but serves them only once their segments have matched the store. It stores them
+//! only in place of a lost object that had the same digest.
 
 use std::ops::Range;
 
@@ -21,16 +22,22 @@ impl Replica {
         }
     }
 
-    /// Relies on the store below `lsn`, which a peer has trimmed. The uncommitted bytes there may
+    /// Relies on the store below `lsn`, which a peer has trimmed. The uncompared bytes there may
     /// differ from the log, and no fetch can replace them. The later ones may be acknowledged.
     pub(super) fn discard_diverged_prefix(&mut self, context: &mut Context, lsn: Lsn) {
-        if lsn <= self.log.get_flush_lsn().min(self.quorum.proven_lsn) {
+        let commit_lsn = self.quorum.proven_lsn.max(self.acceptor.commit_lsn);
+        if lsn <= self.log.get_flush_lsn().min(commit_lsn) {
             self.log.invalidate_cache(context);
             self.accept_content(lsn);
             self.raise_proven_lsn(lsn);
             self.trim_detached_segments(context, lsn);
             self.restart_comparisons(context);
         }
+    }
+
+    pub(super) fn has_withheld_bytes(&self, range: &Range<Lsn>) -> bool {
+        (self.get_withheld_range())
+            .is_some_and(|it| range.start.max(it.start) < range.end.min(it.end))
     }
 
     pub(super) fn get_withheld_range(&self) -> Option<Range<Lsn>> {

@@ -158,7 +158,7 @@ impl Uploader {
         }
         match outcome {
             UploadOutcome::Stored => drop(backlog.stored_segments.insert(segment)),
-            UploadOutcome::Failed => {
+            UploadOutcome::Failed | UploadOutcome::Superseded => {
                 (backlog.retry_time, backlog.has_failed) = (now + FAILURE_RETRY_DELAY, true)
             }
             UploadOutcome::Mismatch => {
