@@ -101,6 +101,7 @@ mod tests {
             history: TermHistory::default().start_term(Term(1), Lsn(0)),
             promise: Default::default(),
             writer_promise: Default::default(),
+            opened_term: None,
             catalog_version: None,
             witnessed_lsn: Lsn(commit_lsn),
             stream_epoch: Default::default(),

@@ -93,6 +93,7 @@ impl Samples {
                 generation: Generation(counter),
                 partner: NodeId(node as u32),
             }),
+            opened_term: self.get_flag(1).then_some(term),
             signed_vote: Bytes::from_static(b"vote"),
             alarm: [Some(Alarm::LogLost), Some(Alarm::SegmentMismatch), None][(node % 3) as usize],
         }

@@ -12,7 +12,7 @@ use crate::catalog::TimelineSpec;
 use crate::progress::LeasePromise;
 use crate::rules::{Acceptor, Exclusion, UnverifiedCause};
 use crate::storage::{StoredState, TailId};
-use crate::{BatchId, CatalogVersion, Generation, Lsn, NodeId};
+use crate::{BatchId, CatalogVersion, Generation, Lsn, NodeId, Term};
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -84,6 +84,8 @@ pub(super) struct ReplicaMetadata {
     pub(super) uncompared_lsn: Option<Lsn>,
     /// Committed bytes that are not served until they have matched the store.
     pub(super) withheld_range: Option<Range<Lsn>>,
+    /// See [`Acceptor::opened_term`].
+    pub(super) opened_term: Option<Term>,
 }
 
 pub(super) fn encode_metadata(metadata: &impl Serialize) -> Bytes {

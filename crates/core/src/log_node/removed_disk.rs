@@ -15,9 +15,12 @@ pub fn find_lost_lsn(
     let metadata: ReplicaMetadata = decode_metadata(&stored.metadata)?;
     let (acceptor, term) = (&metadata.acceptor, metadata.acceptor.history.get_term());
     // A quorum has promised every elected opening, so one that knows none as late has an old disk.
+    // Its `writer_promise` is permanent only if the writer became open, as its appends show.
+    let has_appends = stored.end_lsn > acceptor.history.get_adopted_lsn();
     let is_opening_forgotten = acceptor.promise == acceptor.writer_promise
         && acceptor.promise.term == term
-        && states.iter().all(|state| state.writer_promise.term < term);
+        && (states.iter())
+            .all(|it| it.promise.term < term || (has_appends && it.writer_promise.term < term));
     let lsn = match is_opening_forgotten {
         true => stored.end_lsn,
         false => metadata.confirmed_lsn.unwrap_or(acceptor.commit_lsn),

@@ -144,6 +144,9 @@ pub struct ReplicaState {
     pub promise: TermPromise,
     /// The highest promise to a [`super::Candidacy::Open`] candidate.
     pub writer_promise: TermPromise,
+    /// See [`crate::rules::Acceptor::opened_term`]. Version 0.4.0 sends none.
+    #[serde(skip)]
+    pub opened_term: Option<Term>,
     /// The highest LSN known to be committed, applied, uploaded or checkpointed anywhere. It may
     /// exceed the replica's log. A log that ends below it has lost data.
     pub witnessed_lsn: Lsn,

@@ -31,10 +31,16 @@ impl From<StaleTerm> for Refusal {
 /// Invariants: the bytes below `end_lsn` are a prefix of the log that `history` describes,
 /// `confirmed_lsn <= commit_lsn <= end_lsn`, and `history.get_term() <= promise.term`. The caller
 /// makes every change except those of the first two durable before it replies.
+///
+/// A writer is open once a quorum follows it or all members have voted. Its term is then at most
+/// the `opened_term` of some member of every quorum, or the `writer_promise` of every verified member.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Acceptor {
     pub promise: TermPromise,
     pub writer_promise: TermPromise,
+    /// The highest opening that this replica or a peer has followed, at most `writer_promise.term`.
+    #[serde(skip)]
+    pub opened_term: Term,
     pub history: TermHistory,
     pub commit_lsn: Lsn,
     /// The part of `commit_lsn` that does not rest on a writer's word alone.
@@ -45,12 +51,18 @@ pub struct Acceptor {
     pub end_lsn: Lsn,
 }
 
+/// Returns an upper bound on [`Acceptor::opened_term`], which version 0.4.0 neither stores nor sends.
+pub fn estimate_opened_term(writer_promise: TermPromise, history: &TermHistory) -> Term {
+    writer_promise.term.min(history.get_term())
+}
+
 impl Acceptor {
     /// Creates the state of an empty log that begins at `start_lsn`.
     pub fn new(start_lsn: Lsn) -> Self {
         Self {
             promise: TermPromise::default(),
             writer_promise: TermPromise::default(),
+            opened_term: Term(0),
             history: TermHistory::default(),
             commit_lsn: start_lsn,
             confirmed_lsn: start_lsn,
@@ -92,6 +104,7 @@ impl Acceptor {
             Candidacy::Reopen(open_term) => open_term,
             Candidacy::TailRecovery => return Ok(()),
         };
+        self.opened_term = self.opened_term.max(open_term);
         if open_term >= self.writer_promise.term {
             self.writer_promise = TermPromise {
                 term: open_term,
@@ -153,6 +166,34 @@ impl Acceptor {
         }
         if writer_promise.term > self.writer_promise.term {
             self.writer_promise = writer_promise;
+        }
+    }
+
+    /// Takes over the promised term of `peer`, and the last opening that was followed. A mere vote
+    /// is not copied: its opening may have failed, and would then fence a later writer.
+    pub fn copy_promises(&mut self, peer: &ReplicaState) {
+        let term = (peer.opened_term)
+            .unwrap_or_else(|| estimate_opened_term(peer.writer_promise, &peer.history));
+        let writer = (peer.writer_promise.writer).filter(|_| term == peer.writer_promise.term);
+        self.raise_promises(peer.promise.term, TermPromise { term, writer });
+        self.opened_term = self.opened_term.max(term);
+    }
+
+    /// Returns whether `writer_promise` rests on votes alone.
+    pub fn has_unannounced_opening(&self) -> bool {
+        self.writer_promise.term > self.opened_term
+    }
+
+    /// Lowers `writer_promise` if `peer` has not voted for that opening and no longer can. The
+    /// opening then needs a quorum that follows it, which restores the promise.
+    pub fn withdraw_writer_promise(&mut self, peer: &ReplicaState) {
+        let term = self.opened_term.max(peer.writer_promise.term);
+        if peer.progress.is_verified
+            && (term.next()..=peer.promise.term).contains(&self.writer_promise.term)
+            && peer.promise != self.writer_promise
+        {
+            let writer = (peer.writer_promise.writer).filter(|_| term == peer.writer_promise.term);
+            self.writer_promise = TermPromise { term, writer };
         }
     }
 

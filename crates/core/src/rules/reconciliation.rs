@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Acceptor, Exclusion};
 use crate::coverage::mark_branch;
-use crate::protocol::ReplicaState;
+use crate::protocol::{ReplicaState, TermPromise};
 use crate::{Generation, LogPosition, Lsn, Membership, NodeId, Term};
 
 /// Why a replica may not vote, acknowledge or serve.
@@ -24,6 +24,7 @@ struct Answer {
     witnessed_lsn: Lsn,
     /// The term that the peer followed when it reported `witnessed_lsn`.
     witnessed_term: Term,
+    writer_promise: TermPromise,
     is_verified: bool,
 }
 
@@ -41,6 +42,8 @@ pub struct Reconciliation {
     answers: [Option<Answer>; Membership::MAX_NODE_COUNT],
     /// The one peer whose answer is not needed.
     excused: Option<NodeId>,
+    /// The disk has every vote of this replica that an absent member has also given.
+    has_unanimous_votes: bool,
 }
 
 impl Reconciliation {
@@ -52,6 +55,7 @@ impl Reconciliation {
             membership,
             answers: Default::default(),
             excused: None,
+            has_unanimous_votes: false,
         }
     }
 
@@ -94,6 +98,7 @@ impl Reconciliation {
             && peer == exclusion.partner
             && own_takeover == Some(exclusion)
         {
+            self.has_unanimous_votes = true;
             self.skip_member(exclusion.node, peer, state);
         }
     }
@@ -138,6 +143,7 @@ impl Reconciliation {
     pub fn excuse_lost_member(&mut self, peer: NodeId) {
         if self.cause == UnverifiedCause::Rebooted {
             self.excused.get_or_insert(peer);
+            self.has_unanimous_votes = true;
         }
     }
 
@@ -157,12 +163,14 @@ impl Reconciliation {
             position,
             witnessed_lsn: Lsn(0),
             witnessed_term: Term(0),
+            writer_promise: state.writer_promise,
             is_verified,
         });
         let is_replaced = (is_verified && !answer.is_verified) || position < answer.position;
         mark_branch("reconciliation_target_lowered", position < answer.position);
         if is_replaced {
             (answer.position, answer.is_verified) = (position, is_verified);
+            answer.writer_promise = state.writer_promise;
         }
         // A later election has refuted what the peer only had a writer's word for.
         let is_refuted = is_verified
@@ -211,6 +219,21 @@ impl Reconciliation {
             .map(|answer| answer.witnessed_lsn)
             .max()
             .unwrap_or_default()
+    }
+
+    /// Returns the promise to the last opening that may have had the votes of all members, and that
+    /// the disk may lack. The caller takes it over before the replica is verified.
+    ///
+    /// If this disk is lost, no peer's is, so each has that promise. During a move, an unverified
+    /// peer can lack it all the same.
+    pub fn find_unanimous_promise(&self) -> Option<TermPromise> {
+        let answers = (self.answers.iter().flatten()).filter(|_| !self.has_unanimous_votes);
+        let get_term = |answer: &&Answer| answer.writer_promise.term;
+        (answers.clone())
+            .filter(|answer| answer.is_verified || self.membership.replacement.is_none())
+            .min_by_key(get_term)
+            .or(answers.max_by_key(get_term))
+            .map(|answer| answer.writer_promise)
     }
 
     fn get_answer(&self, peer: NodeId) -> Option<Answer> {

@@ -132,7 +132,7 @@ generate_structs! {
     ReplicaState {
         progress, membership_version, history, promise, writer_promise, witnessed_lsn, stream_epoch,
         is_streaming, is_writer_active, alarm, grant_remaining_millis, exclusion, takeover,
-        external_consumer, signed_vote, catalog_version
+        external_consumer, signed_vote, catalog_version, opened_term
     }
     PeerFlushed { membership_version, term, checksum }
     RangeChecksum { start_lsn, end_lsn, start_checksum, end_checksum }

@@ -215,6 +215,7 @@ impl Replica {
             history: acceptor.history.clone(),
             promise: acceptor.promise,
             writer_promise: acceptor.writer_promise,
+            opened_term: Some(acceptor.opened_term),
             // Zero disables the alarm, which would hide a loss from the model.
             witnessed_lsn: Lsn(0),
             stream_epoch: Default::default(),
@@ -414,8 +415,7 @@ impl Replication {
             None => disk.acceptor.accepts_donor(&answer),
             Some(reconciliation) => {
                 reconciliation.record_answer(NodeId(donor as u32), &answer);
-                disk.acceptor
-                    .raise_promises(answer.promise.term, answer.writer_promise);
+                disk.acceptor.copy_promises(&answer);
                 reconciliation.accepts_donor(&disk.acceptor, &answer)
             }
         };

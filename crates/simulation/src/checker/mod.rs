@@ -30,6 +30,8 @@ pub(crate) struct History {
     sealed_lsns: FxHashMap<TimelineId, Lsn>,
     /// The winner of each term, and the end of the log that it adopted.
     elections: FxHashMap<(TimelineId, Term), (WriterId, Lsn)>,
+    /// The highest term at which a writer has become open.
+    pub(crate) opened_terms: FxHashMap<TimelineId, Term>,
     lease_holders: FxHashMap<TimelineId, BTreeMap<LeaseEpoch, NodeId>>,
     /// The epoch and candidate of each lease request, by `request_id`.
     lease_requests: FxHashMap<u64, (LeaseEpoch, NodeId)>,

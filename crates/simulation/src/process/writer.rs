@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use walbroker_core::protocol::{Candidacy, Refusal};
 use walbroker_core::writer::{Writer, WriterError, WriterEvent, WriterSettings};
-use walbroker_core::{Instant, Lsn, TimelineId, WriterId};
+use walbroker_core::{Instant, Lsn, Term, TimelineId, WriterId};
 
 use super::sessions::SessionPool;
 use super::{Environment, Input, Process};
@@ -26,6 +26,7 @@ enum Opening {
     },
     Sealing,
     Open {
+        term: Term,
         uncommitted: LogExtent,
     },
 }
@@ -57,7 +58,7 @@ impl WriterProcess {
             .get(&timeline)
             .is_some_and(|opening| match opening {
                 Opening::Electing { .. } | Opening::Sealing => true,
-                Opening::Open { uncommitted } => !uncommitted.data.is_empty(),
+                Opening::Open { uncommitted, .. } => !uncommitted.data.is_empty(),
             })
     }
 
@@ -95,7 +96,7 @@ impl WriterProcess {
         timeline: TimelineId,
         byte_count: u64,
     ) {
-        if let Some(Opening::Open { uncommitted }) = self.openings.get_mut(&timeline)
+        if let Some(Opening::Open { uncommitted, .. }) = self.openings.get_mut(&timeline)
             && uncommitted.data.len() < MAX_BUFFERED_BYTES
         {
             let mut data = vec![0; byte_count as usize];
@@ -158,7 +159,7 @@ impl WriterProcess {
                 world.coverage.count_path("writer.RefusedBySeal");
             }
             (
-                &WriterEvent::Opened { end_lsn, .. },
+                &WriterEvent::Opened { term, end_lsn },
                 Some(Opening::Electing {
                     committed_lsn,
                     was_sealed,
@@ -177,11 +178,24 @@ impl WriterProcess {
                     data: Vec::new(),
                 };
                 self.openings
-                    .insert(timeline, Opening::Open { uncommitted });
+                    .insert(timeline, Opening::Open { term, uncommitted });
+                let opened_term = world.history.opened_terms.entry(timeline).or_default();
+                *opened_term = term.max(*opened_term);
                 world.check_committed("an opening", timeline, end_lsn, &[]);
                 world.coverage.count_path("writer.Opened");
             }
-            (&WriterEvent::Committed { commit_lsn, .. }, Some(Opening::Open { uncommitted })) => {
+            (
+                &WriterEvent::Committed {
+                    term: commit_term,
+                    commit_lsn,
+                },
+                Some(Opening::Open { term, uncommitted }),
+            ) => {
+                let opened_term = world.history.opened_terms[&timeline];
+                assert!(
+                    opened_term == *term || commit_term < opened_term,
+                    "fence: the writer of term {term} committed to {timeline} in term {commit_term}, after an opening at term {opened_term}"
+                );
                 let byte_count = uncommitted
                     .find_offset(commit_lsn)
                     .expect("writer: commit_lsn is outside its appends");

@@ -150,38 +150,62 @@ fn successor_that_misses_a_member_fences_the_writer() {
 }
 
 #[test]
-fn known_issue_copied_promise_fences_a_writer_beside_a_dead_replica() {
-    let mut simulation = copy_promises_of_failed_openings(1);
-    simulation.stop_node(MEMBERS[2], Shutdown::Crash);
-    simulation.run_seconds(10);
-    let shows = simulation.get_count("writer.Fenced") == 1;
-    assert!(
-        shows,
-        "known issue no longer shows: a writer without a successor is fenced; remove it from the README and invert this test"
-    );
+fn copied_promise_fences_no_writer_beside_a_dead_replica() {
+    for seed in 0..10 {
+        println!("seed {seed}");
+        let mut simulation = copy_promises_of_failed_openings(seed);
+        simulation.stop_node(MEMBERS[2], Shutdown::Crash);
+        simulation.run_seconds(10);
+        assert_eq!(simulation.get_count("writer.Fenced"), 0);
+        assert_eq!(simulation.commit_bytes(100), Lsn(300));
+    }
 }
 
 #[test]
-fn known_issue_copied_promise_fences_a_writer_after_a_tail_recovery() {
-    let mut simulation = open_after_failed_openings(9);
-    // The append reaches one replica, so only an election can commit it.
-    let (from, to) = (WRITER, MEMBERS[1]);
-    simulation.add_fault(Fault::Cut { from, to });
-    simulation.append_bytes(WRITER, TIMELINE, 100);
-    simulation.wait_until(1, |it| {
-        it.get_disk_range(MEMBERS[2], TIMELINE).end == Lsn(300)
-    });
-    simulation.add_fault(Fault::Pause(WRITER));
-    simulation.wait_until(10, |it| it.get_count("event.TailRecovered") > 0);
-    copy_promises(&mut simulation);
-    simulation.remove_fault(Fault::Cut { from, to });
-    simulation.run_seconds(10);
-    assert_eq!(simulation.get_applied_lsn(TIMELINE), Some(Lsn(300)));
-    let shows = simulation.get_count("writer.Fenced") == 1;
-    assert!(
-        shows,
-        "known issue no longer shows: a writer without a successor is fenced after a tail recovery; remove it from the README and invert this test"
-    );
+fn recovery_from_one_peer_copies_no_promise_to_a_failed_opening() {
+    let [survivor, second, third] = MEMBERS;
+    for seed in 0..30 {
+        println!("seed {seed}");
+        let mut simulation = open_after_failed_openings(seed);
+        simulation.add_fault(Fault::Pause(WRITER));
+        simulation.start_node(survivor);
+        simulation.run_seconds(10);
+        simulation.stop_node(third, Shutdown::Crash);
+        simulation.run_seconds(12);
+        simulation.stop_node(second, Shutdown::PowerLoss);
+        if seed % 2 == 1 {
+            assert!(simulation.lose_disk(second, DiskLoss::Wipe));
+        }
+        simulation.start_node(second);
+        simulation.run_seconds(10);
+        simulation.remove_fault(Fault::Pause(WRITER));
+        simulation.run_seconds(10);
+        assert_eq!(simulation.get_count("writer.Fenced"), 0);
+        assert_eq!(simulation.commit_bytes(100), Lsn(300));
+    }
+}
+
+#[test]
+fn copied_promise_fences_no_writer_after_a_tail_recovery() {
+    for seed in 0..10 {
+        println!("seed {seed}");
+        let mut simulation = open_after_failed_openings(seed);
+        // The append reaches one replica, so only an election can commit it.
+        let (from, to) = (WRITER, MEMBERS[1]);
+        simulation.add_fault(Fault::Cut { from, to });
+        simulation.append_bytes(WRITER, TIMELINE, 100);
+        simulation.wait_until(1, |it| {
+            it.get_disk_range(MEMBERS[2], TIMELINE).end == Lsn(300)
+        });
+        simulation.add_fault(Fault::Pause(WRITER));
+        simulation.wait_until(10, |it| it.get_count("event.TailRecovered") > 0);
+        copy_promises(&mut simulation);
+        simulation.remove_fault(Fault::Cut { from, to });
+        simulation.run_seconds(10);
+        assert_eq!(simulation.get_applied_lsn(TIMELINE), Some(Lsn(300)));
+        assert_eq!(simulation.get_count("writer.Fenced"), 0);
+        assert_eq!(simulation.commit_bytes(100), Lsn(400));
+    }
 }
 
 #[test]

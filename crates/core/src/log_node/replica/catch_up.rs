@@ -272,9 +272,7 @@ impl Replica {
             let expiry = (self.catch_up.as_ref()).and_then(|state| state.get_peer_grant_expiry());
             self.uploader.restart_grantor(context, expiry);
         }
-        self.update_acceptor(context, |acceptor| {
-            acceptor.raise_promises(state.promise.term, state.writer_promise)
-        });
+        self.update_acceptor(context, |acceptor| acceptor.copy_promises(state));
         is_accepted
     }
 
@@ -335,6 +333,9 @@ impl Replica {
                 && (self.catch_up.as_mut()).is_some_and(|it| it.postpone_verification(matched_lsn))
             {
                 return;
+            }
+            if let Some(promise) = reconciliation.find_unanimous_promise() {
+                self.acceptor.raise_promises(promise.term, promise);
             }
             self.reconciliation = None;
             self.request_review();

@@ -208,6 +208,7 @@ impl Replica {
         }
         if let Some(state) = &state {
             self.peer_promised_term = self.peer_promised_term.max(state.promise.term);
+            self.review_writer_promise(context, state);
             self.record_acknowledged_state(context, peer, state);
             self.review_commit(context);
             self.learn_peer_progress(context, peer, &state.progress);

@@ -16,7 +16,7 @@ use crate::log_node::streams::Streams;
 use crate::log_node::uploader::Uploader;
 use crate::progress::LeasePromise;
 use crate::protocol::{Alarm, Refusal};
-use crate::rules::{Acceptor, Reconciliation, Takeover, UnverifiedCause};
+use crate::rules::{Acceptor, Reconciliation, Takeover, UnverifiedCause, estimate_opened_term};
 use crate::{LeaseEpoch, Lsn, Membership, NodeId, StreamEpoch};
 
 impl Replica {
@@ -45,6 +45,7 @@ impl Replica {
             evidence: None,
             uncompared_lsn: None,
             withheld_range: None,
+            opened_term: None,
         };
         let mut replica = Self::restore(context, index, metadata, None);
         if spec.membership.replacement.is_some() {
@@ -78,6 +79,8 @@ impl Replica {
             .clamp(log.get_start_lsn(), acceptor.end_lsn);
         acceptor.confirmed_lsn = (metadata.confirmed_lsn.unwrap_or(acceptor.commit_lsn))
             .clamp(log.get_start_lsn(), acceptor.commit_lsn);
+        acceptor.opened_term = (metadata.opened_term)
+            .unwrap_or_else(|| estimate_opened_term(acceptor.writer_promise, &acceptor.history));
         context.replica_count += 1;
         context.exclusion.count_shared_timeline(&spec.membership, 1);
 
@@ -143,6 +146,7 @@ impl Replica {
             evidence: Some(self.evidence),
             uncompared_lsn: self.quorum.get_uncompared_lsn(),
             withheld_range: self.get_withheld_range(),
+            opened_term: Some(self.acceptor.opened_term),
         })
     }
 

@@ -36,6 +36,7 @@ impl Replica {
             history: self.acceptor.history.clone(),
             promise: self.acceptor.promise,
             writer_promise: self.acceptor.writer_promise,
+            opened_term: Some(self.acceptor.opened_term),
             witnessed_lsn: self.witnessed.lsn,
             stream_epoch: self.streams.get_epoch(),
             external_consumer: match self.spec.consumer {

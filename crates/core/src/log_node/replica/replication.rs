@@ -40,7 +40,15 @@ impl Replica {
         if self.defer_rival_vote(session, vote) {
             return Ok(());
         }
-        self.update_acceptor(context, |acceptor| acceptor.grant_vote(vote))?;
+        if let Err(stale) = self.update_acceptor(context, |acceptor| acceptor.grant_vote(vote)) {
+            // The states may show that the opening has failed, before the writer repeats its request.
+            if matches!(vote.candidacy, Candidacy::Reopen(_))
+                && self.acceptor.has_unannounced_opening()
+            {
+                context.request_peer_states(&self.spec);
+            }
+            return Err(stale.into());
+        }
         self.record_election_activity(context, vote.candidacy);
         let proven_lsn = self.get_proven_lsn();
         let signed_vote = self.sign_vote(context).unwrap_or_default();

@@ -11,9 +11,16 @@ const ABSENT: NodeId = NODES[2];
 #[test]
 fn takeover_includes_the_term_and_lease_promises_of_the_partner() {
     let mut cluster = Cluster::start();
+    // A writer opens at term 4 without the second node. The opening of term 5 gets a single vote.
+    cluster.isolate_nodes(&[SECOND]);
+    let sessions = [FIRST, ABSENT].map(|node| cluster.open_client(node));
+    for body in [build_vote(4), build_announcement(4, 0)] {
+        for session in sessions {
+            cluster.send_request(session, body.clone());
+        }
+    }
     cluster.isolate_nodes(&NODES);
-    let session = cluster.open_client(FIRST);
-    cluster.send_request(session, build_vote(5));
+    cluster.send_request(sessions[0], build_vote(5));
     for (grantor, node) in [(FIRST, ABSENT), (SECOND, FIRST)] {
         let generation = Generation(1);
         let session = cluster.open_session(grantor, SessionRole::Peer { node, generation });
@@ -35,7 +42,7 @@ fn takeover_includes_the_term_and_lease_promises_of_the_partner() {
     assert!(state.takeover.is_some());
     assert_eq!(
         [state.promise.term, state.writer_promise.term],
-        [Term(5); 2]
+        [Term(5), Term(4)]
     );
     let lease = state.progress.lease;
     assert_eq!((lease.epoch, lease.holder), (LeaseEpoch(2), None));

@@ -7,6 +7,7 @@ mod confirmed_commits;
 mod donors;
 mod elections;
 mod exclusion;
+mod failed_openings;
 mod fixture;
 mod hung_store;
 mod impersonation;

@@ -220,7 +220,7 @@ impl Replication {
         if (disk.takeover).record_answer(to_id(node), exclusion, to_id(donor), &answer)
             && self.defect != Some(Defect::TakeOverWithoutPromises)
         {
-            (disk.acceptor).raise_promises(answer.promise.term, answer.writer_promise);
+            (disk.acceptor).copy_promises(&answer);
         }
     }
 
