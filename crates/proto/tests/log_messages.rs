@@ -181,6 +181,7 @@ impl Samples {
                 commit_lsn,
                 end_lsn: lsn,
                 max_bytes,
+                held_lsn: commit_lsn,
             })),
             RequestBody::Lease(LeaseRequest {
                 request_id,
@@ -335,6 +336,12 @@ impl Samples {
             }),
             ReplyBody::Fetched(Box::new(Fetched {
                 state,
+                checksum: self.get_flag(0).then_some(RangeChecksum {
+                    start_lsn: commit_lsn,
+                    end_lsn: lsn,
+                    start_checksum: request_id as u32,
+                    end_checksum: uploaded_lsn.0 as u32,
+                }),
                 lsn,
                 data: data.clone(),
             })),

@@ -37,6 +37,7 @@ pub(super) enum ReadPurpose {
     /// unchanged.
     Fetch {
         log_version: u64,
+        held_lsn: Lsn,
     },
     /// The replica compares uncommitted bytes with a peer's checksum. The read has no session.
     Checksum {

@@ -165,6 +165,8 @@ pub struct Fetch {
     pub end_lsn: Lsn,
     /// Zero asks for the state alone.
     pub max_bytes: u32,
+    /// The sender needs only a checksum of the bytes below this LSN. Version 0.4.0 ignores it.
+    pub held_lsn: Lsn,
 }
 
 /// Tells a peer that the sender has acknowledged the log of `term` up to the end of `checksum`. It

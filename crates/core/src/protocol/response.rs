@@ -218,6 +218,8 @@ pub struct Fetched {
     pub state: ReplicaState,
     pub lsn: Lsn,
     pub data: Bytes,
+    /// Replaces the requested bytes below [`super::Fetch::held_lsn`], and ends at `lsn`.
+    pub checksum: Option<super::RangeChecksum>,
 }
 
 /// The answer to a [`super::LeaseRequest`]. With `request_id` 0, it only announces a stored segment.

@@ -121,7 +121,7 @@ generate_structs! {
     Reserve { membership_version, term, lsn, first_end_lsn, end_lsn }
     Subscribe { epoch, lsn, term, max_copy_rate }
     Read { request_id, lsn, max_bytes }
-    Fetch { history, commit_lsn, end_lsn, max_bytes }
+    Fetch { history, commit_lsn, end_lsn, max_bytes, held_lsn }
     LeaseRequest { request_id, membership_version, epoch, is_probe, is_renewal, incarnation }
     TermStart { term, lsn }
     TermPromise { term, writer }
@@ -138,7 +138,7 @@ generate_structs! {
     RangeChecksum { start_lsn, end_lsn, start_checksum, end_checksum }
     Exclusion { node, generation, partner }
     Flushed { membership_version, term, flush_lsn }
-    Fetched { state, lsn, data }
+    Fetched { state, lsn, data, checksum }
     LeaseReply { request_id, is_granted, promise, uploaded_lsn, stored_segments }
     Refused { tag, refusal }
     Incarnation { generation, boot_count }

@@ -133,7 +133,9 @@ fn get_reply_bytes(body: &ReplyBody) -> usize {
         ReplyBody::Read(read) => ITEM_BYTES + read.data.len(),
         ReplyBody::Voted(state) | ReplyBody::State(state) => get_history_item_bytes(&state.history),
         ReplyBody::Fetched(fetched) => {
-            get_history_item_bytes(&fetched.state.history) + fetched.data.len()
+            get_history_item_bytes(&fetched.state.history)
+                + fetched.checksum.map_or(0, |_| 2 * ENTRY_BYTES)
+                + fetched.data.len()
         }
         ReplyBody::Refused(refused) => match &refused.refusal {
             // The cause is in both `message` and `reason`.

@@ -458,7 +458,7 @@ fn known_issue_replica_without_a_peer_or_a_broker_trims_nothing() {
 
 /// Simulated peer links have no bandwidth limit, so this counts the bytes that saturate a slow one.
 #[test]
-fn known_issue_replicas_fetch_bytes_that_they_hold_after_missed_checksums() {
+fn replicas_fetch_no_bytes_that_they_hold_after_missed_checksums() {
     const BYTE_COUNT: u64 = 800;
     let count_fetched_bytes = |has_cut: bool| {
         let mut simulation = start_scenario(0);
@@ -483,10 +483,7 @@ fn known_issue_replicas_fetch_bytes_that_they_hold_after_missed_checksums() {
         simulation.get_count("fetch.bytes") - initial_bytes
     };
     assert_eq!(count_fetched_bytes(false), 0);
-    assert!(
-        count_fetched_bytes(true) >= BYTE_COUNT,
-        "known issue no longer shows: replicas fetch bytes that they hold, only to compare them; remove it from the README and invert this test"
-    );
+    assert_eq!(count_fetched_bytes(true), 0);
 }
 
 #[test]

@@ -102,6 +102,7 @@ impl LaggingNode {
             let lag_bytes = self.peer_state.progress.flush_lsn - fetch.end_lsn;
             let byte_count = lag_bytes.min(fetch.max_bytes.into());
             let body = ReplyBody::Fetched(Box::new(Fetched {
+                checksum: None,
                 state: self.peer_state.clone(),
                 lsn: fetch.end_lsn,
                 data: CHUNK[..byte_count as usize].into(),

@@ -110,6 +110,7 @@ impl Replica {
             commit_lsn: self.acceptor.confirmed_lsn,
             end_lsn,
             max_bytes: max_bytes as u32,
+            held_lsn: self.find_held_lsn(donor),
         }
     }
 
@@ -123,7 +124,12 @@ impl Replica {
         if !self.spec.membership.contains(donor) {
             return;
         }
-        let Fetched { state, lsn, data } = fetched;
+        let Fetched {
+            state,
+            lsn,
+            data,
+            checksum,
+        } = fetched;
         let get_progress = |it: &Self| {
             (
                 it.log.get_version(),
@@ -141,6 +147,10 @@ impl Replica {
         let is_contradicted = self.check_confirmed_bytes(context, &state.history).is_err();
         if !is_contradicted && self.accept_donor(context, donor, &state) {
             self.adopt_donor_log(context, &state);
+            if let Some(checksum) = checksum {
+                let member = self.quorum.get_member_mut(&self.spec.membership, donor);
+                (member.content).add_checksum(state.history.get_term(), checksum);
+            }
             self.merge_fetched_bytes(context, (donor, &state), lsn, data);
             self.close_gap(context);
             self.review_commit(context);

@@ -256,7 +256,7 @@ impl Replica {
         let (quorum_lsn, end_lsn) = (self.quorum.matched_lsn, self.acceptor.end_lsn);
         let member = self.quorum.find_member(donor);
         // Unless the two form a quorum, the donor may have replaced equal bytes before its commit.
-        let is_quorum = self.is_verified() && self.spec.membership.replacement.is_none();
+        let is_quorum = self.is_quorum_with_any_peer();
         let lsn = match !is_quorum && member.is_some_and(|it| it.content.commit_lsn > quorum_lsn) {
             true => quorum_lsn,
             false => self.get_peer_matched_lsn(donor),
@@ -269,6 +269,23 @@ impl Replica {
             true => lsn,
             false => end_lsn,
         }
+    }
+
+    /// Returns the LSN below which a checksum from `donor` serves as well as its bytes.
+    pub(super) fn find_held_lsn(&self, donor: NodeId) -> Lsn {
+        match self.is_quorum_with_any_peer() && !self.is_peer_diverged(donor) {
+            true => self.acceptor.end_lsn,
+            false => Lsn(0),
+        }
+    }
+
+    fn is_quorum_with_any_peer(&self) -> bool {
+        self.is_verified() && self.spec.membership.replacement.is_none()
+    }
+
+    fn is_peer_diverged(&self, peer: NodeId) -> bool {
+        (self.quorum.find_member(peer))
+            .is_some_and(|it| it.content.diverged_lsn > self.quorum.matched_lsn)
     }
 
     /// Compares the part of a donor's `data` at `lsn` that the log has, and appends the rest. The
@@ -287,8 +304,7 @@ impl Replica {
         let overlap = data.slice(..data.len().min((end_lsn - lsn) as usize));
         let mut checksum = RangeChecksum::new(lsn, 0);
         checksum.add_bytes(&overlap);
-        let mut is_diverged =
-            (self.quorum.find_member(donor)).is_some_and(|it| it.content.diverged_lsn > quorum_lsn);
+        let mut is_diverged = self.is_peer_diverged(donor);
         if is_diverged {
             let commit_lsn = state.progress.commit_lsn.min(checksum.end_lsn);
             let offsets = (quorum_lsn - lsn) as usize..(commit_lsn - lsn) as usize;

@@ -11,7 +11,7 @@ use crate::log_node::context::Context;
 use crate::log_node::read_queue::{PendingRead, ReadPurpose};
 use crate::log_node::{Action, ReadPlan, SessionId, TaskId};
 use crate::protocol::{
-    Fetch, Fetched, MAX_CHUNK_BYTES, Read, ReadReply, Refusal, ReplyBody, RequestTag,
+    Fetch, Fetched, MAX_CHUNK_BYTES, RangeChecksum, Read, ReadReply, Refusal, ReplyBody, RequestTag,
 };
 
 /// A stream sends this much from the cache without admission. Its credit bounds the total.
@@ -72,6 +72,11 @@ impl Replica {
             range,
             ReadPurpose::Fetch {
                 log_version: self.log.get_version(),
+                // Another term can make the peer discard the bytes that it holds.
+                held_lsn: match history.get_term() == fetch.history.get_term() {
+                    true => fetch.held_lsn,
+                    false => Lsn(0),
+                },
             },
         );
     }
@@ -254,12 +259,18 @@ impl Replica {
                 let data = if is_current { &data[..] } else { &[] };
                 self.handle_checksum_read(context, read.range.start, data);
             }
-            ReadPurpose::Fetch { log_version } => {
-                let data = if log_version == self.log.get_version() {
+            ReadPurpose::Fetch {
+                log_version,
+                held_lsn,
+            } => {
+                let mut data = if log_version == self.log.get_version() {
                     data
                 } else {
                     Bytes::new()
                 };
+                let mut checksum = RangeChecksum::new(read.range.start, 0);
+                let held_bytes = (held_lsn - read.range.start).min(data.len() as u64);
+                checksum.add_bytes(&data.split_to(held_bytes as usize));
                 // A peer with a lost disk must not become verified below the writer's claim, which
                 // may be the only trace of a commit. A later term discards a false claim.
                 let witnessed_lsn = self.get_claimed_commit_lsn();
@@ -267,8 +278,9 @@ impl Replica {
                     state.witnessed_lsn = witnessed_lsn;
                     ReplyBody::Fetched(Box::new(Fetched {
                         state: *state,
-                        lsn: read.range.start,
+                        lsn: checksum.end_lsn,
                         data,
+                        checksum: (held_bytes > 0).then_some(checksum),
                     }))
                 });
             }

@@ -39,7 +39,12 @@ fn checksum_of_an_abandoned_term_raises_no_alarm() {
     let (lsn, data) = (Lsn(100), Default::default());
     let responses = vec![Response::Reply {
         timeline: TIMELINE,
-        body: ReplyBody::Fetched(Box::new(Fetched { state, lsn, data })),
+        body: ReplyBody::Fetched(Box::new(Fetched {
+            state,
+            lsn,
+            data,
+            checksum: None,
+        })),
     }];
     cluster.send_link_event((NODES[0], NODES[1]), LinkEvent::Responses(responses));
     assert_eq!(cluster.fetch_state(NODES[0], TIMELINE).alarm, None);

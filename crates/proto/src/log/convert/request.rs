@@ -21,7 +21,7 @@ convert_structs! {
     Reserve => log_request::Reserve { membership_version, term, lsn, first_end_lsn, end_lsn }
     Subscribe => log_request::Subscribe { epoch, lsn, term, max_copy_rate }
     Read => log_request::Read { request_id, lsn, max_bytes }
-    Fetch => log_request::Fetch { history, commit_lsn, end_lsn, max_bytes }
+    Fetch => log_request::Fetch { history, commit_lsn, end_lsn, max_bytes, held_lsn }
     PeerFlushed => log_request::Flushed { membership_version, term, checksum }
     RangeChecksum => v1::LogRangeChecksum { start_lsn, end_lsn, start_checksum, end_checksum }
     LeaseRequest => log_request::Lease { request_id, membership_version, epoch, is_probe, is_renewal, incarnation }
