@@ -212,6 +212,7 @@ impl Samples {
             RequestBody::ResetWitness(lsn),
             RequestBody::ReportLoss(lsn),
             RequestBody::AcceptDamage,
+            RequestBody::Forwarded(self.data.clone()),
         ];
         let timeline = self.build_timeline();
         bodies.map(|body| Request { timeline, body }).into()
@@ -345,6 +346,10 @@ impl Samples {
                 lsn,
                 data: data.clone(),
             })),
+            ReplyBody::Forward(Forward {
+                peer: NodeId(request_id as u32),
+                message: data.clone(),
+            }),
             ReplyBody::Lease(LeaseReply {
                 request_id,
                 is_granted: self.get_flag(0),
@@ -583,7 +588,7 @@ fn every_variant_is_negotiated_or_known_to_the_first_release() {
         let field_number = get_field_number(|buffer| wire.body.unwrap().encode(buffer));
         let is_negotiated = matches!(
             request.body,
-            RequestBody::Reserve(_) | RequestBody::Flushed(_)
+            RequestBody::Reserve(_) | RequestBody::Flushed(_) | RequestBody::Forwarded(_)
         );
         assert!(field_number <= 13 || is_negotiated, "{request:?}");
     }

@@ -555,6 +555,9 @@ fn dispatch_request(
         {
             replica.handle_peer_flushed(context, (node, generation), flushed)
         }
+        (RequestBody::Forwarded(message), _) => {
+            replica.handle_forwarded(context, session, &message)
+        }
         (RequestBody::Uploaded(lsn), SessionRole::Peer { .. }) => {
             replica.learn_uploaded(context, lsn)
         }

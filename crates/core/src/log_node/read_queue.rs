@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::{ReadPlan, SessionId, TaskId};
 use crate::flow::{Account, FairQueue, MemoryBudget, MemoryOwner, Reservation};
-use crate::{Lsn, StreamEpoch, TenantId, TimelineId};
+use crate::{Lsn, NodeId, StreamEpoch, TenantId, TimelineId};
 
 /// A read in progress counts as at least this many bytes, which bounds the number of tasks.
 const MIN_READ_BYTES: u64 = 32 << 10;
@@ -38,6 +38,11 @@ pub(super) enum ReadPurpose {
     Fetch {
         log_version: u64,
         held_lsn: Lsn,
+    },
+    /// The session forwards a checksum of uncommitted bytes to `peer`.
+    Forward {
+        log_version: u64,
+        peer: NodeId,
     },
     /// The replica compares uncommitted bytes with a peer's checksum. The read has no session.
     Checksum {

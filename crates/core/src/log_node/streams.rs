@@ -99,6 +99,11 @@ impl Streams {
         self.epoch
     }
 
+    /// Returns the session of the newest stream that is not a follower's.
+    pub(super) fn find_leased_session(&self) -> Option<SessionId> {
+        Some(self.streams.iter().rfind(|it| !it.is_follower)?.session)
+    }
+
     pub(super) fn get_count(&self) -> usize {
         self.streams.len()
     }

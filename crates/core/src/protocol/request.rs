@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::progress::Incarnation;
 use crate::{
@@ -74,6 +75,8 @@ pub enum RequestBody {
     /// Tells a peer that every segment below this LSN is stored. It has no reply.
     Uploaded(Lsn),
     Flushed(PeerFlushed),
+    /// The message of a [`super::Forward`].
+    Forwarded(Bytes),
     /// An administrator declares that nothing above this LSN was committed. Answered like `GetState`.
     ResetWitness(Lsn),
     /// A removed node has committed bytes up to this LSN that the log lacks. Answered like `GetState`.
@@ -171,7 +174,7 @@ pub struct Fetch {
 
 /// Tells a peer that the sender has acknowledged the log of `term` up to the end of `checksum`. It
 /// has no reply.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PeerFlushed {
     pub membership_version: MembershipVersion,
     pub term: Term,
@@ -180,7 +183,7 @@ pub struct PeerFlushed {
 }
 
 /// The states of a running CRC-32C before and after the log's bytes from `start_lsn` to `end_lsn`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RangeChecksum {
     pub start_lsn: Lsn,
     pub end_lsn: Lsn,
@@ -235,6 +238,7 @@ impl RequestBody {
             | Self::Recover(_)
             | Self::Lease(_)
             | Self::Flushed(_)
+            | Self::Forwarded(_)
             | Self::Uploaded(_) => RequestTag::Other,
         }
     }

@@ -92,6 +92,15 @@ pub enum ReplyBody {
     Fetched(Box<Fetched>),
     Lease(LeaseReply),
     Refused(Box<Refused>),
+    Forward(Forward),
+}
+
+/// Asks a consumer or writer to send `message` to `peer`, which the replica cannot reach, as
+/// [`super::RequestBody::Forwarded`]. Version 0.4.0 ignores it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Forward {
+    pub peer: NodeId,
+    pub message: Bytes,
 }
 
 impl ReplyBody {

@@ -73,6 +73,7 @@ impl BatchItem for Request {
         match &self.body {
             RequestBody::Append(append) => ITEM_BYTES + append.data.len(),
             RequestBody::Elected(elected) => get_history_item_bytes(&elected.history),
+            RequestBody::Forwarded(message) => ITEM_BYTES + message.len(),
             RequestBody::Fetch(fetch) => get_history_item_bytes(&fetch.history),
             _ => ITEM_BYTES,
         }
@@ -130,6 +131,7 @@ fn get_reply_bytes(body: &ReplyBody) -> usize {
         ReplyBody::Flushed(_) | ReplyBody::Reserved(_) => ITEM_BYTES,
         ReplyBody::Lease(lease) => ITEM_BYTES + ENTRY_BYTES * lease.stored_segments.len(),
         ReplyBody::Data(chunk) => ITEM_BYTES + chunk.data.len(),
+        ReplyBody::Forward(forward) => ITEM_BYTES + forward.message.len(),
         ReplyBody::Read(read) => ITEM_BYTES + read.data.len(),
         ReplyBody::Voted(state) | ReplyBody::State(state) => get_history_item_bytes(&state.history),
         ReplyBody::Fetched(fetched) => {

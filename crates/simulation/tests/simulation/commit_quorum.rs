@@ -308,6 +308,11 @@ fn rebuild_from_misled_replica(seed: u64, is_commit_shared: bool) -> [Vec<u8>; 3
     simulation.expect_alarm(Alarm::SegmentMismatch);
     simulation.stop_node(WRITER, Shutdown::Crash);
     cut_from_peers(&mut simulation, misled);
+    // A consumer would forward the peers' checksums.
+    for from in PAGE_SERVERS {
+        simulation.add_fault(Fault::Cut { from, to: third });
+        simulation.add_fault(Fault::Cut { from, to: misled });
+    }
     if !is_commit_shared {
         simulation.add_fault(Fault::Cut {
             from: replaced,
@@ -414,20 +419,56 @@ fn replica_replaces_a_content_whose_later_bytes_exceed_a_fetch_and_are_not_cache
     assert!(simulation.has_committed_content(misled, TIMELINE));
 }
 
-#[test]
-fn known_issue_delivery_needs_a_link_between_two_replicas() {
-    let mut simulation = start_scenario(0);
+/// Leaves two running members, which have no link.
+fn start_without_peer_link(seed: u64) -> Simulation {
+    println!("seed {seed}");
+    let mut simulation = start_scenario(seed);
     simulation.commit_bytes(100);
-    simulation.wait_for_delivery();
+    simulation.run_seconds(2);
     simulation.stop_node(MEMBERS[2], Shutdown::Crash);
+    simulation.run_seconds(seed % 2 * 15);
     cut_from_peers(&mut simulation, MEMBERS[0]);
+    simulation
+}
+
+#[test]
+fn consumer_forwards_acknowledgements_between_replicas_without_a_link() {
+    for seed in 0..10 {
+        let mut simulation = start_without_peer_link(seed);
+        let end_lsn = simulation.commit_bytes(100);
+        simulation.run_for(Duration::from_millis(200));
+        simulation.stop_node(WRITER, Shutdown::Crash);
+        simulation.wait_until(5, |it| it.get_applied_lsn(TIMELINE) == Some(end_lsn));
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn writer_forwards_acknowledgements_between_replicas_without_a_link() {
+    for seed in 0..10 {
+        let mut simulation = start_without_peer_link(seed);
+        for node in PAGE_SERVERS {
+            simulation.stop_node(node, Shutdown::Crash);
+        }
+        for _ in 0..20 {
+            let end_lsn = simulation.commit_bytes(100);
+            simulation.wait_until(5, |it| get_commit_lsns(it)[..2] == [end_lsn.0; 2]);
+        }
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn known_issue_delivery_needs_a_link_between_two_replicas_after_a_restart() {
+    let mut simulation = start_without_peer_link(0);
+    simulation.restart_node(MEMBERS[0], Shutdown::Crash);
     simulation.commit_bytes(100);
     simulation.run_seconds(20);
     let shows = simulation.get_applied_lsn(TIMELINE) == Some(Lsn(100));
     simulation.check_recovery();
     assert!(
         shows,
-        "known issue no longer shows: two replicas without a link deliver no commit; remove it from the README and invert this test"
+        "known issue no longer shows: after a restart, two replicas without a link deliver no commit; remove it from the README and invert this test"
     );
 }
 

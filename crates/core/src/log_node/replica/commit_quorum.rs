@@ -14,11 +14,21 @@ use crate::{Generation, Lsn, Membership, MembershipVersion, NodeId, Term};
 
 /// A later one of the same member is greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Acknowledgement {
+pub(super) struct Acknowledgement {
     generation: Generation,
     term: Term,
     flush_lsn: Lsn,
     membership_version: MembershipVersion,
+}
+
+impl Acknowledgement {
+    pub(super) fn to_peer_flushed(self, checksum: RangeChecksum) -> PeerFlushed {
+        PeerFlushed {
+            membership_version: self.membership_version,
+            term: self.term,
+            checksum,
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -133,11 +143,7 @@ impl Replica {
             return;
         }
         self.quorum.checksum = next_checksum;
-        let flushed = PeerFlushed {
-            membership_version: own.membership_version,
-            term: own.term,
-            checksum,
-        };
+        let flushed = own.to_peer_flushed(checksum);
         for peer in self.spec.membership.iter_peers(context.node) {
             if context.peers.get_details(peer).accepts_flushed
                 && !context.get_generation(peer).is_excluded()
@@ -291,7 +297,7 @@ impl Replica {
         lsn.unwrap_or_default()
     }
 
-    fn build_acknowledgement(&self, context: &Context) -> Option<Acknowledgement> {
+    pub(super) fn build_acknowledgement(&self, context: &Context) -> Option<Acknowledgement> {
         let (acceptor, term) = (&self.acceptor, self.acceptor.history.get_term());
         let is_acknowledged = self.is_verified()
             && acceptor.check_append(term).is_ok()

@@ -254,6 +254,11 @@ impl Replica {
                 };
                 context.send_reply(read.session, read.timeline, ReplyBody::Read(reply));
             }
+            ReadPurpose::Forward { log_version, peer } => {
+                if log_version == self.log.get_version() {
+                    self.forward_acknowledgement(context, &read, peer, &data);
+                }
+            }
             ReadPurpose::Checksum { log_version } => {
                 let is_current = log_version == self.log.get_version();
                 let data = if is_current { &data[..] } else { &[] };
@@ -317,7 +322,7 @@ pub(in crate::log_node) fn refuse_read(
         }
         ReadPurpose::Client { request_id } => RequestTag::Read(request_id),
         ReadPurpose::Fetch { .. } => RequestTag::Fetch,
-        ReadPurpose::Checksum { .. } => return,
+        ReadPurpose::Checksum { .. } | ReadPurpose::Forward { .. } => return,
     };
     context.send_refusal(read.session, read.timeline, tag, refusal);
 }

@@ -4,6 +4,7 @@
 
 use bytes::Bytes;
 use hmac::{Hmac, KeyInit, Mac};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 
@@ -26,13 +27,38 @@ struct VoteFields {
 }
 
 /// Returns `None` for an empty `key`.
-fn compute_mac(key: &[u8], message: &[u8]) -> Option<Hmac<Sha256>> {
-    let mac = Hmac::<Sha256>::new_from_slice(key).ok()?;
+fn compute_mac(key: &[u8], key_suffix: &[u8], message: &[u8]) -> Option<Hmac<Sha256>> {
+    let mac = Hmac::<Sha256>::new_from_slice(&[key, key_suffix].concat()).ok()?;
     (!key.is_empty()).then(|| mac.chain_update(message))
 }
 
+/// Returns `fields` in `postcard`, followed by their HMAC. Each type of `fields` has its own `key_suffix`.
+pub(super) fn sign_message(
+    context: &Context,
+    key_suffix: &[u8],
+    fields: &impl Serialize,
+) -> Option<Bytes> {
+    let mut message = postcard::to_stdvec(fields).expect("a message is serializable");
+    let mac = compute_mac(&context.vote_key, key_suffix, &message)?;
+    message.extend(mac.finalize().into_bytes());
+    Some(message.into())
+}
+
+/// Returns the fields of `message`, if the node that they name has signed it.
+pub(super) fn verify_message<T: DeserializeOwned>(
+    context: &Context,
+    key_suffix: &[u8],
+    message: &[u8],
+    get_signer: impl Fn(&T) -> NodeId,
+) -> Option<T> {
+    let (fields, tag) = postcard::take_from_bytes(message).ok()?;
+    let key = context.peer_vote_keys.get(&get_signer(&fields))?;
+    let mac = compute_mac(key, key_suffix, &message[..message.len() - tag.len()])?;
+    mac.verify_slice(tag).is_ok().then_some(fields)
+}
+
 impl Replica {
-    /// Returns the current promise and log in `postcard`, followed by their HMAC.
+    /// Signs the current promise and log.
     pub(super) fn sign_vote(&self, context: &Context) -> Option<Bytes> {
         let fields = VoteFields {
             timeline: self.spec.id,
@@ -44,13 +70,18 @@ impl Replica {
             flush_lsn: self.acceptor.end_lsn,
             commit_lsn: self.acceptor.commit_lsn,
         };
-        let mut message = postcard::to_stdvec(&fields).expect("a vote is serializable");
-        message.extend(
-            compute_mac(&context.vote_key, &message)?
-                .finalize()
-                .into_bytes(),
-        );
-        Some(message.into())
+        sign_message(context, &[], &fields)
+    }
+
+    pub(super) fn is_current_peer(
+        &self,
+        context: &Context,
+        node: NodeId,
+        generation: Generation,
+    ) -> bool {
+        node != context.node
+            && self.spec.membership.contains(node)
+            && generation == context.get_generation(node)
     }
 
     /// Returns the voter and its state, if `vote` is from the current disk of a peer of this replica.
@@ -59,16 +90,11 @@ impl Replica {
         context: &Context,
         vote: &[u8],
     ) -> Option<(NodeId, Box<ReplicaState>)> {
-        let (fields, tag) = postcard::take_from_bytes::<VoteFields>(vote).ok()?;
+        let fields = verify_message(context, &[], vote, |it: &VoteFields| it.node)?;
         let (membership, node) = (&self.spec.membership, fields.node);
-        let mac = compute_mac(
-            context.peer_vote_keys.get(&node)?,
-            &vote[..vote.len() - tag.len()],
-        )?;
-        let is_valid = mac.verify_slice(tag).is_ok()
-            && (fields.timeline, fields.membership_version) == (self.spec.id, membership.version)
-            && membership.iter_peers(context.node).any(|peer| peer == node)
-            && fields.generation == context.get_generation(node);
+        let is_valid = (fields.timeline, fields.membership_version)
+            == (self.spec.id, membership.version)
+            && self.is_current_peer(context, node, fields.generation);
         let mut state = Box::new(ReplicaState {
             membership_version: fields.membership_version,
             promise: fields.promise,

@@ -1,6 +1,8 @@
 use bytes::Bytes;
 
 use super::fixture::*;
+use crate::Lsn;
+use crate::log_node::SessionId;
 use crate::protocol::{ReplyBody, RequestBody};
 use crate::{NodeId, Term};
 
@@ -36,4 +38,44 @@ fn only_an_unchanged_vote_of_a_peer_for_the_term_confirms_an_election() {
         assert!(!is_confirmed_by(changed.into()) && !is_confirmed_by(vote.slice(..index)));
     }
     assert!(is_confirmed_by(vote));
+}
+
+fn take_forwarded_message(cluster: &mut Cluster, session: SessionId, peer: NodeId) -> Bytes {
+    let mut replies = cluster.take_replies(session).into_iter().rev();
+    let message = replies.find_map(|reply| match reply {
+        ReplyBody::Forward(forward) if forward.peer == peer => Some(forward.message),
+        _ => None,
+    });
+    message.expect("the replica has a message for the peer")
+}
+
+#[test]
+fn forwarded_acknowledgement_counts_only_unaltered_and_for_the_same_content() {
+    for (peer_data, expected_lsn) in [(vec![0; 100], 100), (vec![0; 40], 40), (vec![1; 100], 0)] {
+        let mut cluster = Cluster::start();
+        let sessions = cluster.open_writer();
+        cluster.isolate_nodes(&NODES);
+        for (session, data) in sessions.into_iter().zip([vec![0; 100], peer_data]) {
+            let mut body = build_append();
+            if let RequestBody::Append(append) = &mut body {
+                (append.commit_lsn, append.data) = (Lsn(data.len() as u64), data.into());
+            }
+            cluster.send_request(session, body);
+        }
+        cluster.run_millis(500);
+        let request = take_forwarded_message(&mut cluster, sessions[0], NODES[1]);
+        cluster.send_request(sessions[1], RequestBody::Forwarded(request));
+        let answer = take_forwarded_message(&mut cluster, sessions[1], NODES[0]);
+        let mut send_answer = |message| {
+            cluster.send_request(sessions[0], RequestBody::Forwarded(message));
+            cluster.fetch_state(NODES[0], TIMELINE).progress.commit_lsn
+        };
+        for index in 0..answer.len() {
+            let mut altered = answer.to_vec();
+            altered[index] ^= 1;
+            assert_eq!(send_answer(altered.into()), Lsn(0));
+            assert_eq!(send_answer(answer.slice(..index)), Lsn(0));
+        }
+        assert_eq!(send_answer(answer), Lsn(expected_lsn));
+    }
 }

@@ -31,7 +31,7 @@ convert_variants! {
     RequestBody => log_request::Body {
         unit: ;
         tuple: Vote, Elected, Append, Subscribe, Unsubscribe, Credit, Recover, Read, Fetch, Lease,
-            Reserve, Uploaded, Flushed;
+            Reserve, Uploaded, Flushed, Forwarded;
         custom: [GetState] = [GetState(log_request::GetState { change: None })],
             [ResetWitness(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::ResetWitnessLsn(lsn)) })],
             [ReportLoss(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::LostLsn(lsn)) })],

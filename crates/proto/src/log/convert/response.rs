@@ -3,7 +3,7 @@
 use walbroker_core::catalog::ConsumerSpec;
 use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{
-    Alarm, AppendCredit, Fetched, Flushed, Heartbeat, LeaseReply, PeerStatus, ReadReply,
+    Alarm, AppendCredit, Fetched, Flushed, Forward, Heartbeat, LeaseReply, PeerStatus, ReadReply,
     ReplicaState, ReplyBody, Reserved, Response, StreamData, UploadLimit,
 };
 use walbroker_core::rules::Exclusion;
@@ -15,6 +15,7 @@ use crate::v1::{self, log_replica_state};
 convert_structs! {
     Heartbeat => log_response::Heartbeat { load, is_draining, incarnation, is_recovering, is_idle, upload_limit, accepts_flushed }
     PeerStatus => log_response::PeerStatus { stored_generation, responsive_nodes, silent_nodes, suspect_nodes, vote_key }
+    Forward => log_response::Forward { peer, message }
     Exclusion => v1::LogExclusion { node, generation, partner }
     UploadLimit => log_response::UploadLimit { backlog_bytes, upload_millis }
     Flushed => log_response::Flushed { term, flush_lsn, membership_version }
@@ -72,14 +73,14 @@ impl Convert<v1::LogResponse> for Response {
             Self::Generations(entries) => {
                 let generations = log_response::Generations {
                     entries: entries.into_wire(),
-                    peer_status: None,
+                    ..Default::default()
                 };
                 (None, Body::Generations(generations))
             }
             Self::PeerStatus(status) => {
                 let generations = log_response::Generations {
-                    entries: Vec::new(),
                     peer_status: Some(status.into_wire()),
+                    ..Default::default()
                 };
                 (None, Body::Generations(generations))
             }
@@ -99,6 +100,10 @@ impl Convert<v1::LogResponse> for Response {
             .body
             .ok_or(MalformedMessage::Missing("response body"))?
         {
+            Body::Generations(log_response::Generations {
+                forward: Some(inner),
+                ..
+            }) => ReplyBody::Forward(Convert::from_wire(inner)?),
             Body::Generations(inner) => {
                 return match inner.peer_status {
                     Some(status) => Convert::from_wire(status).map(Self::PeerStatus),
@@ -134,5 +139,9 @@ fn encode_reply(body: ReplyBody) -> Body {
         ReplyBody::Fetched(inner) => Body::Fetched(inner.into_wire()),
         ReplyBody::Lease(inner) => Body::Lease(inner.into_wire()),
         ReplyBody::Refused(inner) => Body::Refused(inner.into_wire()),
+        ReplyBody::Forward(inner) => Body::Generations(log_response::Generations {
+            forward: Some(inner.into_wire()),
+            ..Default::default()
+        }),
     }
 }
