@@ -17,4 +17,17 @@
 The writer's backlog then outlasts its timeout of 10 s, so a slow consumer would fail appends. The change also had no effect on 32 sessions, which committed
 20 MiB/s at every minimum, because each session's least grant is 128 KiB. A fix needs smaller grants, and a writer's backlog that follows the granted rate.
 
+**Failed attempt for many sessions.** They exceed the rate because each gets a minimum grant per round, and the node forgives a deficit above 200 ms.
+A change repaid the deficit of a whole round for up to 2 s, and granted credit to any session that had waited for 2 s. In the same fleet:
+
+| Sessions | Timelines of each | Record | MiB/s, before and after | Longest time without a commit on a timeline, before and after |
+|---|---|---|---|---|
+| 32 | 1 | 16 KiB | 20, 8 | 0.2 s, 1.3 s |
+| 100 | 1 | 16 KiB | 83, 14 | 0.2 s, 2.0 s |
+| 16 | 8 | 1 MiB | 80, 11 | 1.7 s, 13.3 s |
+| 32 | 64 | 64 KiB | 20, 8 | 6.4 s, 15.0 s |
+
+The last two exceed the writer's timeout, so the change replaced late delivery with failed appends, and was left out. A writer spends its credit on whole appends, one
+timeline at a time. It would have to split them, or not time out while it waits for credit, and the clients of 0.4.0 do neither.
+
 **Tests.** `known_issue_slow_consumer_slows_no_writer_below_8_mib_per_second`, `known_issue_many_sessions_exceed_the_rate_of_a_slow_consumer`.

@@ -1,15 +1,16 @@
-# Slow readers of trimmed log exceed the pipelining limit, and fail
+# Slow readers of trimmed log exceeded the pipelining limit, and failed
 
-**Status.** Open. No fix was tried.
+**Found by.** A model tester who reviewed the last fixes. 0.4.0 fails too.
 
-**Found by** a model tester (review of the last fixes).
+**Symptom.** 12 `timeline read` processes shared 10 Mbit/s, and read a trimmed range from a store with a latency of 50 ms. All failed, and nodes closed 78 sessions.
+After the fix, none failed and no session was closed.
 
-**Symptom.** 12 `timeline read` processes share 10 Mbit/s, and read a trimmed range. If a store request takes 20, 50 or 300 ms, all fail with "the peer ended the session". None fails with untrimmed log, without the delay, or with 8 readers. No data is lost.
+**Cause.** A session's backlog counted only active local reads, so it was dropped while all its reads waited for the store. Store reads were also exempt from their own
+limit. A session thus started its whole window within one round trip to the store, and the responses filled the account.
 
-**Version 0.4.0** has the failure too: 11 of 12 reads fail. An interim fix, which counted partial output as progress, had reduced that to between 0 and 3. The pipelining limit that replaced it does not cover trimmed log.
+**Fix.** A session has one backlog for local reads and one for store reads. Active store reads are exempt only from the limit of local ones.
 
-**Cause (by reading).** `SessionBacklog` in `read_queue.rs` counts only active local reads, so `release_backlogs` drops the backlog of a session whose reads all wait for the store. `exempt_bytes` also exempts store reads from the limit. A session thus starts its whole window within one store round trip. The responses fill the account, and `check_stall` closes the sessions, which reconnect and repeat it.
+**Cost.** One tenant pipelines 16 MiB of store reads on a node instead of 22. While those hang, a session that has a large one in progress starts no other store read.
+Throughput was not measured.
 
-**Untested lead.** Key the backlog by `(session, needs_store)`, and keep it while that key has active reads. Do not apply `exempt_bytes` to store reads.
-
-**Test.** `known_issue_reads_of_trimmed_log_exceed_the_pipelining_limit` shows the admission. The first of 12 sessions starts 22 store reads and the others none, against 16 and one each for local reads. It does not cover the closing of the sessions, which `known_issue_full_account_ends_a_slow_reader` shows.
+**Test.** `pipelining_limit_covers_reads_of_trimmed_log`.

@@ -15,6 +15,16 @@ pub(crate) struct TenantUsage {
 }
 
 impl TenantUsage {
+    /// Returns the size of a resource of which a lone tenant may take `share`.
+    pub(crate) fn compute_total(share: u64) -> u64 {
+        share + share / (REMAINDER_DIVISOR - 1)
+    }
+
+    /// Returns what all tenants hold.
+    pub(crate) fn get_used_units(&self) -> u64 {
+        self.total_count
+    }
+
     /// Returns how much more `tenant` may take of a resource of size `limit`.
     pub(crate) fn get_available_units(&self, tenant: TenantId, limit: u64) -> u64 {
         let own_count = self.counts.get(&tenant).copied().unwrap_or(0);

@@ -66,6 +66,10 @@ impl PendingRead {
     fn get_cost(&self) -> u64 {
         (self.range.end - self.range.start).max(MIN_READ_BYTES)
     }
+
+    fn get_flow_key(&self) -> FlowKey {
+        (self.session, self.store_owner.is_some())
+    }
 }
 
 /// A session, and whether its reads need the object store.
@@ -84,11 +88,11 @@ impl NodeUsage {
     }
 }
 
-/// A client's reads since it last had neither an active local read nor an unsent response.
+/// A client's reads of one [`FlowKey`] since it last had neither an active one nor an unsent response.
 #[derive(Debug, Default)]
 struct SessionBacklog {
     admitted_bytes: u64,
-    active_local_count: usize,
+    active_count: usize,
 }
 
 #[derive(Debug)]
@@ -111,7 +115,7 @@ pub(super) struct ReadQueue {
     node_usages: [NodeUsage; 2],
     /// The cost of each client's active reads of the object store.
     client_store_bytes: FxHashMap<MemoryOwner, u64>,
-    backlogs: FxHashMap<SessionId, SessionBacklog>,
+    backlogs: FxHashMap<FlowKey, SessionBacklog>,
     /// The memory of the responses that the driver has not taken.
     unsent_responses: Vec<Reservation>,
     unsent_bytes: u64,
@@ -155,7 +159,7 @@ impl ReadQueue {
                 _ => reads.push_back(read),
             };
         }
-        let key = (read.session, read.store_owner.is_some());
+        let key = read.get_flow_key();
         let queue = self.client_reads.dequeue_flow(key);
         let mut queue = queue.unwrap_or_else(|| SessionReads {
             owner,
@@ -194,13 +198,12 @@ impl ReadQueue {
                 usage.read_count += 1;
                 usage.byte_count += plan.get_byte_count();
             }
-        } else if let Some(owner) = read.store_owner {
-            *self.client_store_bytes.entry(owner).or_default() += read.get_cost();
         } else {
-            self.backlogs
-                .entry(read.session)
-                .or_default()
-                .active_local_count += 1;
+            let backlog = self.backlogs.entry(read.get_flow_key()).or_default();
+            backlog.active_count += 1;
+            if let Some(owner) = read.store_owner {
+                *self.client_store_bytes.entry(owner).or_default() += read.get_cost();
+            }
         }
         self.active_reads.insert(task, (read, plan));
     }
@@ -212,15 +215,16 @@ impl ReadQueue {
                 usage.read_count -= 1;
                 usage.byte_count -= plan.get_byte_count();
             }
-        } else if let Some(owner) = read.store_owner
-            && let Some(byte_count) = self.client_store_bytes.remove(&owner)
-            && byte_count > read.get_cost()
-        {
-            (self.client_store_bytes).insert(owner, byte_count - read.get_cost());
-        } else if read.store_owner.is_none()
-            && let Some(backlog) = self.backlogs.get_mut(&read.session)
-        {
-            backlog.active_local_count -= 1;
+        } else {
+            if let Some(backlog) = self.backlogs.get_mut(&read.get_flow_key()) {
+                backlog.active_count -= 1;
+            }
+            if let Some(owner) = read.store_owner
+                && let Some(byte_count) = self.client_store_bytes.remove(&owner)
+                && byte_count > read.get_cost()
+            {
+                (self.client_store_bytes).insert(owner, byte_count - read.get_cost());
+            }
         }
         Some((read, plan))
     }
@@ -239,8 +243,8 @@ impl ReadQueue {
     }
 
     pub(super) fn release_backlogs(&mut self, has_unsent_responses: impl Fn(SessionId) -> bool) {
-        self.backlogs.retain(|&session, backlog| {
-            backlog.active_local_count > 0 || has_unsent_responses(session)
+        self.backlogs.retain(|&(session, _), backlog| {
+            backlog.active_count > 0 || has_unsent_responses(session)
         });
     }
 
@@ -253,7 +257,7 @@ impl ReadQueue {
         let mut queues = self.client_reads.iter_after(None);
         let (position, reservation) = queues.find_map(|(position, queue)| {
             let (read, account) = (queue.reads.front()?, Account::Responses(queue.owner));
-            let is_pipelined = (self.backlogs.get(&read.session))
+            let is_pipelined = (self.backlogs.get(&read.get_flow_key()))
                 .is_some_and(|backlog| backlog.admitted_bytes >= GUARANTEED_SESSION_BYTES);
             let share = (queue.owner, read.store_owner, is_pipelined);
             if full_share.replace(share) == Some(share) {
@@ -264,7 +268,9 @@ impl ReadQueue {
                 return None;
             }
             // Reads that hang in the store must not serialize the local ones.
-            let exempt_bytes = self.client_store_bytes.get(&queue.owner).unwrap_or(&0);
+            let exempt_bytes = (self.client_store_bytes.get(&queue.owner))
+                .filter(|_| read.store_owner.is_none())
+                .unwrap_or(&0);
             if is_pipelined
                 && self.memory.get_used_bytes(account)
                     >= exempt_bytes + self.memory.get_limit(account) / PIPELINING_DIVISOR
@@ -284,7 +290,7 @@ impl ReadQueue {
         queue.charge_flow(key, tenant, reservation.get_size());
         queue.advance_time(Some(position).filter(|_| !queue.is_empty()));
         self.backlogs
-            .entry(read.session)
+            .entry(read.get_flow_key())
             .or_default()
             .admitted_bytes += reservation.get_size();
         read.reservation = Some(reservation);

@@ -91,11 +91,16 @@ impl Sessions {
         Some(session)
     }
 
-    /// Returns whether a client's next session is within `limit` and its tenant's share of that.
+    /// Returns whether a client may open a session. Beyond `limit`, a reserve keeps one tenant from
+    /// excluding other clients. Its size makes the share of a lone tenant equal to `limit`.
     pub(super) fn has_capacity(&self, role: SessionRole, limit: usize) -> bool {
-        let exceeds_share = matches!(role.into(), MemoryOwner::Tenant(tenant)
-            if self.tenant_sessions.get_available_units(tenant, limit as u64) == 0);
-        self.get_session_count() < limit && !exceeds_share
+        let (session_count, limit) = (self.get_session_count() as u64, limit as u64);
+        let (tenants, total_limit) = (&self.tenant_sessions, TenantUsage::compute_total(limit));
+        let is_within_share = match role.into() {
+            MemoryOwner::Tenant(tenant) => tenants.get_available_units(tenant, total_limit) > 0,
+            _ => session_count - tenants.get_used_units() < limit,
+        };
+        session_count < total_limit && is_within_share
     }
 
     pub(super) fn get_session_count(&self) -> usize {

@@ -395,19 +395,30 @@ fn tenant_limit_starves_none_of_many_sessions_or_timelines() {
 }
 
 #[test]
-fn known_issue_session_of_many_timelines_starves_another_at_a_tenant_limit() {
-    let mut fleet = start_fleet(std::iter::repeat_n((1, 0), 3000).chain([(1, 1)]));
-    limit_first_tenant(&mut fleet, 1 << 20);
-    fleet.record_bytes = 1 << 20;
-    assert!((0..3000).all(|index| fleet.append_record(index, 20_000)));
-    fleet.run_steps(4000, 3000..3001);
-    let start_bytes = fleet.sum_committed_bytes(3000..3001);
-    fleet.run_steps(10_000, 3000..3001);
-    let byte_count = fleet.sum_committed_bytes(3000..3001) - start_bytes;
-    assert!(
-        byte_count < 2 << 20,
-        "known issue no longer shows: the session commits {byte_count} bytes of its 5 MiB; remove it from the README and invert this test"
-    );
+fn session_of_many_timelines_shares_a_tenant_limit_with_others() {
+    for (timeline_count, other_count) in [(3000, 1), (3000, 3), (1000, 7)] {
+        let others = (1..=other_count).map(|writer| (1, writer));
+        let mut fleet = start_fleet(std::iter::repeat_n((1, 0), timeline_count).chain(others));
+        limit_first_tenant(&mut fleet, 1 << 20);
+        fleet.record_bytes = 1 << 20;
+        let record_bytes = 60_000_000 / timeline_count;
+        assert!((0..timeline_count).all(|index| fleet.append_record(index, record_bytes)));
+        let mut run_phase = |step_count| {
+            fleet.run_steps(step_count, timeline_count..timeline_count + other_count);
+            Vec::from_iter(fleet.timelines.iter().map(|it| it.committed_bytes))
+        };
+        let (start, end) = (run_phase(4000), run_phase(10_000));
+        let byte_counts = Vec::from_iter(end.iter().zip(start).map(|(end, start)| end - start));
+        let (own_bytes, other_bytes) = byte_counts.split_at(timeline_count);
+        let share_bytes = (10 << 20) / (other_count as u64 + 1);
+        let is_stopped =
+            |&index: &usize| own_bytes[index] == 0 && !fleet.is_committed(index..index + 1);
+        assert_eq!((0..timeline_count).filter(is_stopped).count(), 0);
+        assert!(
+            other_bytes.iter().all(|&bytes| bytes > share_bytes / 2),
+            "{timeline_count} timelines: expected {share_bytes} bytes each, got {other_bytes:?}"
+        );
+    }
 }
 
 fn fill_buffer_of_limited_tenant(fleet: &mut Fleet) {
@@ -548,9 +559,27 @@ fn idle_sessions_of_one_tenant_leave_sessions_to_the_others() {
             let is_opened = |&session: &SessionId| node.open_session(now, session, &hello).is_ok();
             get_ids(id.into()).take_while(is_opened).count()
         });
-        assert_eq!(session_counts, [14_336, 1792, 224]);
+        assert_eq!(session_counts, [16_384, 2048, 256]);
         ((1..=3).flat_map(get_ids)).for_each(|session| node.close_session(session));
     }
+}
+
+#[test]
+fn session_reserve_admits_an_administrator_only_beside_tenants() {
+    let mut fleet = start_fleet([(1, 0)]);
+    let (now, node) = (fleet.now, &mut fleet.nodes[0].state);
+    let get_ids = || (1 << 20..).take(40_000).map(SessionId);
+    let session_counts = [Some(TenantId(1)), None].map(|first_tenant| {
+        get_ids().for_each(|session| node.close_session(session));
+        let mut ids = get_ids();
+        [first_tenant, None].map(|tenant| {
+            let hello = build_hello(LOG_NODES[0], SessionRole::Client { tenant });
+            let is_opened = |&session: &SessionId| node.open_session(now, session, &hello).is_ok();
+            ids.by_ref().take_while(is_opened).count()
+        })
+    });
+    // The fleet has opened five sessions.
+    assert_eq!(session_counts, [[16_384, 2340 - 5], [16_384 - 5, 0]]);
 }
 
 #[test]
