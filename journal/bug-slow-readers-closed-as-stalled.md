@@ -14,6 +14,22 @@ its responses are sent. The stall check is that of 0.4.0. A read's error names t
 
 **Cost.** While half of the share is used, a session has one large read at a time. Throughput was not measured.
 
-**Open.** Each slow session still holds one response of 1 MiB, so over about 16 can fill the share: `known_issue_full_account_ends_a_slow_reader`.
-
 **Test.** `slow_sessions_leave_their_account_capacity_for_a_fast_one`.
+
+## More than 16 readers
+
+Each slow session still held one response of 1 MiB, so about 16 filled the share. In its last quarter, a response now has at most 128 KiB. Failed reads, in one run each unless a range is given:
+
+| Readers on one link | Before | After |
+|---|---|---|
+| 24 at 400 kbit/s each | 21 | 2 to 3, by the client's silence timeout, whose cause was not examined |
+| 24 at 800 kbit/s, of trimmed log | 2, and 49 closed sessions | 0, and none closed |
+| 14 at 12 Mbit/s, with the client of 0.4.0 | 11 | 0 |
+| 24 at 6 Mbit/s, with the client of 0.4.0 | 22 | 11 |
+
+**Cost.** In that quarter, a fast reader needs eight times the requests, and its pipelined reads of trimmed log get no read-ahead. A local read of 3 MB beside the 24 slow readers
+took about 80 ms instead of 30, on a busy machine.
+
+**Tests.** `short_responses_leave_capacity_beside_many_slow_sessions`, `disk_read_is_shortened_only_in_the_last_quarter_of_a_share`.
+
+**Open.** About 70 slow sessions still fill the share: `known_issue_full_account_ends_a_slow_reader`. The node must then close some, or serve no other reader of that tenant.

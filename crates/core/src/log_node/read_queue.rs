@@ -25,6 +25,8 @@ const MAX_UNSENT_BYTES: u64 = 4 << 20;
 const GUARANTEED_SESSION_BYTES: u64 = 256 << 10;
 /// Further reads get this fraction of their account's limit, so that slow sessions leave it capacity.
 const PIPELINING_DIVISOR: u64 = 3;
+/// The limit on a response in the last quarter of an account's share, since each slow session holds one.
+const SHORT_RESPONSE_BYTES: u64 = 128 << 10;
 
 /// The request that a read answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,6 +67,12 @@ pub(super) struct PendingRead {
 impl PendingRead {
     fn get_cost(&self) -> u64 {
         (self.range.end - self.range.start).max(MIN_READ_BYTES)
+    }
+
+    /// Returns the prefix of `range` for which memory is reserved.
+    pub(super) fn get_admitted_range(&self) -> Range<Lsn> {
+        let Range { start, end } = self.range;
+        start..(self.reservation.as_ref()).map_or(end, |it| end.min(start + it.get_size()))
     }
 
     fn get_flow_key(&self) -> FlowKey {
@@ -264,20 +272,25 @@ impl ReadQueue {
                 return None;
             }
             let store_bytes = (read.store_owner).and_then(|it| self.client_store_bytes.get(&it));
-            if store_bytes.is_some_and(|&bytes| bytes >= self.memory.get_limit(account) / 2) {
+            let limit = self.memory.get_limit(account);
+            if store_bytes.is_some_and(|&bytes| bytes >= limit / 2) {
                 return None;
             }
             // Reads that hang in the store must not serialize the local ones.
             let exempt_bytes = (self.client_store_bytes.get(&queue.owner))
                 .filter(|_| read.store_owner.is_none())
                 .unwrap_or(&0);
-            if is_pipelined
-                && self.memory.get_used_bytes(account)
-                    >= exempt_bytes + self.memory.get_limit(account) / PIPELINING_DIVISOR
-            {
+            let used_bytes = self.memory.get_used_bytes(account);
+            if is_pipelined && used_bytes >= exempt_bytes + limit / PIPELINING_DIVISOR {
                 return None;
             }
-            Some((position, self.memory.try_reserve(account, read.get_cost())?))
+            // The limit falls as the usage grows, and they meet at the share.
+            let share_bytes = used_bytes.midpoint(limit);
+            let byte_count = match used_bytes >= share_bytes / 4 * 3 {
+                true => read.get_cost().min(SHORT_RESPONSE_BYTES),
+                false => read.get_cost(),
+            };
+            Some((position, self.memory.try_reserve(account, byte_count)?))
         })?;
         drop(queues);
         let (_, key) = position;
@@ -292,7 +305,7 @@ impl ReadQueue {
         self.backlogs
             .entry(read.get_flow_key())
             .or_default()
-            .admitted_bytes += reservation.get_size();
+            .admitted_bytes += read.get_cost();
         read.reservation = Some(reservation);
         Some(read)
     }

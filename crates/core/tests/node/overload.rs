@@ -475,9 +475,9 @@ fn tenant_limit_holds_within_one_percent_and_spares_other_tenants() {
     assert!(fleet.is_committed(1..2));
 }
 
-/// Opens one session after another for each timeline index and read count. Returns the MiB that each
+/// Opens one session after another for each timeline index and read count. Returns the bytes that each
 /// is sent, while only those that are `is_reading` take their responses.
-fn measure_sent_mib<const COUNT: usize>(sessions: [(u64, usize, bool); COUNT]) -> [u64; COUNT] {
+fn measure_sent_bytes<const COUNT: usize>(sessions: [(u64, usize, bool); COUNT]) -> [u64; COUNT] {
     let mut fleet = start_fleet([(1, 0), (2, 0)]);
     assert!((0..2048).all(|index| fleet.append_record(index % 2, 1024)));
     fleet.run_steps(100, 0..0);
@@ -525,25 +525,42 @@ fn measure_sent_mib<const COUNT: usize>(sessions: [(u64, usize, bool); COUNT]) -
             });
         }
     }
-    sent_bytes.map(|byte_count| byte_count >> 20)
+    sent_bytes
+}
+
+fn measure_sent_mib<const COUNT: usize>(sessions: [(u64, usize, bool); COUNT]) -> [u64; COUNT] {
+    measure_sent_bytes(sessions).map(|byte_count| byte_count >> 20)
 }
 
 #[test]
 fn unread_responses_stop_the_pipelined_reads_of_only_their_tenant() {
     assert_eq!(measure_sent_mib([(0, 3000, false), (1, 5, false)]), [16, 5]);
-    let mut sessions = [(0, 30, false); 41];
-    sessions[40] = (1, 5, false);
-    let [slow_mib @ .., other_mib] = measure_sent_mib(sessions);
-    assert_eq!((slow_mib.iter().sum::<u64>(), other_mib), (32, 5));
+    let mut sessions = [(0, 30, false); 101];
+    sessions[100] = (1, 5, false);
+    let [slow_bytes @ .., other_bytes] = measure_sent_bytes(sessions);
+    assert_eq!(
+        (slow_bytes.iter().sum::<u64>(), other_bytes),
+        (32 << 20, 5 << 20)
+    );
+}
+
+#[test]
+fn short_responses_leave_capacity_beside_many_slow_sessions() {
+    let mut sessions = [(0, 30, false); 65];
+    sessions[64] = (0, 30, true);
+    let [slow_bytes @ .., fast_bytes] = measure_sent_bytes(sessions);
+    assert!(!slow_bytes.contains(&0), "{slow_bytes:?}");
+    assert_eq!(fast_bytes, 30 * (128 << 10));
 }
 
 #[test]
 fn slow_sessions_leave_their_account_capacity_for_a_fast_one() {
     let mut sessions = [(0, 30, false); 13];
     sessions[12] = (0, 30, true);
+    // From 24 MiB on, each response has 128 KiB.
     assert_eq!(
-        measure_sent_mib(sessions),
-        [16, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 30]
+        measure_sent_bytes(sessions).map(|byte_count| byte_count / (128 << 10)),
+        [128, 8, 8, 8, 8, 8, 8, 8, 8, 1, 1, 1, 30]
     );
 }
 

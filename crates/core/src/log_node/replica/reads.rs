@@ -86,7 +86,7 @@ impl Replica {
         if !is_local && context.sessions.get_session(read.session).is_none() {
             return;
         }
-        if let Some(data) = self.log.read_cached(context, read.range.clone()) {
+        if let Some(data) = self.log.read_cached(context, read.get_admitted_range()) {
             self.deliver_read(context, read, data);
             return self.advance_streams(context);
         }
@@ -103,7 +103,7 @@ impl Replica {
         }
         let (task, plan) = (
             TaskId(context.allocate_id()),
-            self.plan_read(read.range.clone()),
+            self.plan_read(read.get_admitted_range()),
         );
         context.actions.push_back(Action::Read {
             task,
@@ -126,12 +126,14 @@ impl Replica {
                     plan.get_byte_count(),
                     "the driver returned a partial read"
                 );
-                (context.observations).record_read_success(read.timeline, &read.range);
+                (context.observations).record_read_success(read.timeline, &plan.range);
                 self.deliver_read(context, read, data);
                 self.advance_streams(context);
             }
             // The bytes were trimmed or offloaded during the read, and are now elsewhere.
-            Err(_) if self.plan_read(read.range.clone()) != *plan => self.queue_read(context, read),
+            Err(_) if self.plan_read(read.get_admitted_range()) != *plan => {
+                self.queue_read(context, read)
+            }
             Err(error) => self.fail_read(context, &read, error),
         }
     }

@@ -11,12 +11,12 @@ use crate::{Lsn, StreamEpoch, Term};
 
 const TRIMMED_IDS: std::ops::Range<u128> = 2..300;
 const SEGMENT_BYTES: u64 = 16 << 20;
-const LOCAL_BYTES: u64 = 40 << 20;
+pub(super) const LOCAL_BYTES: u64 = 40 << 20;
 const NOW: Instant = Instant::ZERO;
 const SESSION: SessionId = SessionId(0);
 
 /// Only [`TIMELINE`] is on the disk.
-fn start_session(role: SessionRole) -> LogNode {
+pub(super) fn start_session(role: SessionRole) -> LogNode {
     let mut metadata = build_empty_metadata();
     let trimmed = TRIMMED_IDS.map(|id| (id.into(), SEGMENT_BYTES, SEGMENT_BYTES));
     let timelines = (trimmed.chain([(TIMELINE, 0, LOCAL_BYTES)])).map(|(timeline, start, end)| {
@@ -41,7 +41,7 @@ fn start_session(role: SessionRole) -> LogNode {
 }
 
 /// Returns the log bytes that the node sends in response.
-fn send_request(node: &mut LogNode, timeline: TimelineId, body: RequestBody) -> u64 {
+pub(super) fn send_request(node: &mut LogNode, timeline: TimelineId, body: RequestBody) -> u64 {
     node.handle_requests(NOW, SESSION, vec![Request { timeline, body }]);
     let mut byte_count = 0;
     loop {

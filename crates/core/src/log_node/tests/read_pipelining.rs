@@ -1,8 +1,11 @@
 //! The limit on the pipelined reads of slow sessions.
 
-use crate::flow::MemoryOwner;
+use super::fixture::TIMELINE;
+use super::hung_store::{LOCAL_BYTES, send_request, start_session};
+use crate::flow::{Account, MemoryOwner};
 use crate::log_node::read_queue::{PendingRead, ReadPurpose, ReadQueue};
 use crate::log_node::{ReadPlan, SessionId, TaskId};
+use crate::protocol::{Read, RequestBody, SessionRole};
 use crate::{Lsn, TenantId, TimelineId};
 
 /// 12 sessions of one tenant request 30 reads of 1 MiB, one session after another, and no read
@@ -48,4 +51,20 @@ fn pipelining_limit_covers_reads_of_trimmed_log() {
     // The store reads of one tenant stop at 22 MiB.
     let expected = [16, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0];
     assert_eq!(count_started_reads(true), expected);
+}
+
+#[test]
+fn disk_read_is_shortened_only_in_the_last_quarter_of_a_share() {
+    let response_bytes = [23 << 20, 24 << 20].map(|used_bytes| {
+        let mut node = start_session(SessionRole::Client { tenant: None });
+        let account = Account::Responses(MemoryOwner::Operator);
+        let _reservation = node.context.reads.memory.try_reserve(account, used_bytes);
+        let read = Read {
+            request_id: 1,
+            lsn: Lsn(LOCAL_BYTES / 2),
+            max_bytes: 1 << 20,
+        };
+        send_request(&mut node, TIMELINE, RequestBody::Read(read))
+    });
+    assert_eq!(response_bytes, [1 << 20, 128 << 10]);
 }
