@@ -4,5 +4,5 @@
 - **Symptom.** An excluded node returned while the store and one peer were down. `timeline status` reported `no_quorum`, but `status` did not.
 - **Cause.** The node stopped reporting its exclusion once it had raised its epoch, although its replicas still refused to vote.
 - **Fix.** It reports the exclusion until the catalog or every node that shares a timeline with it has admitted it.
-- **Cost.** The flag covers the whole node. During that wait, a timeline whose peers had both admitted it is reported as `no_quorum` if one of them then fails too.
+- **Regression.** At first the flag [covered the whole node](bug-false-no-quorum-during-readmission.md).
 - **Test.** `returned_node_reports_its_exclusion_until_both_peers_have_admitted_it`.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::correlation::{diagnose_links, find_unconsumed_timelines};
 use super::process::diagnose_verification;
+use super::report::is_replica_excluded;
 use super::timeline::{count_unknown_replicas, find_quorum_cause};
 use super::{Cause, Diagnosis, Finding, HealthBoard, Probe, Roster, RosterEntry};
 use crate::broker::{NodeView, TimelineView};
@@ -78,8 +79,9 @@ pub struct FleetHealth {
     /// From the nodes' reports, for the broker's census.
     #[serde(skip)]
     moves: BTreeMap<TimelineId, Membership>,
+    /// Each with its unconfirmed peers.
     #[serde(skip)]
-    excluded_nodes: BTreeSet<NodeId>,
+    excluded_nodes: BTreeMap<NodeId, Vec<NodeId>>,
 }
 
 /// Diagnoses each node. The caller completes the result with [`FleetHealth::start_census`].
@@ -172,7 +174,8 @@ pub fn diagnose_fleet(observation: FleetObservation) -> FleetHealth {
             .collect(),
         moves: moves.into_iter().collect(),
         excluded_nodes: (board.iter_current_reports(now))
-            .filter_map(|report| report.is_excluded.then_some(report.node))
+            .filter(|report| report.is_excluded)
+            .map(|report| (report.node, report.unconfirmed_peers.clone()))
             .collect(),
     };
     health.add_node_findings(diagnose_links(now, board, &health.nodes));
@@ -239,6 +242,7 @@ fn diagnose_load(load: Option<NodeLoad>) -> Vec<Finding> {
 #[derive(Clone, Debug, Default)]
 pub struct QuorumCensus {
     unavailable_nodes: BTreeSet<NodeId>,
+    excluded_nodes: BTreeMap<NodeId, Vec<NodeId>>,
     unavailable_rack_count: usize,
     moves: BTreeMap<TimelineId, Membership>,
     reported_count: u64,
@@ -257,13 +261,21 @@ impl QuorumCensus {
         }
         self.reported_count += 1;
         let unknown_count = count_unknown_replicas(report_count, self.unavailable_rack_count);
-        let available = replicas.filter(|report| !self.unavailable_nodes.contains(&report.node));
+        let list_members = || match self.moves.get(&view.timeline) {
+            Some(membership) => Vec::from_iter(membership.iter_nodes()),
+            None => Vec::from_iter(replicas.clone().map(|report| report.node)),
+        };
+        let is_available = |node| {
+            !self.unavailable_nodes.contains(&node)
+                && !(self.excluded_nodes.get(&node))
+                    .is_some_and(|peers| is_replica_excluded(peers, &list_members()))
+        };
+        let available = replicas.clone().filter(|report| is_available(report.node));
         let has_quorum = |count: usize| count + unknown_count > REPLICA_COUNT / 2;
         let verified = available.clone().filter(|it| it.progress.is_verified);
         let cause = match self.moves.get(&view.timeline) {
             None => find_quorum_cause(has_quorum(available.count()), has_quorum(verified.count())),
             Some(membership) => {
-                let is_available = |node| !self.unavailable_nodes.contains(&node);
                 let is_unverified = |node| {
                     (available.clone()).any(|it| it.node == node && !it.progress.is_verified)
                 };
@@ -293,7 +305,7 @@ impl FleetHealth {
             nodes: Vec::new(),
             store_name_hashes: BTreeSet::new(),
             moves: BTreeMap::new(),
-            excluded_nodes: BTreeSet::new(),
+            excluded_nodes: BTreeMap::new(),
         }
     }
 
@@ -335,16 +347,17 @@ impl FleetHealth {
     /// Returns a census for the caller to feed and pass to [`Self::finish_census`]. A timeline has
     /// one replica per rack in each of its sets, so none is needed while at most one rack is impaired.
     pub fn start_census(&self) -> Option<QuorumCensus> {
-        let is_unavailable =
-            |node: &&NodeHealth| node.is_unavailable() || self.excluded_nodes.contains(&node.id);
         let impaired_rack_count = self.count_racks(|node| {
-            is_unavailable(node) || node.diagnosis.find_cause(Cause::Unverified).is_some()
+            node.is_unavailable()
+                || self.excluded_nodes.contains_key(&node.id)
+                || node.diagnosis.find_cause(Cause::Unverified).is_some()
         });
         (impaired_rack_count > 1).then(|| QuorumCensus {
-            unavailable_nodes: (self.iter_log_nodes().filter(is_unavailable))
+            unavailable_nodes: (self.iter_log_nodes().filter(|node| node.is_unavailable()))
                 .map(|node| node.id)
                 .collect(),
             unavailable_rack_count: self.count_unavailable_racks(),
+            excluded_nodes: self.excluded_nodes.clone(),
             moves: self.moves.clone(),
             ..QuorumCensus::default()
         })

@@ -65,9 +65,10 @@ pub struct LogNodeFacts {
     /// Those of the requested timelines.
     pub replicas: Vec<ReplicaDetail>,
     pub tails: Option<Vec<super::TailReference>>,
-    /// See [`super::NodeReport`] for these five.
+    /// See [`super::NodeReport`] for these six.
     pub uncompared_timelines: Vec<TimelineId>,
     pub is_excluded: bool,
+    pub unconfirmed_peers: Vec<NodeId>,
     pub silent_peers: Vec<NodeId>,
     pub moves: BTreeMap<TimelineId, Membership>,
     /// All of them, not a sample.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::Finding;
+use super::timeline::REPLICA_COUNT;
 use crate::catalog::{Catalog, CatalogScope, NodeSpec, NodeState, TimelineSpec};
 use crate::progress::NodeRole;
 use crate::storage::TailId;
@@ -47,6 +48,9 @@ pub struct NodeReport {
     pub uncompared_timelines: BTreeSet<TimelineId>,
     /// Whether a log node knows that it is excluded, or has replicas that await readmission.
     pub is_excluded: bool,
+    /// The peers that have yet to readmit a returned node. Unless it is empty, `is_excluded` applies
+    /// only to their timelines.
+    pub unconfirmed_peers: Vec<NodeId>,
     /// The log nodes that share a timeline with this one, and whose sessions with it are silent.
     pub silent_peers: Vec<NodeId>,
     /// A bounded number of the node's replica moves that include a peer which does not respond.
@@ -62,6 +66,13 @@ pub struct TailReference {
     pub tail: TailId,
     pub payload_bytes: u64,
     pub timelines: BTreeSet<TimelineId>,
+}
+
+/// Returns whether [`NodeReport::is_excluded`] applies to a timeline of which `members` are known.
+pub(super) fn is_replica_excluded(unconfirmed_peers: &[NodeId], members: &[NodeId]) -> bool {
+    unconfirmed_peers.is_empty()
+        || members.len() < REPLICA_COUNT
+        || members.iter().any(|node| unconfirmed_peers.contains(node))
 }
 
 fn count_timelines(catalog: &Catalog) -> Option<u64> {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::activities::Activities;
 use super::fleet::stops_node;
+use super::report::is_replica_excluded;
 use super::{
     Blockers, Cause, Diagnosis, Finding, FleetHealth, HealthBoard, HealthState, NodeReport,
 };
@@ -14,7 +15,7 @@ use crate::catalog::TimelineSpec;
 use crate::progress::{LeasePromise, NodeRole, Progress};
 use crate::{Instant, Lsn, Membership, NodeId, Replacement, StreamEpoch, Term, TimelineId};
 
-const REPLICA_COUNT: usize = 3;
+pub(super) const REPLICA_COUNT: usize = 3;
 
 /// The causes that a node's report sums over its timelines. Each timeline has its own finding.
 const REPLICA_CAUSES: [Cause; 8] = [
@@ -181,11 +182,12 @@ fn diagnose_quorum(observation: &TimelineObservation) -> Option<Finding> {
 }
 
 impl ReplicaObservation {
-    /// Adds what the `report` of the replica's node says about `timeline`.
-    pub fn add_report(&mut self, report: &NodeReport, timeline: TimelineId) {
+    /// Adds what the `report` of the replica's node says about `timeline`, which has `members`.
+    pub fn add_report(&mut self, report: &NodeReport, timeline: TimelineId, members: &[NodeId]) {
         self.own_findings = report.list_timeline_findings(timeline);
         self.is_unconsumed = Some(report.unconsumed_timelines.contains_key(&timeline));
-        self.is_excluded |= report.is_excluded;
+        self.is_excluded |=
+            report.is_excluded && is_replica_excluded(&report.unconfirmed_peers, members);
     }
 
     pub(super) fn is_unavailable(&self) -> bool {
@@ -250,6 +252,7 @@ impl TimelineObservation {
         observation.applied_lsn =
             consumer.and_then(|(is_current, lsn, _)| is_current.then_some(lsn));
         let mut consumer_node = consumer.map(|(.., node)| node);
+        let reporting_nodes = Vec::from_iter(observation.replicas.keys().copied());
         // A page server describes the timeline too, so its members are known while all are down.
         for report in board.iter_current_reports(now) {
             let detail = report
@@ -257,7 +260,12 @@ impl TimelineObservation {
                 .iter()
                 .find(|it| it.spec.id == view.timeline);
             if let Some(replica) = observation.replicas.get_mut(&report.node) {
-                replica.add_report(report, view.timeline);
+                let members = detail.map(|it| Vec::from_iter(it.spec.membership.iter_nodes()));
+                replica.add_report(
+                    report,
+                    view.timeline,
+                    members.as_ref().unwrap_or(&reporting_nodes),
+                );
                 replica.stream = detail.map(|it| (it.stream_epoch, it.is_streaming));
             }
             let known_version = observation.spec.map(|spec| spec.membership.version);

@@ -63,6 +63,7 @@ impl LogNode {
                 .find_rate_refusal(context)?;
             Some((timeline, Cause::RateLimited, refusal.to_string()))
         }));
+        let unconfirmed_peers = context.list_unconfirmed_peers();
         LogNodeFacts {
             load: statistics.load,
             configured_budget_bytes: statistics.load.disk_budget_bytes,
@@ -77,7 +78,8 @@ impl LogNode {
                 .collect(),
             tails: None,
             uncompared_timelines: Vec::new(),
-            is_excluded: context.is_awaiting_admission(),
+            is_excluded: context.is_excluded() || !unconfirmed_peers.is_empty(),
+            unconfirmed_peers,
             silent_peers: self.list_silent_peers(now),
             moves: (observations.moving_timelines.iter())
                 .filter_map(|&timeline| Some((timeline, self.get_membership(timeline)?)))

@@ -210,6 +210,7 @@ impl HealthMonitor {
             (report.tails, report.is_excluded) = (node.tails.take(), node.is_excluded);
             report.replicas = std::mem::take(&mut node.replicas);
             report.uncompared_timelines = node.uncompared_timelines.drain(..).collect();
+            report.unconfirmed_peers = std::mem::take(&mut node.unconfirmed_peers);
             report.silent_peers = std::mem::take(&mut node.silent_peers);
             report.moves = std::mem::take(&mut node.moves);
             let unconsumed = &node.unconsumed_timelines;

@@ -94,7 +94,8 @@ pub(super) async fn inspect_timeline(
             ..ReplicaObservation::default()
         };
         if let NodeContact::Reported(report) = &contact {
-            replica.add_report(report, spec.id);
+            let members = Vec::from_iter(spec.membership.iter_nodes());
+            replica.add_report(report, spec.id, &members);
         }
         // A tenant's report from a node of version 0.4.0 has no alarms.
         let own_findings = &mut replica.own_findings;

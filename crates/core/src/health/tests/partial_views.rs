@@ -109,29 +109,22 @@ fn running_node_that_is_excluded_counts_toward_no_quorum() {
 }
 
 #[test]
-fn known_issue_admitted_replica_of_a_returning_node_counts_as_excluded() {
-    let mut observation = create_observation(0, 0, 0);
-    observation
-        .replicas
-        .get_mut(&MEMBERS[0])
-        .unwrap()
-        .is_excluded = true;
-    let lost_quorums = [false, true].map(|is_excluded| {
-        let report = NodeReport {
-            is_excluded,
-            ..NodeReport::default()
-        };
-        let answering_replica = observation.replicas.get_mut(&MEMBERS[1]).unwrap();
-        answering_replica.add_report(&report, observation.spec.unwrap().id);
-        diagnose_timeline(&observation)
-            .diagnosis
-            .find_cause(Cause::NoQuorum)
-            .is_some()
-    });
-    assert!(
-        lost_quorums == [false, true],
-        "known issue no longer shows: the replica's own answer counts; remove it from the README and invert this test"
-    );
+fn replica_of_a_returning_node_counts_once_its_own_peers_have_admitted_it() {
+    let reports = [(1, false), (2, false), (3, true)];
+    // With two reports, the unknown third member may be the unconfirmed peer.
+    for (peer, report_count, has_quorum) in [(9, 3, true), (3, 3, false), (9, 2, false)] {
+        let mut state = diagnose_reports(&[1, 2], |id, report| {
+            if id == 2 {
+                (report.is_excluded, report.unconfirmed_peers) = (true, vec![NodeId(peer)]);
+            }
+        });
+        let (mut census, reports) = (state.1.start_census().unwrap(), &reports[..report_count]);
+        census.add_timeline(&create_view(reports));
+        state.1.finish_census(census);
+        assert_eq!(state.1.no_quorum_count, u64::from(!has_quorum));
+        let diagnosis = diagnose_view(&state, reports).diagnosis;
+        assert_eq!(diagnosis.find_cause(Cause::NoQuorum).is_none(), has_quorum);
+    }
 }
 
 #[test]

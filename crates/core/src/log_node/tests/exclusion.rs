@@ -194,7 +194,9 @@ fn returned_node_reports_its_exclusion_until_both_peers_have_admitted_it() {
         cluster.run_millis(15_000);
         let node = &cluster.nodes[ABSENT.0 as usize];
         assert!(!node.context.is_excluded());
-        assert_eq!(node.inspect_health(cluster.now, &[]).is_excluded, expected);
+        let facts = node.inspect_health(cluster.now, &[]);
+        assert_eq!(facts.is_excluded, expected);
+        assert_eq!(facts.unconfirmed_peers, isolated_nodes);
     }
 }
 
