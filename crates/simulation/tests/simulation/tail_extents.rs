@@ -112,3 +112,27 @@ fn known_issue_range_that_every_replica_has_lost_blocks_a_move() {
         "known issue no longer shows: a move ends despite a lost extent; remove it from the README and invert this test"
     );
 }
+
+#[test]
+fn joining_replica_awaits_its_offloads_unless_commits_need_it() {
+    for is_needed in [false, true] {
+        let mut simulation = start_scenario(0);
+        let end_lsn = simulation.commit_bytes(950);
+        simulation.set_node_disk_budget(SPARE_NODE, 1000);
+        if is_needed {
+            simulation.add_fault(Fault::Isolation(MEMBERS[1]));
+        }
+        simulation.run_seconds(5);
+        let latency = StoreFault::Latency(Duration::from_millis(500));
+        simulation.add_fault(Fault::Store(SPARE_NODE, latency));
+        simulation.begin_move(MEMBERS[0]);
+        let max_bytes = std::cell::Cell::new(0);
+        simulation.wait_until(30, |simulation| {
+            let range = simulation.get_disk_range(SPARE_NODE, TIMELINE);
+            max_bytes.set(max_bytes.get().max(range.end - range.start));
+            range.end == end_lsn
+        });
+        assert_eq!(max_bytes.get() > 750, is_needed, "{max_bytes:?}");
+        simulation.check_recovery();
+    }
+}

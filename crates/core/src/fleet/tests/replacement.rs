@@ -263,20 +263,6 @@ fn checkpointed_bytes_of_an_incomplete_segment_need_no_space() {
 }
 
 #[test]
-fn known_issue_replacement_copies_more_than_the_joining_node_has_free() {
-    let mut outage = DegradedFleet::new(u64::MAX);
-    outage.load.disk_budget_bytes = 1000;
-    for timeline in outage.list_dead_replicas() {
-        outage.fleet.set_log_size(timeline, 950, 950);
-    }
-    outage.run_seconds(30);
-    assert!(
-        outage.get_begun_count() > 0,
-        "known issue no longer shows: no such copy begins; remove it from the README and invert this test"
-    );
-}
-
-#[test]
 fn no_replica_moves_to_another_excluded_node() {
     for node in (0..6).map(NodeId).filter(|&node| node != DRAINED) {
         let mut outage = DegradedFleet::new(5 * RETAINED_BYTES);

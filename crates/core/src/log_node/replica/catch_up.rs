@@ -100,9 +100,13 @@ impl Replica {
         // The tail of a single peer may be one that this replica's limits have refused.
         let acknowledged_lsn =
             (self.spec.membership).get_quorum_value(|node| self.quorum.get_flush_lsn(node));
+        let available_bytes = match self.is_copy_paused(context) {
+            true => 0,
+            false => self.get_available_bytes(context),
+        };
         let max_bytes = (self.get_lag_bytes().saturating_add(FETCH_SLACK_BYTES))
             .max(acknowledged_lsn - self.acceptor.end_lsn)
-            .min(self.get_available_bytes(context))
+            .min(available_bytes)
             .saturating_add(self.acceptor.end_lsn - end_lsn)
             .min(MAX_CHUNK_BYTES as u64);
         Fetch {

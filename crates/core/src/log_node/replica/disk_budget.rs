@@ -1,5 +1,7 @@
 //! The replica's share of the disk budget.
 
+use std::ops::Range;
+
 use super::Replica;
 use crate::Lsn;
 use crate::coverage::mark_branch;
@@ -21,6 +23,24 @@ impl Replica {
         self.get_retention_limit(context, 0)
             .saturating_sub(self.get_retained_bytes())
             / 8
+    }
+
+    /// Returns whether a joining replica's copy waits for the offload of the bytes that it has, because
+    /// it would take the space of the node's writers. It never waits while commits may need it.
+    pub(super) fn is_copy_paused(&self, context: &Context) -> bool {
+        let (usage, membership) = (context.disk_usage, &self.spec.membership);
+        // The largest tails are offloaded first, so at most 31 others precede this one.
+        let is_large = |range: Range<Lsn>| range.end - range.start >= usage.budget_bytes / 32;
+        usage.used_bytes > usage.budget_bytes / 16 * 9
+            && !self.is_verified()
+            && (membership.replacement).is_some_and(|it| it.joining == context.node)
+            && context.offloads.is_advancing(context.now)
+            && membership.has_quorum(|node| node != context.node && context.is_peer_alive(node))
+            && self
+                .get_offloadable_range(context, false)
+                .is_some_and(|range| {
+                    self.is_offload_worthwhile(context, range.end - range.start) && is_large(range)
+                })
     }
 
     /// Returns whether an extent of `byte_count` is the first of its segment, or frees a useful part
