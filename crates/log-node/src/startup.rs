@@ -91,6 +91,11 @@ pub(crate) async fn recover_node(
         None => open_disk(settings, cluster).await?,
     };
     let mut verification = DiskVerification::from(&recovery.verification);
+    if verification == DiskVerification::Rebooted && guard.is_disk_outdated().await {
+        tracing::warn!("data_directory is an old copy, because it had saved a later write counter");
+        store.mark_damaged()?;
+        verification = DiskVerification::Damaged;
+    }
     let registered_address = (catalog.get_catalog().get_node(id)).map(|spec| spec.address.clone());
     let flag_path = get_cache_directory(settings).join(UNCONFIRMED_FLAG_NAME);
     let mut is_catalog_unconfirmed = flag_path.try_exists()?;

@@ -13,7 +13,7 @@ use crate::blocking::run_blocking;
 use crate::catalog::replace_file;
 use crate::directory::sync_ancestors;
 use crate::envelope::Envelope;
-use crate::{StoreError, StoreSettings};
+use crate::{SavedCounter, StoreError, StoreSettings};
 
 const ENVELOPE: Envelope = Envelope {
     magic: *b"WBSH",
@@ -35,12 +35,17 @@ struct Record {
     /// Stored after the other fields, where version 0.4.0 ignores it.
     #[serde(skip)]
     expected_segment: Option<(TimelineId, SegmentIndex)>,
+    /// See [`SavedCounter`]. It is stored after `expected_segment`.
+    #[serde(skip)]
+    sequence_id: Option<u64>,
 }
 
 fn decode_record(content: &[u8]) -> Result<Record, StoreError> {
     let (record, rest) = ENVELOPE.decode_prefix(FILE_NAME, content)?;
+    let (expected_segment, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
     Ok(Record {
-        expected_segment: postcard::from_bytes(rest).unwrap_or_default(),
+        expected_segment,
+        sequence_id: postcard::from_bytes(rest).unwrap_or_default(),
         ..record
     })
 }
@@ -101,6 +106,14 @@ impl HistoryFile {
         Some(self.record.write_counter).filter(|&counter| counter > 0)
     }
 
+    /// Returns `None` until this release has saved a write counter.
+    pub fn get_saved_counter(&self) -> Option<SavedCounter> {
+        Some(SavedCounter {
+            sequence_id: self.record.sequence_id?,
+            counter: self.get_write_counter()?,
+        })
+    }
+
     /// Returns the end of the chain after the last recovery of the store from this disk. It
     /// replaces any lower position in the log.
     pub fn get_recovered_position(&self) -> Option<CatalogPosition> {
@@ -133,14 +146,16 @@ impl HistoryFile {
         self.sync_directory().await
     }
 
-    /// A power loss may leave an earlier value.
+    /// Durably sets [`Self::get_saved_counter`].
     pub async fn save_write_counter(&mut self, write_counter: u64) -> Result<(), StoreError> {
         self.save_record(Record {
             write_counter,
             settings_hash: Some(self.settings_hash),
+            sequence_id: Some(self.record.sequence_id.unwrap_or_else(rand::random)),
             ..self.record
         })
-        .await
+        .await?;
+        self.sync_directory().await
     }
 
     /// Durably ties the disk to the recovered store, which lacks the node's write counter.
@@ -150,6 +165,7 @@ impl HistoryFile {
             settings_hash: Some(self.settings_hash),
             recovered_position: Some(position),
             expected_segment: None,
+            sequence_id: None,
         })
         .await?;
         self.sync_directory().await
@@ -170,7 +186,7 @@ impl HistoryFile {
             run_blocking(move || {
                 replace_file(
                     &path,
-                    &ENVELOPE.encode_value(&(record, record.expected_segment)),
+                    &ENVELOPE.encode_value(&(record, record.expected_segment, record.sequence_id)),
                 )
                 .map_err(|cause| StoreError::Io { path, cause })
             })

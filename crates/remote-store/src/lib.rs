@@ -76,3 +76,4 @@ pub use tail_index::{
     read_initial_extents, read_tail_substitution, write_initial_extents, write_tail_substitution,
 };
 pub use walbroker_core::catalog::CatalogScope;
+pub use write_counter::SavedCounter;

@@ -2,6 +2,7 @@
 //! deletion, whose cost would grow on a versioned bucket.
 
 use object_store::PutOptions;
+use serde::{Deserialize, Serialize};
 use walbroker_core::NodeId;
 use walbroker_core::store_verification::COUNTER_SLOT_COUNT;
 
@@ -11,10 +12,22 @@ use crate::retry::retry_corrupt_read;
 use crate::{ObjectReference, RemoteStore, StoreError};
 
 /// The body is the counter and a random nonce, which tells the write from that of a cloned node.
+/// An optional [`SavedCounter`] follows, which version 0.4.0 omits and ignores.
 const ENVELOPE: Envelope = Envelope {
     magic: *b"WBWC",
     version: 1,
 };
+
+/// How many slots may prove that a disk is old. A process's first write has no [`SavedCounter`].
+const INSPECTED_SLOT_COUNT: u64 = 4;
+
+/// A counter that is durable in a data directory, which can thus never have a lower one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedCounter {
+    /// Chosen at random whenever a data directory begins to count, as after a recovery of the store.
+    pub sequence_id: u64,
+    pub counter: u64,
+}
 
 fn format_counter_key(node: NodeId, counter: u64) -> String {
     let slot = counter % COUNTER_SLOT_COUNT;
@@ -28,12 +41,42 @@ impl RemoteStore {
         node: NodeId,
         counter: u64,
     ) -> Result<Option<u64>, StoreError> {
+        Ok(self.read_slot(node, counter).await?.map(|slot| slot.0))
+    }
+
+    /// Returns whether the data directory of `node` had saved a later counter than `saved`, which it
+    /// has now. It was then restored from a copy.
+    pub async fn has_later_saved_counter(
+        &self,
+        node: NodeId,
+        saved: SavedCounter,
+    ) -> Result<bool, StoreError> {
+        // The write of the next counter names `saved` itself.
+        let reads = (0..INSPECTED_SLOT_COUNT).map(async |index| {
+            match self.read_slot(node, saved.counter + 2 + index).await {
+                Err(StoreError::Corrupt { .. }) => Ok(None),
+                result => result,
+            }
+        });
+        let slots = futures::future::try_join_all(reads).await?;
+        Ok((slots.into_iter().filter_map(|slot| slot?.1))
+            .any(|it| it.sequence_id == saved.sequence_id && it.counter > saved.counter))
+    }
+
+    async fn read_slot(
+        &self,
+        node: NodeId,
+        counter: u64,
+    ) -> Result<Option<(u64, Option<SavedCounter>)>, StoreError> {
         let key = format_counter_key(node, counter);
+        let decode_slot = |content: bytes::Bytes| {
+            let ((counter, _nonce), rest) =
+                ENVELOPE.decode_prefix::<(u64, [u8; 8])>(&key, &content)?;
+            Ok((counter, postcard::from_bytes(rest).unwrap_or_default()))
+        };
         retry_corrupt_read(|| async {
             let content = self.read_object(&key).await?;
-            content
-                .map(|content| ENVELOPE.decode_value(&key, &content))
-                .transpose()
+            content.map(decode_slot).transpose()
         })
         .await
     }
@@ -78,13 +121,65 @@ impl RemoteStore {
         &self,
         node: NodeId,
         counter: u64,
+        saved: Option<SavedCounter>,
     ) -> Result<ObjectReference, StoreError> {
         self.confirm_cluster().await?;
-        let data = ENVELOPE.encode_value(&(counter, rand::random::<[u8; 8]>()));
+        let data = ENVELOPE.encode_value(&(counter, rand::random::<[u8; 8]>(), saved));
         let object = ObjectReference::from_trailer(format_counter_key(node, counter), &data);
         self.send_put(&object.key, data, PutOptions::default())
             .await?;
         self.sync_directory_entries(&object.key).await?;
         Ok(object)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{StoreSettings, initialize_cluster};
+
+    #[tokio::test]
+    async fn only_a_later_saved_counter_of_the_same_sequence_proves_an_old_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = RemoteStore::open(&StoreSettings::from_directory(&directory)).unwrap();
+        initialize_cluster(&store).await.unwrap();
+        let build_saved = |sequence_id, counter| SavedCounter {
+            sequence_id,
+            counter,
+        };
+        let is_outdated = async || {
+            store
+                .has_later_saved_counter(NodeId(1), build_saved(7, 10))
+                .await
+                .unwrap()
+        };
+        // The format of version 0.4.0.
+        let (key, data) = (
+            format_counter_key(NodeId(1), 12),
+            ENVELOPE.encode_value(&(12u64, [1u8; 8])),
+        );
+        store
+            .send_put(&key, data, PutOptions::default())
+            .await
+            .unwrap();
+        assert_eq!(store.read_counter(NodeId(1), 12).await.unwrap(), Some(12));
+        assert!(!is_outdated().await);
+        for (counter, saved, expected) in [
+            // A full disk has failed to save counter 11.
+            (12, build_saved(7, 10), false),
+            (12, build_saved(8, 11), false),
+            (12, build_saved(7, 11), true),
+            (
+                12 + COUNTER_SLOT_COUNT,
+                build_saved(7, 11 + COUNTER_SLOT_COUNT),
+                true,
+            ),
+        ] {
+            store
+                .write_counter(NodeId(1), counter, Some(saved))
+                .await
+                .unwrap();
+            assert_eq!(is_outdated().await, expected, "{saved:?}");
+        }
     }
 }

@@ -30,8 +30,8 @@ pub(crate) enum NodeCommand {
         /// acknowledged bytes if one of their disks was restored from an old copy
         #[arg(long)]
         declare_disk_lost: bool,
-        /// Also let replicas continue whose disk is empty or corrupt, or has a torn last write. This
-        /// loses the acknowledged bytes that only such a disk and the lost one held
+        /// Also let replicas continue whose disk is empty, corrupt or provably old, or has a torn last write.
+        /// This loses the acknowledged bytes that only such a disk and the lost one held
         #[arg(long, requires = "declare_disk_lost")]
         accept_damaged_peers: bool,
         #[command(flatten)]

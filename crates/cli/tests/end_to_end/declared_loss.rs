@@ -7,6 +7,7 @@ use walbroker_core::catalog::{ConsumerSpec, TimelineRequest};
 use walbroker_core::protocol::Alarm;
 use walbroker_core::{NodeId, TimelineId};
 use walbroker_harness::cluster::NodeName;
+use walbroker_remote_store::HistoryFile;
 
 use crate::recovery::cut_power;
 use crate::support::{TestCluster, expect_failure, wait_until};
@@ -58,18 +59,33 @@ fn copy_directory(source: &Path, target: &Path) {
     );
 }
 
-/// Loses a commit by a declaration, and expects the alarm once the removed node starts. Returns
-/// whether reads had returned the shorter log until then.
-async fn lose_commit_and_start_removed_node(is_warm_restart: bool) -> bool {
+/// Leaves a commit only on a stopped member, and starts another on a copy from before that commit.
+/// With `has_later_counters`, the original disk has written to the store after its next saved counter.
+async fn start_with_restored_disk(
+    is_warm_restart: bool,
+    has_later_counters: bool,
+) -> (TestCluster, Client, TimelineId, [NodeId; 2]) {
     let (mut cluster, client, timeline, [restored, removed, lagging]) = start_with_record().await;
+    let name = NodeName::LogNode(restored);
+    let (directory, store) = (
+        cluster.get_node(name).data_directory.clone(),
+        cluster.get_store_settings(),
+    );
+    let read_counter = |directory: &Path| {
+        HistoryFile::open(directory, &store)
+            .unwrap()
+            .get_write_counter()
+    };
+    wait_until("the node has saved a counter", async || {
+        read_counter(&directory).is_some()
+    })
+    .await;
     for node in cluster.iter_nodes_mut() {
         // A broker would remember the commit that the disks lose.
         if node.name.get_node_id().is_none_or(|id| id == restored) {
             node.kill_process().unwrap();
         }
     }
-    let name = NodeName::LogNode(restored);
-    let directory = cluster.get_node(name).data_directory.clone();
     let backup = cluster.get_directory().join("backup");
     copy_directory(&directory, &backup);
     cluster.start_node(name).await.unwrap();
@@ -78,6 +94,15 @@ async fn lose_commit_and_start_removed_node(is_warm_restart: bool) -> bool {
     let writer = client.open_writer(timeline).await.unwrap();
     writer.append(" and a lost one").await.unwrap();
     drop(writer);
+    if has_later_counters {
+        wait_until("the node has saved another counter", async || {
+            read_counter(&directory) > read_counter(&backup)
+        })
+        .await;
+        // The final counter stands in for that of the next minute.
+        cluster.stop_node(name).await.unwrap();
+        cluster.start_node(name).await.unwrap();
+    }
     for node in NODES {
         if is_warm_restart && node == removed {
             cluster
@@ -91,7 +116,14 @@ async fn lose_commit_and_start_removed_node(is_warm_restart: bool) -> bool {
     std::fs::remove_dir_all(&directory).unwrap();
     std::fs::rename(&backup, &directory).unwrap();
     start_nodes_except(&mut cluster, removed).await;
+    (cluster, client, timeline, [restored, removed])
+}
 
+/// Loses a commit by a declaration, and expects the alarm once the removed node starts. Returns
+/// whether reads had returned the shorter log until then.
+async fn lose_commit_and_start_removed_node(is_warm_restart: bool) -> bool {
+    let (cluster, client, timeline, [restored, removed]) =
+        start_with_restored_disk(is_warm_restart, false).await;
     let (id, removed_id) = (timeline.to_string(), removed.to_string());
     (cluster.run_command(&["node", "remove", &removed_id, "--declare-disk-lost"])).await;
     let commit_lsn = client.get_reader().get_commit_lsn(timeline).await;
@@ -141,5 +173,30 @@ async fn damaged_peer_does_without_a_lost_disk_only_if_the_operator_accepts_it()
     assert_eq!(
         cluster.run_command(&["timeline", "read", &id]).await,
         "record"
+    );
+}
+
+#[tokio::test]
+async fn old_disk_that_the_write_counter_reveals_waits_despite_a_declared_loss() {
+    let (mut cluster, _client, timeline, [_, removed]) =
+        start_with_restored_disk(false, true).await;
+    let (id, removed_id) = (timeline.to_string(), removed.to_string());
+    // The timeout exceeds the 10 s after which the loss is declared.
+    let arguments = [
+        "node",
+        "remove",
+        &removed_id,
+        "--declare-disk-lost",
+        "--stall-timeout=25s",
+    ];
+    let expected = format!("--accept-damaged-peers. Timelines at risk (1): {id}");
+    expect_failure(cluster.build_command(&arguments), &expected).await;
+    cluster
+        .start_node(NodeName::LogNode(removed))
+        .await
+        .unwrap();
+    assert_eq!(
+        cluster.run_command(&["timeline", "read", &id]).await,
+        "record and a lost one"
     );
 }

@@ -33,7 +33,7 @@ async fn one_corrupt_response_fails_no_read_and_no_repeated_upload() {
         .put_tail(node, tail, data.clone(), Vec::new())
         .await
         .unwrap();
-    store.write_counter(node, 7).await.unwrap();
+    store.write_counter(node, 7, None).await.unwrap();
     let reset_fault = || {
         fixture.service.clear_faults();
         fixture

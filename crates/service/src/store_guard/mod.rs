@@ -24,7 +24,7 @@ use walbroker_core::{Backoff, Generation, NodeId};
 use walbroker_proto::Transport;
 use walbroker_proto::v1::object_verification_server::ObjectVerificationServer;
 use walbroker_remote_store::{
-    CatalogClient, HistoryFile, ObjectReference, RemoteStore, StoreError,
+    CatalogClient, HistoryFile, ObjectReference, RemoteStore, SavedCounter, StoreError,
 };
 
 use self::recent_segments::SegmentId;
@@ -65,6 +65,8 @@ pub struct StoreGuard {
     clock: Clock,
     monitor: StoreMonitor,
     verified_counter: Option<u64>,
+    /// The last counter that this process has made durable in `file`.
+    saved_counter: Option<SavedCounter>,
     /// Each attempt writes the same value, so that none which lands late can lower it.
     pending_counter: Option<u64>,
     /// The newest of the recent segments, or one that the store has denied.
@@ -93,6 +95,7 @@ impl StoreGuard {
             file,
             monitor: StoreMonitor::new(clock.now()),
             clock,
+            saved_counter: None,
             pending_counter: None,
             checked_position: None,
         }
@@ -119,6 +122,28 @@ impl StoreGuard {
             self.verifier.is_trusted.store(false, Relaxed);
             self.verifier.has_empty_disk.store(true, Relaxed);
             self.verifier.set_store_confirmed(false);
+        }
+    }
+
+    /// Returns whether the store proves that the node's disk is an old copy. The caller records that
+    /// before the first check, which advances the disk's counter.
+    pub async fn is_disk_outdated(&self) -> bool {
+        let Some(saved) = self.file.as_ref().and_then(HistoryFile::get_saved_counter) else {
+            return false;
+        };
+        loop {
+            match self
+                .store
+                .has_later_saved_counter(self.verifier.node, saved)
+                .await
+            {
+                Err(error) if error.is_transient() => {
+                    tracing::warn!(%error, "waiting for the object store")
+                }
+                // The first check reports any other error.
+                result => return result.unwrap_or(false),
+            }
+            sleep(STARTUP_TIMEOUT).await;
         }
     }
 
@@ -380,17 +405,18 @@ impl StoreGuard {
         let counter = *self
             .pending_counter
             .get_or_insert(plan_counter(last_counter, next_slot_counter));
-        store.write_counter(node, counter).await
+        store.write_counter(node, counter, self.saved_counter).await
     }
 
     async fn save_counter(&mut self) {
         let counter = self.pending_counter.take().expect("a counter is written");
         self.verified_counter = Some(counter);
         // An older value is still a valid lower bound, so a full disk stops nothing.
-        if let Some(file) = &mut self.file
-            && let Err(error) = file.save_write_counter(counter).await
-        {
-            tracing::warn!(%error, "cannot record the store's write counter");
+        if let Some(file) = &mut self.file {
+            match file.save_write_counter(counter).await {
+                Ok(()) => self.saved_counter = file.get_saved_counter(),
+                Err(error) => tracing::warn!(%error, "cannot record the store's write counter"),
+            }
         }
     }
 }

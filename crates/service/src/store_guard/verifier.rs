@@ -484,7 +484,7 @@ mod tests {
             let (transport, shutdown) = (transport.clone(), std::future::pending());
             tokio::spawn(async move { transport.serve_routes(listener, routes, shutdown).await });
         }
-        let object = store.write_counter(NodeId(0), 1).await.unwrap();
+        let object = store.write_counter(NodeId(0), 1, None).await.unwrap();
         let catalog = CatalogClient::open(store, CatalogScope::All, None).await;
         let catalog = catalog.unwrap();
         catalog.commit_unconditionally(changes).await.unwrap();
