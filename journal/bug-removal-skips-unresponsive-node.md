@@ -1,8 +1,13 @@
-# A removal skips an unresponsive node with a segment's only copy (open)
+# A removal skips an unresponsive node with a segment's only copy
 
 - **Found by** a model tester of the last changes. It is no regression: earlier builds never waited.
 - **Symptom.** `node remove` refused with "only copy". Repeated while the node was paused, it succeeded, and only listed the node as unreachable. Once that node stopped, the segment was unreadable.
-- **Cause.** `wait_for_comparisons` treats a failed first request like an empty list of timelines.
-- **No fix was tried,** for lack of time. A dead node must stay removable, but the command could say that the node was not checked, and that its disk must be kept.
-- **Why the change is kept.** The [wait](bug-removal-ignores-detached-segments.md) still protects every node that answers.
-- **Test.** `known_issue_removal_skips_a_paused_node_with_the_only_copy_of_a_segment`.
+- **Cause.** `wait_for_comparisons` treated a failed first request like an empty list of timelines.
+- **Fix.** For a node that does not answer, the other log nodes look for every timeline's trimmed segments in their stores (`FindMissingSegment`). If all exist,
+  the command goes on. Otherwise it waits if the node's address accepts connections, as that of a paused process does.
+- **Cost.** A drain or removal of a silent node queries every replica, and sends one listing per timeline and 1,000 trimmed segments. For a dead node that
+  ends after `--stall-timeout`. The check finds missing objects, not altered ones. Members of 0.4.0 cannot check, and the command says so.
+- **Open.** A stopped or cut-off node, or a paused one with a full listen queue, sends what a destroyed one sends. A dead node must stay removable without a flag,
+  also beside a gap that a recovery has left. The command therefore names the timelines and goes on. `--recover-store` on the removed disk restores a detached segment that it knows as uploaded.
+- **Tests.** `removal_waits_for_a_paused_node_only_while_the_store_lacks_a_segment`, `declared_loss_removes_a_paused_node_beside_a_missing_segment`,
+  `known_issue_removal_retires_a_stopped_node_with_the_only_copy_of_a_segment`.

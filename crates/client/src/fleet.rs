@@ -21,7 +21,7 @@ use walbroker_proto::Transport;
 use walbroker_remote_store::{CatalogClient, StoreError};
 
 use crate::page_handover::wait_for_page_handover;
-use crate::segment_handover::wait_for_segment_handover;
+use crate::segment_handover::SegmentHandover;
 use crate::{Clock, LogReader, ReplicaError};
 
 /// Bounds how long a frozen node delays a round.
@@ -67,7 +67,7 @@ impl FleetClient {
 
     /// Moves every replica and shard away from `nodes`, which may be dead. They stay draining.
     ///
-    /// It stalls while a running one holds a segment that it has not found in the store.
+    /// It stalls while a running one may hold a segment that the store lacks.
     pub async fn drain_nodes(
         &self,
         nodes: &[NodeId],
@@ -161,8 +161,14 @@ impl FleetClient {
             .await?;
         let goal = FleetGoal::Drain(nodes.to_vec());
         let progress = self.run_rounds(goal, policy, report_progress).await?;
-        let (catalog, timeout) = (self.catalog.get_catalog(), self.limits.stall_timeout);
-        wait_for_segment_handover(&self.transport, &catalog, nodes, timeout).await?;
+        let handover = SegmentHandover {
+            transport: &self.transport,
+            reader: &self.reader,
+            catalog: &self.catalog,
+            stall_timeout: self.limits.stall_timeout,
+            is_disk_lost: policy != SilentNodePolicy::Wait,
+        };
+        handover.wait_for_nodes(nodes).await?;
         Ok(progress)
     }
 
@@ -278,7 +284,7 @@ log node {node} stopped copying timeline {timeline}: check its disk budget"
             SilentNodePolicy::Wait => format!(
                 "Start it. If its disk is gone, and no peer's disk was restored from a copy, run `walbroker node remove {node} --declare-disk-lost`"
             ),
-            SilentNodePolicy::DeclareDiskLost => "Its disk is being declared lost. A peer with an empty, corrupt or torn disk keeps waiting, unless you accept the loss of what it lacks with --accept-damaged-peers".into(),
+            SilentNodePolicy::DeclareDiskLost => "Its disk is being declared lost. A peer with an empty, corrupt, torn or provably old disk keeps waiting, unless you accept the loss of what it lacks with --accept-damaged-peers".into(),
             SilentNodePolicy::AcceptDamagedPeers => "Its disk is being declared lost".into(),
         };
         (!ids.is_empty()).then(|| {

@@ -6,6 +6,7 @@ mod clock;
 mod consumer;
 mod error;
 pub mod fleet;
+mod missing_segments;
 mod pacer;
 mod page_handover;
 mod page_reader;

@@ -4,16 +4,21 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tokio::time::{Instant, sleep};
-use walbroker_core::catalog::{Catalog, NodeSpec, NodeState};
+use tokio::net::TcpStream;
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep, timeout};
+use walbroker_core::catalog::{NodeSpec, NodeState};
 use walbroker_core::health::NodeReport;
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{NodeId, TimelineId};
 use walbroker_proto::v1::GetNodeHealthRequest;
 use walbroker_proto::v1::node_health_client::NodeHealthClient;
 use walbroker_proto::{Identity, Transport, format_error_chain};
+use walbroker_remote_store::CatalogClient;
 
+use crate::LogReader;
 use crate::fleet::FleetError;
+use crate::missing_segments::{MissingSegments, find_missing_segments};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
@@ -45,48 +50,121 @@ pub async fn fetch_dependency_report(
     }
 }
 
-/// Returns once each log node among `nodes` has found all its segments in the store. A node that
-/// does not answer the first request is not waited for.
-pub(crate) async fn wait_for_segment_handover(
-    transport: &Transport,
-    catalog: &Catalog,
-    nodes: &[NodeId],
-    stall_timeout: Duration,
-) -> Result<(), FleetError> {
-    let waits = (nodes.iter().filter_map(|&node| catalog.get_node(node)))
-        .filter(|spec| spec.role == NodeRole::LogNode && spec.state != NodeState::Removed)
-        .map(|spec| wait_for_comparisons(transport, spec, stall_timeout));
-    try_join_all(waits).await.map(drop)
+/// The last step of a drain.
+pub(crate) struct SegmentHandover<'a> {
+    pub(crate) transport: &'a Transport,
+    pub(crate) reader: &'a LogReader,
+    pub(crate) catalog: &'a CatalogClient,
+    pub(crate) stall_timeout: Duration,
+    /// The operator has given up the disks of the nodes that do not answer.
+    pub(crate) is_disk_lost: bool,
 }
 
-async fn wait_for_comparisons(
-    transport: &Transport,
-    node: &NodeSpec,
-    stall_timeout: Duration,
-) -> Result<(), FleetError> {
-    let (mut timelines, mut advance_time) = (BTreeSet::new(), Instant::now());
-    loop {
-        if let Ok(report) = fetch_dependency_report(transport, node, PROBE_TIMEOUT).await {
-            if report.uncompared_timelines.len() < timelines.len() {
+impl SegmentHandover<'_> {
+    /// Returns once no running log node among `nodes` can hold a segment that the store lacks.
+    pub(crate) async fn wait_for_nodes(&self, nodes: &[NodeId]) -> Result<(), FleetError> {
+        let (catalog, first_scan) = (self.catalog.get_catalog(), OnceCell::new());
+        let waits = (nodes.iter().filter_map(|&node| catalog.get_node(node)))
+            .filter(|spec| spec.role == NodeRole::LogNode && spec.state != NodeState::Removed)
+            .map(|spec| self.wait_for_comparisons(spec, &first_scan));
+        try_join_all(waits).await.map(drop)
+    }
+
+    async fn wait_for_comparisons(
+        &self,
+        node: &NodeSpec,
+        first_scan: &OnceCell<MissingSegments>,
+    ) -> Result<(), FleetError> {
+        let fetch_report = || fetch_dependency_report(self.transport, node, PROBE_TIMEOUT);
+        let (mut timelines, mut has_answered) = match fetch_report().await {
+            Ok(report) => (report.uncompared_timelines, true),
+            Err(_) => (self.inspect_silent_node(node, first_scan).await, false),
+        };
+        let mut advance_time = Instant::now();
+        while !timelines.is_empty() {
+            if advance_time.elapsed() >= self.stall_timeout {
+                let (reason, remedy) = match has_answered {
+                    true => ("it has not found in the store", "stop the node first"),
+                    false => (
+                        "its peers do not find in the store. It accepts connections, but does not answer",
+                        "stop the node first, or remove it with --declare-disk-lost",
+                    ),
+                };
+                return Err(FleetError::Stalled {
+                    timeout: self.stall_timeout,
+                    cause: format!(
+                        "log node {} may hold the only copy of segments that {reason}. Keep its disk, resolve its findings in `walbroker status`, and repeat the command. To go on regardless, {remedy}. {}",
+                        node.id,
+                        format_timelines(&timelines)
+                    ),
+                });
+            }
+            sleep(PROBE_INTERVAL).await;
+            let previous_count = timelines.len();
+            match fetch_report().await {
+                Ok(report) => (timelines, has_answered) = (report.uncompared_timelines, true),
+                // Its own list also covers objects that exist with other bytes.
+                Err(_) if has_answered => {}
+                Err(_) => {
+                    let scan = self.scan_timelines(|id| timelines.contains(&id)).await;
+                    timelines = &scan.incomplete_timelines | &scan.unchecked_timelines;
+                }
+            }
+            if timelines.len() < previous_count {
                 advance_time = Instant::now();
             }
-            timelines = report.uncompared_timelines;
         }
-        if timelines.is_empty() {
-            return Ok(());
-        }
-        if advance_time.elapsed() >= stall_timeout {
-            let ids = Vec::from_iter(timelines.iter().map(TimelineId::to_string));
-            return Err(FleetError::Stalled {
-                timeout: stall_timeout,
-                cause: format!(
-                    "log node {} may hold the only copy of segments that it has not found in the store. Keep its disk, resolve its findings in `walbroker status`, and repeat the command. To go on regardless, stop the node first. Timelines at risk ({}): {}",
-                    node.id,
-                    ids.len(),
-                    ids.join(" ")
-                ),
-            });
-        }
-        sleep(PROBE_INTERVAL).await;
+        Ok(())
     }
+
+    /// Returns the timelines for which `node` is awaited, although it does not answer. It may have
+    /// detached segments of any timeline. A dead node must stay removable, so it is never awaited.
+    async fn inspect_silent_node(
+        &self,
+        node: &NodeSpec,
+        first_scan: &OnceCell<MissingSegments>,
+    ) -> BTreeSet<TimelineId> {
+        // The kernel completes the handshake for a process that is paused.
+        let connection = timeout(PROBE_TIMEOUT, TcpStream::connect(&node.address));
+        let is_awaited = !self.is_disk_lost && matches!(connection.await, Ok(Ok(_)));
+        let scan = first_scan.get_or_init(|| self.scan_timelines(|_| true));
+        let scan = match is_awaited {
+            true => Some(scan.await),
+            false => timeout(self.stall_timeout, scan).await.ok(),
+        };
+        if scan.is_none_or(|it| it.unsupported_count + it.unchecked_timelines.len() > 0) {
+            tracing::error!(
+                "log node {} does not answer, and its peers have not checked every segment. Keep its disk until `walbroker store verify` passes",
+                node.id
+            );
+        }
+        match scan {
+            Some(scan) if is_awaited => {
+                return &scan.incomplete_timelines | &scan.unchecked_timelines;
+            }
+            Some(scan) if !scan.incomplete_timelines.is_empty() => tracing::error!(
+                "log node {} is down, and may hold the only copy of segments that the store lacks. Keep its disk. {}",
+                node.id,
+                format_timelines(&scan.incomplete_timelines)
+            ),
+            _ => {}
+        }
+        BTreeSet::new()
+    }
+
+    async fn scan_timelines(&self, is_included: impl Fn(TimelineId) -> bool) -> MissingSegments {
+        let catalog = self.catalog.get_catalog();
+        let specs = Vec::from_iter(
+            catalog
+                .iter_timelines()
+                .filter(|spec| is_included(spec.id))
+                .copied(),
+        );
+        find_missing_segments(self.transport, self.reader, &catalog, specs).await
+    }
+}
+
+fn format_timelines(timelines: &BTreeSet<TimelineId>) -> String {
+    let ids = Vec::from_iter(timelines.iter().map(TimelineId::to_string));
+    format!("Timelines at risk ({}): {}", ids.len(), ids.join(" "))
 }

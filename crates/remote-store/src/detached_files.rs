@@ -21,7 +21,8 @@ use walbroker_core::{Lsn, NodeId, SegmentIndex};
 use crate::blocking::run_blocking;
 use crate::catalog::replace_file;
 use crate::envelope::Envelope;
-use crate::{RemoteStore, StoreError, compute_segment_digest};
+use crate::segments::compute_suffix_digest;
+use crate::{RemoteStore, StoreError};
 
 const DIRECTORY_NAME: &str = "detached";
 const INDEX_ENVELOPE: Envelope = Envelope {
@@ -40,6 +41,9 @@ pub struct DetachedFile {
     pub segments: DetachedSegments,
     /// Omits a segment that begins in a tail object.
     pub digests: BTreeMap<SegmentIndex, ObjectDigest>,
+    /// For each other segment, the first checksum block that is wholly in the data file, and the digest
+    /// of the blocks from there on.
+    pub suffix_digests: BTreeMap<SegmentIndex, (u32, ObjectDigest)>,
 }
 
 impl DetachedFile {
@@ -98,13 +102,17 @@ impl DetachedFiles {
     /// Durably stores `segments`, whose bytes from `disk_lsn` on are `data`.
     pub fn add_segments(&self, segments: DetachedSegments, data: Bytes) -> Result<(), StoreError> {
         let size = segments.segment_size;
-        let digests = (segments.iter_segments())
-            .map(|segment| (segment, &data[segments.get_disk_offsets(segment)]))
-            .filter(|(_, part)| part.len() as u64 == size.to_bytes())
-            .map(|(segment, part)| (segment, compute_segment_digest(size, part)));
+        let (mut digests, mut suffix_digests) = (BTreeMap::new(), BTreeMap::new());
+        for segment in segments.iter_segments() {
+            match compute_suffix_digest(size, &data[segments.get_disk_offsets(segment)]) {
+                (0, digest) => _ = digests.insert(segment, digest),
+                suffix_digest => _ = suffix_digests.insert(segment, suffix_digest),
+            }
+        }
         let file = DetachedFile {
             number: rand::random(),
-            digests: digests.collect(),
+            digests,
+            suffix_digests,
             segments,
         };
         let [index_path, data_path] = self.get_paths(&file);

@@ -1,9 +1,9 @@
 //! Recognizes an object by its length and checksum, with one small read.
 
 use walbroker_core::store_verification::ObjectDigest;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::keys::parse_segment_key;
+use crate::segments::hash_checksums;
 use crate::{RemoteStore, StoreError};
 
 /// Every kind of object but a segment ends in a checksum of this size.
@@ -33,9 +33,14 @@ fn parse_trailer(data: &[u8]) -> u64 {
 
 impl RemoteStore {
     /// Returns whether the store holds `object`. `false` rests on one instant, and may be wrong.
-    pub async fn has_matching_object(&self, object: &ObjectReference) -> Result<bool, StoreError> {
+    /// A segment's digest covers its checksum blocks from `first_block` on.
+    pub async fn has_matching_object(
+        &self,
+        object: &ObjectReference,
+        first_block: u32,
+    ) -> Result<bool, StoreError> {
         match self
-            .read_digest(&object.key, object.digest.byte_count)
+            .read_suffix_digest(&object.key, object.digest.byte_count, first_block)
             .await
         {
             Err(StoreError::NotFound { key }) if !self.sample_absence(&object.key).await? => {
@@ -54,6 +59,15 @@ impl RemoteStore {
         key: &str,
         expected_bytes: u64,
     ) -> Result<ObjectDigest, StoreError> {
+        self.read_suffix_digest(key, expected_bytes, 0).await
+    }
+
+    async fn read_suffix_digest(
+        &self,
+        key: &str,
+        expected_bytes: u64,
+        first_block: u32,
+    ) -> Result<ObjectDigest, StoreError> {
         let trailer_range = expected_bytes.saturating_sub(TRAILER_BYTES)..expected_bytes.max(1);
         let part = match self.read_part(key, Some(trailer_range)).await {
             Err(error) if error.is_invalid_range() => {
@@ -67,7 +81,7 @@ impl RemoteStore {
             result => result?,
         };
         let checksum = match parse_segment_key(key) {
-            Some(_) => xxh3_64(&self.read_checksums(key, &part).await?),
+            Some(_) => hash_checksums(&self.read_checksums(key, &part).await?, first_block),
             None => parse_trailer(&part.data),
         };
         Ok(ObjectDigest {
@@ -100,6 +114,33 @@ mod tests {
             assert_eq!(digest.byte_count, byte_count as u64);
             let error = upload_segment().await.unwrap_err();
             assert!(matches!(error, StoreError::Mismatch { .. }), "{error}");
+        }
+    }
+
+    #[tokio::test]
+    async fn suffix_matches_only_a_stored_segment_with_its_whole_blocks() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = RemoteStore::open(&StoreSettings::from_directory(directory.path())).unwrap();
+        crate::initialize_cluster(&store).await.unwrap();
+        let data = Vec::from_iter((0..4 << 16).map(|_| rand::random::<u8>()));
+        store
+            .upload_segment(1.into(), SegmentIndex(0), data.clone().into())
+            .await
+            .unwrap();
+        let has_suffix = async |index, suffix: &[u8]| {
+            let size = (data.len() as u64).try_into().unwrap();
+            let (first_block, digest) = crate::segments::compute_suffix_digest(size, suffix);
+            let key = format_segment_key(1.into(), SegmentIndex(index));
+            store
+                .has_matching_object(&ObjectReference { key, digest }, first_block)
+                .await
+                .unwrap()
+        };
+        for offset in [0, 1, 1 << 16, 3 << 16, (3 << 16) + 1] {
+            let mut suffix = data[offset..].to_vec();
+            assert!(has_suffix(0, &suffix).await && !has_suffix(1, &suffix).await);
+            *suffix.last_mut().unwrap() ^= 1;
+            assert_eq!(has_suffix(0, &suffix).await, offset > 3 << 16);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -32,7 +33,9 @@ type UnmatchedSegments = BTreeMap<SegmentIndex, Option<ObjectDigest>>;
 /// One attempt to compare every detached segment.
 struct ComparisonPass<'a> {
     storage: &'a Storage,
-    may_delegate: bool,
+    budget_bytes: u64,
+    /// Once set, other nodes are asked first, so that no further segment costs a store timeout.
+    prefers_delegation: AtomicBool,
     peers: PeerReader,
     reader: OnceLock<Option<LogReader>>,
 }
@@ -59,11 +62,10 @@ impl Storage {
         let mut unmatched = BTreeMap::<u64, UnmatchedSegments>::new();
         loop {
             tokio::time::sleep(RETRY_INTERVAL).await;
-            let is_draining = (self.catalog.get_catalog().get_node(self.node))
-                .is_some_and(|spec| spec.state == NodeState::Draining);
             let pass = &ComparisonPass {
                 storage: &self,
-                may_delegate: is_draining || self.detached.get_byte_count() > budget_bytes / 16,
+                budget_bytes,
+                prefers_delegation: AtomicBool::default(),
                 peers: self.peers.lock().await.clone(),
                 reader: OnceLock::new(),
             };
@@ -152,21 +154,26 @@ impl ComparisonPass<'_> {
         ) = (self.storage, &file.segments);
         let (timeline, segment_size) = (*timeline, *segment_size);
         let key = format_segment_key(timeline, segment);
+        let is_delegated = self.prefers_delegation.load(Relaxed);
+        if is_delegated && self.delegate_comparison(file, segment).await.is_ok() {
+            return Ok(None);
+        }
         let stored_digest = storage
             .find_stored_digest(&key, segment_size.to_bytes())
             .await;
-        if let Some(&digest) = file.digests.get(&segment) {
-            let object = ObjectReference { key, digest };
-            let is_stored = match stored_digest {
-                Ok(stored_digest) => stored_digest == Some(digest),
-                Err(_) => {
-                    self.may_delegate && storage.verifier.confirm_segment(&object).await.is_ok()
-                }
-            };
-            if is_stored {
+        match stored_digest {
+            Ok(Some(digest)) if file.digests.get(&segment) == Some(&digest) => {
+                let object = ObjectReference { key, digest };
                 storage.segment_reader.record_verified_segment(object).await;
                 return Ok(None);
             }
+            Err(_) if !is_delegated && self.may_delegate() => {
+                self.prefers_delegation.store(true, Relaxed);
+                if self.delegate_comparison(file, segment).await.is_ok() {
+                    return Ok(None);
+                }
+            }
+            _ => {}
         }
         let stored_digest = match (
             self.classify_segment(&file.segments, segment).await?,
@@ -234,6 +241,44 @@ impl ComparisonPass<'_> {
             storage.cross_check_segment(written).await?;
         }
         Ok(None)
+    }
+
+    /// The answer can change during a pass, which store timeouts make long.
+    fn may_delegate(&self) -> bool {
+        self.is_draining() || self.storage.detached.get_byte_count() > self.budget_bytes / 16
+    }
+
+    fn is_draining(&self) -> bool {
+        let catalog = self.storage.catalog.get_catalog();
+        (catalog.get_node(self.storage.node)).is_some_and(|spec| spec.state == NodeState::Draining)
+    }
+
+    /// Succeeds if other nodes find `segment` with this disk's bytes in their stores.
+    async fn delegate_comparison(
+        &self,
+        file: &DetachedFile,
+        segment: SegmentIndex,
+    ) -> Result<(), StoreError> {
+        let (storage, key) = (
+            self.storage,
+            format_segment_key(file.segments.timeline, segment),
+        );
+        let Some(&digest) = file.digests.get(&segment) else {
+            // The offloaded prefix stays uncompared, which only a drain justifies.
+            if !self.is_draining() {
+                return Err(StoreError::Unverified { key });
+            }
+            let (first_block, digest) = file.suffix_digests[&segment];
+            let object = ObjectReference { key, digest };
+            return storage
+                .verifier
+                .confirm_segment_suffix(&object, first_block)
+                .await;
+        };
+        let object = ObjectReference { key, digest };
+        storage.verifier.confirm_segment(&object).await?;
+        storage.segment_reader.record_verified_segment(object).await;
+        Ok(())
     }
 
     async fn classify_segment(

@@ -17,10 +17,12 @@ use walbroker_core::health::{
     Cause, Finding, NodeReport, Probe, ProcessFacts, REPORT_INTERVAL, ReplicaDetail, ReportReceipt,
     Roster, TimelineFinding, diagnose_process,
 };
-use walbroker_core::{NodeId, TenantId, TimelineId};
+use walbroker_core::{NodeId, SegmentIndex, TenantId, TimelineId};
 use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
 use walbroker_proto::v1::node_health_server::{NodeHealth, NodeHealthServer};
-use walbroker_proto::v1::{GetNodeHealthRequest, HealthDocument};
+use walbroker_proto::v1::{
+    FindMissingSegmentRequest, FindMissingSegmentResponse, GetNodeHealthRequest, HealthDocument,
+};
 use walbroker_proto::{Identity, Transport, format_error_chain};
 use walbroker_remote_store::{CatalogClient, StoreSettings};
 
@@ -296,6 +298,32 @@ impl HealthMonitor {
 
 #[tonic::async_trait]
 impl NodeHealth for HealthMonitor {
+    async fn find_missing_segment(
+        &self,
+        request: Request<FindMissingSegmentRequest>,
+    ) -> Result<Response<FindMissingSegmentResponse>, Status> {
+        let identity = self.transport.get_identity(&request)?;
+        if !matches!(identity, Identity::Unrestricted | Identity::Admin) {
+            return Err(Status::permission_denied(format!(
+                "{identity} is not an administrator"
+            )));
+        }
+        let request = request.into_inner();
+        let timeline = (request.timeline.parse())
+            .map_err(|_| Status::invalid_argument("timeline is not a timeline id"))?;
+        let store = self.catalog.get_store();
+        if store.get_suspension().is_active() {
+            return Err(Status::unavailable("the node's store is suspended"));
+        }
+        let mut segments = SegmentIndex(request.start_index)..SegmentIndex(request.end_index);
+        let missing = (store.skip_stored_segments(timeline, &mut segments).await)
+            .map_err(|error| Status::unavailable(error.to_string()))?;
+        Ok(Response::new(FindMissingSegmentResponse {
+            next_index: segments.start.0,
+            is_missing: missing.is_some(),
+        }))
+    }
+
     async fn get_node_health(
         &self,
         request: Request<GetNodeHealthRequest>,

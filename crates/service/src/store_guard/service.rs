@@ -57,10 +57,14 @@ impl ObjectVerification for ObjectVerifier {
         let store = self.catalog.get_store().clone();
         let is_trusted = self.is_trusted() && !store.get_suspension().is_active();
         // The caller cancels after another verifier's answer, and a cancelled GET closes its connection.
-        let has_object = tokio::spawn(async move { store.has_matching_object(&object).await })
-            .await
-            .map_err(|error| Status::unavailable(error.to_string()))?
-            .map_err(|error| Status::unavailable(error.to_string()))?;
+        let has_object = tokio::spawn(async move {
+            store
+                .has_matching_object(&object, request.first_block)
+                .await
+        })
+        .await
+        .map_err(|error| Status::unavailable(error.to_string()))?
+        .map_err(|error| Status::unavailable(error.to_string()))?;
         if has_object {
             self.recent_segments.record_object(&request.key);
         }

@@ -154,8 +154,17 @@ impl ObjectVerifier {
     /// Succeeds if other log nodes find the segment `object` in their stores. It needs no access to
     /// this process's store, and a denial affects no other object.
     pub async fn confirm_segment(&self, object: &ObjectReference) -> Result<(), StoreError> {
+        self.confirm_segment_suffix(object, 0).await
+    }
+
+    /// Like [`Self::confirm_segment`], for a digest of the checksum blocks from `first_block` on.
+    pub async fn confirm_segment_suffix(
+        &self,
+        object: &ObjectReference,
+        first_block: u32,
+    ) -> Result<(), StoreError> {
         if !self.is_backing_off() {
-            let round = self.ask_verifiers(object, ROUND_TIMEOUT).await;
+            let round = self.ask_verifiers(object, first_block, ROUND_TIMEOUT).await;
             // After a move of the store beside a dead node, no process may be trusted.
             let is_unopposed = round.has_match && !round.has_miss;
             if round.result == VerificationResult::Verified
@@ -278,7 +287,7 @@ impl ObjectVerifier {
             has_match,
             is_complete,
             ..
-        } = self.ask_verifiers(object, round_timeout).await;
+        } = self.ask_verifiers(object, 0, round_timeout).await;
         let _guard = self.result_lock.lock();
         self.has_match.store(has_match, Relaxed);
         if !self.is_trusted() && (is_complete || result != VerificationResult::Unanswered) {
@@ -301,13 +310,17 @@ impl ObjectVerifier {
     async fn ask_verifiers(
         &self,
         object: &ObjectReference,
+        first_block: u32,
         round_timeout: Duration,
     ) -> RoundOutcome {
         let (catalog, start_time) = (self.get_latest_catalog(), self.clock.now());
         let mut nodes = self.list_verifiers(&catalog);
         let hedge_delay =
             (self.hedging.lock().get_hedge_delay()).min(round_timeout / MIN_VERIFIER_COUNT);
-        let request = build_request(&catalog, object);
+        let request = VerifyObjectRequest {
+            first_block,
+            ..build_request(&catalog, object)
+        };
         let mut round = VerificationRound::new(self.is_trusted(), nodes.len());
         let is_awaited = |node: &NodeId| !self.hedging.lock().is_silent(start_time, node);
         let mut awaited_nodes = Vec::from_iter(nodes.iter().map(|spec| spec.id).filter(is_awaited));
@@ -419,6 +432,7 @@ fn build_request(catalog: &Catalog, object: &ObjectReference) -> VerifyObjectReq
         key: object.key.clone(),
         byte_count: object.digest.byte_count,
         checksum: object.digest.checksum,
+        first_block: 0,
     }
 }
 

@@ -102,17 +102,11 @@ async fn node_without_the_store_is_removed_once_its_peers_find_its_segment() {
 }
 
 #[tokio::test]
-async fn known_issue_removal_without_the_store_stalls_on_an_offloaded_segment() {
-    assert!(
-        is_removal_stalled(StoreFault::Refusal, 1, true).await,
-        "known issue no longer shows: a stored segment with an offloaded prefix blocks a removal; remove it from the README and invert this test"
-    );
+async fn node_without_the_store_is_removed_with_an_offloaded_segment() {
+    assert!(!is_removal_stalled(StoreFault::Refusal, 1, true).await);
 }
 
 #[tokio::test]
-async fn known_issue_removal_stalls_on_one_store_timeout_per_segment() {
-    assert!(
-        is_removal_stalled(StoreFault::Stall, 40, false).await,
-        "known issue no longer shows: store timeouts for 40 stored segments block a removal; remove it from the README and invert this test"
-    );
+async fn removal_does_not_wait_for_a_store_timeout_per_segment() {
+    assert!(!is_removal_stalled(StoreFault::Stall, 40, false).await);
 }

@@ -307,8 +307,8 @@ async fn removal_waits_until_the_store_has_the_segments_of_the_leaving_node() {
     fixture.log.verify_content(&fixture.client, 0).await;
 }
 
-#[tokio::test]
-async fn known_issue_removal_skips_a_paused_node_with_the_only_copy_of_a_segment() {
+/// Leaves the only copy of the first segment on the running `LAGGING_NODE`, which has no replica.
+async fn start_with_only_copy() -> Fixture {
     let mut fixture = start_with_moved_replica().await;
     fixture.remove_first_segment().await;
     fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
@@ -316,17 +316,53 @@ async fn known_issue_removal_skips_a_paused_node_with_the_only_copy_of_a_segment
         fixture.has_detached_files()
     })
     .await;
+    fixture
+}
+
+#[tokio::test]
+async fn removal_waits_for_a_paused_node_only_while_the_store_lacks_a_segment() {
+    let mut fixture = start_with_only_copy().await;
     let arguments = ["node", "remove", "1", "--stall-timeout", "5s"];
     let [first_removal, second_removal] =
         [(); 2].map(|()| fixture.cluster.build_command(&arguments));
     crate::support::expect_failure(first_removal, "the only copy of segments").await;
-    let node = fixture.cluster.get_node_mut(LAGGING_NAME);
-    node.pause_process().unwrap();
-    let output = crate::support::collect_output(second_removal, b"").await;
-    node.kill_process().unwrap();
+    (fixture.cluster.get_node_mut(LAGGING_NAME).pause_process()).unwrap();
+    let expected = format!("Timelines at risk (1): {}", fixture.log.timeline);
+    crate::support::expect_failure(second_removal, &expected).await;
+    (fixture.cluster.get_node_mut(LAGGING_NAME).resume_process()).unwrap();
+    fixture.wait_for_restored_segment().await;
+    (fixture.cluster.get_node_mut(LAGGING_NAME).pause_process()).unwrap();
+    fixture.cluster.run_command(&["node", "remove", "1"]).await;
+    fixture.kill_lagging_node();
+    fixture.log.verify_content(&fixture.client, 0).await;
+}
+
+#[tokio::test]
+async fn declared_loss_removes_a_paused_node_beside_a_missing_segment() {
+    let mut fixture = start_with_only_copy().await;
+    (fixture.cluster.get_node_mut(LAGGING_NAME).pause_process()).unwrap();
+    (fixture
+        .cluster
+        .run_command(&["node", "remove", "1", "--declare-disk-lost"]))
+    .await;
+    fixture.kill_lagging_node();
+}
+
+#[tokio::test]
+async fn known_issue_removal_retires_a_stopped_node_with_the_only_copy_of_a_segment() {
+    let mut fixture = start_with_only_copy().await;
+    fixture.cluster.stop_node(LAGGING_NAME).await.unwrap();
+    let removal = fixture.cluster.build_command(&["node", "remove", "1"]);
+    let output = crate::support::collect_output(removal, b"").await;
+    let expected = format!("Timelines at risk (1): {}", fixture.log.timeline);
     assert!(
-        output.status.success() && !fixture.get_first_segment_path().exists(),
-        "known issue no longer shows: a paused node is removed with a segment's only copy; remove it from the README and invert this test: {output:?}"
+        String::from_utf8_lossy(&output.stderr).contains(&expected),
+        "{output:?}"
+    );
+    let shows = output.status.success() && !fixture.get_first_segment_path().exists();
+    assert!(
+        shows,
+        "known issue no longer shows: a stopped node is removed with a segment's only copy; remove it from the README and invert this test"
     );
 }
 

@@ -19,7 +19,7 @@ impl WriteContext for Verifier {
     ) -> BoxFuture<'a, Result<(), StoreError>> {
         Box::pin(async {
             let key = object.key.clone();
-            match !key.contains(self.1) && self.0.has_matching_object(object).await? {
+            match !key.contains(self.1) && self.0.has_matching_object(object, 0).await? {
                 true => Ok(()),
                 false => Err(StoreError::Unverified { key }),
             }

@@ -1,0 +1,104 @@
+//! Has the log nodes look in their stores for the segments that their replicas have trimmed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::StreamExt;
+use tokio::time::timeout;
+use tonic::Code;
+use tonic::transport::Channel;
+use walbroker_core::catalog::{Catalog, TimelineSpec};
+use walbroker_core::{NodeId, TimelineId};
+use walbroker_proto::v1::FindMissingSegmentRequest;
+use walbroker_proto::v1::node_health_client::NodeHealthClient;
+use walbroker_proto::{Identity, Transport};
+
+use crate::{LogReader, ReplicaStates};
+
+const MAX_PARALLEL_TIMELINE_COUNT: usize = 256;
+/// Covers a listing and the confirmation of an absence at the default `store_timeout`.
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The result of [`find_missing_segments`].
+#[derive(Clone, Debug, Default)]
+pub(crate) struct MissingSegments {
+    /// The timelines of which a store lacks a trimmed segment.
+    pub(crate) incomplete_timelines: BTreeSet<TimelineId>,
+    /// The timelines that no member has checked, although one that runs this release could.
+    pub(crate) unchecked_timelines: BTreeSet<TimelineId>,
+    /// The number of timelines whose answering members all run version 0.4.0, which cannot check.
+    pub(crate) unsupported_count: usize,
+}
+
+enum CheckOutcome {
+    Complete,
+    Incomplete,
+    Failed,
+    Unsupported,
+}
+
+/// Checks `specs`. Each costs one listing per 1,000 trimmed segments.
+pub(crate) async fn find_missing_segments(
+    transport: &Transport,
+    reader: &LogReader,
+    catalog: &Catalog,
+    specs: Vec<TimelineSpec>,
+) -> MissingSegments {
+    let channels = &BTreeMap::from_iter(catalog.iter_nodes().filter_map(|node| {
+        let channel = transport.create_lazy_channel(&node.address, Identity::LogNode(node.id));
+        Some((node.id, channel.ok()?))
+    }));
+    let mut outcomes = (reader.get_replica_states(specs))
+        .map(
+            |(spec, states)| async move { (spec.id, check_timeline(channels, spec, states).await) },
+        )
+        .buffer_unordered(MAX_PARALLEL_TIMELINE_COUNT);
+    let mut result = MissingSegments::default();
+    while let Some((timeline, outcome)) = outcomes.next().await {
+        match outcome {
+            CheckOutcome::Complete => {}
+            CheckOutcome::Incomplete => _ = result.incomplete_timelines.insert(timeline),
+            CheckOutcome::Failed => _ = result.unchecked_timelines.insert(timeline),
+            CheckOutcome::Unsupported => result.unsupported_count += 1,
+        }
+    }
+    result
+}
+
+async fn check_timeline(
+    channels: &BTreeMap<NodeId, Channel>,
+    spec: TimelineSpec,
+    states: ReplicaStates,
+) -> CheckOutcome {
+    let (mut members, mut trimmed_lsn) = (Vec::new(), spec.start_lsn);
+    for (node, state) in states {
+        if let Ok(state) = state {
+            members.extend(channels.get(&node).cloned().map(NodeHealthClient::new));
+            trimmed_lsn = trimmed_lsn.max(state.progress.start_lsn);
+        }
+    }
+    let mut request = FindMissingSegmentRequest {
+        timeline: spec.id.to_string(),
+        start_index: spec.segment_size.get_index(spec.start_lsn).0,
+        end_index: spec.segment_size.get_index(trimmed_lsn).0,
+    };
+    let mut has_failed = members.is_empty();
+    while let Some(member) = members.last_mut() {
+        if request.start_index >= request.end_index {
+            return CheckOutcome::Complete;
+        }
+        match timeout(CALL_TIMEOUT, member.find_missing_segment(request.clone())).await {
+            Ok(Ok(response)) if response.get_ref().is_missing => return CheckOutcome::Incomplete,
+            Ok(Ok(response)) => request.start_index = response.get_ref().next_index,
+            Ok(Err(status)) if status.code() == Code::Unimplemented => _ = members.pop(),
+            _ => {
+                has_failed = true;
+                members.pop();
+            }
+        }
+    }
+    match has_failed {
+        true => CheckOutcome::Failed,
+        false => CheckOutcome::Unsupported,
+    }
+}
