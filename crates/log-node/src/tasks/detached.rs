@@ -175,16 +175,17 @@ impl ComparisonPass<'_> {
             }
             _ => {}
         }
-        let stored_digest = match (
-            self.classify_segment(&file.segments, segment).await?,
-            stored_digest,
-        ) {
-            (DetachedSegmentState::Trimmed, stored_digest) => stored_digest?,
+        let state = self.classify_segment(&file.segments, segment).await?;
+        let stored_digest = match (state, stored_digest) {
             (DetachedSegmentState::Redundant, _)
             | (DetachedSegmentState::Unprovable, Ok(Some(_))) => return Ok(None),
-            _ => bail!("no replica proves whether segment {segment} is committed"),
+            (DetachedSegmentState::Unanswered, _) => {
+                bail!("no replica proves whether segment {segment} is committed")
+            }
+            (_, stored_digest) => stored_digest?,
         };
-        let is_proven = segment_size.get_range(segment).end <= file.segments.compared_lsn;
+        let is_proven = state == DetachedSegmentState::Trimmed
+            && segment_size.get_range(segment).end <= file.segments.compared_lsn;
         if let Some(digest) = last_mismatch.filter(|_| stored_digest == last_mismatch) {
             // A member that has verified the object may have been down.
             let key = format_segment_key(timeline, segment);

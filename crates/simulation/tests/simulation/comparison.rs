@@ -208,9 +208,9 @@ fn known_issue_catch_up_without_the_store_needs_space_for_a_segment() {
     );
 }
 
-/// Returns whether `ABSENT_NODE` keeps the first segment while it cannot compare it, if it has
-/// crashed `crash_delay` after its flush of that segment.
-fn is_segment_kept_after_a_crash(crash_delay: Duration) -> bool {
+/// Stops `ABSENT_NODE` `crash_delay` after its flush of the first segment, and makes its store fail.
+/// Its peers trim that segment, and another of a later term.
+fn trim_after_a_crash(crash_delay: Duration, shutdown: Shutdown) -> Simulation {
     let mut simulation = start_scenario(0);
     simulation.impair_member_uploads(StoreFault::Refusal);
     simulation.append_bytes(WRITER, TIMELINE, SEGMENT_BYTES);
@@ -218,7 +218,7 @@ fn is_segment_kept_after_a_crash(crash_delay: Duration) -> bool {
         simulation.get_disk_range(ABSENT_NODE, TIMELINE).end.0 == SEGMENT_BYTES
     });
     simulation.run_for(crash_delay);
-    simulation.stop_node(ABSENT_NODE, Shutdown::Crash);
+    simulation.stop_node(ABSENT_NODE, shutdown);
     for node in MEMBERS {
         simulation.remove_fault(Fault::Store(node, StoreFault::Refusal));
     }
@@ -230,17 +230,44 @@ fn is_segment_kept_after_a_crash(crash_delay: Duration) -> bool {
     simulation.run_seconds(60);
     assert_eq!(simulation.get_trimmed_lsn().0, 2 * SEGMENT_BYTES);
     simulation.add_fault(Fault::Store(ABSENT_NODE, StoreFault::Refusal));
-    simulation.start_node(ABSENT_NODE);
-    simulation.run_seconds(30);
-    simulation.get_disk_range(ABSENT_NODE, TIMELINE) == (Lsn(0)..Lsn(SEGMENT_BYTES))
-        || simulation.has_detached_segment(ABSENT_NODE, TIMELINE, SegmentIndex(0))
+    simulation
 }
 
 #[test]
-fn known_issue_crash_before_a_confirmation_discards_an_uncompared_segment() {
-    assert!(is_segment_kept_after_a_crash(Duration::from_secs(2)));
+fn segment_whose_confirmation_a_crash_has_lost_replaces_a_lost_object() {
+    for crash_delay in [0, 2].map(Duration::from_secs) {
+        for shutdown in [Shutdown::Crash, Shutdown::PowerLoss] {
+            let mut simulation = trim_after_a_crash(crash_delay, shutdown);
+            simulation.start_node(ABSENT_NODE);
+            simulation.run_seconds(30);
+            assert!(
+                simulation.get_disk_range(ABSENT_NODE, TIMELINE) == (Lsn(0)..Lsn(SEGMENT_BYTES))
+                    || simulation.has_detached_segment(ABSENT_NODE, TIMELINE, SegmentIndex(0))
+            );
+            restore_lost_segment(simulation, Lsn(2 * SEGMENT_BYTES));
+        }
+    }
+}
+
+/// Returns whether `ABSENT_NODE` has detached its unconfirmed segment when a commit that needs it ends.
+fn is_unconfirmed_segment_detached(budget_bytes: u64) -> bool {
+    let mut simulation = trim_after_a_crash(Duration::ZERO, Shutdown::Crash);
+    simulation.set_node_disk_budget(ABSENT_NODE, budget_bytes);
+    let (from, to) = (RIVAL_WRITER, MEMBERS[0]);
+    simulation.add_fault(Fault::Cut { from, to });
+    simulation.append_bytes(RIVAL_WRITER, TIMELINE, 10);
+    simulation.start_node(ABSENT_NODE);
+    simulation.wait_until(10, |it| {
+        it.get_committed_lsn(TIMELINE).0 > 2 * SEGMENT_BYTES
+    });
+    simulation.has_detached_segment(ABSENT_NODE, TIMELINE, SegmentIndex(0))
+}
+
+#[test]
+fn known_issue_full_disk_discards_a_segment_whose_confirmation_a_crash_has_lost() {
+    assert!(is_unconfirmed_segment_detached(4 * SEGMENT_BYTES));
     assert!(
-        !is_segment_kept_after_a_crash(Duration::ZERO),
-        "known issue no longer shows: a segment with an unconfirmed commit is kept; remove it from the README and invert this test"
+        !is_unconfirmed_segment_detached(2 * SEGMENT_BYTES - 64),
+        "known issue no longer shows: a segment with an unconfirmed commit is kept without space for a copy; remove it from the README and invert this test"
     );
 }

@@ -168,6 +168,74 @@ async fn segment_that_catch_up_has_detached_survives_a_crash_and_replaces_a_lost
     fixture.wait_for_restored_segment().await;
 }
 
+/// The peers commit, trim and lose the third segment, which `LAGGING_NODE` has only flushed.
+async fn lose_unconfirmed_segment() -> (Fixture, PathBuf) {
+    let mut fixture = Fixture::start(3).await;
+    fixture
+        .wait_for_progress(LAGGING_NODE, |it| it.uploaded_lsn.0 == 2 * SEGMENT_BYTES)
+        .await;
+    for &name in &LOG_NODES[1..] {
+        fixture.cluster.get_node_mut(name).kill_process().unwrap();
+    }
+    let data = Vec::from_iter((0..SEGMENT_BYTES).map(|_| rand::random::<u8>()));
+    fixture.log.content.extend(&data);
+    let Fixture {
+        cluster,
+        client,
+        log,
+        writer,
+        ..
+    } = &mut fixture;
+    let (result, ()) = tokio::join!(writer.append(data), async {
+        let is_flushed = |it: Progress| it.flush_lsn.0 > 3 * SEGMENT_BYTES;
+        super::recovery::wait_for_progress(client, log, &[LAGGING_NAME], is_flushed).await;
+        cluster.get_node_mut(LAGGING_NAME).kill_process().unwrap();
+        for &name in &LOG_NODES[1..] {
+            cluster.start_node(name).await.unwrap();
+        }
+    });
+    result.unwrap();
+    // The commits of another writer remove the first term from the peers' histories.
+    fixture.log.extend_to(&fixture.client, 5).await;
+    for node in [2, 3].map(NodeId) {
+        fixture
+            .wait_for_progress(node, |it| it.start_lsn.0 == 5 * SEGMENT_BYTES)
+            .await;
+    }
+    fixture.remove_first_segment().await;
+    let path = (fixture.store).join(format_segment_key(fixture.log.timeline, SegmentIndex(2)));
+    std::fs::remove_file(&path).unwrap();
+    link_prefix(&fixture.links, &fixture.store, "segments");
+    (fixture, path)
+}
+
+#[tokio::test]
+async fn unconfirmed_segment_replaces_a_lost_object_whose_digest_a_member_has() {
+    let (mut fixture, path) = lose_unconfirmed_segment().await;
+    fixture.commit_with_lagging_node().await;
+    wait_until("the segment is stored", async || path.exists()).await;
+    fixture.wait_for_restored_segment().await;
+}
+
+#[tokio::test]
+async fn unconfirmed_segment_is_kept_but_not_uploaded_if_no_member_has_its_digest() {
+    let (mut fixture, path) = lose_unconfirmed_segment().await;
+    for &name in &LOG_NODES[1..] {
+        fixture.cluster.stop_node(name).await.unwrap();
+        let directory = &fixture.cluster.get_node(name).data_directory;
+        std::fs::remove_file(directory.join("segment-digests")).unwrap();
+        fixture.cluster.start_node(name).await.unwrap();
+    }
+    fixture.commit_with_lagging_node().await;
+    wait_until("the node refuses the upload", async || {
+        let log = std::fs::read_to_string(&fixture.cluster.get_node(LAGGING_NAME).log_path);
+        log.unwrap()
+            .contains("no member has verified this node's digest")
+    })
+    .await;
+    assert!(!path.exists() && fixture.has_detached_files());
+}
+
 #[tokio::test]
 async fn recovery_uploads_detached_segments() {
     let mut fixture = Fixture::start_with_lagging_node(3).await;

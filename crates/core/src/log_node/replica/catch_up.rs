@@ -149,7 +149,10 @@ impl Replica {
         self.inherit_stream_claim(&state);
         self.discard_refuted_answers(context, &state);
         let is_contradicted = self.check_confirmed_bytes(context, &state.history).is_err();
-        if !is_contradicted && self.accept_donor(context, donor, &state) {
+        if !is_contradicted
+            && self.accept_donor(context, donor, &state)
+            && self.detach_for_adoption(context, &state.history)
+        {
             self.adopt_donor_log(context, &state);
             if let Some(checksum) = checksum {
                 let member = self.quorum.get_member_mut(&self.spec.membership, donor);

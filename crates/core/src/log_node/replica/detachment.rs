@@ -9,7 +9,7 @@ use super::Replica;
 use crate::log_node::context::Context;
 use crate::log_node::{Action, DetachedSegments, ReadPart};
 use crate::rules::compute_reconciliation_allowance;
-use crate::{Instant, Lsn};
+use crate::{Instant, Lsn, TermHistory};
 
 pub(in crate::log_node) const MAX_DETACHMENT_COUNT: usize = 16;
 /// Limits one copy, unless a segment is larger, and all copies in flight.
@@ -22,6 +22,8 @@ pub(super) struct Detachment {
     /// A peer has trimmed the log below it.
     trimmable_lsn: Lsn,
     has_moved: bool,
+    /// No comparison can take the place of this copy, so it is abandoned if it fails or does not fit.
+    precedes_truncation: bool,
     is_queued: bool,
     retry_time: Instant,
 }
@@ -47,10 +49,41 @@ impl Replica {
         self.queue_detachment(context)
     }
 
+    /// Like [`Self::detach_for_catch_up`] for the segments that the adoption of `history` truncates
+    /// only because it no longer reaches them. A crash may have lost their confirmation.
+    pub(super) fn detach_for_adoption(
+        &mut self,
+        context: &mut Context,
+        history: &TermHistory,
+    ) -> bool {
+        let own = &self.acceptor;
+        let [start_lsn, end_lsn] = [
+            own.history
+                .find_match_lsn(own.confirmed_lsn, own.end_lsn, history),
+            self.log.get_flush_lsn().min(history.get_base_lsn()),
+        ]
+        .map(|lsn| self.spec.segment_size.round_down(lsn));
+        if start_lsn < end_lsn {
+            (self.detachment).take_if(|it| !it.has_moved && !it.precedes_truncation);
+            let detachment = self.start_detachment(context, end_lsn);
+            if !detachment.has_moved
+                && !std::mem::replace(&mut detachment.precedes_truncation, true)
+            {
+                detachment.remaining_range.start = start_lsn;
+            }
+            if !self.queue_detachment(context) {
+                return false;
+            }
+        }
+        self.detachment.take_if(|it| it.precedes_truncation);
+        true
+    }
+
     /// Like [`Self::detach_for_catch_up`] for a replica that has moved away. It includes bytes that
     /// are not known to be committed, because a crash loses `commit_lsn`.
     pub(in crate::log_node) fn detach_for_move(&mut self, context: &mut Context) -> bool {
         let end_lsn = self.spec.segment_size.round_down(self.log.get_flush_lsn());
+        self.detachment.take_if(|it| it.precedes_truncation);
         let detachment = self.start_detachment(context, end_lsn);
         let range = &mut detachment.remaining_range;
         // Later bytes come from the new members.
@@ -71,6 +104,7 @@ impl Replica {
                 remaining_range: Lsn(0)..end_lsn,
                 trimmable_lsn: Lsn(0),
                 has_moved: false,
+                precedes_truncation: false,
                 is_queued: false,
                 retry_time: context.now,
             })
@@ -122,6 +156,10 @@ impl Replica {
             .max(segment_size.to_bytes());
         let end_lsn = (end.min(start + max_bytes).min(limit_lsn)).min(self.log.get_flush_lsn());
         let range = start..segment_size.round_down(end_lsn);
+        let precedes_truncation = detachment.precedes_truncation;
+        if precedes_truncation && range.is_empty() && context.detachments.get_active_bytes() == 0 {
+            detachment.remaining_range.end = start;
+        }
         if range.is_empty()
             || start < self.comparisons.matched_lsn
             || context.detachments.is_active(&timeline)
@@ -140,8 +178,11 @@ impl Replica {
             tail_parts: tail_parts.collect(),
             disk_lsn: disk_lsn.min(range.end),
             uploaded_lsn: (self.uploader.get_uploaded_lsn()).min(self.acceptor.commit_lsn),
-            compared_lsn: (self.get_withheld_range())
-                .map_or(self.quorum.matched_lsn, |withheld| withheld.start),
+            compared_lsn: match self.get_withheld_range() {
+                _ if precedes_truncation => range.start,
+                Some(withheld) => withheld.start,
+                None => self.quorum.matched_lsn,
+            },
             history: self.acceptor.history.clone(),
             catalog_version: context.catalog_version,
         };
@@ -163,7 +204,9 @@ impl Replica {
             return;
         };
         let remaining_range = &mut detachment.remaining_range;
-        if !is_stored || log_version != self.log.get_version() {
+        if !is_stored && detachment.precedes_truncation {
+            remaining_range.start = range.end;
+        } else if !is_stored || log_version != self.log.get_version() {
             detachment.retry_time = context.now + FAILURE_RETRY_DELAY;
         } else if range.contains(&remaining_range.start) {
             remaining_range.start = range.end;

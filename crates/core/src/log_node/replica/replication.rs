@@ -100,6 +100,10 @@ impl Replica {
         self.admit_election(context, elected)?;
         if elected.history.get_term() >= self.acceptor.promise.term {
             self.check_confirmed_bytes(context, &elected.history)?;
+            if !self.detach_for_adoption(context, &elected.history) {
+                let cause = "the replica is detaching segments that the term would truncate";
+                return Err(Refusal::Unavailable(cause.to_owned()));
+            }
         }
         self.update_acceptor(context, |acceptor| acceptor.accept_election(elected))?;
         // Either session may be one that the writer has abandoned. If the displaced one is in use,
