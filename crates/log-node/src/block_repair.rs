@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use prometheus_client::metrics::counter::Counter;
 use tokio::task::spawn_blocking;
@@ -80,9 +81,23 @@ async fn fetch_range(
     node: NodeId,
     DamagedRange { timeline, range }: DamagedRange,
 ) -> anyhow::Result<Bytes> {
-    let own_state = reader.get_replica_state(node, timeline).await?;
+    let own = reader.get_replica_state(node, timeline).await?.progress;
+    // The replica's own commit may wait for a comparison that reads this block. Its bytes belong to
+    // the log of its term, so a peer's commit in that term covers them too.
+    let end_lsn = range.end;
+    let has_commit = |peer| async move {
+        (reader.get_replica_state(peer, timeline).await).is_ok_and(|state| {
+            let progress = state.progress;
+            progress.is_verified && progress.term == own.term && end_lsn <= progress.commit_lsn
+        })
+    };
+    let peers = catalog
+        .require_timeline(timeline)?
+        .membership
+        .iter_peers(node);
+    let answers = FuturesUnordered::from_iter(peers.map(has_commit));
     ensure!(
-        range.end <= own_state.progress.commit_lsn,
+        range.end <= own.commit_lsn || (own.is_verified && answers.any(std::future::ready).await),
         "timeline {timeline} is not known to be committed up to LSN {}",
         range.end
     );

@@ -97,7 +97,7 @@ async fn corrupt_block_is_repaired_from_a_peer_without_a_new_generation() {
 }
 
 #[tokio::test]
-async fn known_issue_corrupt_block_is_not_repaired_before_its_comparison() {
+async fn corrupt_block_that_a_peer_has_committed_is_repaired_before_its_comparison() {
     let content: Vec<u8> = (0..500_000).map(|_| rand::random()).collect();
     let (mut cluster, client) = start_with_content(&content[..100]).await;
     let (name, peers) = (NodeName::LogNode(NODE), [2, 3].map(NodeId));
@@ -147,12 +147,48 @@ async fn known_issue_corrupt_block_is_not_repaired_before_its_comparison() {
         })
     })
     .await;
-    let log = std::fs::read_to_string(&cluster.get_node(name).log_path).unwrap();
-    let shows = log.contains("is not known to be committed")
-        && fetch_metric(&cluster, NODE, "corruptions_total").await > 0.0;
+    wait_until("the repair is counted", async || {
+        assert_eq!(fetch_metric(&cluster, NODE, "corruptions_total").await, 0.0);
+        fetch_metric(&cluster, NODE, "block_repairs_total").await > 0.0
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn known_issue_corrupt_block_is_not_repaired_before_its_comparison_beside_a_dead_node() {
+    let content: Vec<u8> = (0..500_000).map(|_| rand::random()).collect();
+    let (mut cluster, client) = start_with_content(&content[..100]).await;
+    let [name, peer, dead] = [NODE, NodeId(2), NodeId(3)].map(NodeName::LogNode);
+    let (reader, end_lsn) = (client.get_reader(), Lsn(content.len() as u64));
+    let writer = client.open_writer(TIMELINE).await.unwrap();
+    cluster.stop_node(dead).await.unwrap();
+    writer.append(content[100..200].to_vec()).await.unwrap();
+    // Each of the two stores the append while the other is paused, so neither compares it.
+    cluster.get_node_mut(peer).pause_process().unwrap();
+    let (result, ()) = tokio::join!(writer.append(content[200..].to_vec()), async {
+        wait_until("the replica has flushed the append", async || {
+            let state = reader.get_replica_state(NODE, TIMELINE).await;
+            state.is_ok_and(|state| state.progress.flush_lsn == end_lsn)
+        })
+        .await;
+        tokio::time::sleep(3 * walbroker_core::timeouts::CACHE_DURATION).await;
+        cluster.get_node_mut(name).pause_process().unwrap();
+        // The restart drops the checksum that waits in its socket.
+        cluster.get_node_mut(peer).kill_process().unwrap();
+        cluster.start_node(peer).await.unwrap();
+    });
+    assert_eq!(result.unwrap(), end_lsn);
+    corrupt_block(&cluster, &content);
+    cluster.get_node_mut(name).resume_process().unwrap();
+
+    let has_reopened = async || fetch_metric(&cluster, NODE, "corruptions_total").await > 0.0;
+    wait_until("the repair has ended", async || {
+        has_reopened().await || fetch_metric(&cluster, NODE, "block_repairs_total").await > 0.0
+    })
+    .await;
     assert!(
-        shows,
-        "known issue no longer shows: a node reopens its disk for a block that both peers have committed; remove it from the README and invert this test"
+        has_reopened().await,
+        "known issue no longer shows: a node reopens its disk for a block that only the writer knows to be committed; remove it from the README and invert this test"
     );
 }
 
