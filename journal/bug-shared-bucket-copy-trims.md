@@ -19,7 +19,7 @@ hash of the whole segment. Offloaded extents cost one GET each. A restart repeat
 
 Trimming waits for one more round trip to the store. The slowest of 36,000 new seeds converged in 27 s of the 30 s allowed.
 
-**No fix exists if all nodes use the copy.** In one run, the store's name begins to lead to an exact copy for every node, and
+**No fix exists if all nodes use a current copy.** An [outdated one](bug-outdated-copy-trims.md) is refused. In one run, the store's name begins to lead to an exact copy for every node, and
 leads back after a trim. In another, nothing happens. Until the name leads back, every node gets the same contents and listings in
 both, and the second run must trim.
 

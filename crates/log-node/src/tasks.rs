@@ -160,7 +160,7 @@ impl Storage {
                 index[plan_index].0 = None;
             }
             let object = self.remote.put_tail(self.node, tail, data, index).await?;
-            anyhow::Ok(self.verifier.wait_for_verification(&object).await?)
+            anyhow::Ok(self.verifier.verify_log_object(&object).await?)
         };
         let is_stored = (offload.await)
             .inspect_err(|error| tracing::warn!(%error, "tail offload failed"))

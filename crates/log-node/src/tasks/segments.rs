@@ -209,7 +209,7 @@ impl Storage {
             key: format_segment_key(written.timeline, written.segment),
             digest: written.digest,
         };
-        self.verifier.wait_for_verification(&object).await?;
+        self.verifier.verify_log_object(&object).await?;
         self.segment_reader.record_verified_segment(object).await;
         Ok(())
     }

@@ -64,7 +64,6 @@ pub struct StoreGuard {
     file: Option<HistoryFile>,
     clock: Clock,
     monitor: StoreMonitor,
-    verified_counter: Option<u64>,
     /// The last counter that this process has made durable in `file`.
     saved_counter: Option<SavedCounter>,
     /// Each attempt writes the same value, so that none which lands late can lower it.
@@ -87,10 +86,10 @@ impl StoreGuard {
         let (clock, store) = (Clock::start(), catalog.get_store().clone());
         let verifier = Arc::new(ObjectVerifier::new(node, transport, catalog, is_trusted));
         verifier.set_store_confirmed(is_trusted);
+        *verifier.verified_counter.lock() = file.as_ref().and_then(HistoryFile::get_write_counter);
         Self {
             store,
             verifier,
-            verified_counter: file.as_ref().and_then(HistoryFile::get_write_counter),
             expected_segment: file.as_ref().and_then(HistoryFile::get_expected_segment),
             file,
             monitor: StoreMonitor::new(clock.now()),
@@ -383,13 +382,11 @@ impl StoreGuard {
     /// Writes the next counter, unless the store lacks the catalog position or the last counter.
     async fn advance_counter(&mut self) -> Result<ObjectReference, StoreError> {
         let (store, node) = (&self.store, self.verifier.node);
+        let verified_counter = *self.verifier.verified_counter.lock();
         // A late PUT of the previous process is unlikely to hit a random slot.
-        let last_counter = self
-            .verified_counter
-            .unwrap_or_else(|| rand::random_range(0..COUNTER_SLOT_COUNT));
-        let check_last = self
-            .verified_counter
-            .map(|counter| store.check_counter(node, counter));
+        let last_counter =
+            verified_counter.unwrap_or_else(|| rand::random_range(0..COUNTER_SLOT_COUNT));
+        let check_last = verified_counter.map(|counter| store.check_counter(node, counter));
         let (position_result, last_result, next_result) = tokio::join!(
             store.check_catalog_position(self.verifier.catalog.get_catalog().get_position()),
             OptionFuture::from(check_last),
@@ -410,7 +407,7 @@ impl StoreGuard {
 
     async fn save_counter(&mut self) {
         let counter = self.pending_counter.take().expect("a counter is written");
-        self.verified_counter = Some(counter);
+        *self.verifier.verified_counter.lock() = Some(counter);
         // An older value is still a valid lower bound, so a full disk stops nothing.
         if let Some(file) = &mut self.file {
             match file.save_write_counter(counter).await {

@@ -63,6 +63,7 @@ pub struct ObjectVerifier {
     /// Whether this process has found the node's earlier writes in its store.
     pub(super) has_checked_history: AtomicBool,
     pub(super) recent_segments: RecentSegments,
+    pub(super) verified_counter: Mutex<Option<u64>>,
     /// Present once a log node has started.
     digests: OnceLock<Arc<DigestFile>>,
     /// Orders the verifiers, so that processes spread over them.
@@ -98,6 +99,7 @@ impl ObjectVerifier {
             result_lock: Mutex::default(),
             has_checked_history: false.into(),
             recent_segments: RecentSegments::new(),
+            verified_counter: Mutex::default(),
             digests: OnceLock::new(),
             seed: rand::random(),
             clients: Mutex::default(),
@@ -131,6 +133,36 @@ impl ObjectVerifier {
             .map_err(|_| StoreError::Unverified {
                 key: object.key.clone(),
             })?
+    }
+
+    /// Like [`Self::wait_for_verification`] for log bytes, but also fails if the store lacks this
+    /// node's last write counter: every verifier may have reached the same outdated copy.
+    pub async fn verify_log_object(&self, object: &ObjectReference) -> Result<(), StoreError> {
+        let (verification, counter_check) = tokio::join!(
+            self.wait_for_verification(object),
+            self.check_last_counter()
+        );
+        verification.and(counter_check)
+    }
+
+    /// A failed or slow read passes, so that only a contradiction stops an upload.
+    async fn check_last_counter(&self) -> Result<(), StoreError> {
+        let (store, counter) = (self.catalog.get_store(), *self.verified_counter.lock());
+        let Some(counter) = counter else {
+            return Ok(());
+        };
+        match timeout(
+            HEDGE_SETTINGS.max_delay,
+            store.read_counter(self.node, counter),
+        )
+        .await
+        {
+            Ok(Ok(stored)) if stored < Some(counter) => {
+                (store.check_counter(self.node, counter).await)
+                    .inspect_err(|_| store.get_suspension().request_check())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Fails if log nodes deny `object`, which this process has read, or have denied an earlier one and

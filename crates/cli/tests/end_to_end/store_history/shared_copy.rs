@@ -134,6 +134,32 @@ async fn known_issue_all_replicas_on_one_copy_trim_segments_that_the_original_la
 }
 
 #[tokio::test]
+async fn all_replicas_on_a_copy_without_their_last_write_counters_trim_nothing() {
+    let mut fixture = Fixture::start().await;
+    // The restarts advance the counters, and the next periodic checks are a minute away.
+    for name in LOG_NODES {
+        fixture.cluster.stop_node(name).await.unwrap();
+        fixture.cluster.start_node(name).await.unwrap();
+    }
+    fixture.log.extend_to(&fixture.client, 2).await;
+    fixture.log.wait_for_segments(&fixture.client, true).await;
+    let links = fixture
+        .nodes
+        .map(|node| get_links_path(&fixture.cluster, node));
+    links.iter().for_each(|it| link_prefixes(it, &fixture.copy));
+    fixture.log.extend_to(&fixture.client, 3).await;
+    for name in LOG_NODES {
+        wait_for_suspension(&fixture.cluster, name, true).await;
+    }
+    links
+        .iter()
+        .for_each(|it| link_prefixes(it, &fixture.original));
+    fixture.log.wait_for_segments(&fixture.client, true).await;
+    assert!(fixture.has_original_segment(2));
+    fixture.log.verify_content(&fixture.client, 0).await;
+}
+
+#[tokio::test]
 async fn suspended_node_serves_no_segment_of_the_copy() {
     let mut fixture = Fixture::start().await;
     fixture.diverge_copy().await;
