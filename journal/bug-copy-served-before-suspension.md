@@ -8,7 +8,7 @@
   process starts their ids at a random number: a clone's bucket cannot have other bytes under the same key.
 - **Cost.** By construction, not measured: the first read of an unrecorded segment takes one more call and store round trip, and fails
   while no other log node reaches the store. That affects segments which 0.4.0 trimmed, which the node never held, or which precede its
-  last 65,535. The record takes about 2 MiB of memory, 512 KiB of disk, and one unsynced write per segment.
+  last 65,535. The record takes about 4 MiB of memory, 1 MiB of disk, and two unsynced writes per segment.
 - **Tried.** The first fix refused only what two peers denied, so a lone node served the clone's bytes. One denied segment also marked the
   whole verifier as failing, which failed the node's other reads and paused its cross-checks. A denial now only requests a check of the store.
 - **Tests.** `node_serves_no_segment_of_a_diverged_copy_before_it_is_suspended`,

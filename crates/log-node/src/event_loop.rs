@@ -156,7 +156,7 @@ impl EventLoop {
         })
     }
 
-    /// Returns the task that compares detached segments, and looks for missing ones.
+    /// Returns the task that compares detached segments, looks for missing ones, and learns digests.
     pub(crate) fn create_segment_checks(
         &mut self,
         settings: &LogNodeSettings,
@@ -164,12 +164,15 @@ impl EventLoop {
         let (sender, receiver) = mpsc::channel(1);
         self.segment_requests = Some(receiver);
         let (storage, problems) = (self.storage.clone(), &self.health.problems);
+        let digests =
+            (storage.segment_reader.clone()).learn_digests(self.catalog.clone(), sender.clone());
         let scrubber = SegmentScrubber::new(
             self.catalog.clone(),
             settings.data_directory.clone(),
             sender,
         );
-        futures::future::join(
+        futures::future::join3(
+            digests,
             storage.compare_detached_segments(problems.clone(), settings.measure_max_log_bytes()),
             scrubber.scrub_segments(problems.clone()),
         )

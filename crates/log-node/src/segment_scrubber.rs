@@ -23,6 +23,15 @@ type TrimmedSegments = Vec<(TimelineId, Range<SegmentIndex>)>;
 /// Asks the event loop for [`walbroker_core::log_node::LogNode::list_trimmed_segments`].
 pub(crate) type SegmentRequest = oneshot::Sender<TrimmedSegments>;
 
+/// Returns `None` once the event loop has ended.
+pub(crate) async fn request_trimmed_segments(
+    requests: &mpsc::Sender<SegmentRequest>,
+) -> Option<TrimmedSegments> {
+    let (sender, receiver) = oneshot::channel();
+    requests.send(sender).await.ok()?;
+    receiver.await.ok()
+}
+
 pub(crate) struct SegmentScrubber {
     catalog: CatalogClient,
     data_directory: PathBuf,
@@ -55,7 +64,7 @@ impl SegmentScrubber {
     /// Returns once the event loop has ended.
     pub(crate) async fn scrub_segments(mut self, problems: TaskProblems) -> Option<()> {
         let mut saved_timelines = read_incomplete_timelines(&self.data_directory);
-        self.urgent = self.list_trimmed_segments().await?;
+        self.urgent = request_trimmed_segments(&self.requests).await?;
         self.urgent
             .retain(|(timeline, _)| saved_timelines.contains(timeline));
         loop {
@@ -79,18 +88,12 @@ impl SegmentScrubber {
             }
             tokio::time::sleep(SCRUB_INTERVAL).await;
             if self.unchecked.is_empty() {
-                self.unchecked = self.list_trimmed_segments().await?;
+                self.unchecked = request_trimmed_segments(&self.requests).await?;
                 self.unchecked
                     .retain(|(timeline, _)| !self.incomplete.contains_key(timeline));
                 self.unchecked.shuffle(&mut rand::rng());
             }
         }
-    }
-
-    async fn list_trimmed_segments(&self) -> Option<TrimmedSegments> {
-        let (sender, receiver) = oneshot::channel();
-        self.requests.send(sender).await.ok()?;
-        receiver.await.ok()
     }
 
     async fn check_next_segments(&mut self) -> Result<(), StoreError> {

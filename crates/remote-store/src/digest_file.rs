@@ -15,7 +15,8 @@ use crate::ObjectReference;
 
 const FILE_NAME: &str = "segment-digests";
 const ENTRY_BYTES: usize = size_of::<u64>();
-const MAX_ENTRY_COUNT: usize = 1 << 16;
+/// A segment has two entries: one for its key and digest, and one for its key alone.
+const MAX_ENTRY_COUNT: usize = 1 << 17;
 
 /// The most recently verified segments of one data directory.
 #[derive(Debug)]
@@ -28,6 +29,10 @@ pub struct DigestFile {
 
 fn hash_object(object: &ObjectReference) -> u64 {
     xxh3_64_with_seed(object.key.as_bytes(), object.digest.checksum).max(1)
+}
+
+fn hash_key(key: &str) -> u64 {
+    (!xxh3_64_with_seed(key.as_bytes(), 0)).max(1)
 }
 
 impl DigestFile {
@@ -51,10 +56,24 @@ impl DigestFile {
         self.entries.lock().0.contains(&hash_object(object))
     }
 
-    /// Adds `object`, and evicts the oldest entry of a full file. It blocks for one write, after
+    /// Returns whether `key` was added with any digest.
+    pub fn has_key(&self, key: &str) -> bool {
+        self.entries.lock().0.contains(&hash_key(key))
+    }
+
+    /// Returns whether another segment would evict one.
+    pub fn is_full(&self) -> bool {
+        self.entries.lock().1.len() + 2 >= MAX_ENTRY_COUNT
+    }
+
+    /// Adds `object`, and evicts the oldest segment of a full file. It blocks for two writes, after
     /// whose failure only this process knows the entry.
     pub fn add_segment(&self, object: &ObjectReference) -> std::io::Result<()> {
-        let hash = hash_object(object);
+        let result = self.add_entry(hash_object(object));
+        result.and(self.add_entry(hash_key(&object.key)))
+    }
+
+    fn add_entry(&self, hash: u64) -> std::io::Result<()> {
         {
             let (hashes, order) = &mut *self.entries.lock();
             if !hashes.insert(hash) {
@@ -93,10 +112,13 @@ mod tests {
                 checksum,
             },
         };
-        let count = MAX_ENTRY_COUNT + 20;
+        let count = MAX_ENTRY_COUNT / 2 + 20;
         for numbers in [0..5, 5..count - 10, count - 10..count] {
             let file = DigestFile::open(directory.path());
+            let last_number = numbers.end - 1;
             numbers.for_each(|number| file.add_segment(&build_object(number, 1)).unwrap());
+            assert!(file.has_key(&last_number.to_string()) && !file.has_key("other"));
+            assert_eq!(file.is_full(), last_number > 5);
         }
         let file = DigestFile::open(directory.path());
         let numbers = (0..count).filter(|&number| file.has_segment(&build_object(number, 1)));

@@ -65,7 +65,7 @@ impl ObjectVerification for ObjectVerifier {
         .await
         .map_err(|error| Status::unavailable(error.to_string()))?
         .map_err(|error| Status::unavailable(error.to_string()))?;
-        if has_object {
+        if has_object && !request.is_old_segment {
             self.recent_segments.record_object(&request.key);
         }
         Ok(Response::new(VerifyObjectResponse {

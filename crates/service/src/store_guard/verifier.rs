@@ -196,7 +196,9 @@ impl ObjectVerifier {
         first_block: u32,
     ) -> Result<(), StoreError> {
         if !self.is_backing_off() {
-            let round = self.ask_verifiers(object, first_block, ROUND_TIMEOUT).await;
+            let round = self
+                .ask_verifiers(object, first_block, true, ROUND_TIMEOUT)
+                .await;
             // After a move of the store beside a dead node, no process may be trusted.
             let is_unopposed = round.has_match && !round.has_miss;
             if round.result == VerificationResult::Verified
@@ -242,7 +244,7 @@ impl ObjectVerifier {
             .iter_peers(self.node)
             .filter_map(|peer| catalog.get_node(peer));
         let calls = FuturesUnordered::from_iter(
-            peers.map(|peer| self.call_verifier(peer, build_request(&catalog, object))),
+            peers.map(|peer| self.call_verifier(peer, build_request(&catalog, object, true))),
         );
         let is_verified =
             calls.any(|reply| std::future::ready(reply.is_some_and(|it| it.has_verified_digest)));
@@ -319,7 +321,7 @@ impl ObjectVerifier {
             has_match,
             is_complete,
             ..
-        } = self.ask_verifiers(object, 0, round_timeout).await;
+        } = self.ask_verifiers(object, 0, false, round_timeout).await;
         let _guard = self.result_lock.lock();
         self.has_match.store(has_match, Relaxed);
         if !self.is_trusted() && (is_complete || result != VerificationResult::Unanswered) {
@@ -343,6 +345,7 @@ impl ObjectVerifier {
         &self,
         object: &ObjectReference,
         first_block: u32,
+        is_old_segment: bool,
         round_timeout: Duration,
     ) -> RoundOutcome {
         let (catalog, start_time) = (self.get_latest_catalog(), self.clock.now());
@@ -351,7 +354,7 @@ impl ObjectVerifier {
             (self.hedging.lock().get_hedge_delay()).min(round_timeout / MIN_VERIFIER_COUNT);
         let request = VerifyObjectRequest {
             first_block,
-            ..build_request(&catalog, object)
+            ..build_request(&catalog, object, is_old_segment)
         };
         let mut round = VerificationRound::new(self.is_trusted(), nodes.len());
         let is_awaited = |node: &NodeId| !self.hedging.lock().is_silent(start_time, node);
@@ -458,13 +461,18 @@ impl ObjectVerifier {
     }
 }
 
-fn build_request(catalog: &Catalog, object: &ObjectReference) -> VerifyObjectRequest {
+fn build_request(
+    catalog: &Catalog,
+    object: &ObjectReference,
+    is_old_segment: bool,
+) -> VerifyObjectRequest {
     VerifyObjectRequest {
         cluster: catalog.get_cluster_id().to_string(),
         key: object.key.clone(),
         byte_count: object.digest.byte_count,
         checksum: object.digest.checksum,
         first_block: 0,
+        is_old_segment,
     }
 }
 

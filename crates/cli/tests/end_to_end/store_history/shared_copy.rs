@@ -212,6 +212,28 @@ async fn known_issue_node_without_peers_refuses_a_segment_whose_digest_it_lacks(
 }
 
 #[tokio::test]
+async fn node_learns_missing_digests_from_its_peers_and_then_serves_without_them() {
+    let mut fixture = Fixture::start().await;
+    let (node, timeline) = (fixture.nodes[0], fixture.log.timeline);
+    let name = NodeName::LogNode(node);
+    fixture.cluster.stop_node(name).await.unwrap();
+    let path = (fixture.cluster.get_node(name).data_directory).join("segment-digests");
+    std::fs::remove_file(&path).unwrap();
+    fixture.cluster.start_node(name).await.unwrap();
+    wait_until("the node records a digest", async || path.exists()).await;
+    for &peer in &fixture.nodes[1..] {
+        let peer = fixture.cluster.get_node_mut(NodeName::LogNode(peer));
+        peer.kill_process().unwrap();
+    }
+    let reader = fixture.client.get_reader();
+    wait_until("the node serves the segment", async || {
+        (reader.read_replica(node, timeline, Lsn(0), 100).await)
+            .is_ok_and(|reply| reply.data == fixture.log.content[..100])
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn node_without_peers_serves_its_verified_segments_but_no_diverged_copy() {
     let mut fixture = Fixture::start().await;
     for node in fixture.nodes {
