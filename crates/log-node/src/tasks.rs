@@ -159,8 +159,10 @@ impl Storage {
             for &plan_index in &unreadable_indexes {
                 index[plan_index].0 = None;
             }
-            let object = self.remote.put_tail(self.node, tail, data, index).await?;
-            anyhow::Ok(self.verifier.verify_log_object(&object).await?)
+            let put = self.remote.put_tail(self.node, tail, data, index);
+            let (object, counter_check) = tokio::join!(put, self.verifier.check_last_counter());
+            let object = counter_check.and(object)?;
+            anyhow::Ok(self.verifier.wait_for_verification(&object).await?)
         };
         let is_stored = (offload.await)
             .inspect_err(|error| tracing::warn!(%error, "tail offload failed"))

@@ -198,10 +198,11 @@ impl Storage {
                 .is_some_and(|spec| spec.membership.contains(self.node)),
             "the catalog does not assign the timeline to this node"
         );
-        self.remote
-            .upload_segment(written.timeline, written.segment, data)
-            .await?;
-        Ok(())
+        let put = self
+            .remote
+            .upload_segment(written.timeline, written.segment, data);
+        let (outcome, counter_check) = tokio::join!(put, self.verifier.check_last_counter());
+        Ok(outcome.and(counter_check)?)
     }
 
     pub(super) async fn cross_check_segment(&self, written: WrittenSegment) -> anyhow::Result<()> {
@@ -209,7 +210,7 @@ impl Storage {
             key: format_segment_key(written.timeline, written.segment),
             digest: written.digest,
         };
-        self.verifier.verify_log_object(&object).await?;
+        self.verifier.wait_for_verification(&object).await?;
         self.segment_reader.record_verified_segment(object).await;
         Ok(())
     }

@@ -135,18 +135,10 @@ impl ObjectVerifier {
             })?
     }
 
-    /// Like [`Self::wait_for_verification`] for log bytes, but also fails if the store lacks this
-    /// node's last write counter: every verifier may have reached the same outdated copy.
-    pub async fn verify_log_object(&self, object: &ObjectReference) -> Result<(), StoreError> {
-        let (verification, counter_check) = tokio::join!(
-            self.wait_for_verification(object),
-            self.check_last_counter()
-        );
-        verification.and(counter_check)
-    }
-
-    /// A failed or slow read passes, so that only a contradiction stops an upload.
-    async fn check_last_counter(&self) -> Result<(), StoreError> {
+    /// Fails if the store lacks this node's last write counter. A log node calls it during each PUT of
+    /// log bytes, because all its verifiers may have reached the same outdated copy. A failed or slow
+    /// read passes, so that only a contradiction stops an upload.
+    pub async fn check_last_counter(&self) -> Result<(), StoreError> {
         let (store, counter) = (self.catalog.get_store(), *self.verified_counter.lock());
         let Some(counter) = counter else {
             return Ok(());
