@@ -10,4 +10,7 @@
 
 **Cost.** Such a replica commits only up to its peers' trim point. It does not offload its incomplete segment, and without a broker it still trims nothing.
 
+**Without a broker** that is no regression. Version 0.4.0 too learns `uploaded_lsn` only from a peer or a broker: in one run without either, its cut node
+still reported `upload_late` 33 s after its peers' upload. A fix needs another path for that position and the checkpoint's, such as the writer, and was not built.
+
 **Tests.** `replica_without_a_link_to_any_peer_trims_what_they_have_trimmed`, `known_issue_replica_without_a_peer_or_a_broker_trims_nothing`.

@@ -26,6 +26,10 @@ verified their digest. If none has, and one has verified the stored object, the 
 **Cost.** One field in `VerifyObjectResponse`, and one in a detached index. Correct but uncompared bytes no longer replace a lost object if no member
 has its digest, as when those that trimmed it ran 0.4.0 or have lost their disks. The replica then keeps them, and trims nothing of that timeline.
 
+**Limit.** A node also records a digest that others have only found in their stores. If another program has replaced the object, and no member
+that answers has the first digest, correct withheld bytes can be discarded.
+
 **Rejected.** Never uploading withheld bytes would leave the last copy of a correct writer's segment unused after any cut.
 
-**Tests.** `cut_replica_discards_a_second_content_that_differs_from_the_verified_object`, `withheld_bytes_replace_a_lost_object_only_if_it_had_their_digest`.
+**Tests.** `cut_replica_discards_a_second_content_that_differs_from_the_verified_object`, `withheld_bytes_replace_a_lost_object_only_if_it_had_their_digest`,
+`detached_withheld_bytes_replace_a_lost_object_only_if_it_had_their_digest`. The last three paths of the table have no test.

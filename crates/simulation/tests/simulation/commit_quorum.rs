@@ -558,3 +558,29 @@ fn withheld_bytes_replace_a_lost_object_only_if_it_had_their_digest() {
         }
     }
 }
+
+#[test]
+fn detached_withheld_bytes_replace_a_lost_object_only_if_it_had_their_digest() {
+    for data in [&[7; 8], &[8; 8]] {
+        let (mut simulation, [node, stopped, peer]) = (trim_before_comparison(0, data), MEMBERS);
+        simulation.run_seconds(1);
+        simulation.stop_node(node, Shutdown::Crash);
+        simulation.send_faulty_request(TIMELINE, build_faulty_append(1108, 2108, &[9; 1000]));
+        simulation.wait_until(60, |it| {
+            it.get_disk_range(peer, TIMELINE).start.0 >= 2 * SEGMENT_BYTES
+        });
+        simulation.start_node(node);
+        simulation.run_seconds(20);
+        simulation.stop_node(stopped, Shutdown::Crash);
+        simulation.wait_until(60, |it| {
+            it.has_detached_segment(node, TIMELINE, SegmentIndex(0))
+        });
+        simulation.lose_segment(TIMELINE, SegmentIndex(0));
+        simulation.remove_fault(Fault::Store(node, StoreFault::Refusal));
+        simulation.run_seconds(20);
+        assert_eq!(
+            simulation.has_stored_segment(TIMELINE, SegmentIndex(0)),
+            data == &[7; 8]
+        );
+    }
+}
