@@ -565,7 +565,9 @@ fn detached_withheld_bytes_replace_a_lost_object_only_if_it_had_their_digest() {
         let (mut simulation, [node, stopped, peer]) = (trim_before_comparison(0, data), MEMBERS);
         simulation.run_seconds(1);
         simulation.stop_node(node, Shutdown::Crash);
-        simulation.send_faulty_request(TIMELINE, build_faulty_append(1108, 2108, &[9; 1000]));
+        simulation.open_timeline(RIVAL_WRITER, TIMELINE);
+        simulation.run_seconds(5);
+        simulation.append_bytes(RIVAL_WRITER, TIMELINE, SEGMENT_BYTES);
         simulation.wait_until(60, |it| {
             it.get_disk_range(peer, TIMELINE).start.0 >= 2 * SEGMENT_BYTES
         });
