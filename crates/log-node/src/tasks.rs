@@ -225,7 +225,12 @@ impl Storage {
             tail,
             generation: self.generation,
         };
-        if let Err(error) = self.catalog.delete_tail(self.node, intent).await {
+        let deletion = async {
+            // The recovery of a restored bucket may need the object, also for another node.
+            self.verifier.check_last_counter().await?;
+            self.catalog.delete_tail(self.node, intent).await
+        };
+        if let Err(error) = deletion.await {
             tracing::warn!(%error, "tail deletion failed");
         }
         self.deleting_tails.lock().await.remove(&tail);

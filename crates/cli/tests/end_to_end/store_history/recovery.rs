@@ -359,6 +359,12 @@ async fn page_server_does_not_register_on_a_copy_that_the_log_nodes_refuse() {
 /// and the remaining logs, which have no write after the backup. With `is_upgrade`, the rewrite
 /// follows the first start of disks that lack the files of this release.
 async fn restore_backup_after_rewrite(is_upgrade: bool) -> (TestCluster, PathBuf, Vec<Log>) {
+    let (cluster, [store, backup], logs) = rewrite_tails_after_backup(is_upgrade).await;
+    restore_directory(&backup, &store).unwrap();
+    (cluster, store, logs)
+}
+
+async fn rewrite_tails_after_backup(is_upgrade: bool) -> (TestCluster, [PathBuf; 2], Vec<Log>) {
     let (mut cluster, client, store) = start_log_nodes(&LOG_NODES).await;
     let (mut logs, mut writers) = (Vec::new(), Vec::new());
     for _ in 0..100 {
@@ -401,8 +407,23 @@ async fn restore_backup_after_rewrite(is_upgrade: bool) -> (TestCluster, PathBuf
     }
     drop(client);
     cluster.stop_nodes().await.unwrap();
-    restore_directory(&backup, &store).unwrap();
-    (cluster, store, logs.into_iter().step_by(10).collect())
+    (
+        cluster,
+        [store, backup],
+        logs.into_iter().step_by(10).collect(),
+    )
+}
+
+#[tokio::test]
+async fn running_nodes_keep_restored_tail_objects_while_their_own_are_missing() {
+    let (mut cluster, [store, backup], logs) = rewrite_tails_after_backup(false).await;
+    // The write counters stay, so no node notices the restore.
+    restore_directory(&backup.join("tails"), &store.join("tails")).unwrap();
+    cluster.start_nodes().await.unwrap();
+    // Each start lists the objects.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    cluster.stop_nodes().await.unwrap();
+    expect_complete_recovery(cluster, logs).await;
 }
 
 #[tokio::test]

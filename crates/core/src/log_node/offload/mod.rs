@@ -426,9 +426,13 @@ impl LogNode {
         } else {
             has_objects.then_some(now + AUDIT_INTERVAL)
         };
+        // In a restored bucket, an unreferenced object may hold the bytes of a lost one.
+        if tails.has_suspect(now, TailState::Suspect) || tails.has_suspect(now, TailState::Missing)
+        {
+            return;
+        }
         // Until this disk has every byte again, a predecessor's object may hold the only copy.
-        let is_recovered =
-            !tails.needs_repair() && self.get_statistics().load.unverified_count == 0;
+        let is_recovered = self.get_statistics().load.unverified_count == 0;
         let generation = self.identity.incarnation.generation;
         for tail in listing.unwrap_or_default().tails {
             // A higher generation belongs to a process that has superseded this one.
