@@ -82,6 +82,11 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
     let replicas = exchange_summaries(&store, node, &catalog, &disk.recovery.state).await?;
     let uploader = Uploader {
         node,
+        released_extents: tails::ReleasedExtents::new(
+            node,
+            read_initial_extents(&cache_directory),
+            &tails,
+        ),
         tails,
         store,
         reader: disk.store.create_reader(),
@@ -190,6 +195,7 @@ struct Uploader {
     reader: LogReader,
     /// The node's tail objects that the store still has.
     tails: BTreeSet<TailId>,
+    released_extents: tails::ReleasedExtents,
     upload_permits: Semaphore,
 }
 
@@ -257,38 +263,58 @@ impl Uploader {
     ) -> anyhow::Result<(bool, Vec<Range<Lsn>>)> {
         let (timeline, segment_size) = (replica.spec.id, replica.spec.segment_size);
         let range = segment_size.get_range(index);
-        let mut gaps = replica.find_gaps(range.clone(), &self.tails);
-        let can_upload =
-            gaps.is_empty() && range.end <= replica.committed_range.end.min(replica.compared_lsn);
+        let gaps = replica.find_gaps(range.clone(), &self.tails);
+        let is_committed = range.end <= replica.committed_range.end.min(replica.compared_lsn);
+        let has_released_prefix = replica.extents.is_empty()
+            && (range.start + 1..range.end).contains(&replica.committed_range.start);
         let check = async || {
             self.store
                 .check_segment(timeline, segment_size, index)
                 .await
         };
-        if can_upload && check().await.is_err() {
+        let needs_upload = match gaps.is_empty() {
+            true => is_committed && check().await.is_err(),
+            false if has_intact_object(&self.store, listing, check).await? => {
+                return Ok((false, Vec::new()));
+            }
+            false => is_committed && has_released_prefix,
+        };
+        if needs_upload {
             let _permit = self.upload_permits.acquire().await?;
-            let data = self.read_segment(replica, range).await?;
+            let Some(data) = self.read_segment(replica, range).await? else {
+                return Ok((false, gaps));
+            };
             let upload =
                 retry_transient(|| self.store.upload_segment(timeline, index, data.clone()));
             return match upload.await {
                 Err(error @ StoreError::Mismatch { .. }) => anyhow::bail!(
                     "{error}. This disk has the committed bytes: delete that object, and repeat the recovery"
                 ),
-                result => Ok(result.map(|_| (true, gaps))?),
+                result => Ok(result.map(|_| (true, Vec::new()))?),
             };
-        }
-        if !gaps.is_empty() && has_intact_object(&self.store, listing, check).await? {
-            gaps.clear();
         }
         Ok((false, gaps))
     }
 
+    /// Returns `None` if the disk starts within `range`, and no tail object holds the earlier bytes.
     async fn read_segment(
         &self,
         replica: &StoredReplica,
         range: Range<Lsn>,
-    ) -> anyhow::Result<Bytes> {
-        let mut parts = Vec::new();
+    ) -> anyhow::Result<Option<Bytes>> {
+        let (reader, timeline) = (self.reader.clone(), replica.spec.id);
+        let disk_range = range.start.max(replica.committed_range.start)..range.end;
+        let (prefix, mut parts) = (range.start..disk_range.start, Vec::new());
+        if replica.extents.is_empty() && !prefix.is_empty() {
+            match self
+                .released_extents
+                .read_range(&self.store, timeline, prefix)
+                .await?
+            {
+                Some(prefix_parts) => parts = prefix_parts,
+                None => return Ok(None),
+            }
+        }
         for (extent, tail, offset) in replica
             .extents
             .iter()
@@ -303,10 +329,8 @@ impl Uploader {
                 .await?,
             );
         }
-        let (reader, timeline) = (self.reader.clone(), replica.spec.id);
-        let disk_range = range.start.max(replica.committed_range.start)..range.end;
         parts.push(spawn_blocking(move || reader.read_range(timeline, disk_range)).await??);
-        Ok(parts.concat().into())
+        Ok(Some(parts.concat().into()))
     }
 }
 

@@ -80,6 +80,23 @@ impl TailSubstitution {
         }
     }
 
+    /// Returns the parts of sources that make up `range` of `timeline`, unless they lack a byte.
+    pub fn locate_range(
+        &self,
+        timeline: TimelineId,
+        mut range: Range<Lsn>,
+    ) -> Option<Vec<(TailId, Range<u64>)>> {
+        let (sources, mut parts) = (self.sources.get(&timeline)?, Vec::new());
+        while !range.is_empty() {
+            let source = find_source(sources, range.start)?;
+            let end_lsn = source.range.end.min(range.end);
+            let get_offset = |lsn: Lsn| source.offset + (lsn - source.range.start);
+            parts.push((source.tail, get_offset(range.start)..get_offset(end_lsn)));
+            range.start = end_lsn;
+        }
+        Some(parts)
+    }
+
     /// Replaces each part of a lost extent that a source holds. The other parts stay lost.
     pub fn replace_extents(&self, stored: &mut StoredState) -> Result<(), MetadataError> {
         for timeline in &mut stored.timelines {
@@ -99,12 +116,17 @@ impl TailSubstitution {
     }
 }
 
+/// Returns the source that holds the most bytes from `lsn`.
+fn find_source(sources: &[TailExtent], lsn: Lsn) -> Option<&TailExtent> {
+    let candidates = sources.iter().filter(|source| source.range.contains(&lsn));
+    candidates.max_by_key(|source| source.range.end)
+}
+
 /// Covers the range of `lost` with parts of `sources`, and with its own parts where they have none.
 fn split_extent(lost: &TailExtent, sources: &[TailExtent]) -> Vec<TailExtent> {
     let (mut lsn, mut parts) = (lost.range.start, Vec::new());
     while lsn < lost.range.end {
-        let candidates = sources.iter().filter(|source| source.range.contains(&lsn));
-        let (origin, end_lsn) = match candidates.max_by_key(|source| source.range.end) {
+        let (origin, end_lsn) = match find_source(sources, lsn) {
             Some(source) => (source, source.range.end.min(lost.range.end)),
             None => {
                 let start_lsns = sources.iter().map(|source| source.range.start);

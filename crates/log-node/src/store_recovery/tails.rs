@@ -4,7 +4,9 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use tokio::sync::OnceCell;
 use walbroker_core::log_node::{TailIndex, TailSubstitution, list_stored_replicas};
 use walbroker_core::storage::{StoredState, TailId};
 use walbroker_core::{Lsn, NodeId, TimelineId};
@@ -85,6 +87,83 @@ async fn find_index(
     Ok(index.take())
 }
 
+/// Reads the index of each listed tail object whose owner `is_selected`.
+fn read_indexes<'a>(
+    store: &'a RemoteStore,
+    listing: &'a [StoredObject],
+    is_selected: impl Fn(NodeId) -> bool + 'a,
+) -> impl Stream<Item = Result<(NodeId, TailId, Option<TailIndex>), StoreError>> + 'a {
+    let sources = listing
+        .iter()
+        .filter_map(|object| parse_tail_key(&object.key));
+    stream::iter(sources.filter(move |&(owner, _)| is_selected(owner)))
+        .map(move |(owner, tail)| async move {
+            Ok((owner, tail, find_index(store, listing, owner, tail).await?))
+        })
+        .buffer_unordered(MAX_PARALLEL_REQUESTS)
+}
+
+/// Reads offloaded bytes whose extents a replica has released, because their segment was uploaded.
+pub(super) struct ReleasedExtents {
+    /// This node, and what its objects without an index hold.
+    unindexed: (NodeId, TailSubstitution),
+    sources: OnceCell<BTreeMap<NodeId, TailSubstitution>>,
+}
+
+impl ReleasedExtents {
+    pub(super) fn new(
+        node: NodeId,
+        initial_extents: TailSubstitution,
+        intact_tails: &BTreeSet<TailId>,
+    ) -> Self {
+        let mut sources = TailSubstitution::default();
+        sources.merge_sources(initial_extents, intact_tails);
+        Self {
+            unindexed: (node, sources),
+            sources: OnceCell::new(),
+        }
+    }
+
+    /// Returns `None` unless one node's intact objects hold all of `range`. The first call reads every index.
+    pub(super) async fn read_range(
+        &self,
+        store: &RemoteStore,
+        timeline: TimelineId,
+        range: Range<Lsn>,
+    ) -> Result<Option<Vec<Bytes>>, StoreError> {
+        for (&owner, sources) in self
+            .sources
+            .get_or_try_init(|| self.load_sources(store))
+            .await?
+        {
+            let Some(parts) = sources.locate_range(timeline, range.clone()) else {
+                continue;
+            };
+            let reads = stream::iter(parts).then(|(tail, offsets)| {
+                retry_transient(move || store.read_tail_range(owner, tail, offsets.clone()))
+            });
+            match reads.try_collect().await {
+                Err(StoreError::Corrupt { .. }) => {}
+                result => return result.map(Some),
+            }
+        }
+        Ok(None)
+    }
+
+    async fn load_sources(
+        &self,
+        store: &RemoteStore,
+    ) -> Result<BTreeMap<NodeId, TailSubstitution>, StoreError> {
+        let listing = retry_transient(|| store.list_objects(TAILS_PREFIX)).await?;
+        let mut sources = BTreeMap::from([self.unindexed.clone()]);
+        let mut indexes = read_indexes(store, &listing, |_| true);
+        while let Some((owner, tail, index)) = indexes.try_next().await? {
+            (sources.entry(owner).or_default()).add_source(tail, index.unwrap_or_default());
+        }
+        Ok(sources)
+    }
+}
+
 /// Copies the bytes that are still lost from other nodes' objects to new ones of `node`. A former
 /// member deletes its restored objects as soon as it starts.
 async fn import_extents(
@@ -96,14 +175,7 @@ async fn import_extents(
 ) -> anyhow::Result<()> {
     let mut lost_extents = list_lost_extents(stored, substitution, intact_tails)?;
     let listing = retry_transient(|| store.list_objects(TAILS_PREFIX)).await?;
-    let sources = listing
-        .iter()
-        .filter_map(|object| parse_tail_key(&object.key));
-    let mut indexes = stream::iter(sources.filter(|&(owner, _)| owner != node))
-        .map(async |(owner, tail)| {
-            anyhow::Ok((owner, tail, find_index(store, &listing, owner, tail).await?))
-        })
-        .buffer_unordered(MAX_PARALLEL_REQUESTS);
+    let mut indexes = read_indexes(store, &listing, |owner| owner != node);
     while !lost_extents.is_empty()
         && let Some((owner, source, index)) = indexes.try_next().await?
     {
@@ -132,7 +204,7 @@ async fn import_extents(
             });
         }
         if let Some(copy) = copy {
-            let data = bytes::Bytes::from(data);
+            let data = Bytes::from(data);
             retry_transient(|| store.put_tail(node, copy, data.clone(), copy_index.clone()))
                 .await?;
             intact_tails.insert(copy);

@@ -461,6 +461,43 @@ async fn lost_extents_are_recovered_from_the_tail_objects_of_a_former_member() {
     expect_complete_recovery(cluster, logs).await;
 }
 
+#[tokio::test]
+async fn uploaded_segment_is_recovered_from_the_disks_and_the_tail_objects_of_the_backup() {
+    let (mut cluster, client, store) = start_log_nodes(&LOG_NODES).await;
+    let mut log = create_offloaded_log(&client).await;
+    // This consumer never reports, so the segment is not trimmed.
+    let timeline = log.timeline.to_string();
+    let arguments = [
+        "timeline",
+        "set-consumer",
+        &timeline,
+        "--external-consumer",
+        "5000",
+    ];
+    crate::support::expect_success(cluster.build_command(&arguments), b"").await;
+    cluster.stop_nodes().await.unwrap();
+    let backup = copy_store(&cluster, &store, "backup").await;
+    for name in LOG_NODES {
+        *cluster.get_node_mut(name).arguments.last_mut().unwrap() = "--disk-budget=256MiB".into();
+    }
+    cluster.start_nodes().await.unwrap();
+    let writer = client.open_writer(log.timeline).await.unwrap();
+    for index in 34..64 {
+        log.content.extend(vec![index; 1 << 20]);
+        writer.append(vec![index; 1 << 20]).await.unwrap();
+    }
+    let remote = RemoteStore::open(&cluster.get_store_settings()).unwrap();
+    wait_until("the nodes have released their extents", async || {
+        let objects = remote.list_objects(TAILS_PREFIX).await;
+        objects.is_ok_and(|objects| objects.iter().all(|it| parse_tail_key(&it.key).is_none()))
+    })
+    .await;
+    drop((writer, client));
+    cluster.stop_nodes().await.unwrap();
+    restore_directory(&backup, &store).unwrap();
+    expect_complete_recovery(cluster, vec![log]).await;
+}
+
 async fn expect_complete_recovery(mut cluster: TestCluster, logs: Vec<Log>) {
     for report in recover_twice(&cluster, &LOG_NODES).await {
         assert!(report.contains("no committed byte"), "{report}");
