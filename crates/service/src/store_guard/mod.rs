@@ -364,6 +364,7 @@ impl StoreGuard {
             .any(|spec| self.verifier.is_verifier(spec))
         {
             self.verifier.set_store_confirmed(true);
+            self.save_counter().await;
             return Ok(());
         }
         let round_timeout = verifier_timeout + start_time.elapsed();

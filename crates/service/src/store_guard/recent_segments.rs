@@ -131,6 +131,21 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn first_node_of_a_cluster_writes_a_new_counter_with_each_check() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = RemoteStore::open(&StoreSettings::from_directory(&directory)).unwrap();
+        initialize_cluster(&store).await.unwrap();
+        let catalog = CatalogClient::open(store, CatalogScope::All, None).await;
+        let mut guard = StoreGuard::new(NodeId(1), Default::default(), catalog.unwrap(), None);
+        let first_counter = guard.advance_counter().await.unwrap();
+        guard.check_store(Default::default()).await.unwrap();
+        assert_ne!(
+            guard.advance_counter().await.unwrap().key,
+            first_counter.key
+        );
+    }
+
+    #[tokio::test]
     async fn unreadable_sample_fails_no_check_and_is_read_again() {
         let directory = tempfile::tempdir().unwrap();
         let store = RemoteStore::open(&StoreSettings::from_directory(&directory)).unwrap();
