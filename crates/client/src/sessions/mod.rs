@@ -141,11 +141,11 @@ impl SessionPool {
 
     /// Counts an incomplete frame as silence half of the time, for a caller that abandons slow
     /// requests. Only the session's end discards their replies, which delay all later ones. In the
-    /// other half, and while no fetch completes, slow frames count as activity, for a caller that has no
-    /// faster node.
+    /// other half, and while no fetch completes, slow frames count as activity. A caller that has no
+    /// faster node gets only twice `silence_timeout` of silence per cycle.
     #[must_use]
     pub fn limit_slow_frames(mut self) -> Self {
-        self.slow_frame_limit = Some(SlowFrameLimit::default());
+        self.slow_frame_limit = Some(SlowFrameLimit::new(self.context.options.silence_timeout));
         self
     }
 
@@ -380,7 +380,7 @@ impl SessionPool {
     fn record_input(&mut self, node: NodeId, responses: Vec<Response>) {
         let is_ignored = self.slow_frame_limit.as_mut().is_some_and(|limit| {
             let now = self.clock.now();
-            limit.record_responses(now, &responses);
+            limit.record_responses(now, node, &responses);
             responses.is_empty() && limit.is_silence(now)
         });
         if self.sessions.contains_key(&node) && !is_ignored {

@@ -60,27 +60,33 @@ fn build_fetch_reply(byte_count: usize) -> Response {
 
 #[test]
 fn slow_frames_count_as_silence_only_while_fetches_complete() {
-    let mut limit = SlowFrameLimit::default();
+    let mut limit = SlowFrameLimit::new(Duration::from_secs(3));
     for (start, expected) in [(40, 0), (80, 20), (120, 0)] {
-        limit.record_responses(get_time(start), &[build_fetch_reply(MAX_CHUNK_BYTES / 2)]);
+        limit.record_responses(
+            get_time(start),
+            NodeId(1),
+            &[build_fetch_reply(MAX_CHUNK_BYTES / 2)],
+        );
         let silent_seconds = (start..600).filter(|&seconds| limit.is_silence(get_time(seconds)));
         assert_eq!(silent_seconds.count(), expected);
     }
 }
 
 #[test]
-fn known_issue_slow_peer_links_count_as_silent_half_of_the_time() {
-    let (mut limit, mut silent_seconds) = (SlowFrameLimit::default(), 0);
-    for seconds in 0..400 {
-        if limit.is_silence(get_time(seconds)) {
-            silent_seconds += 1;
-        } else if seconds % 8 == 7 {
-            limit.record_responses(get_time(seconds), &[build_fetch_reply(MAX_CHUNK_BYTES)]);
-        }
-    }
-    assert!(silent_seconds <= 200, "{silent_seconds} of 400 s");
-    assert!(
-        silent_seconds == 200,
-        "known issue no longer shows: frames of 8 s count as activity; remove it from the README and invert this test"
-    );
+fn silent_period_is_short_without_a_faster_node() {
+    let silent_seconds = [false, true].map(|has_fast_node| {
+        let mut limit = SlowFrameLimit::new(Duration::from_secs(3));
+        let reply = [build_fetch_reply(MAX_CHUNK_BYTES)];
+        let is_silence = |&seconds: &u64| {
+            let now = get_time(seconds);
+            // Each frame of the slow node takes 8 s.
+            limit.record_responses(now, NodeId(1), if seconds % 8 == 7 { &reply } else { &[] });
+            if has_fast_node {
+                limit.record_responses(now, NodeId(2), &reply);
+            }
+            limit.is_silence(now)
+        };
+        (0..400).filter(is_silence).count()
+    });
+    assert_eq!(silent_seconds, [20 + 9 * 6, 200]);
 }
