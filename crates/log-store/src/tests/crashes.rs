@@ -230,3 +230,19 @@ fn batch_that_several_threads_write_is_atomic() {
         }
     }
 }
+
+#[test]
+fn frame_that_spans_many_files_opens_few_and_is_durable() {
+    // With the larger files, each part is split among threads.
+    for block_count in [4, 64] {
+        let mut fixture = Fixture::new(0);
+        fixture.limits.file_size = (block_count * BLOCK_SIZE) as u64;
+        fixture.restart_store().unwrap();
+        for length in [100, 40 * block_count * BLOCK_SIZE, 100] {
+            fixture.append_bytes([1], length);
+        }
+        let handle_count = fixture.file_system.lock_disk().peak_handle_count;
+        assert!(handle_count <= 20, "{handle_count} files were open at once");
+        fixture.assert_power_loss_recovery();
+    }
+}

@@ -48,6 +48,9 @@ pub(super) struct Disk {
     pub(super) sync_count: u64,
     pub(super) capacity: Option<u64>,
     pub(super) peak_used_bytes: u64,
+    /// Each open file has a clone.
+    handle_token: Arc<()>,
+    pub(super) peak_handle_count: usize,
     /// A read of this byte offset of this file fails with EIO.
     unreadable_sector: Option<(Inode, usize)>,
 }
@@ -247,7 +250,11 @@ impl FileSystem for MemoryFileSystem {
         if mode == OpenMode::WriteBuffered {
             inode.lock().current.clear();
         }
+        disk.peak_handle_count = disk
+            .peak_handle_count
+            .max(Arc::strong_count(&disk.handle_token));
         Ok(Box::new(MemoryFile {
+            _handle_token: disk.handle_token.clone(),
             file_system: self.clone(),
             inode,
             mode,
@@ -284,6 +291,7 @@ impl FileSystem for MemoryFileSystem {
 }
 
 struct MemoryFile {
+    _handle_token: Arc<()>,
     file_system: MemoryFileSystem,
     inode: Inode,
     mode: OpenMode,
