@@ -8,4 +8,6 @@
 
 **Fix.** For 30 s after it learns of its removal, the node retries a locked directory.
 
-**Test.** `warm_restart_of_a_removed_node_reports_the_commits_that_only_it_holds` failed once this way. No test forces the race.
+**Test.** `warm_restart_of_a_removed_node_reports_the_commits_that_only_it_holds` failed once this way. No process test forces the race.
+`locked_data_directory_is_retried_only_after_a_removal` passes its errors to the reopening loop, and fails without the retry. The other causes of
+a reopening, corruption and a full disk, drop the log store before they report their error.

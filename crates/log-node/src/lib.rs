@@ -67,10 +67,21 @@ pub async fn run_log_node(
     walbroker_service::limit_allocator_arenas(8);
     let _memory_task =
         AbortOnDropHandle::new(tokio::spawn(walbroker_service::release_free_memory()));
+    let start_incarnation = || run_incarnation(&settings, &context, &metrics);
+    repeat_incarnations(&settings, &context, &metrics, start_incarnation).await
+}
+
+/// Calls `start_incarnation` again after each error that reopening the disk resolves.
+async fn repeat_incarnations<F: Future<Output = anyhow::Result<()>>>(
+    settings: &LogNodeSettings,
+    context: &ServiceContext,
+    metrics: &Metrics,
+    mut start_incarnation: impl FnMut() -> F,
+) -> anyhow::Result<()> {
     let mut backoff = RETRY_BACKOFF;
     let mut unlock_deadline = Instant::now();
     loop {
-        let result = run_incarnation(&settings, &context, &metrics).await;
+        let result = start_incarnation().await;
         context.readiness.set_ready(false);
         context.liveness.record_exit();
         match result {
@@ -247,4 +258,47 @@ fn start_repair_tasks(
     AbortOnDropHandle::new(tokio::spawn(
         context.shutdown.clone().run_until_cancelled_owned(tasks),
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+    use walbroker_core::NodeId;
+    use walbroker_proto::Transport;
+
+    use super::*;
+
+    /// The incarnations fail with `errors`, in order, and the next one succeeds.
+    async fn run_failing_incarnations(errors: Vec<anyhow::Error>) -> anyhow::Result<()> {
+        let arguments = "log-node --id=1 --rack=rack-1 --listen=127.0.0.1:0 --broker=127.0.0.1:1 \
+                         --store=store --data-directory=data --runtime-directory=runtime";
+        let command = LogNodeSettings::augment_args(clap::Command::new("log-node"));
+        let matches = command.try_get_matches_from(arguments.split(' ')).unwrap();
+        let settings = LogNodeSettings::from_arg_matches(&matches).unwrap();
+        let context = ServiceContext::new(Transport::default());
+        let metrics = Metrics::new(&mut context.metrics.lock());
+        let mut errors = errors.into_iter();
+        let start_incarnation = || std::future::ready(errors.next().map_or(Ok(()), Err));
+        repeat_incarnations(&settings, &context, &metrics, start_incarnation).await
+    }
+
+    #[tokio::test]
+    async fn locked_data_directory_is_retried_only_after_a_removal() {
+        let create_lock_error = || {
+            StoreError::Locked {
+                path: "data".into(),
+            }
+            .into()
+        };
+        let removal = removed_disk::NodeRemoved(NodeId(1)).into();
+        let errors = vec![removal, create_lock_error(), create_lock_error()];
+        run_failing_incarnations(errors).await.unwrap();
+
+        let result = run_failing_incarnations(vec![create_lock_error()]).await;
+        let error = result.unwrap_err();
+        assert!(matches!(
+            error.downcast_ref(),
+            Some(StoreError::Locked { .. })
+        ));
+    }
 }
