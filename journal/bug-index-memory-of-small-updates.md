@@ -23,3 +23,8 @@ fetch a cached page again. A load still holds a run's stored lists briefly, befo
 **Test.** `small_updates_of_many_pages_keep_small_indexes_through_a_merge_and_a_load`, `large_indexes_displace_cached_pages`,
 `indexes_larger_than_the_cache_stay_within_the_stated_memory`, `page_lists_stay_within_their_budget_through_checkpoints_merges_and_loads` and
 `only_current_entries_stay_current_after_a_merge_without_page_lists`.
+
+**Open.** That fetch breaks the promise that a cached page needs no store request:
+`known_issue_cached_page_needs_the_store_after_a_checkpoint_beyond_the_index_budget`. Keeping it needs a pass over the whole cache before each
+such checkpoint or merge becomes visible, on the owner and on the follower. The changes would stay in memory meanwhile, on a server that is
+already short of it, so that was not built.

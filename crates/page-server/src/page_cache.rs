@@ -330,6 +330,35 @@ mod tests {
         assert_eq!(pages.map(is_current), [false, true]);
     }
 
+    /// Returns whether a cached page is current after a checkpoint of 100,000 other, scattered pages.
+    async fn is_current_after_large_checkpoint(cache_bytes: u64) -> bool {
+        let (directory, cache) = (tempfile::tempdir().unwrap(), PageCache::new(cache_bytes));
+        let (writer, empty) = claim_shard(&directory, &cache).await;
+        let (first, mut second) = (create_changes(0..1), create_changes(2..2));
+        for page_number in (1..100_000_000).step_by(1000) {
+            (second.timelines[0].pages).push_patch(page_number, 0, &[1], Lsn(2));
+        }
+        cache.apply_changes(&empty, &first).await;
+        let write_checkpoint = |changes| writer.write_checkpoint(changes, CatalogVersion(1));
+        write_checkpoint(&first).await.unwrap();
+        let view = write_checkpoint(&second).await.unwrap();
+        let page = PageKey {
+            timeline: TimelineId::default(),
+            page_number: 0,
+        };
+        cache.get_page(page).unwrap().lsn >= view.find_page_lsn(page)
+    }
+
+    #[tokio::test]
+    async fn known_issue_cached_page_needs_the_store_after_a_checkpoint_beyond_the_index_budget() {
+        assert!(is_current_after_large_checkpoint(16 << 20).await);
+        let shows = !is_current_after_large_checkpoint(256 << 10).await;
+        assert!(
+            shows,
+            "known issue no longer shows: a cached page stays current beside a run without page lists; remove it from the README and invert this test"
+        );
+    }
+
     #[tokio::test]
     async fn entry_is_exact_after_overlapping_skipped_and_reordered_changes() {
         let (directory, catalog_version) = (tempfile::tempdir().unwrap(), CatalogVersion(1));
