@@ -64,6 +64,14 @@ impl HealthService {
         Ok(cluster.or(latest.map(|(id, _)| *id)).unwrap_or_default())
     }
 
+    fn find_cluster_by_store(&self, store_name_hash: u64) -> Option<ClusterId> {
+        let (boards, now) = (self.boards.lock(), self.broker.clock.now());
+        (boards.values())
+            .flat_map(|board| board.iter_current_reports(now))
+            .find(|report| report.store_name_hash == Some(store_name_hash))
+            .map(|report| report.cluster)
+    }
+
     pub(crate) async fn get_recent_health(&self, cluster: ClusterId) -> Arc<FleetHealth> {
         let (mut cache, clock) = (self.cache.lock().await, self.broker.clock);
         cache.take_if(|(id, time, _)| *id != cluster || clock.now() - *time > CACHE_DURATION);
@@ -159,9 +167,17 @@ impl fleet_health_server::FleetHealth for HealthService {
         request: Request<GetFleetHealthRequest>,
     ) -> Result<Response<HealthDocument>, Status> {
         authorize_fleet_view(self.transport.get_identity(&request)?)?;
-        let GetFleetHealthRequest { cluster, roster } = request.into_inner();
+        let GetFleetHealthRequest {
+            cluster,
+            roster,
+            store_name_hash,
+        } = request.into_inner();
         let roster = roster.map(|it| it.parse_value()).transpose()?;
-        let health = (self.diagnose_cluster(self.resolve_cluster(&cluster)?, roster)).await;
+        let cluster = match store_name_hash.and_then(|hash| self.find_cluster_by_store(hash)) {
+            Some(id) if cluster.is_empty() => id,
+            _ => self.resolve_cluster(&cluster)?,
+        };
+        let health = self.diagnose_cluster(cluster, roster).await;
         Ok(Response::new(HealthDocument::from_value(&health)))
     }
 }

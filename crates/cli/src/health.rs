@@ -79,6 +79,7 @@ async fn query_with_roster(
     let request = GetFleetHealthRequest {
         cluster: catalog.get_cluster_id().to_string(),
         roster: Some(HealthDocument::from_value(roster)),
+        store_name_hash: None,
     };
     query_best_broker(client.get_transport(), brokers, request).await
 }

@@ -52,14 +52,17 @@ impl CatalogOpener {
 
     async fn is_store_in_use(&self) -> bool {
         let hash = NodeReport::hash_store_name(&identify_store(&self.store));
-        let answers = join_all(self.brokers.iter().map(|it| self.query_broker(it))).await;
+        let answers = join_all(self.brokers.iter().map(|it| self.query_broker(it, hash))).await;
         (answers.iter().flatten()).any(|health| health.store_name_hashes.contains(&hash))
     }
 
-    async fn query_broker(&self, address: &str) -> Option<FleetHealth> {
+    async fn query_broker(&self, address: &str, store_name_hash: u64) -> Option<FleetHealth> {
         let channel = (self.transport).create_lazy_channel(address, Identity::Broker);
         let mut client = FleetHealthClient::new(channel.ok()?);
-        let call = client.get_fleet_health(GetFleetHealthRequest::default());
+        let call = client.get_fleet_health(GetFleetHealthRequest {
+            store_name_hash: Some(store_name_hash),
+            ..GetFleetHealthRequest::default()
+        });
         let response = timeout(BROKER_TIMEOUT, call).await.ok()?.ok()?;
         response.get_ref().parse_value().ok()
     }

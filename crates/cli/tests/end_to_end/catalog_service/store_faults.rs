@@ -7,6 +7,9 @@ use walbroker_core::NodeId;
 use walbroker_core::catalog::TimelineRequest;
 use walbroker_harness::cluster::{FIRST_PAGE_SERVER_ID, NodeName};
 use walbroker_harness::store_service::{FaultRule, StoreFault};
+use walbroker_proto::v1::GetFleetHealthRequest;
+use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
+use walbroker_proto::{Identity, Transport};
 
 use super::fixture::{Fixture, write_page};
 use crate::support::{TIMEOUT, TestCluster, create_timelines, wait_until};
@@ -116,7 +119,33 @@ async fn start_and_check_exit(cluster: &mut TestCluster, name: NodeName, message
 
 #[tokio::test]
 async fn node_without_a_disk_waits_only_for_a_hidden_catalog_that_running_nodes_use() {
-    let mut cluster = TestCluster::start(|settings| settings.store = None).await;
+    let cluster = TestCluster::start(|settings| settings.store = None).await;
+    expect_wait_only_for_hidden_catalog(cluster).await;
+}
+
+#[tokio::test]
+async fn node_waits_for_a_hidden_catalog_beside_a_broker_with_several_clusters() {
+    let cluster = TestCluster::start(|settings| settings.store = None).await;
+    let brokers = cluster.get_broker_addresses();
+    let _other = TestCluster::start(|settings| {
+        (settings.store, settings.page_server_count) = (None, 0);
+        let flags = brokers.iter().map(|address| format!("--broker={address}"));
+        settings.log_node_arguments.extend(flags);
+    })
+    .await;
+    for address in &brokers {
+        let channel = Transport::default().create_lazy_channel(address, Identity::Broker);
+        let mut client = FleetHealthClient::new(channel.unwrap());
+        wait_until("the broker serves both clusters", async || {
+            let result = client.get_fleet_health(GetFleetHealthRequest::default());
+            (result.await).is_err_and(|status| status.message().contains("serves 2 clusters"))
+        })
+        .await;
+    }
+    expect_wait_only_for_hidden_catalog(cluster).await;
+}
+
+async fn expect_wait_only_for_hidden_catalog(mut cluster: TestCluster) {
     wait_until("the nodes report", async || {
         cluster.run_json_command(&["status"]).await["health"] == "ok"
     })
@@ -137,6 +166,7 @@ async fn node_without_a_disk_waits_only_for_a_hidden_catalog_that_running_nodes_
     node.store = settings;
     node.start_process().unwrap();
     wait_until("the page server waits", async || {
+        assert!(node.check_process().is_ok(), "the page server has exited");
         let log = std::fs::read_to_string(&node.log_path).unwrap();
         log.contains("waiting for the catalog")
     })
