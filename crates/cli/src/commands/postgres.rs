@@ -22,6 +22,9 @@ use crate::runtime::{run_client, run_parallel};
 /// PostgreSQL aborts recovery only for an exit code above 125.
 const FATAL_RESTORE_CODE: u8 = 200;
 
+/// PostgreSQL treats this like 1, and then reads the file from `pg_wal`.
+const UNARCHIVED_FILE_CODE: u8 = 10;
+
 const PREFETCH_VARIABLE: &str = "WALBROKER_PREFETCH";
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -36,8 +39,8 @@ pub(crate) enum Command {
     Ingest(IngestArguments),
     /// Fetch one WAL file, as restore_command
     ///
-    /// The exit code is 1 only if the file is beyond the end of the log, or was written to pg_wal because
-    /// archive_mode is always. After any failure it is 200,
+    /// The exit code is 1 only if the file is beyond the end of the log, and 10 if it was written to pg_wal
+    /// because archive_mode is always. After any failure it is 200,
     /// which makes PostgreSQL abort recovery instead of ending it early.
     RestoreWal(RestoreArguments),
     /// Report a standby's restart point as durable, as archive_cleanup_command
@@ -150,8 +153,10 @@ fn is_restore_command() -> bool {
 
 /// Returns the exit code for `error` if this process is a `restore_command`.
 pub(crate) fn find_restore_exit_code(error: &anyhow::Error) -> Option<ExitCode> {
-    let is_miss = error.is::<MissingFile>() || error.is::<UnarchivedFile>();
-    (is_restore_command() && !is_miss).then_some(FATAL_RESTORE_CODE.into())
+    if error.is::<UnarchivedFile>() {
+        return Some(UNARCHIVED_FILE_CODE.into());
+    }
+    (is_restore_command() && !error.is::<MissingFile>()).then_some(FATAL_RESTORE_CODE.into())
 }
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use walbroker_harness::cluster::Signal;
 use walbroker_harness::postgres::LocalPostgres;
 
 use super::fixture::*;
@@ -97,4 +98,25 @@ async fn standby_archives_a_segment_whose_switch_padding_is_uncommitted() {
     fixture.crash_primary_at(switch_lsn).await;
     let name = format_file_name(switch_lsn.0 / SEGMENT_BYTES);
     expect_archived_segment(&fixture.primary, &name).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn segment_in_pg_wal_has_another_exit_code_than_the_end_of_the_log() {
+    let mut fixture = Fixture::start().await;
+    let mut standby = start_archiving_standby(&mut fixture).await;
+    fixture.insert_rows(1).await;
+    wait_for_rows(&mut standby, 1).await;
+    fixture.ingest.kill_process().unwrap();
+    standby.stop_server(Signal::INT).await.unwrap();
+
+    let end_lsn = fixture.client.get_reader().get_commit_lsn(fixture.spec.id);
+    let name = format_file_name(end_lsn.await.unwrap().0 / SEGMENT_BYTES);
+    let (timeline, output_path) = (fixture.spec.id.to_string(), "pg_wal/RECOVERYXLOG");
+    let arguments = ["postgres", "restore-wal", &timeline, &name, output_path];
+    let mut command = tokio::process::Command::from(fixture.cluster.build_command(&arguments));
+    command.arg("--timeout=90s");
+    let output = command.current_dir(&standby.data_directory).output().await;
+    let output = output.unwrap();
+    assert_eq!(output.status.code(), Some(10), "{output:?}");
 }
