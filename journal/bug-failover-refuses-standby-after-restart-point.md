@@ -1,4 +1,4 @@
-# `failover` refuses a standby that has removed the timeline's last segment (open)
+# `failover` refuses a standby that has removed the timeline's last segment (partly open)
 
 **Found by.** A model tester of the failover fixes. Version 0.4.0 accepted that standby.
 
@@ -7,8 +7,18 @@ that end. `failover` then fails before the seal, at each repetition. No data is 
 
 **Cause.** The restart point removes the last segment that the standby shares with the timeline, and a standby has no digest of it.
 
-**Why the refusal stays.** Only the position of the last record remains, which a standby of a diverged server can share. Version 0.4.0
-accepted that as evidence, and so linked servers that lacked confirmed commits, which is worse. A fix must record a digest of a streamed
-segment before PostgreSQL removes it, while no walbroker command runs on that server. None was built.
+**Fix.** `failover` accepts two more proofs, beside the position of the last record:
 
-**Test.** `known_issue_failover_refuses_a_healthy_standby_after_a_restart_point`.
+- `pg_last_xact_replay_timestamp()` equals, to the microsecond, the time of the timeline's last transaction. That transaction must follow the
+  timeline's switch LSN, and lie within 8 segments of its end.
+- The timeline has no WAL of its own yet, and the standby has the first record of the server that its link names. The link verified that server.
+
+**Cost.** Up to 8 segments are read for each comparison. The first proof covers every transaction, but not the records after the last one: a
+standby of a copy that was taken after it, has committed nothing, and has equal record positions is accepted.
+
+**Why the rest stays.** After a restart or a later transaction, the standby's WAL and control file have only the position of the last record,
+which a standby of a diverged server can share. Version 0.4.0 accepted that, and so linked servers that lacked confirmed commits. No walbroker
+command runs on a streaming standby before PostgreSQL removes the segment, so nothing can record its digest.
+
+**Test.** The five in `postgres::restart_points`: three fail without the fix, and two show the refusal of false evidence. The remainder is
+`known_issue_failover_refuses_a_healthy_standby_after_a_restart_point`.

@@ -11,4 +11,5 @@
 - **Tests.** `store_client_neither_denies_nor_omits_a_timeline_that_only_the_nodes_show`, `store_client_denies_no_timeline_while_no_node_answers`.
 - **Remainder.** If no node answers, a store that denies a batch in GETs and listings gives the answers of one without it. Listings, and a
   PostgreSQL recovery from the bucket alone, must work in the second run, so they omit the timeline in the first. A listing warns.
+  A recovery can then reach an earlier target, but [not the end of the log](bug-hidden-promotion-ends-recovery.md).
   Test: `known_issue_listing_omits_a_timeline_that_the_store_hides_while_no_node_answers`.

@@ -10,9 +10,15 @@ use walbroker_core::{Lsn, TimelineId};
 use crate::PostgresError;
 use crate::history_digests::has_segment_digest;
 use crate::lineage::Lineage;
+use crate::link_owner::LinkOwner;
 use crate::names::SlotName;
-use crate::records::{ends_in_switch_padding, has_broken_link, has_complete_record};
+use crate::records::{
+    ends_in_switch_padding, has_broken_link, has_complete_record, is_last_transaction_time,
+};
 use crate::server::Server;
+
+/// How many segments are searched for the last transaction. An idle server soon stops switching them.
+const MAX_SEARCH_SEGMENT_COUNT: u64 = 8;
 
 /// The part of one timeline that a recovery can replay.
 struct Member {
@@ -137,6 +143,37 @@ impl<'a> Ancestry<'a> {
         let content = server.connection.read_history_content(number).await?;
         let segment = self.read_last_segment(spec, end_lsn).await?;
         Ok((!has_segment_digest(&content, &segment)).then_some(header_lsn))
+    }
+
+    /// Returns whether a record with a timestamp shows that the standby `server` has every transaction
+    /// below `lsn`, if [`Self::find_unverified_segment`] has no evidence. `transaction_time` is that of
+    /// the last transaction that it has replayed since its start.
+    pub(crate) async fn has_replay_evidence(
+        &self,
+        server: &mut Server,
+        lsn: Lsn,
+        transaction_time: Option<i64>,
+    ) -> Result<bool, PostgresError> {
+        let (spec, end_lsn) = self.find_shared_end(lsn)?;
+        let catalog = self.client.get_catalog_client().get_catalog();
+        let find_switch_lsn = |timeline| Some(catalog.get_link(timeline)?.switch_lsn);
+        let search_bytes = MAX_SEARCH_SEGMENT_COUNT * spec.segment_size.to_bytes();
+        // Another promoted server with this number has the transactions before the switch too.
+        let start_lsn = Lsn(end_lsn.0.saturating_sub(search_bytes))
+            .max(spec.start_lsn)
+            .max(find_switch_lsn(spec.id).unwrap_or_default());
+        if let Some(time) = transaction_time
+            && is_last_transaction_time(self.client, spec, start_lsn..end_lsn, time).await?
+        {
+            return Ok(true);
+        }
+        // The link has verified its server, and the timeline has no WAL beyond that link.
+        Ok(find_switch_lsn(self.timeline) >= Some(end_lsn)
+            && server.source == self.timeline.into()
+            && !server.history.0.is_empty()
+            && (LinkOwner::read_from(server, self.timeline).await?)
+                .is_recorded(self.client)
+                .await?)
     }
 
     /// Compares the last segment that `server` shares below `lsn`, and returns the segment boundary

@@ -143,12 +143,20 @@ pub enum PostgresError {
         "synchronous_standby_names = '{setting}' lets the server confirm commits that no log node has: set it to '{name}' or '2 ({name}, STANDBY)' with an application_name that only one standby sets, or set --pg-application-name to that of ingest"
     )]
     IngestNotRequired { setting: String, name: String },
+    #[error(
+        "several standbys have the application_name {0:?}, which synchronous_standby_names lists, so they can confirm commits that no log node has: give each its own name; a standby's lost connection counts until wal_sender_timeout"
+    )]
+    DuplicateStandbyName(String),
     #[error("the standby's replay stands at LSN {}, before the confirmed LSN {}, so this command has sealed nothing: check its log and restore_command, which it does not run while it streams from primary_conninfo, and repeat the failover", format_lsn(*replay_lsn), format_lsn(*end_lsn))]
     StandbyBehind { replay_lsn: Lsn, end_lsn: Lsn },
     #[error(
         "the log nodes have timeline {0}, which the catalog in --store lacks: if that bucket is a copy or was restored, use --nodes"
     )]
     OutdatedStore(TimelineId),
+    #[error(
+        "--store denied timeline {0} at the start of this recovery, while no node answered, but that timeline exists: start the server again, so that it follows the promotion"
+    )]
+    FalseDenial(TimelineId),
     #[error(
         "the standby has replayed WAL that timeline {0} abandons: start it again, which discards that WAL unless its pages are on disk; if PostgreSQL then refuses to start, use pg_rewind or a new base backup"
     )]

@@ -125,7 +125,7 @@ async fn seal_and_promote(
 ) -> Result<(), PostgresError> {
     let standby = slots.settings;
     check_wal_senders(standby).await?;
-    check_standby(client, standby, session, spec, timeout).await?;
+    check_standby(client, slots, session, spec, timeout).await?;
     // Only replay shows that restore_command works.
     match wait_for_replay(client, standby, session, spec, timeout).await {
         Err(PostgresError::ReplayStalled {
@@ -158,18 +158,19 @@ async fn seal_and_promote(
     client.seal_timeline(spec.id).await?;
     wait_for_replay(client, standby, session, spec, timeout).await?;
     // A standby can replay a clone's WAL as far, which only its content shows.
-    check_standby(client, standby, session, spec, timeout).await?;
+    check_standby(client, slots, session, spec, timeout).await?;
     promote_standby(session).await
 }
 
 /// Finds what would stop the promotion, so that a mistake seals nothing.
 async fn check_standby(
     client: &Client,
-    standby: &PrimarySettings,
+    slots: SlotManager<'_>,
     session: &mut Connection,
     spec: &TimelineSpec,
     timeout: Duration,
 ) -> Result<(), PostgresError> {
+    let standby = slots.settings;
     require_newest(client, spec.id).await?;
     compare_standby_wal(client, standby, session, spec, timeout).await?;
     // The slots of an earlier or overlapping attempt are among the two.
@@ -205,7 +206,7 @@ async fn check_standby(
             return Err(PostgresError::UnfitStandby(requirement));
         }
     }
-    check_standby_names(session, standby).await
+    check_standby_names(session, standby, slots.database).await
 }
 
 /// The link, which follows the seal, needs two replication connections at once.
@@ -240,9 +241,11 @@ async fn compare_standby_wal(
             let retained_lsn = ancestry.verify_server(&mut server, lsn).await?;
             // A standby that is behind is compared again before its promotion.
             if retained_lsn >= ancestry.get_end_lsn()
-                && let Some(lsn) = ancestry.find_unverified_segment(&mut server, lsn).await?
+                && let Some(header_lsn) = ancestry.find_unverified_segment(&mut server, lsn).await?
+                && let time = find_transaction_time(session).await?
+                && !ancestry.has_replay_evidence(&mut server, lsn, time).await?
             {
-                return Err(PostgresError::WalRemoved(lsn));
+                return Err(PostgresError::WalRemoved(header_lsn));
             }
             Ok(retained_lsn)
         };
@@ -327,6 +330,14 @@ async fn get_replay_lsn(session: &mut Connection) -> Result<Lsn, PostgresError> 
         .await?
         .concat();
     parse_lsn(&text).ok_or_else(|| PostgresError::Protocol(format!("a replay LSN of {text:?}")))
+}
+
+/// Returns the timestamp of the last transaction that the standby has replayed since its start, in
+/// microseconds since 2000-01-01.
+async fn find_transaction_time(session: &mut Connection) -> Result<Option<i64>, PostgresError> {
+    let query = "SELECT (extract(epoch FROM pg_last_xact_replay_timestamp() \
+                 - timestamptz '2000-01-01 00:00+00') * 1000000)::bigint";
+    Ok(session.query_row(query).await?.concat().parse().ok())
 }
 
 /// Waits until the standby has replayed every record that is committed at the time of the call.

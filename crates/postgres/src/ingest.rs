@@ -14,6 +14,7 @@ use crate::names::SlotName;
 use crate::replication::{SlotState, SlotUse};
 use crate::server::Server;
 use crate::slots::SlotManager;
+use crate::standby_names::monitor_standby_names;
 use crate::{PostgresError, PrimarySettings, format_lsn};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -99,6 +100,7 @@ impl Ingester {
             result = confirm_commits(&mut connection.writer, writer) => result,
             result = append_wal(&mut connection.reader, writer, &mut self.digests, first_data) => result,
             result = detect_stall(writer) => result,
+            never = monitor_standby_names(&self.primary) => Ok(never),
         }
     }
 

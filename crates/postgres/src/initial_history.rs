@@ -6,6 +6,7 @@ use walbroker_core::TimelineId;
 
 use crate::connection::Connection;
 use crate::history::History;
+use crate::slots::DEFAULT_DATABASE;
 use crate::{PostgresError, PrimarySettings, format_lsn};
 
 /// Returns the name of the file with the history of `timeline`, in a server's data directory.
@@ -19,7 +20,7 @@ pub(crate) async fn save_initial_history(
     timeline: TimelineId,
     history: &History,
 ) -> Result<(), PostgresError> {
-    let mut session = Connection::open_session(primary, "postgres").await?;
+    let mut session = Connection::open_session(primary, DEFAULT_DATABASE).await?;
     let name = format_initial_history_name(timeline);
     let query = format!(
         "SELECT pg_catalog.quote_literal(pg_catalog.concat(pg_catalog.current_setting('data_directory'), '/{name}'))"

@@ -31,6 +31,7 @@ mod slots;
 mod socket;
 mod standby;
 mod standby_names;
+mod unconfirmed_denial;
 
 pub use error::PostgresError;
 pub use failover::fail_over;

@@ -18,17 +18,26 @@ pub(crate) enum Entry {
     Unknown,
 }
 
+/// Accepts an unconfirmed denial, because a recovery from the bucket alone must find the end of its lineage.
 pub(crate) async fn look_up_timeline(
     client: &Client,
     timeline: TimelineId,
 ) -> Result<Entry, ClientError> {
+    let entry = find_confirmed_entry(client, timeline).await?;
+    Ok(entry.unwrap_or(Entry::Unknown))
+}
+
+/// Returns `None` if the store denies `timeline` while no node answers.
+pub(crate) async fn find_confirmed_entry(
+    client: &Client,
+    timeline: TimelineId,
+) -> Result<Option<Entry>, ClientError> {
     match client.find_timeline(timeline).await {
-        Ok(spec) => Ok(Entry::Live(spec)),
-        Err(ClientError::Catalog(CatalogError::DeletedTimeline(_))) => Ok(Entry::Deleted),
-        Err(ClientError::Catalog(CatalogError::UnknownTimeline(_))) => Ok(Entry::Unknown),
-        // A recovery from the bucket alone must find the end of its lineage.
+        Ok(spec) => Ok(Some(Entry::Live(spec))),
+        Err(ClientError::Catalog(CatalogError::DeletedTimeline(_))) => Ok(Some(Entry::Deleted)),
+        Err(ClientError::Catalog(CatalogError::UnknownTimeline(_))) => Ok(Some(Entry::Unknown)),
         Err(ClientError::Store(error)) if matches!(*error, StoreError::UnconfirmedDenial(_)) => {
-            Ok(Entry::Unknown)
+            Ok(None)
         }
         Err(error) => Err(error),
     }

@@ -53,15 +53,19 @@ impl LinkOwner {
         [self.timeline_marker, self.server_marker]
     }
 
+    /// Returns whether the catalog names this server as the timeline's owner.
+    pub(crate) async fn is_recorded(&self, client: &Client) -> Result<bool, PostgresError> {
+        let entry = look_up_timeline(client, self.server_marker).await?;
+        Ok(matches!(entry, Entry::Deleted))
+    }
+
     /// Returns whether the catalog names another server as the timeline's owner.
     pub(crate) async fn has_conflict(&self, client: &Client) -> Result<bool, PostgresError> {
-        Ok(matches!(
-            look_up_timeline(client, self.server_marker).await?,
-            Entry::Unknown
-        ) && matches!(
-            look_up_timeline(client, self.timeline_marker).await?,
-            Entry::Deleted
-        ))
+        Ok(!self.is_recorded(client).await?
+            && matches!(
+                look_up_timeline(client, self.timeline_marker).await?,
+                Entry::Deleted
+            ))
     }
 }
 

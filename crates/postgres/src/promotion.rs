@@ -250,7 +250,12 @@ impl Successor<'_> {
         if !is_sealed {
             check_catalog_writes(client, &self.predecessor).await?;
         }
-        check_standby_names(&mut server.connection, self.slots.settings).await?;
+        check_standby_names(
+            &mut server.connection,
+            self.slots.settings,
+            self.slots.database,
+        )
+        .await?;
         self.create_slot(server, timeline, retained_lsn).await?;
         let creation = async {
             self.slots.drop_slots(&failover_slots).await?;

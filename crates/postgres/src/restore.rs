@@ -15,7 +15,7 @@ use crate::ancestor_segments::write_ancestor_segments;
 use crate::history::History;
 use crate::history_digests::format_segment_digests;
 use crate::initial_history::format_initial_history_name;
-use crate::lineage::{Entry, Lineage, look_up_timeline};
+use crate::lineage::{Entry, Lineage, find_confirmed_entry, look_up_timeline};
 use crate::names::{parse_history_name, parse_timeline_number};
 use crate::promotion::{has_seal_promise, poll_seal_promise};
 use crate::records::{
@@ -24,6 +24,7 @@ use crate::records::{
 use crate::recovery_target::{
     check_segment_request, record_history_request, rename_abandoned_history,
 };
+use crate::unconfirmed_denial::{check_unconfirmed_denial, record_unconfirmed_denial};
 use crate::{PostgresError, PrefetchDirectory, WalFileName, WalSource};
 
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -70,6 +71,19 @@ pub async fn read_wal_file(
     timeout: Duration,
 ) -> Result<Option<WalFile>, PostgresError> {
     check_data_directory(data_directory, timeline)?;
+    let file = read_lineage_file(client, timeline, name, data_directory, timeout).await?;
+    // Checked last, because the nodes may return during the read.
+    check_unconfirmed_denial(client, data_directory).await?;
+    Ok(file)
+}
+
+async fn read_lineage_file(
+    client: &Client,
+    timeline: TimelineId,
+    name: &str,
+    data_directory: &Path,
+    timeout: Duration,
+) -> Result<Option<WalFile>, PostgresError> {
     // A deleted timeline still names its lineage.
     if let Entry::Unknown = look_up_timeline(client, timeline).await? {
         return Err(ClientError::from(CatalogError::UnknownTimeline(timeline)).into());
@@ -151,12 +165,8 @@ async fn read_segment(
     if !known.is_empty() {
         prefix = [known, &prefix].concat().into();
     }
-    // Two promoted servers can take the same timeline number. A standby that has streamed from one
-    // would continue with the other's WAL wherever their record boundaries coincide.
-    if prefix.len() > known.len()
-        && let Some(lsn) = find_divergence(client, spec, range.start, &local, &prefix).await?
-    {
-        return Err(PostgresError::Diverged(lsn));
+    if prefix.len() > known.len() {
+        check_local_segment(client, spec, range.start, &local, &prefix).await?;
     }
     if prefix.len() == segment_bytes {
         write_ancestor_segments(client, spec, range.start, &prefix, &local_path).await?;
@@ -179,7 +189,11 @@ async fn read_segment(
     {
         return Err(PostgresError::OutdatedStore(next));
     }
+    let checked_bytes = prefix.len();
     let mut prefix = extend_from_relatives(client, &lineage, spec, range.clone(), prefix).await?;
+    if prefix.len() > checked_bytes {
+        check_local_segment(client, spec, range.start, &local, &prefix).await?;
+    }
     let switch_lsn = lineage.find_switch_lsn(spec.id);
     match switch_lsn.filter(|lsn| range.contains(lsn)) {
         // PostgreSQL assumes that this file reaches the switch LSN. After a miss it restores the
@@ -223,6 +237,21 @@ async fn read_segment(
     };
     segment.resize(segment_bytes, 0);
     Ok(Some(WalFile::Content(segment.into())))
+}
+
+/// Fails if the server's own segment `local` has another primary's record instead of `committed`.
+///
+/// Two promoted servers can take the same timeline number. A standby that has streamed from one
+/// would continue with the other's WAL wherever their record boundaries coincide.
+async fn check_local_segment(
+    client: &Client,
+    spec: &TimelineSpec,
+    header_lsn: Lsn,
+    local: &[u8],
+    committed: &[u8],
+) -> Result<(), PostgresError> {
+    let lsn = find_divergence(client, spec, header_lsn, local, committed).await?;
+    lsn.map_or(Ok(()), |lsn| Err(PostgresError::Diverged(lsn)))
 }
 
 fn format_segment_name(spec: &TimelineSpec, lsn: Lsn) -> String {
@@ -295,7 +324,10 @@ async fn read_history_file(
     timeline: TimelineId,
     data_directory: &Path,
 ) -> Result<Option<Bytes>, PostgresError> {
-    let spec = match look_up_timeline(client, timeline).await? {
+    let Some(entry) = find_confirmed_entry(client, timeline).await? else {
+        return record_unconfirmed_denial(data_directory, timeline).map(|()| None);
+    };
+    let spec = match entry {
         Entry::Live(spec) => spec,
         // PostgreSQL's search for the latest timeline ends at the first missing file. With this one it
         // continues, and refuses to recover into the deleted timeline.

@@ -13,6 +13,9 @@ use crate::replication::SlotState;
 use crate::server::Server;
 use crate::{PostgresError, PrimarySettings};
 
+/// The database of a command that has no `--pg-database`.
+pub(crate) const DEFAULT_DATABASE: &str = "postgres";
+
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_COUNT: usize = 100;
 
@@ -39,7 +42,7 @@ impl<'a> SlotManager<'a> {
     pub(crate) fn new(settings: &'a PrimarySettings) -> Self {
         Self {
             settings,
-            database: "postgres",
+            database: DEFAULT_DATABASE,
         }
     }
 

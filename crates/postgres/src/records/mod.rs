@@ -45,6 +45,9 @@ const TRANSACTION_MANAGER: u8 = 1;
 const TRANSACTION_OPERATION_MASK: u8 = 0x70;
 const MAX_TIMESTAMPED_OPERATION: u8 = 0x40;
 
+/// A transaction's timestamp follows the record header and 2 to 13 bytes of further headers.
+const MAX_TIMESTAMP_END_OFFSET: u64 = RECORD_HEADER_BYTES + 13 + 8;
+
 const READ_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy)]
@@ -193,24 +196,24 @@ impl<'a> RecordReader<'a> {
         Ok(None)
     }
 
-    /// Returns whether `is_match` holds for the `xl_info` and `xl_rmid` of a complete record that
+    /// Returns whether `is_match` holds for the start, `xl_info` and `xl_rmid` of a complete record that
     /// starts in the segment at `header_lsn`.
     async fn has_record_kind(
         &mut self,
         header_lsn: Lsn,
-        is_match: impl Fn([u8; 2]) -> bool,
+        mut is_match: impl FnMut(Lsn, [u8; 2]) -> bool,
     ) -> Result<bool, PostgresError> {
         let Some((layout, mut lsn)) = self.skip_continuation(header_lsn).await? else {
             return Ok(false);
         };
         while layout.segment_size.round_down(lsn) == header_lsn {
             match self.find_next_record(layout, lsn).await? {
-                NextRecord::Padding => return Ok(is_match(SWITCH_KIND)),
+                NextRecord::Padding => return Ok(is_match(lsn, SWITCH_KIND)),
                 NextRecord::Incomplete => break,
                 NextRecord::Complete { start_lsn, end_lsn } => {
                     let kind_lsn = layout.find_record_end(start_lsn, RECORD_KIND_OFFSET);
                     let kind = self.read_field(layout.skip_header(kind_lsn)).await?;
-                    if kind.is_some_and(&is_match) {
+                    if kind.is_some_and(|kind| is_match(start_lsn, kind)) {
                         return Ok(true);
                     }
                     lsn = end_lsn;
@@ -271,7 +274,7 @@ pub async fn ends_in_switch_padding(
     let header_lsn = spec.segment_size.round_down(end_lsn);
     let mut reader = RecordReader::new(client, spec, end_lsn);
     reader
-        .has_record_kind(header_lsn, |kind| kind == SWITCH_KIND)
+        .has_record_kind(header_lsn, |_, kind| kind == SWITCH_KIND)
         .await
 }
 
@@ -287,7 +290,7 @@ pub(crate) async fn has_switch_record(
     (reader.buffer_lsn, reader.buffer) = (header_lsn, prefix);
     Ok(is_segment
         && reader
-            .has_record_kind(header_lsn, |kind| kind == SWITCH_KIND)
+            .has_record_kind(header_lsn, |_, kind| kind == SWITCH_KIND)
             .await?)
 }
 
@@ -298,20 +301,59 @@ pub(crate) async fn find_timestamped_segment(
     spec: &TimelineSpec,
     range: Range<Lsn>,
 ) -> Result<Option<Lsn>, PostgresError> {
-    let has_timestamp = |[info, manager]: [u8; 2]| {
-        manager == TRANSACTION_MANAGER
-            && info & TRANSACTION_OPERATION_MASK <= MAX_TIMESTAMPED_OPERATION
-    };
     let mut reader = RecordReader::new(client, spec, range.end);
     let segment_bytes = spec.segment_size.to_bytes();
     for index in (range.start.0.div_ceil(segment_bytes)..range.end.0.div_ceil(segment_bytes)).rev()
     {
         let header_lsn = Lsn(index * segment_bytes);
-        if reader.has_record_kind(header_lsn, has_timestamp).await? {
+        if reader
+            .has_record_kind(header_lsn, |_, kind| has_timestamp(kind))
+            .await?
+        {
             return Ok(Some(header_lsn));
         }
     }
     Ok(None)
+}
+
+fn has_timestamp([info, manager]: [u8; 2]) -> bool {
+    manager == TRANSACTION_MANAGER && info & TRANSACTION_OPERATION_MASK <= MAX_TIMESTAMPED_OPERATION
+}
+
+/// Returns whether the last record in `range` that ends a transaction has `timestamp`, which is in
+/// microseconds since 2000-01-01.
+pub(crate) async fn is_last_transaction_time(
+    client: &Client,
+    spec: &TimelineSpec,
+    range: Range<Lsn>,
+    timestamp: i64,
+) -> Result<bool, PostgresError> {
+    let segment_range = spec.segment_size.round_down(range.start)..range.end;
+    let mut reader = RecordReader::new(client, spec, range.end);
+    let mut prefix = Vec::new();
+    if let Some(header_lsn) = find_timestamped_segment(client, spec, segment_range).await?
+        && let Some(layout) = reader.read_layout(header_lsn).await?
+    {
+        let mut record_lsn = header_lsn;
+        let visit_record = |lsn, kind| {
+            if has_timestamp(kind) {
+                record_lsn = lsn;
+            }
+            false
+        };
+        reader.has_record_kind(header_lsn, visit_record).await?;
+        if record_lsn < range.start {
+            return Ok(false);
+        }
+        for offset in RECORD_HEADER_BYTES..MAX_TIMESTAMP_END_OFFSET {
+            let lsn = layout.skip_header(layout.find_record_end(record_lsn, offset));
+            prefix.extend(reader.read_field(lsn).await?.map(|[byte]| byte));
+        }
+    }
+    let expected = timestamp.to_ne_bytes();
+    Ok(prefix
+        .windows(expected.len())
+        .any(|field| field == expected))
 }
 
 #[cfg(test)]

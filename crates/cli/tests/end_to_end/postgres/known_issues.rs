@@ -9,6 +9,7 @@ use super::histories::rewind_first_primary;
 use super::ingestion::hide_segment;
 use super::operations::*;
 use super::promotions::recover_rows;
+use super::restart_points::end_timeline_with_switch;
 use super::slots::demote_primary;
 use super::standbys::fail_over_behind_standby;
 use crate::support::wait_until;
@@ -143,14 +144,7 @@ async fn known_issue_failover_refuses_a_healthy_standby_after_a_restart_point() 
     let mut fixture = Fixture::start().await;
     let mut standby = fixture.start_streaming_standby("standby").await;
     fixture.insert_rows(1).await;
-    fixture.ingest.kill_process().unwrap();
-    // The timeline ends exactly with the switched segment.
-    let switch_lsn = query_lsn(&fixture.primary, "pg_switch_wal()").await;
-    let name = format_file_name(switch_lsn.0 / SEGMENT_BYTES);
-    let segment = std::fs::read(fixture.primary.data_directory.join("pg_wal").join(name)).unwrap();
-    let writer = fixture.client.open_writer(fixture.spec.id).await.unwrap();
-    let offset = (writer.append("").await.unwrap().0 % SEGMENT_BYTES) as usize;
-    writer.append(segment[offset..].to_vec()).await.unwrap();
+    end_timeline_with_switch(&mut fixture).await;
     fixture.primary.run_query("CHECKPOINT").await.unwrap();
     insert_local_rows(&fixture.primary, 1).await;
     wait_for_rows(&mut standby, 2).await;

@@ -310,3 +310,60 @@ async fn failover_refuses_a_synchronous_standby_name_that_is_a_default() {
     }
     fixture.insert_rows(1).await;
 }
+
+const REPORTING_SETTING: &str = "synchronous_standby_names = '2 (walbroker, reporting)'";
+const DUPLICATE_MESSAGE: &str = "several standbys have the application_name \"reporting\"";
+
+/// Starts a standby that streams with `upstream_setting` under `application_name`, and waits for its connection.
+async fn start_named_standby(
+    fixture: &mut Fixture,
+    upstream_setting: &str,
+    application_name: &str,
+) -> LocalPostgres {
+    let parameters = format!("application_name={application_name} user=");
+    let settings = upstream_setting.replace("user=", &parameters);
+    let mut standby = fixture.start_standby(application_name, &settings).await;
+    let condition = "status = 'streaming' FROM pg_stat_wal_receiver";
+    standby.wait_for_condition(condition).await.unwrap();
+    standby
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn ingest_reports_two_standbys_with_one_synchronous_name() {
+    let mut fixture = Fixture::start().await;
+    let upstream = format_upstream_setting(&fixture.primary);
+    // PostgreSQL ignores the case of these names.
+    let _first = start_named_standby(&mut fixture, &upstream, "reporting").await;
+    let _second = start_named_standby(&mut fixture, &upstream, "Reporting").await;
+    fixture.primary.append_settings(REPORTING_SETTING).unwrap();
+    let sql = "SELECT pg_reload_conf()";
+    fixture.primary.run_query(sql).await.unwrap();
+    wait_until("ingest reports the name", async || {
+        let log = fixture.ingest.read_log_tail().unwrap();
+        log.contains(DUPLICATE_MESSAGE)
+    })
+    .await;
+    fixture.insert_rows(1).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_refuses_a_server_whose_standbys_share_a_synchronous_name() {
+    let mut fixture = Fixture::start().await;
+    let settings = format_upstream_setting(&fixture.primary) + "\n" + REPORTING_SETTING;
+    let mut standby = fixture.start_standby("standby", &settings).await;
+    let upstream = format_upstream_setting(&standby);
+    let _first = start_named_standby(&mut fixture, &upstream, "reporting").await;
+    let mut second = start_named_standby(&mut fixture, &upstream, "Reporting").await;
+    // A name that the setting lacks confirms no commit.
+    let _third = start_named_standby(&mut fixture, &upstream, "other").await;
+    let _fourth = start_named_standby(&mut fixture, &upstream, "Other").await;
+    expect_failure(fixture.build_failover_command(&standby), DUPLICATE_MESSAGE).await;
+    fixture.insert_rows(1).await;
+
+    second.stop_server(Signal::INT).await.unwrap();
+    let condition = "count(*) = 0 FROM pg_stat_replication WHERE application_name = 'Reporting'";
+    standby.wait_for_condition(condition).await.unwrap();
+    fixture.run_failover(&standby).await;
+}

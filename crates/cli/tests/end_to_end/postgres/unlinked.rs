@@ -3,12 +3,12 @@
 use walbroker_core::Lsn;
 use walbroker_harness::cluster::Signal;
 use walbroker_harness::postgres::LocalPostgres;
-use walbroker_postgres::format_lsn;
+use walbroker_postgres::{PostgresError, format_lsn, read_wal_file};
 
 use super::fixture::*;
 use super::operations::*;
 use super::promotions::recover_rows;
-use crate::support::{expect_failure, wait_until};
+use crate::support::{TIMEOUT, expect_failure, wait_until};
 
 /// Returns an unlinked primary, and its standby, which has replayed one of its commits.
 async fn start_unlinked_servers(fixture: &mut Fixture) -> [LocalPostgres; 2] {
@@ -53,6 +53,29 @@ async fn standby_does_not_mix_two_servers_with_one_timeline_number() {
     fixture.attach_primary(second, &timeline).await;
     fixture.insert_rows(1).await;
     wait_for_log_message(&cascading, "has diverged from the timeline").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn wal_of_a_predecessor_overwrites_no_record_of_another_server() {
+    let mut fixture = Fixture::start().await;
+    let mut unlinked = fixture.create_backup("recovery.signal").await;
+    let linked = fixture.start_standby("linked", "").await;
+    fixture.insert_rows(1).await;
+    complete_recovery(&mut unlinked).await;
+    let sql = "SELECT pg_walfile_name(pg_current_wal_lsn())";
+    let name = unlinked.run_query(sql).await.unwrap();
+    unlinked.stop_server(Signal::INT).await.unwrap();
+    fixture.insert_rows(1).await;
+    fixture.run_failover(&linked).await;
+
+    let directory = &unlinked.data_directory;
+    let result = read_wal_file(&fixture.client, fixture.spec.id, &name, directory, TIMEOUT).await;
+    let error = result.err();
+    assert!(
+        matches!(error, Some(PostgresError::Diverged(_))),
+        "{error:?}"
+    );
 }
 
 #[tokio::test]
