@@ -15,6 +15,11 @@ client does not use this call.
 **Test.** `repeated_publish_repeats_is_new_session_a_bounded_number_of_times`, `is_new_session_outlasts_a_quota_error` and
 `session_id_shows_a_restart_after_the_first_reply_was_lost` in `broker`.
 
-**Open.** A publisher that reads only the flag, and goes on to another call after a lost reply. The broker cannot repair that: a publisher
-that got the reply and has only the second call's timelines, and one with more timelines that did not, send the same two calls. The test is
-`known_issue_failed_publish_that_is_not_repeated_loses_is_new_session`.
+**Open.** A publisher that reads only the flag, and goes on to another call after a lost reply. Take one publisher that gets every reply and
+answers each flag with its whole state, and another with more timelines that loses every reply with the flag and sends the same calls as
+updates. The broker receives the same from both. It must clear the flag after some call, or the first never stops publishing, and the second
+then gets that reply. The test is `known_issue_failed_publish_that_is_not_repeated_loses_is_new_session`.
+
+**Attempt.** Counting a call with the same timelines and other progress as a repetition covered a periodic publisher's lost reply. It also gave
+every such publisher seven false flags without any fault, where 0.4.0 gives none, and failed
+`publication_is_ordered_by_sequence_and_can_be_withdrawn`. It was left out.
