@@ -5,7 +5,9 @@
 - **Cause.** The failures of the first segment shrank the upload window to one segment, and each retry began with that segment.
   `uploaded_lsn` and catch-up advance in order, and nothing records that a range is gone.
 - **Fix.** A segment with a suspect tail object is uploaded after the others, so up to 1,023 later segments reach the store.
-- **Open.** Trimming, moves and replacements still wait. Two designs were rejected without being built. Skipping the segment loses its readable
-  remainder. Copying the extent as lost lets moves drop every reference to an object that the store only hides for a while. A fix needs a catalog
-  record of the accepted loss, and segments with holes.
+- **Failed attempt.** A donor skipped an extent whose object had been missing for 30 s, and the joining replica recorded it as lost. The simulation's checker
+  refused that as a discard of unstored bytes. Without that check the move finished, but so did one that dropped an isolated member with the only copy of the range.
+  `move_keeps_an_isolated_member_with_the_only_copy_of_an_extent` now guards against that. Asking every member would still block the replacement of a dead node.
+- **Open.** Trimming, moves and replacements still wait. Skipping the segment would lose its readable remainder. A fix needs a catalog record of the accepted
+  loss, and segments with holes. Neither was built.
 - **Tests.** `segments_after_a_range_that_every_replica_has_lost_are_stored`, `known_issue_range_that_every_replica_has_lost_blocks_a_move`.

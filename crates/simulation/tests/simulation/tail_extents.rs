@@ -136,3 +136,33 @@ fn joining_replica_awaits_its_offloads_unless_commits_need_it() {
         simulation.check_recovery();
     }
 }
+
+#[test]
+fn move_keeps_an_isolated_member_with_the_only_copy_of_an_extent() {
+    let mut simulation = start_offloading_scenario(SimulationSettings::default());
+    simulation.set_disk_budget(64 * SEGMENT_BYTES);
+    simulation.add_fault(Fault::Isolation(MEMBERS[0]));
+    // The bytes leave the record caches.
+    simulation.run_seconds(10);
+    for &node in &MEMBERS[1..] {
+        simulation.lose_tails(node);
+    }
+    simulation.begin_move(MEMBERS[0]);
+    simulation.run_seconds(120);
+    if simulation
+        .get_spec(TIMELINE)
+        .membership
+        .iter_nodes()
+        .eq(MEMBERS)
+    {
+        simulation.begin_move(MEMBERS[0]);
+    }
+    simulation.run_seconds(20);
+    assert!(
+        simulation
+            .get_spec(TIMELINE)
+            .membership
+            .contains(MEMBERS[0])
+    );
+    simulation.check_recovery();
+}
