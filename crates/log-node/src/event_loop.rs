@@ -93,6 +93,7 @@ impl EventLoop {
             clock,
             disk,
             catalog,
+            ..
         } = recovered;
         let NodeIdentity {
             cluster,

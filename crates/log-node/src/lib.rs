@@ -174,6 +174,10 @@ async fn run_incarnation(
         return Ok(());
     };
     let (mut server, mut guard, recovered) = started?;
+    // A reopening has counted its cause already.
+    if recovered.was_corrupt && metrics.corruptions.get() == 0 {
+        metrics.corruptions.inc();
+    }
     let (shutdown, health) = (context.shutdown.clone(), context.health.clone());
     let (verifier, loop_end) = (guard.get_verifier(), CancellationToken::new());
     let guard_token = loop_end.clone();

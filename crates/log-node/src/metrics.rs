@@ -82,7 +82,7 @@ impl Metrics {
             corruptions: add_metric(
                 registry,
                 "corruptions",
-                "Times that the disk was reopened because it was corrupt",
+                "Times that the disk was corrupt at the start, or was reopened because it was corrupt",
             ),
             repairs: add_metric(
                 registry,

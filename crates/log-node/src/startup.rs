@@ -15,7 +15,8 @@ use walbroker_core::log_node::{
 };
 use walbroker_core::{ClusterId, Generation};
 use walbroker_log_store::{
-    LogStore, LogStoreSettings, OsFileSystem, Recovery, Verification, read_identity,
+    LogStore, LogStoreSettings, OsFileSystem, Recovery, UnverifiedReason, Verification,
+    read_identity,
 };
 use walbroker_remote_store::{
     CatalogClient, DetachedFiles, HistoryFile, RemoteStore, read_tail_substitution,
@@ -38,6 +39,8 @@ pub(crate) struct RecoveredNode {
     pub(crate) identity: NodeIdentity,
     pub(crate) clock: Clock,
     pub(crate) disk: Disk,
+    /// The disk had a corrupt block, or lacked a write that it had synced.
+    pub(crate) was_corrupt: bool,
     pub(crate) catalog: CatalogClient,
 }
 
@@ -158,7 +161,12 @@ pub(crate) async fn recover_node(
         // A flag that reappeared after a power loss would discard a cache that a recovery needs.
         File::open(get_cache_directory(settings))?.sync_all()?;
     }
+    let mut was_corrupt = false;
     if let Verification::Unverified(reason) = &recovery.verification {
+        if let UnverifiedReason::Corrupt(_) | UnverifiedReason::SequenceMismatch { .. } = reason {
+            was_corrupt = true;
+            tracing::warn!(%reason, "data_directory has lost synced bytes");
+        }
         tracing::info!(%reason, "taking a new disk generation");
     }
 
@@ -219,6 +227,7 @@ pub(crate) async fn recover_node(
         node,
         identity,
         clock,
+        was_corrupt,
         disk: Disk::start(store, detached, budget_bytes),
         catalog,
     })

@@ -97,6 +97,20 @@ async fn corrupt_block_is_repaired_from_a_peer_without_a_new_generation() {
 }
 
 #[tokio::test]
+async fn corruption_that_a_start_finds_is_counted() {
+    let (mut cluster, _client) = start_with_content(&[7; 100]).await;
+    let name = NodeName::LogNode(NODE);
+    assert_eq!(fetch_metric(&cluster, NODE, "corruptions_total").await, 0.0);
+    cluster.stop_node(name).await.unwrap();
+    let path = cluster.get_node(name).data_directory.join("manifest");
+    let mut content = std::fs::read(&path).unwrap();
+    *content.last_mut().unwrap() ^= 1;
+    std::fs::write(path, content).unwrap();
+    cluster.start_node(name).await.unwrap();
+    assert_eq!(fetch_metric(&cluster, NODE, "corruptions_total").await, 1.0);
+}
+
+#[tokio::test]
 async fn corrupt_block_that_a_peer_has_committed_is_repaired_before_its_comparison() {
     let content: Vec<u8> = (0..500_000).map(|_| rand::random()).collect();
     let (mut cluster, client) = start_with_content(&content[..100]).await;
