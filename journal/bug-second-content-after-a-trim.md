@@ -11,7 +11,7 @@ checksum, it served its own bytes. If it had, it never committed or trimmed agai
 of a difference trims to its peer's trim point instead, and keeps its later bytes.
 
 **Cost.** An optional metadata field. While its store fails, a replica that missed its peers' checksums refuses reads of that range, as a lagging one does.
-If the withheld bytes differ, `segment_mismatch` lasts until the disk is replaced.
+If the withheld bytes differ, `segment_mismatch` lasts until [a member has verified the object](bug-withheld-bytes-are-uploaded.md).
 
 **Rejected.** Trimming every uncompared range would discard segments that the replica has not found in its own store, also with correct writers.
 

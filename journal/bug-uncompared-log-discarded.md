@@ -12,7 +12,7 @@
 - **Cost.** By construction, not measured: up to one more metadata write per segment and replica. Detaching copies the segments once,
   which delays catch-up, and they keep their part of the disk budget. A disk without space for one segment
   [waits for its store](bug-detachment-needs-free-segment.md). The log store's scrubber does not cover these files.
-- **Limits.** A replica that crashes before a peer has confirmed a segment's commit [truncates it](bug-unconfirmed-segment-discarded.md).
+- **Limits.** A replica that crashes before a peer has confirmed a segment's commit [truncates it](bug-unconfirmed-segment-discarded.md) if its disk has no space for a copy.
 - **Tried.** The first wait watched only the donor's commits. Tail recovery advances those, so a writer that was cut off from one
   peer stayed blocked. A writer that has committed nothing in its term therefore counts as needing this replica. Detaching alone passed
   the simulation but lost the segment on real processes, whose second writer had pruned the history.

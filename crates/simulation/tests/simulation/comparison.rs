@@ -271,3 +271,32 @@ fn known_issue_full_disk_discards_a_segment_whose_confirmation_a_crash_has_lost(
         "known issue no longer shows: a segment with an unconfirmed commit is kept without space for a copy; remove it from the README and invert this test"
     );
 }
+
+#[test]
+fn known_issue_catch_up_over_offloaded_bytes_needs_the_store() {
+    let is_blocked = |budget_bytes, offload_count| {
+        let mut simulation = start_small_disks(budget_bytes);
+        simulation.stop_node(ABSENT_NODE, Shutdown::Crash);
+        let end_lsn = simulation.commit_bytes(900);
+        simulation.run_seconds(15);
+        assert_eq!(simulation.get_count("event.Offloaded"), offload_count);
+        let faults = LOG_NODES.map(|node| Fault::Store(node, StoreFault::Refusal));
+        faults
+            .into_iter()
+            .for_each(|fault| simulation.add_fault(fault));
+        simulation.start_node(ABSENT_NODE);
+        simulation.run_seconds(20);
+        simulation.stop_node(MEMBERS[0], Shutdown::Crash);
+        let is_blocked = is_append_blocked(&mut simulation, 10);
+        faults
+            .into_iter()
+            .for_each(|fault| simulation.remove_fault(fault));
+        simulation.wait_until(60, |it| it.get_committed_lsn(TIMELINE) > end_lsn);
+        is_blocked
+    };
+    assert!(!is_blocked(64 * SEGMENT_BYTES, 0));
+    assert!(
+        is_blocked(1500, 2),
+        "known issue no longer shows: a replica catches up over offloaded bytes without the store; remove it from the README and invert this test"
+    );
+}

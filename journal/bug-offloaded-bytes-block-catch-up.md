@@ -1,0 +1,8 @@
+# Catch-up over offloaded bytes needs the store (open)
+
+- **Found by** a model tester who checked a record of clients' requests. Version 0.4.0 has it too.
+- **Symptom.** Two nodes offloaded an incomplete segment while the third was down. It returned during a store outage, a peer stopped, and nothing committed
+  until the store was back. `timeline status` called commits possible.
+- **Cause.** A fetch starts at the donor's trim point, and so needs its tail object. A log is one contiguous range, which can start only there.
+- **No fix was tried.** The replica would have to acknowledge a log whose prefix only another node's tail objects hold, which changes what an election can rely on.
+- **Test.** `known_issue_catch_up_over_offloaded_bytes_needs_the_store`.
