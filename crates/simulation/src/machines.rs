@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use walbroker_core::NodeId;
 use walbroker_core::admission::{ProbeResult, ProbeResults};
+use walbroker_core::{Generation, NodeId};
 
 use crate::disk::Disk;
 use crate::world::World;
@@ -38,6 +38,12 @@ impl Simulation {
         // The marker would be ahead of this copy if the batch has been synced since.
         if !std::mem::take(&mut disk.unsynced_batch).is_empty() {
             disk.marker = None;
+        }
+        // An empty disk whose first request was never committed has not held the id.
+        if disk.generation == Generation(0)
+            && (disk.history.requests.iter()).all(|request| request.1 > spec.generation)
+        {
+            disk.history.requests.clear();
         }
         disk.address = Some(spec.address);
         self.world.get_disk_mut(node).address =
