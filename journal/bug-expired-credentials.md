@@ -1,9 +1,11 @@
 # Catalog changes stop while only one node reaches the store
 
 - **Found by** a model tester, from a public report on expired tokens. Release 0.3.0 passed.
-- **Symptom.** With the credentials of two of three nodes expired, `timeline create --nodes` fails.
-- **Cause.** A batch needs a second node that finds it in its own store.
+- **Symptom.** With the credentials of two of three nodes expired, `timeline create --nodes` fails. Segments reached the store within 5 s, but
+  `uploaded_lsn` did not advance.
+- **Cause.** A batch or a segment needs a second node that finds it in its own store.
 - **Not fixed.** In one run the third node's store name leads to the bucket, and in another to a copy that was made a moment earlier. The
   other nodes get `ExpiredToken` in both, so every process sees the same. An acknowledgement in the first run is therefore one in the
   second, where it is lost. 0.3.0 passed because it had that loss. `status` names the store's error.
-- **Test.** `known_issue_catalog_changes_fail_while_only_one_node_reaches_the_store`.
+- **Test.** `known_issue_catalog_changes_fail_while_only_one_node_reaches_the_store`,
+  `known_issue_uploads_stay_unconfirmed_while_only_one_node_reaches_the_store`.

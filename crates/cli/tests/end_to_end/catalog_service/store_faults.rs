@@ -71,6 +71,44 @@ async fn status_without_a_catalog_reports_the_diagnosis_of_the_broker() {
     assert!(status["catalog_version"].is_null());
 }
 
+fn refuse_all_but_first_node(fixture: &Fixture) {
+    let others = fixture
+        .cluster
+        .iter_nodes()
+        .filter(|node| node.name != FIRST_NODE);
+    fixture.store.add_fault(FaultRule {
+        callers: others.map(|node| node.name.to_string()).collect(),
+        ..FaultRule::new(StoreFault::Refusal)
+    });
+}
+
+#[tokio::test]
+async fn known_issue_uploads_stay_unconfirmed_while_only_one_node_reaches_the_store() {
+    let fixture = Fixture::start(|_| ()).await;
+    let client = fixture.cluster.connect_client().await;
+    let spec = create_timelines(&client, 1, 1 << 20).await[0];
+    let writer = client.open_writer(spec.id).await.unwrap();
+    let get_state = async |node| client.get_reader().get_replica_state(node, spec.id).await;
+    for node in spec.membership.members {
+        wait_until("the replica exists", async || get_state(node).await.is_ok()).await;
+    }
+    refuse_all_but_first_node(&fixture);
+    let end_lsn = writer.append(vec![0; 1 << 20]).await.unwrap();
+    let is_uploaded = async || {
+        let state = get_state(NodeId(1)).await;
+        state.is_ok_and(|state| state.progress.uploaded_lsn == end_lsn)
+    };
+    // The promised upload time.
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    let shows = !is_uploaded().await;
+    fixture.store.clear_faults();
+    wait_until("the upload is confirmed", is_uploaded).await;
+    assert!(
+        shows,
+        "known issue no longer shows: one node with the store advances uploaded_lsn; remove it from the README and invert this test"
+    );
+}
+
 /// That node cannot tell its store from a copy.
 #[tokio::test]
 async fn known_issue_catalog_changes_fail_while_only_one_node_reaches_the_store() {
@@ -80,14 +118,7 @@ async fn known_issue_catalog_changes_fail_while_only_one_node_reaches_the_store(
         ..ClientSettings::from_nodes(fixture.cluster.get_log_node_addresses())
     };
     let client = Client::connect(&settings).await.unwrap();
-    let others = fixture
-        .cluster
-        .iter_nodes()
-        .filter(|node| node.name != FIRST_NODE);
-    fixture.store.add_fault(FaultRule {
-        callers: others.map(|node| node.name.to_string()).collect(),
-        ..FaultRule::new(StoreFault::Refusal)
-    });
+    refuse_all_but_first_node(&fixture);
     let requests = [TimelineRequest::new(1.into())];
     let result = client
         .get_catalog_client()
