@@ -8,5 +8,6 @@
 - **Fix.** A listing deletes nothing while a referenced object is suspect or missing. A node without any, such as a former member, is stopped by
   its [write counter](bug-outdated-copy-trims.md), which it reads before each deletion.
 - **Cost.** By construction: one small GET for each deletion. While a node has a lost object, the remains of its failed PUTs and DELETEs stay.
-- **Limit.** A node that misses no object still deletes if the backup has its last counter, or if that read fails.
+- **Limit.** A node that misses no object still deletes if the backup has its last counter, or if that read fails:
+  `known_issue_former_member_deletes_the_tail_objects_of_a_recent_backup` shows the deletion.
 - **Test.** `running_nodes_keep_restored_tail_objects_while_their_own_are_missing`. The read before a deletion has no test of its own.

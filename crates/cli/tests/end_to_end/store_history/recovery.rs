@@ -415,6 +415,34 @@ async fn rewrite_tails_after_backup(is_upgrade: bool) -> (TestCluster, [PathBuf;
 }
 
 #[tokio::test]
+async fn known_issue_former_member_deletes_the_tail_objects_of_a_recent_backup() {
+    let (mut cluster, _, store) = start_log_nodes(&[]).await;
+    cluster.stop_node(LOG_NODES[0]).await.unwrap();
+    // The restore brings back an object of a replica that has moved away, and keeps the write counter.
+    let tail = walbroker_core::storage::TailId {
+        generation: walbroker_core::Generation(1),
+        boot_count: 0,
+        sequence: 1,
+    };
+    let index = vec![(Some(1.into()), Lsn(0)..Lsn(100))];
+    let remote = RemoteStore::open(&cluster.get_store_settings()).unwrap();
+    let object = remote
+        .put_tail(NodeId(1), tail, vec![7; 100].into(), index)
+        .await;
+    let path = store.join(object.unwrap().key);
+    assert!(path.exists());
+    cluster.start_node(LOG_NODES[0]).await.unwrap();
+    let deadline = std::time::Instant::now() + crate::support::TIMEOUT;
+    while path.exists() && std::time::Instant::now() < deadline {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    assert!(
+        !path.exists(),
+        "known issue no longer shows: a node that misses no tail object deletes a restored one; remove it from the README and invert this test"
+    );
+}
+
+#[tokio::test]
 async fn running_nodes_keep_restored_tail_objects_while_their_own_are_missing() {
     let (mut cluster, [store, backup], logs) = rewrite_tails_after_backup(false).await;
     // The write counters stay, so no node notices the restore.
