@@ -16,11 +16,11 @@ delivers nothing and raises `segment_mismatch`: an absent replica may have commi
 **Remainder.** A replica accepts its own content in two cases, and the comparison of the stored segment raises the alarm later:
 
 - It crashes within 0.5 s of the append, before it has stored that the bytes are uncompared. An append stores no commit LSN, so it would otherwise fetch most of its disk after each crash.
-- [An empty disk copies it](bug-rebuild-commits-minority-content.md), and only the lost disk had committed the other. The survivors' disks are the same whichever content that was.
+- [A restored disk copies it](bug-rebuild-commits-minority-content.md), and only the lost disk had committed the other. The survivors' disks are the same whichever content that was.
 
 **Three contents** stay open, with no attempt in code. A designated replica could copy a peer's content, but its checksums may be in flight, and it would have to prove that no peer,
 nor one that joins later, matches them. A wrong proof serves two contents, where today the timeline stops with an alarm.
 
 **Tests.** `replica_replaces_a_content_that_no_quorum_has`, `two_contents_beside_a_dead_replica_wait_for_it_with_an_alarm`, `uncompared_bytes_are_compared_after_a_restart`,
-`known_issue_second_content_is_served_after_a_crash_directly_behind_its_append`, `known_issue_second_content_is_served_after_the_loss_of_the_only_committed_copy`,
+`known_issue_second_content_is_served_after_a_crash_directly_behind_its_append`, `known_issue_second_content_is_served_after_a_restore_of_the_only_committed_copy`,
 `known_issue_three_contents_stop_delivery_until_a_disk_is_replaced`.

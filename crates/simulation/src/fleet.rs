@@ -133,6 +133,16 @@ impl Simulation {
         self.send_input(FAULTY_WRITER, Input::Request(timeline, Some(node), body));
     }
 
+    /// Sends every replica the request of `timeline repair --end-lsn`.
+    pub fn repair_timeline(&mut self, timeline: TimelineId, end_lsn: Lsn) {
+        let (node, body) = (
+            crate::host::ADMINISTRATOR,
+            RequestBody::ResetWitness(end_lsn),
+        );
+        self.start_node(node);
+        self.send_input(node, Input::Request(timeline, None, body));
+    }
+
     /// Returns the concatenated results of the reads of [`FAULTY_WRITER`]'s current process.
     pub fn get_faulty_read_data(&self) -> &[u8] {
         self.find_process::<FaultyClientProcess>(FAULTY_WRITER)

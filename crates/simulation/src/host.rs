@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
+use walbroker_core::protocol::SessionRole;
 use walbroker_core::{Instant, NodeId};
 
 use crate::process::{
@@ -25,6 +26,8 @@ pub const OPERATOR: NodeId = NodeId(41);
 pub const FAULTY_WRITER: NodeId = NodeId(51);
 /// Like [`FAULTY_WRITER`], with the identity of the first page server.
 pub const FAULTY_CONSUMER: NodeId = NodeId(52);
+/// Sends the requests of `timeline repair`.
+pub(crate) const ADMINISTRATOR: NodeId = NodeId(53);
 
 /// Two clocks differ by less than the 10% that upload leases tolerate.
 const CLOCK_RATES_PER_MILLE: std::ops::RangeInclusive<u32> = 955..=1045;
@@ -53,6 +56,9 @@ impl Host {
             node if BROKERS.contains(&node) => Box::new(BrokerProcess::default()),
             FAULTY_WRITER => Box::new(FaultyClientProcess::new(None)),
             FAULTY_CONSUMER => Box::new(FaultyClientProcess::new(Some(PAGE_SERVERS[0]))),
+            ADMINISTRATOR => Box::new(FaultyClientProcess::with_role(SessionRole::Client {
+                tenant: None,
+            })),
             _ => Box::new(OperatorProcess::new()),
         };
         world.schedule_input(Duration::ZERO, id, Input::Tick);

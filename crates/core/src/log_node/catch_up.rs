@@ -65,6 +65,8 @@ pub(super) struct CatchUp {
     peer_grant_expiry: Option<Instant>,
     /// The last writer that the unverified replica has refused, which learns when that ends.
     pub(super) refused_writer: Option<(SessionId, Term)>,
+    /// An administrator lets the replica be verified although a peer has another content.
+    pub(super) is_divergence_accepted: bool,
 }
 
 impl CatchUp {
@@ -82,6 +84,7 @@ impl CatchUp {
             postponement: Default::default(),
             peer_grant_expiry: None,
             refused_writer: None,
+            is_divergence_accepted: false,
         }
     }
 

@@ -236,6 +236,15 @@ impl Reconciliation {
             .map(|answer| answer.writer_promise)
     }
 
+    /// Returns up to where the log of `acceptor` must have the content of `peer`, with which a lost or
+    /// replaced disk may have formed a quorum. The bytes of another term may differ in any case.
+    pub fn find_shared_lsn(&self, acceptor: &Acceptor, peer: NodeId) -> Option<Lsn> {
+        let position = self.get_answer(peer)?.position;
+        (self.cause != UnverifiedCause::Rebooted
+            && position.last_log_term == acceptor.history.get_term())
+        .then(|| position.end_lsn.min(acceptor.end_lsn))
+    }
+
     fn get_answer(&self, peer: NodeId) -> Option<Answer> {
         self.answers[self.membership.find_index(peer)?]
     }

@@ -56,9 +56,12 @@ impl FaultyClientProcess {
     /// It is a writer, or with `consumer` uses the certificate of that node.
     pub(crate) fn new(consumer: Option<NodeId>) -> Self {
         let tenant = Some(TenantId(0));
-        let role = consumer.map_or(SessionRole::Client { tenant }, |node| {
+        Self::with_role(consumer.map_or(SessionRole::Client { tenant }, |node| {
             SessionRole::Consumer { node, tenant }
-        });
+        }))
+    }
+
+    pub(crate) fn with_role(role: SessionRole) -> Self {
         let mut links = Links::default();
         for node in LOG_NODES {
             links.connect_node(node);

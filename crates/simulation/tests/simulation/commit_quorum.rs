@@ -246,6 +246,8 @@ fn known_issue_three_contents_stop_delivery_until_a_disk_is_replaced() {
     simulation.stop_node(MEMBERS[0], Shutdown::Crash);
     assert!(simulation.lose_disk(MEMBERS[0], DiskLoss::Wipe));
     simulation.start_node(MEMBERS[0]);
+    simulation.run_seconds(5);
+    simulation.repair_timeline(TIMELINE, Lsn(108));
     simulation.wait_until(20, |it| get_commit_lsns(it) == [108; 3]);
     check_timeline_is_usable(&mut simulation);
     assert!(
@@ -301,13 +303,14 @@ fn one_misled_replica_converges_after_random_cuts_and_pauses() {
 }
 
 /// The second member commits 8 bytes with the third, loses its disk, and copies another content from
-/// the first. Returns what each member then serves.
-fn rebuild_from_misled_replica(seed: u64, is_commit_shared: bool) -> [Vec<u8>; 3] {
+/// the first.
+fn rebuild_from_misled_replica(seed: u64, is_commit_shared: bool, loss: DiskLoss) -> Simulation {
     let [misled, replaced, third] = MEMBERS;
     let mut simulation = start_faulty_term(seed, Candidacy::Open);
     simulation.expect_alarm(Alarm::SegmentMismatch);
     simulation.stop_node(WRITER, Shutdown::Crash);
     cut_from_peers(&mut simulation, misled);
+    simulation.snapshot_disk(replaced);
     // A consumer would forward the peers' checksums.
     for from in PAGE_SERVERS {
         simulation.add_fault(Fault::Cut { from, to: third });
@@ -325,7 +328,7 @@ fn rebuild_from_misled_replica(seed: u64, is_commit_shared: bool) -> [Vec<u8>; 3
     simulation.expect_false_commits(!is_commit_shared);
     simulation.expect_replaced_commits(!is_commit_shared);
     simulation.stop_node(replaced, Shutdown::Crash);
-    assert!(simulation.lose_disk(replaced, DiskLoss::Wipe));
+    assert!(simulation.lose_disk(replaced, loss));
     if !is_commit_shared {
         // The restart discards the delayed acknowledgement.
         simulation.restart_node(third, Shutdown::Crash);
@@ -339,23 +342,50 @@ fn rebuild_from_misled_replica(seed: u64, is_commit_shared: bool) -> [Vec<u8>; 3
     if seed % 2 == 1 {
         reconnect_to_peers(&mut simulation, misled);
     }
+    simulation
+}
+
+fn read_committed_contents(simulation: &mut Simulation) -> [Vec<u8>; 3] {
     simulation.wait_until(30, |it| get_commit_lsns(it) == [108; 3]);
-    MEMBERS.map(|node| read_bytes(&mut simulation, node, 100))
+    MEMBERS.map(|node| read_bytes(simulation, node, 100))
 }
 
 #[test]
 fn rebuilt_replica_replaces_a_copied_content_by_the_committed_one() {
     for seed in 0..20 {
         println!("seed {seed}");
-        assert_eq!(rebuild_from_misled_replica(seed, true), [[7; 8]; 3]);
+        let mut simulation = rebuild_from_misled_replica(seed, true, DiskLoss::Wipe);
+        assert_eq!(read_committed_contents(&mut simulation), [[7; 8]; 3]);
     }
 }
 
 #[test]
-fn known_issue_second_content_is_served_after_the_loss_of_the_only_committed_copy() {
+fn second_content_is_not_served_after_the_loss_of_the_only_committed_copy() {
+    for seed in 0..20 {
+        println!("seed {seed}");
+        let mut simulation = rebuild_from_misled_replica(seed, false, DiskLoss::Wipe);
+        for _ in 0..2 {
+            let alarm_count = simulation.get_count("event.AlarmRaised");
+            simulation.run_seconds(30);
+            assert!(simulation.get_count("event.AlarmRaised") > alarm_count);
+            for node in MEMBERS {
+                assert_eq!(read_bytes(&mut simulation, node, 100), []);
+            }
+            simulation.restart_node(MEMBERS[1], Shutdown::Crash);
+        }
+        simulation.run_seconds(5);
+        simulation.repair_timeline(TIMELINE, Lsn(108));
+        let contents = read_committed_contents(&mut simulation);
+        assert!(contents == [[7; 8]; 3] || contents == [[8; 8]; 3]);
+    }
+}
+
+#[test]
+fn known_issue_second_content_is_served_after_a_restore_of_the_only_committed_copy() {
+    let mut simulation = rebuild_from_misled_replica(0, false, DiskLoss::Restore);
     assert!(
-        rebuild_from_misled_replica(0, false) == [[8; 8]; 3],
-        "known issue no longer shows: a second content replaces one that a lost disk has served; remove it from the README and invert this test"
+        read_committed_contents(&mut simulation) == [[8; 8]; 3],
+        "known issue no longer shows: a second content replaces one that a restored disk has served; remove it from the README and invert this test"
     );
 }
 

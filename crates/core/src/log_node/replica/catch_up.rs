@@ -9,7 +9,7 @@ use crate::log_node::{Event, SessionId};
 use crate::protocol::{
     Alarm, Fetch, Fetched, MAX_CHUNK_BYTES, Refusal, Refused, ReplicaState, RequestTag,
 };
-use crate::rules::Reconciliation;
+use crate::rules::{Reconciliation, UnverifiedCause};
 use crate::{Lsn, NodeId, Term};
 
 /// Requested beyond the known lag, because the donor has advanced since.
@@ -340,13 +340,20 @@ impl Replica {
         };
         if reconciliation.is_complete(&self.acceptor) && !self.has_tail(context, TailState::Suspect)
         {
+            // The lost disk may have served either content, and this copy would complete a quorum.
+            if reconciliation.cause != UnverifiedCause::Rebooted
+                && self.has_diverged_peer()
+                && (self.catch_up.as_ref()).is_some_and(|it| !it.is_divergence_accepted)
+            {
+                return self.raise_alarm(context, Alarm::SegmentMismatch);
+            }
             // A donor's uncommitted bytes may differ from those that another peer has committed.
             let matched_lsn = self.quorum.matched_lsn;
-            if matched_lsn
-                < self
-                    .quorum
-                    .proven_lsn
-                    .min(reconciliation.get_witnessed_lsn())
+            let mut peers = self.spec.membership.iter_peers(context.node);
+            let needs_comparison = matched_lsn
+                < (self.quorum.proven_lsn).min(reconciliation.get_witnessed_lsn())
+                || peers.any(|peer| self.has_uncompared_copy(peer));
+            if needs_comparison
                 && (self.catch_up.as_mut()).is_some_and(|it| it.postpone_verification(matched_lsn))
             {
                 return;

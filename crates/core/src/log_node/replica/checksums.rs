@@ -265,7 +265,8 @@ impl Replica {
         // Another content must not block a reconciliation.
         let may_compare = !self.has_diverged_peer()
             || (self.reconciliation.as_ref()).is_none_or(|it| it.is_complete(&self.acceptor));
-        match lsn < self.quorum.get_target_lsn() && !is_pending && may_compare {
+        let is_needed = lsn < self.quorum.get_target_lsn() || self.has_uncompared_copy(donor);
+        match is_needed && !is_pending && may_compare {
             true => lsn,
             false => end_lsn,
         }
@@ -277,6 +278,13 @@ impl Replica {
             true => self.acceptor.end_lsn,
             false => Lsn(0),
         }
+    }
+
+    /// Returns whether a reconciliation has bytes that `peer` holds too, and has yet to compare them.
+    pub(super) fn has_uncompared_copy(&self, peer: NodeId) -> bool {
+        let lsn =
+            (self.reconciliation.as_ref()).and_then(|it| it.find_shared_lsn(&self.acceptor, peer));
+        lsn > Some(self.get_peer_matched_lsn(peer))
     }
 
     fn is_quorum_with_any_peer(&self) -> bool {

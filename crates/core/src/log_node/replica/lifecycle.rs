@@ -231,7 +231,8 @@ impl Replica {
         );
     }
 
-    /// Forgets that anything above `end_lsn` and this replica's own commits was witnessed.
+    /// Forgets that anything above `end_lsn` and this replica's own commits was witnessed, and
+    /// lets a rebuild continue with either of two contents.
     pub(in crate::log_node) fn reset_witness(&mut self, context: &mut Context, end_lsn: Lsn) {
         self.witnessed.lsn = (self.witnessed.lsn).min(end_lsn.max(self.acceptor.commit_lsn));
         self.overdue.lsn = self.overdue.lsn.min(self.witnessed.lsn);
@@ -242,6 +243,9 @@ impl Replica {
         self.clear_alarm(Alarm::LogLost);
         self.log.save_metadata(context);
         self.restart_reconciliation(context);
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.is_divergence_accepted = true;
+        }
     }
 
     /// Treats a damaged disk as intact, if it waits for a member whose disk is declared lost.
