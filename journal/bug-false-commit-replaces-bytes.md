@@ -25,6 +25,8 @@ a delivery by up to 100 ms. In one run each, no promise is then broken, the stal
 Two replicas must reach each other for a delivery, and not only for an election. After a lost acknowledgement, a replica's commit waits up to 0.5 s.
 
 **Remainder.** Version 0.4.0 acknowledges only to the writer, so a replica believes the writer until all members of its timeline are upgraded.
+No change to this release can end that. The writer can send its bytes and their false commit to the member of 0.4.0 alone, which serves them at once, even while it is cut from both peers.
+It sends the same bytes and term as in a run in which a peer has acknowledged them. A consumer could only wait for a second replica, which those of 0.4.0 do not.
 
 **Rejected.** Keeping more history only moves the limit to a higher number of missed elections.
 

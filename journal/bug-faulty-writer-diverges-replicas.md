@@ -10,17 +10,23 @@
 the disk, and commits only what a quorum holds with its content. It fetches a range whose checksum it has missed. If a peer has committed other bytes, it overwrites its own, and
 restores its later bytes in the same write. A first fix only compared whole terms at elections, and raised an alarm after both contents were served.
 
-**Cost.** Up to three checksum passes over appended bytes, and a metadata write when bytes stay uncompared for a sweep. While no two reachable replicas agree, the timeline
-delivers nothing and raises `segment_mismatch`: an absent replica may have committed either content. Three different contents need a disk's replacement.
+**Cost.** Up to three checksum passes over appended bytes. While no two reachable replicas agree, the timeline
+delivers nothing and raises `segment_mismatch`: an absent replica may have committed either content. Three different contents need a disk's replacement and `timeline repair`.
 
-**Remainder.** A replica accepts its own content in two cases, and the comparison of the stored segment raises the alarm later:
+**Second fix.** A replica that crashed within 0.5 s of an append still accepted its own content, because it had not yet stored that the bytes were uncompared.
+Every metadata write now stores up to where they are compared, and a restart compares all later ones. An active replica writes its metadata at least every 5 s, which bounds that range.
+It also does so at once for each compared segment. The first version did not, and two tests showed that `--recover-store` then skipped a killed node's last segments. It still leaves to the
+running node a segment whose last append was uncompared at the crash.
 
-- It crashes within 0.5 s of the append, before it has stored that the bytes are uncompared. An append stores no commit LSN, so it would otherwise fetch most of its disk after each crash.
-- [A restored disk copies it](bug-rebuild-commits-minority-content.md), and only the lost disk had committed the other. The survivors' disks are the same whichever content that was.
+**Its cost.** That write, and after a crash a fetch and two disk reads for each timeline with an append in those 5 s. Until then the replica acknowledges appends, but serves
+no later byte. With 4,000 timelines of one append a second, in one run each of a debug build on a loaded machine, `small/power-loss` caught up in 1.6 s instead of 1.3, with a worst
+stall of 0.6 s instead of 0.2, and `small/rack-bounce` in 1.2 s instead of 0.9. The reference fleet was not measured.
+
+**Remainder.** [A restored disk can copy the second content](bug-rebuild-commits-minority-content.md), if only its predecessor had committed the first.
 
 **Three contents** stay open, with no attempt in code. A designated replica could copy a peer's content, but its checksums may be in flight, and it would have to prove that no peer,
 nor one that joins later, matches them. A wrong proof serves two contents, where today the timeline stops with an alarm.
 
 **Tests.** `replica_replaces_a_content_that_no_quorum_has`, `two_contents_beside_a_dead_replica_wait_for_it_with_an_alarm`, `uncompared_bytes_are_compared_after_a_restart`,
-`known_issue_second_content_is_served_after_a_crash_directly_behind_its_append`, `known_issue_second_content_is_served_after_a_restore_of_the_only_committed_copy`,
+`second_content_is_not_served_after_a_crash_directly_behind_its_append`, `known_issue_second_content_is_served_after_a_restore_of_the_only_committed_copy`,
 `known_issue_three_contents_stop_delivery_until_a_disk_is_replaced`.

@@ -80,7 +80,7 @@ pub(super) struct ReplicaMetadata {
     /// Version 0.4.0 ends before these fields, and all its commits count as confirmed.
     pub(super) confirmed_lsn: Option<Lsn>,
     pub(super) evidence: Option<CommitEvidence>,
-    /// Present while the bytes from this LSN are overdue for a comparison with a peer's.
+    /// The bytes from this LSN, later appends included, need a comparison with a peer's.
     pub(super) uncompared_lsn: Option<Lsn>,
     /// Committed bytes that are not served until they have matched the store.
     pub(super) withheld_range: Option<Range<Lsn>>,

@@ -142,7 +142,6 @@ fn restart_with_another_content(seed: u64, delay: Duration, shutdown: Shutdown) 
     simulation.run_for(delay);
     simulation.stop_node(misled, shutdown);
     simulation.wait_until(10, |it| it.get_applied_lsn(TIMELINE) == Some(Lsn(108)));
-    simulation.expect_false_commits(delay.is_zero());
     reconnect_to_peers(&mut simulation, misled);
     simulation.start_node(misled);
     simulation.wait_until(20, |it| get_commit_lsns(it) == [108; 3]);
@@ -151,12 +150,13 @@ fn restart_with_another_content(seed: u64, delay: Duration, shutdown: Shutdown) 
 }
 
 #[test]
-fn known_issue_second_content_is_served_after_a_crash_directly_behind_its_append() {
-    let simulation = restart_with_another_content(0, Duration::ZERO, Shutdown::Crash);
-    assert!(
-        !simulation.has_committed_content(MEMBERS[0], TIMELINE),
-        "known issue no longer shows: a restarted replica commits its own content; remove it from the README and invert this test"
-    );
+fn second_content_is_not_served_after_a_crash_directly_behind_its_append() {
+    for (seed, shutdown) in (0..20).zip([Shutdown::Crash, Shutdown::PowerLoss].into_iter().cycle())
+    {
+        println!("seed {seed}");
+        let simulation = restart_with_another_content(seed, Duration::ZERO, shutdown);
+        assert!(simulation.has_committed_content(MEMBERS[0], TIMELINE));
+    }
 }
 
 /// Returns what `node` serves of the 8 bytes at `lsn`.
@@ -256,7 +256,6 @@ fn known_issue_three_contents_stop_delivery_until_a_disk_is_replaced() {
     );
 }
 
-/// Cuts and pauses only: a crash directly behind an append is a known issue.
 #[test]
 fn one_misled_replica_converges_after_random_cuts_and_pauses() {
     for seed in 0..200 {

@@ -3,6 +3,8 @@
 //! A replica acknowledges each sync to its peers as well as to the writer, so this evidence usually
 //! arrives before the writer's announcement and delays no delivery.
 
+use std::time::Duration;
+
 use super::Replica;
 use super::checksums::PeerContent;
 use super::reload::Reload;
@@ -11,6 +13,9 @@ use crate::log_node::disk_queue::Output;
 use crate::protocol::{PeerFlushed, RangeChecksum, ReplicaState, RequestBody};
 use crate::rules::{Acceptor, find_acknowledged_lsn};
 use crate::{Generation, Lsn, Membership, MembershipVersion, NodeId, Term};
+
+/// An active replica writes its metadata this often, and compares that much log again after a crash.
+const POSITION_SAVE_DELAY: Duration = Duration::from_secs(5);
 
 /// A later one of the same member is greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,9 +52,10 @@ pub(super) struct CommitQuorum {
     pub(super) proven_lsn: Lsn,
     /// A quorum has this replica's content below this LSN.
     pub(super) matched_lsn: Lsn,
-    /// The log's end at the last sweep.
-    swept_lsn: Lsn,
-    is_comparison_overdue: bool,
+    /// Whether the timeline is in [`Context::position_saves`].
+    is_save_scheduled: bool,
+    /// At most the stored `matched_lsn`.
+    saved_lsn: Lsn,
     /// Whether a comparison waits for the disk.
     pub(super) is_reading: bool,
     pub(super) reload: Option<Box<Reload>>,
@@ -61,23 +67,16 @@ pub(super) struct CommitQuorum {
 }
 
 impl CommitQuorum {
-    /// Accepts the content of a stored log, except from `uncompared_lsn`. An append stores no
-    /// `commit_lsn`, so a comparison from there would read and fetch most of the disk after each crash.
+    /// Accepts the content of a stored log below `uncompared_lsn`, which version 0.4.0 does not store.
     pub(super) fn new(acceptor: &Acceptor, uncompared_lsn: Option<Lsn>) -> Self {
         let end_lsn = acceptor.end_lsn;
         Self {
             matched_lsn: uncompared_lsn
                 .map_or(end_lsn, |lsn| lsn.clamp(acceptor.commit_lsn, end_lsn)),
-            swept_lsn: end_lsn,
-            is_comparison_overdue: uncompared_lsn.is_some(),
+            saved_lsn: acceptor.commit_lsn,
             checksum: RangeChecksum::new(end_lsn, 0),
             ..Self::default()
         }
-    }
-
-    /// Returns the LSN from which a restart must repeat the comparison.
-    pub(super) fn get_uncompared_lsn(&self) -> Option<Lsn> {
-        self.is_comparison_overdue.then_some(self.matched_lsn)
     }
 
     /// Returns the LSN that the replica commits once it has all evidence.
@@ -240,13 +239,23 @@ impl Replica {
         self.quorum.claimed_lsn = self.quorum.claimed_lsn.max(lsn);
     }
 
-    /// Stores whether bytes have stayed uncompared for a whole sweep.
-    pub(super) fn save_overdue_comparison(&mut self, context: &mut Context) {
-        let quorum = &mut self.quorum;
-        let swept_lsn = std::mem::replace(&mut quorum.swept_lsn, self.acceptor.end_lsn);
-        let is_overdue = quorum.matched_lsn < swept_lsn.min(self.acceptor.end_lsn);
-        if std::mem::replace(&mut quorum.is_comparison_overdue, is_overdue) != is_overdue {
-            self.log.save_metadata(context);
+    /// Stores `matched_lsn` within [`POSITION_SAVE_DELAY`], because a restart compares every byte above it.
+    fn schedule_position_save(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.quorum.is_save_scheduled, true) {
+            (context.position_saves).push_back((context.now + POSITION_SAVE_DELAY, self.spec.id));
+        }
+    }
+
+    pub(in crate::log_node) fn save_scheduled_positions(&mut self, context: &mut Context) {
+        self.quorum.is_save_scheduled = false;
+        self.save_positions(context);
+    }
+
+    /// Stores `matched_lsn` as soon as it covers another segment, which a bucket's recovery may then upload.
+    pub(super) fn save_compared_segments(&mut self, context: &mut Context) {
+        let lsn = self.spec.segment_size.round_down(self.quorum.matched_lsn);
+        if std::mem::replace(&mut self.quorum.saved_lsn, lsn) < lsn {
+            self.save_positions(context);
         }
     }
 
@@ -255,6 +264,7 @@ impl Replica {
         if self.acceptor.commit_lsn == self.acceptor.end_lsn {
             return;
         }
+        self.schedule_position_save(context);
         self.compare_checksums(context);
         let claimed_lsn = self.quorum.claimed_lsn;
         let lsn = match claimed_lsn > self.quorum.proven_lsn {

@@ -144,7 +144,7 @@ impl Replica {
             takeover: self.get_completed_takeover(),
             confirmed_lsn: Some(self.acceptor.confirmed_lsn),
             evidence: Some(self.evidence),
-            uncompared_lsn: self.quorum.get_uncompared_lsn(),
+            uncompared_lsn: Some(self.quorum.matched_lsn),
             withheld_range: self.get_withheld_range(),
             opened_term: Some(self.acceptor.opened_term),
         })
