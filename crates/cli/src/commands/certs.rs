@@ -71,9 +71,21 @@ pub(crate) fn run_command(Command::Create(arguments): Command) -> anyhow::Result
     };
     identities.extend(implicit_identities);
 
-    let authority = CertificateAuthority::open(&arguments.output_directory)?;
-    let issued_identities = BTreeSet::from_iter(authority.list_identities()?);
+    let directory = &arguments.output_directory;
+    let issued_identities = BTreeSet::from_iter(CertificateAuthority::list_identities(directory)?);
     check_consumer_ids(&(&identities | &issued_identities))?;
+    if !CertificateAuthority::has_authority(directory)
+        && (arguments.renew || !issued_identities.is_empty())
+    {
+        // A rotation starts with a new authority that signs nothing yet.
+        ensure!(
+            !arguments.renew && identities.is_subset(&issued_identities),
+            "{} has no authority/cert.pem, and no node trusts a new authority; put the cluster's `authority` directory there",
+            directory.display()
+        );
+        eprintln!("warning: creating a new authority, which no existing ca.pem lists");
+    }
+    let authority = CertificateAuthority::open(directory)?;
     let mut summaries = Vec::new();
     for identity in identities {
         let issue_certificate = || authority.issue_certificate(identity, arguments.validity);

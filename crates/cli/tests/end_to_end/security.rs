@@ -24,7 +24,8 @@ use walbroker_proto::v1::broker_client::BrokerClient;
 use walbroker_proto::{Identity, Transport};
 
 use crate::support::{
-    BINARY, TIMEOUT, TestCluster, build_command, expect_failure, expect_success, wait_until,
+    BINARY, TIMEOUT, TestCluster, build_command, expect_failure, expect_success, expect_warning,
+    wait_until,
 };
 
 const TIMELINE: TimelineId = TimelineId { high: 0, low: 1 };
@@ -661,4 +662,28 @@ fn sample_policy_grants_only_the_catalog_prefix() {
             "{statement}"
         );
     }
+}
+
+#[tokio::test]
+async fn certificate_is_not_issued_without_the_authority_of_its_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let build_creation = |arguments: &[&str]| {
+        build_command(
+            directory.path(),
+            &[&["certs", "create", "tls"], arguments].concat(),
+        )
+    };
+    let path = directory.path().join("tls");
+    let read_files =
+        || ["admin/cert.pem", "admin/ca.pem"].map(|it| fs::read(path.join(it)).unwrap());
+    expect_failure(build_creation(&["--renew"]), "has no authority/cert.pem").await;
+    expect_success(build_creation(&[]), b"").await;
+    let files = read_files();
+    fs::remove_dir_all(path.join("authority")).unwrap();
+    for argument in ["--renew", "--log-nodes=1"] {
+        expect_failure(build_creation(&[argument]), "has no authority/cert.pem").await;
+    }
+    assert!(!path.join("authority").exists());
+    expect_warning(build_creation(&[]), "creating a new authority").await;
+    assert_eq!(read_files(), files);
 }

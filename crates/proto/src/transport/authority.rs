@@ -64,12 +64,20 @@ impl CertificateAuthority {
         })
     }
 
-    /// Returns the identities that have a TLS directory.
-    pub fn list_identities(&self) -> Result<Vec<Identity>, AuthorityError> {
-        let entries: Vec<_> = fs::read_dir(&self.directory)
+    /// Returns whether [`Self::open`] would load an authority instead of creating one.
+    pub fn has_authority(directory: &Path) -> bool {
+        KeyDirectory(directory.join(AUTHORITY_DIRECTORY)).contains(CERTIFICATE_FILE)
+    }
+
+    /// Returns the identities that have a TLS directory in `directory`.
+    pub fn list_identities(directory: &Path) -> Result<Vec<Identity>, AuthorityError> {
+        if !directory.exists() {
+            return Ok(Vec::new());
+        }
+        let entries: Vec<_> = fs::read_dir(directory)
             .and_then(Iterator::collect)
             .map_err(|source| AuthorityError::Io {
-                path: self.directory.clone(),
+                path: directory.to_owned(),
                 source,
             })?;
         Ok(entries

@@ -51,6 +51,8 @@ impl Credentials {
             && files != replacement.as_ref().unwrap_or(self).files
             && let Ok(credentials) = Self::parse(&self.directory, files)
             && credentials.identity == self.identity
+            && (credentials.verify_certificate().is_ok()
+                || (replacement.as_ref().unwrap_or(self).verify_certificate()).is_err())
         {
             *replacement = Some(Arc::new(credentials));
         }
@@ -165,6 +167,22 @@ mod tests {
     use rcgen::{CertificateParams, CertifiedIssuer, KeyPair, date_time_ymd};
 
     use super::*;
+
+    #[test]
+    fn reload_ignores_a_certificate_until_its_authority_is_listed() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [own, foreign] = directories.each_ref().map(|directory| {
+            let authority = crate::CertificateAuthority::open(directory.path()).unwrap();
+            (authority.issue_certificate(Identity::Admin, std::time::Duration::from_hours(1)))
+                .unwrap()
+        });
+        let credentials = Arc::new(Credentials::load(&own).unwrap());
+        for name in [CERTIFICATE_FILE, KEY_FILE, AUTHORITY_FILE] {
+            fs::copy(foreign.join(name), own.join(name)).unwrap();
+            let is_replaced = credentials.reload_files().chain != credentials.chain;
+            assert_eq!(is_replaced, name == AUTHORITY_FILE, "{name}");
+        }
+    }
 
     #[test]
     fn second_authority_does_not_hide_the_expiry_of_the_issuer() {
