@@ -101,6 +101,44 @@ pub(crate) async fn query_best_broker(
     (brokers.query_channels(transport, query, count_missing)).await
 }
 
+/// A broker diagnoses only its own certificate, and [`query_fleet_health`] uses one broker's answer.
+pub(crate) async fn diagnose_broker_certificates(
+    client: &Client,
+    brokers: &BrokerAddresses,
+) -> Vec<Finding> {
+    if brokers.brokers.len() == 1 {
+        return Vec::new();
+    }
+    let roster = Roster::new(&client.get_catalog_client().get_catalog());
+    let queries = brokers.brokers.iter().map(async |address| {
+        let broker = BrokerAddresses {
+            brokers: vec![address.clone()],
+        };
+        let finding = match query_with_roster(client, &broker, &roster).await {
+            Ok(health) => health
+                .diagnosis
+                .findings
+                .into_iter()
+                .find(is_broker_certificate)?,
+            // The handshake's error reaches this process only as text.
+            Err(error) if error.to_string().contains("certificate expired") => {
+                Finding::new(Cause::CertificateExpired, "the broker's")
+            }
+            Err(_) => return None,
+        };
+        let detail = format!("{}, at {address}", finding.detail);
+        Some(Finding { detail, ..finding })
+    });
+    join_all(queries).await.into_iter().flatten().collect()
+}
+
+/// Returns whether a finding of a broker concerns its own certificate.
+pub(crate) fn is_broker_certificate(finding: &Finding) -> bool {
+    finding.node.is_none()
+        && (finding.has_cause(Cause::CertificateExpiring)
+            || finding.has_cause(Cause::CertificateExpired))
+}
+
 /// An expired client certificate would otherwise look like a fleet that is down.
 pub(crate) fn diagnose_own_certificate(client: &Client) -> Option<Finding> {
     diagnose_certificate(

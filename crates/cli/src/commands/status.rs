@@ -15,8 +15,8 @@ use walbroker_proto::{Transport, format_error_chain};
 
 use crate::brokers::BrokerAddresses;
 use crate::health::{
-    CheckArguments, diagnose_own_certificate, format_findings, format_state, query_best_broker,
-    query_fleet_health,
+    CheckArguments, diagnose_broker_certificates, diagnose_own_certificate, format_findings,
+    format_state, is_broker_certificate, query_best_broker, query_fleet_health,
 };
 use crate::output::{OutputArguments, format_count, format_optional, format_table};
 
@@ -103,9 +103,16 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         result => result?,
     };
     let catalog = client.get_catalog_client().get_catalog();
-    let answer = query_fleet_health(&client, &arguments.brokers).await;
+    let (answer, certificate_findings) = tokio::join!(
+        query_fleet_health(&client, &arguments.brokers),
+        diagnose_broker_certificates(&client, &arguments.brokers),
+    );
     let warning = (answer.as_ref().err()).map(|it| format!("the nodes' health is unknown: {it}"));
     let mut fleet = answer.unwrap_or_else(FleetHealth::from_broker_error);
+    if !certificate_findings.is_empty() {
+        (fleet.diagnosis.findings).retain(|finding| !is_broker_certificate(finding));
+        fleet.add_findings(certificate_findings);
+    }
     fleet.add_findings(diagnose_own_certificate(&client));
     let is_known = |node: &NodeHealth| node.diagnosis.state != HealthState::Unknown;
     let loads = (warning.is_none() && fleet.nodes.iter().all(is_known))

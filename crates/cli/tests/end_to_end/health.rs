@@ -1,6 +1,7 @@
 //! `status`, `timeline status`, the live page's queries and the alerted metric agree on each fault.
 
 mod blocked_work;
+mod broker_certificates;
 mod proxied_node;
 mod silent_broker;
 
