@@ -86,11 +86,15 @@ impl Consumer {
     /// On a shard's timeline, [`crate::StreamEpoch::FOLLOWER_CLAIM`] makes this consumer a follower:
     /// it is never fenced, fences nobody and publishes no progress.
     pub fn add_timeline(&mut self, spec: &TimelineSpec, claim: u64, lsn: Lsn, term: Term) {
+        let durable_lsn = (self.streams.get_stream(spec.id))
+            .filter(|stream| stream.claim == claim)
+            .map_or(Lsn(0), |stream| stream.durable_lsn.min(lsn));
         self.remove_timeline(spec.id);
         for node in spec.membership.members {
             self.context.add_member(node);
         }
         let mut stream = Stream::new(spec, claim, lsn, term);
+        stream.durable_lsn = durable_lsn;
         stream.review_sources(&mut self.context);
         self.streams.insert_stream(stream);
         self.context.needs_sweep = true;

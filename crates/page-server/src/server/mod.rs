@@ -175,10 +175,13 @@ impl Server {
         }
     }
 
-    fn handle_batch(&mut self, batch: ConsumerBatch) {
+    fn handle_batch(&mut self, mut batch: ConsumerBatch) {
         self.shards.get_replay().prefetch_timelines(&batch.chunks);
-        for chunk in &batch.chunks {
+        batch.chunks.retain(|chunk| {
             let outcome = self.shards.apply_chunk(chunk);
+            if outcome.is_deferred {
+                return false;
+            }
             let metrics = &self.shared.metrics;
             metrics.applied_bytes.inc_by(chunk.data.len() as u64);
             metrics.applied_records.inc_by(outcome.record_count as u64);
@@ -186,7 +189,8 @@ impl Server {
             if !self.waiting_reads.is_empty() {
                 self.resume_reads(chunk.timeline, chunk.lsn + chunk.data.len() as u64);
             }
-        }
+            true
+        });
         self.applied_log.record_chunks(&batch.chunks);
         for event in &batch.events {
             self.shared.context.event_log.record_event(event);

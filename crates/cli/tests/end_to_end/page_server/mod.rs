@@ -1,5 +1,6 @@
 //! Page servers: reads, checkpoints and shard moves.
 
+mod backlog;
 mod checkpoints;
 mod cloned_store;
 mod failed_listings;

@@ -61,6 +61,20 @@ fn durable_lsn_is_monotonic_and_limited_to_delivered_bytes() {
 }
 
 #[test]
+fn restarted_stream_keeps_its_durable_lsn_only_under_the_same_claim() {
+    let (mut fixture, ..) = start_stream();
+    let consumer = &mut fixture.consumers[0];
+    let claim = consumer.streams.get_stream(TIMELINE).unwrap().claim;
+    consumer.report_durable(TIMELINE, Lsn(60));
+    for (claim, expected) in [(claim, 60), (claim + 1, 0)] {
+        consumer.add_timeline(&fixture.spec, claim, Lsn(80), Term(0));
+        consumer.report_durable(TIMELINE, Lsn(0));
+        let (_, progress) = consumer.take_progress().next().unwrap();
+        assert_eq!(progress.page_durable_lsn, Lsn(expected));
+    }
+}
+
+#[test]
 fn paused_stream_resumes_at_its_position_on_its_sources() {
     let (mut fixture, ..) = start_stream();
     fixture.consumers[0].set_paused(TIMELINE, true);

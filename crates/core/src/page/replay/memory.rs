@@ -79,16 +79,25 @@ impl MemoryUsage {
 impl Replay {
     /// Returns the paused timelines for which enough memory is free again.
     pub fn take_resumable_timelines(&mut self) -> Vec<TimelineId> {
-        let memory = self.memory.add_margin();
-        let mut timelines = Vec::new();
-        for shard in self.shards.values_mut() {
-            let limit = memory.compute_timeline_limit(shard, self.timelines.len());
-            timelines.extend(shard.paused_timelines.extract_if(.., |timeline| {
-                self.timelines[timeline].pages.get_memory_bytes() <= limit
-                    && !shard.discarded_timelines.contains(timeline)
-            }));
+        self.end_deferrals();
+        let paused_timelines = (self.shards.values()).flat_map(|shard| &shard.paused_timelines);
+        let timelines: Vec<_> = (paused_timelines.copied())
+            .filter(|timeline| {
+                !self.deferrals.contains_key(timeline) && self.is_resumable(*timeline)
+            })
+            .collect();
+        for &timeline in &timelines {
+            self.clear_pause(timeline);
         }
         timelines
+    }
+
+    /// Returns whether the changes of a paused timeline are small enough, and not discarded.
+    pub(super) fn is_resumable(&self, id: TimelineId) -> bool {
+        let timeline = &self.timelines[&id];
+        let shard = &self.shards[&timeline.shard];
+        let limit = (self.memory.add_margin()).compute_timeline_limit(shard, self.timelines.len());
+        timeline.pages.get_memory_bytes() <= limit && !shard.discarded_timelines.contains(&id)
     }
 
     /// Returns the timeline whose changes must be freed for smaller ones. Of the timelines that are paused or
@@ -120,6 +129,11 @@ impl Replay {
         }
         let (&(min_bytes, ..), &(max_bytes, id, timeline)) =
             (candidates.iter().min()?, candidates.iter().max()?);
+        let min_bytes = (self.deferrals.iter())
+            .map(|(id, deferral)| {
+                self.timelines[id].pages.get_memory_bytes() + deferral.chunk_bytes
+            })
+            .fold(min_bytes, usize::min);
         let timeout = self.get_stall_timeout(id);
         let shard = self.shards.get_mut(&id).expect(SHARD_INVARIANT);
         if max_bytes <= 2 * min_bytes || now - shard.wait_start_time? < timeout {

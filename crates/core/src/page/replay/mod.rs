@@ -1,5 +1,6 @@
 //! The in-memory state of a page server: what it applied since each shard's last checkpoint.
 
+mod deferral;
 mod following;
 mod memory;
 mod schedule;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use self::deferral::Deferral;
 use self::memory::{Cancellation, MemoryUsage};
 pub(super) use self::schedule::CheckpointTicket;
 use self::schedule::Schedule;
@@ -48,6 +50,8 @@ pub struct ApplyOutcome {
     pub skipped_bytes: usize,
     /// The caller pauses the stream until [`Replay::take_resumable_timelines`] returns it.
     pub must_pause: bool,
+    /// The chunk was not applied. Before it pauses the stream, the caller restarts it at the applied LSN.
+    pub is_deferred: bool,
 }
 
 /// The part of a page that is not in a committed checkpoint.
@@ -98,6 +102,8 @@ pub struct Replay {
     shards: FxHashMap<ShardId, Shard>,
     memory: MemoryUsage,
     pool: BufferPool,
+    deferrals: FxHashMap<TimelineId, Deferral>,
+    deferral_count: u64,
 }
 
 const SHARD_INVARIANT: &str = "the shard was added";
@@ -110,6 +116,8 @@ impl Replay {
             settings,
             timelines: FxHashMap::default(),
             shards: FxHashMap::default(),
+            deferrals: FxHashMap::default(),
+            deferral_count: 0,
             pool: BufferPool::new(settings.memory_limit_bytes / POOL_DIVISOR),
             memory: MemoryUsage {
                 limit_bytes: settings.memory_limit_bytes,
@@ -143,6 +151,7 @@ impl Replay {
         self.memory.total_bytes -= shard.memory_bytes;
         for timeline in &shard.timelines {
             self.timelines.remove(timeline);
+            self.deferrals.remove(timeline);
         }
         shard.timelines
     }
@@ -172,6 +181,7 @@ impl Replay {
         let shard = self.shards.get_mut(&state.shard).expect(SHARD_INVARIANT);
         shard.timelines.remove(&timeline);
         shard.paused_timelines.remove(&timeline);
+        self.deferrals.remove(&timeline);
         shard.schedule.record_change();
         self.memory
             .record_change(shard, state.pages.get_memory_bytes(), 0);
@@ -196,11 +206,14 @@ impl Replay {
         timelines.for_each(|timeline| timeline.pages.prefetch_buffer());
     }
 
-    /// Applies the records that end in `chunk`.
+    /// Applies the records that end in `chunk`, unless the memory limit is exceeded.
     ///
     /// # Panics
     /// Unless the chunk starts at the applied LSN of an added timeline.
     pub fn apply_chunk(&mut self, chunk: &Chunk) -> ApplyOutcome {
+        if let Some(outcome) = self.defer_chunk(chunk) {
+            return outcome;
+        }
         let timeline = self
             .timelines
             .get_mut(&chunk.timeline)
@@ -249,6 +262,7 @@ impl Replay {
             record_count,
             skipped_bytes,
             must_pause,
+            is_deferred: false,
         }
     }
 
@@ -269,6 +283,7 @@ impl Replay {
 
     /// Returns whether `timeline` was paused.
     pub(super) fn clear_pause(&mut self, timeline: TimelineId) -> bool {
+        self.deferrals.remove(&timeline);
         let shard = self.shards.get_mut(&self.timelines[&timeline].shard);
         (shard.expect(SHARD_INVARIANT).paused_timelines).remove(&timeline)
     }

@@ -168,6 +168,9 @@ impl<V: CheckpointView> ShardTable<V> {
     pub fn apply_chunk(&mut self, chunk: &Chunk) -> ApplyOutcome {
         let outcome = self.replay.apply_chunk(chunk);
         if outcome.must_pause {
+            if outcome.is_deferred {
+                self.restart_stream(chunk.timeline);
+            }
             (self.commands).push(ShardCommand::SetPaused(chunk.timeline, true));
         }
         outcome

@@ -82,6 +82,20 @@ impl<V: CheckpointView> ShardTable<V> {
         self.publish_claim(spec, claim);
     }
 
+    /// Returns the stream of `timeline` to its applied LSN.
+    pub(super) fn restart_stream(&mut self, timeline: TimelineId) {
+        match (
+            self.catalog.get_timeline(timeline),
+            self.replay.find_progress(timeline),
+        ) {
+            (Some(&spec), Some((shard, _))) => {
+                self.start_stream(&spec, self.slots[&shard].get_claim())
+            }
+            // Its deletion is not applied yet, and a resumed stream would leave a gap.
+            _ => self.commands.push(ShardCommand::StopStream(timeline)),
+        }
+    }
+
     /// Continues the stream of `timeline` with `claim`, or as a follower, unless it is deleted.
     pub(super) fn change_claim(&mut self, timeline: TimelineId, claim: Option<u64>) {
         let Some(&spec) = self.catalog.get_timeline(timeline) else {

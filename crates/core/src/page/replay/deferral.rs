@@ -1,0 +1,74 @@
+//! Refuses chunks beyond the memory limit.
+//!
+//! A timeline pauses only after one of its own chunks, so pauses alone admit a chunk of every timeline.
+
+use super::{ApplyOutcome, Replay, SHARD_INVARIANT, TIMELINE_INVARIANT};
+use crate::TimelineId;
+use crate::consumer::Chunk;
+
+/// The changes may exceed their limit by this much and one chunk. It covers the chunks that are in flight
+/// when a few timelines pause, which would otherwise be sent twice.
+const MAX_EXCESS_BYTES: usize = 16 << 20;
+
+/// The changes of a chunk of small updates take up to about this many times its size.
+const MAX_EXPANSION_FACTOR: usize = 16;
+
+/// The refused chunk of a paused timeline. The smallest resumes first, and then the oldest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Deferral {
+    pub(super) chunk_bytes: usize,
+    sequence_number: u64,
+}
+
+impl Replay {
+    fn get_headroom_bytes(&self) -> usize {
+        (self.memory.limit_bytes.saturating_add(MAX_EXCESS_BYTES))
+            .saturating_sub(self.memory.total_bytes)
+    }
+
+    /// Returns `None` if `chunk` may be applied. Otherwise its timeline is paused before it.
+    pub(super) fn defer_chunk(&mut self, chunk: &Chunk) -> Option<ApplyOutcome> {
+        let must_pause = !self.deferrals.contains_key(&chunk.timeline);
+        if must_pause {
+            if self.get_headroom_bytes() > 0 {
+                return None;
+            }
+            self.deferral_count += 1;
+            let deferral = Deferral {
+                chunk_bytes: chunk.data.len().next_power_of_two(),
+                sequence_number: self.deferral_count,
+            };
+            self.deferrals.insert(chunk.timeline, deferral);
+            let timeline = self
+                .timelines
+                .get(&chunk.timeline)
+                .expect(TIMELINE_INVARIANT);
+            let shard = self.shards.get_mut(&timeline.shard).expect(SHARD_INVARIANT);
+            shard.paused_timelines.insert(chunk.timeline);
+        }
+        Some(ApplyOutcome {
+            must_pause,
+            is_deferred: true,
+            ..ApplyOutcome::default()
+        })
+    }
+
+    /// Ends as many deferrals as the headroom covers, and at least one if there is any.
+    /// Each further timeline would only be sent a chunk to refuse.
+    pub(super) fn end_deferrals(&mut self) {
+        let mut headroom_bytes = self.get_headroom_bytes();
+        let mut deferrals: Vec<(Deferral, TimelineId)> = (self.deferrals.iter())
+            .filter(|(timeline, _)| headroom_bytes > 0 && self.is_resumable(**timeline))
+            .map(|(&timeline, &deferral)| (deferral, timeline))
+            .collect();
+        deferrals.sort_unstable();
+        for (deferral, timeline) in deferrals {
+            if headroom_bytes == 0 {
+                break;
+            }
+            headroom_bytes =
+                headroom_bytes.saturating_sub(deferral.chunk_bytes * MAX_EXPANSION_FACTOR);
+            self.deferrals.remove(&timeline);
+        }
+    }
+}
