@@ -17,7 +17,7 @@ use walbroker_core::page::{ReadHedging, ReadPositions};
 use walbroker_core::{Backoff, Lsn, NodeId, ShardId, TimelineId};
 use walbroker_proto::v1::pages_client::PagesClient;
 use walbroker_proto::v1::{GetPageRequest, GetPageResponse};
-use walbroker_proto::{Identity, Transport, TransportError, format_error_chain};
+use walbroker_proto::{Identity, MAX_STREAM_COUNT, Transport, TransportError, format_error_chain};
 use walbroker_remote_store::{CatalogClient, StoreError};
 
 use crate::Clock;
@@ -27,6 +27,9 @@ const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration:
 
 /// How long the reader waits beyond its timeout for the server's error, which names the cause.
 const RESPONSE_MARGIN: Duration = Duration::from_millis(100);
+
+/// Together they carry as many reads as a server holds.
+const MAX_CHANNELS_PER_SERVER: usize = 4;
 
 /// One call of [`PageReader::get_page`].
 struct Read {
@@ -98,7 +101,8 @@ pub struct PageReader {
     catalog: watch::Receiver<Arc<Catalog>>,
     request_refresh: Arc<dyn Fn() + Send + Sync>,
     lookups: Option<CatalogClient>,
-    channels: Arc<Mutex<HashMap<Route, Channel>>>,
+    /// Each request holds a reference to its channel.
+    channels: Arc<Mutex<HashMap<Route, Vec<Arc<Channel>>>>>,
     hedging: Arc<Mutex<ReadHedging>>,
     clock: Clock,
     read_positions: Arc<Mutex<ReadPositions>>,
@@ -270,7 +274,8 @@ impl PageReader {
     ) -> Result<Page, PageReadError> {
         let (node, mut backoff) = (route.node, RETRY_BACKOFF);
         loop {
-            let client = PagesClient::new(self.get_channel(route)?);
+            let channel = self.get_channel(route)?;
+            let client = PagesClient::new(Channel::clone(&channel));
             let response = self.request_page(read, |request| {
                 let mut client = client.clone();
                 async move { client.get_page(request).await.map(Response::into_inner) }
@@ -307,16 +312,25 @@ impl PageReader {
         }
     }
 
-    fn get_channel(&self, route: &Route) -> Result<Channel, TransportError> {
+    /// Adds a channel if the others are full, so that no read queues behind those that wait for their `min_lsn`.
+    fn get_channel(&self, route: &Route) -> Result<Arc<Channel>, TransportError> {
         let mut channels = self.channels.lock();
-        if let Some(channel) = channels.get(route) {
+        if let Some(pool) = channels.get(route)
+            && let Some(channel) = pool.iter().min_by_key(|channel| Arc::strong_count(channel))
+            && (Arc::strong_count(channel) <= MAX_STREAM_COUNT as usize
+                || pool.len() == MAX_CHANNELS_PER_SERVER)
+        {
             return Ok(channel.clone());
         }
         let channel = self
             .transport
             .create_lazy_channel(&route.address, Identity::PageServer(route.node))?;
-        channels.retain(|other, _| other.node != route.node);
-        channels.insert(route.clone(), channel.clone());
+        let channel = Arc::new(channel);
+        channels.retain(|other, _| other.node != route.node || other == route);
+        channels
+            .entry(route.clone())
+            .or_default()
+            .push(channel.clone());
         Ok(channel)
     }
 

@@ -123,6 +123,17 @@ impl PageService {
         };
         let start_time = Instant::now();
         let (min_lsn, deadline) = (Lsn(request.min_lsn), start_time + timeout);
+        let catalog = &self.shared.catalog;
+        if catalog.get_catalog().get_timeline(page.timeline).is_none() {
+            let message = "the timeline is unknown, and the catalog was not refreshed in time";
+            timeout_at(
+                deadline,
+                Box::pin(catalog.look_up_timelines(&[page.timeline])),
+            )
+            .await
+            .map_err(|_| Status::deadline_exceeded(message))?
+            .map_err(|error| Status::unavailable(error.to_string()))?;
+        }
         let snapshot = self
             .send_command(|reply| {
                 Command::ReadPage(PageRead {

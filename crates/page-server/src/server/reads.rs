@@ -43,9 +43,19 @@ impl Server {
             page_number,
         } = read.page;
         let spec = self.shards.get_catalog().get_timeline(timeline);
+        // The event loop has yet to apply that catalog, and then repeats the read.
+        if spec.is_none()
+            && self
+                .shared
+                .catalog
+                .get_catalog()
+                .get_timeline(timeline)
+                .is_some()
+        {
+            return Ok(None);
+        }
         let Some(spec) = spec.filter(|spec| read.tenant.is_none_or(|tenant| tenant == spec.tenant))
         else {
-            self.shared.catalog.request_refresh();
             return Err(Status::not_found(format!(
                 "timeline {timeline} is not in the catalog"
             )));

@@ -50,6 +50,9 @@ pub use message_stream::{SessionRequests, create_stream_response};
 pub use routes::{DeferredRoutes, GrpcService, Routes};
 pub use socket::Socket;
 
+/// The limit on one connection's concurrent requests. A client queues further ones itself.
+pub const MAX_STREAM_COUNT: u32 = 4096;
+
 /// The limit on a TCP handshake, and separately on a TLS handshake.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 

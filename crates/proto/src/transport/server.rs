@@ -24,11 +24,8 @@ use super::handshake_queue::{HandshakePool, HandshakeQueue};
 use super::memory_queue::MEMORY_POLL_INTERVAL;
 use super::{
     CONNECTION_WINDOW_BYTES, Identity, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_FRAME_BYTES,
-    Routes, STREAM_WINDOW_BYTES, Transport, TransportError, accept_connection,
+    MAX_STREAM_COUNT, Routes, STREAM_WINDOW_BYTES, Transport, TransportError, accept_connection,
 };
-
-/// The limit on one connection's concurrent requests. A client queues further ones itself.
-const MAX_STREAM_COUNT: u32 = 4096;
 
 /// A whole fleet reconnects at once after a restart, and a dropped SYN costs a second.
 const LISTEN_BACKLOG: u32 = 4096;

@@ -1,14 +1,15 @@
 use std::time::Duration;
 
+use futures::future::join_all;
 use tonic::Code;
 use walbroker_client::{PageReadError, PageReader};
 use walbroker_core::page::Record;
 use walbroker_core::{Lsn, NodeId, TenantId};
 use walbroker_proto::v1::pages_client::PagesClient;
-use walbroker_proto::{Identity, Transport, v1};
+use walbroker_proto::{Identity, MAX_STREAM_COUNT, Transport, v1};
 
 use super::fixture::{FIRST_SERVER_ID, Fixture, encode_record};
-use crate::support::TIMEOUT;
+use crate::support::{TIMEOUT, create_timelines};
 
 #[tokio::test]
 async fn read_waits_for_min_lsn_and_times_out_beyond_the_log() {
@@ -153,4 +154,54 @@ async fn timeline_of_another_tenant_is_indistinguishable_from_an_unknown_one() {
             (Code::NotFound, &*expected_message)
         );
     }
+}
+
+#[tokio::test]
+async fn waiting_reads_do_not_block_the_reads_of_another_timeline() {
+    let mut fixture = Fixture::start(|_| ()).await;
+    fixture.verify_pages().await;
+    let record = fixture.timelines[0].update_page(0, 0, b"awaited");
+    let (timeline, end_lsn) = (&fixture.timelines[0], Lsn(record.len() as u64));
+    let reads = (0..MAX_STREAM_COUNT)
+        .map(|_| (fixture.reader).get_page(timeline.spec.id, 0, end_lsn, 2 * TIMEOUT));
+    let mut reads = Vec::from_iter(reads.map(Box::pin));
+    for read in &mut reads {
+        assert!(futures::poll!(tokio::task::unconstrained(read)).is_pending());
+        tokio::task::yield_now().await;
+    }
+    let (pages, ()) = tokio::join!(join_all(reads), async {
+        fixture.verify_timeline(&fixture.timelines[1]).await;
+        // A waiting read that expires would free its stream.
+        assert_eq!(fixture.fetch_metric("read_errors_total").await, 0.0);
+        timeline.writer.append(record).await.unwrap();
+    });
+    assert!((pages.into_iter()).all(|page| page.unwrap().data == timeline.pages[0]));
+}
+
+#[tokio::test]
+async fn first_grpc_read_finds_a_timeline_that_the_server_has_not_heard_of() {
+    let mut fixture = Fixture::start(|_| ()).await;
+    let address = fixture.get_first_server().address.to_string();
+    let channel = (fixture.client.get_transport())
+        .connect_channel(&address, Identity::PageServer(FIRST_SERVER_ID));
+    let client = PagesClient::new(channel.await.unwrap());
+    let read_page = |timeline: String| {
+        let mut client = client.clone();
+        let request = v1::GetPageRequest {
+            timeline,
+            timeout_ms: TIMEOUT.as_millis() as u32,
+            ..Default::default()
+        };
+        tokio::spawn(async move { client.get_page(request).await })
+    };
+    for _ in 0..20 {
+        fixture.get_first_server().pause_process().unwrap();
+        let timeline = create_timelines(&fixture.client, 1, 1 << 20).await[0].id;
+        let read = read_page(timeline.to_string());
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        fixture.get_first_server().resume_process().unwrap();
+        read.await.unwrap().unwrap();
+    }
+    let status = read_page("f".repeat(32)).await.unwrap().unwrap_err();
+    assert_eq!(status.code(), Code::NotFound, "{status}");
 }
