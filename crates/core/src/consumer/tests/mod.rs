@@ -63,11 +63,13 @@ fn durable_lsn_is_monotonic_and_limited_to_delivered_bytes() {
 #[test]
 fn restarted_stream_keeps_its_durable_lsn_only_under_the_same_claim() {
     let (mut fixture, ..) = start_stream();
+    let spec = fixture.add_timeline(TIMELINE, [1, 2, 3]);
     let consumer = &mut fixture.consumers[0];
-    let claim = consumer.streams.get_stream(TIMELINE).unwrap().claim;
+    let claim = 7;
+    consumer.add_timeline(&spec, claim, Lsn(100), Term(0));
     consumer.report_durable(TIMELINE, Lsn(60));
     for (claim, expected) in [(claim, 60), (claim + 1, 0)] {
-        consumer.add_timeline(&fixture.spec, claim, Lsn(80), Term(0));
+        consumer.add_timeline(&spec, claim, Lsn(80), Term(0));
         consumer.report_durable(TIMELINE, Lsn(0));
         let (_, progress) = consumer.take_progress().next().unwrap();
         assert_eq!(progress.page_durable_lsn, Lsn(expected));
