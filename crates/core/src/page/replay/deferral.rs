@@ -2,7 +2,7 @@
 //!
 //! A timeline pauses only after one of its own chunks, so pauses alone admit a chunk of every timeline.
 
-use super::{ApplyOutcome, Replay, SHARD_INVARIANT, TIMELINE_INVARIANT};
+use super::{ApplyOutcome, MemoryUsage, Replay, SHARD_INVARIANT, TIMELINE_INVARIANT};
 use crate::TimelineId;
 use crate::consumer::Chunk;
 
@@ -21,16 +21,29 @@ pub(super) struct Deferral {
 }
 
 impl Replay {
-    fn get_headroom_bytes(&self) -> usize {
-        (self.memory.limit_bytes.saturating_add(MAX_EXCESS_BYTES))
-            .saturating_sub(self.memory.total_bytes)
+    /// Only other servers can free the changes of followed shards, so those never block the owned ones.
+    fn get_headroom_bytes(&self, timeline: TimelineId) -> usize {
+        let MemoryUsage {
+            limit_bytes,
+            mut total_bytes,
+            followed_bytes,
+        } = self.memory;
+        if followed_bytes > limit_bytes / 2 {
+            let shard = &self.shards[&self.timelines[&timeline].shard];
+            if !shard.is_followed {
+                total_bytes -= followed_bytes.saturating_sub(limit_bytes);
+            } else if !shard.is_owner_silent {
+                total_bytes = total_bytes.max(followed_bytes + limit_bytes / 2);
+            }
+        }
+        (limit_bytes.saturating_add(MAX_EXCESS_BYTES)).saturating_sub(total_bytes)
     }
 
     /// Returns `None` if `chunk` may be applied. Otherwise its timeline is paused before it.
     pub(super) fn defer_chunk(&mut self, chunk: &Chunk) -> Option<ApplyOutcome> {
         let must_pause = !self.deferrals.contains_key(&chunk.timeline);
         if must_pause {
-            if self.get_headroom_bytes() > 0 {
+            if self.get_headroom_bytes(chunk.timeline) > 0 {
                 return None;
             }
             self.deferral_count += 1;
@@ -56,19 +69,19 @@ impl Replay {
     /// Ends as many deferrals as the headroom covers, and at least one if there is any.
     /// Each further timeline would only be sent a chunk to refuse.
     pub(super) fn end_deferrals(&mut self) {
-        let mut headroom_bytes = self.get_headroom_bytes();
         let mut deferrals: Vec<(Deferral, TimelineId)> = (self.deferrals.iter())
-            .filter(|(timeline, _)| headroom_bytes > 0 && self.is_resumable(**timeline))
             .map(|(&timeline, &deferral)| (deferral, timeline))
+            .filter(|&(_, timeline)| {
+                self.get_headroom_bytes(timeline) > 0 && self.is_resumable(timeline)
+            })
             .collect();
         deferrals.sort_unstable();
+        let mut expected_bytes = 0;
         for (deferral, timeline) in deferrals {
-            if headroom_bytes == 0 {
-                break;
+            if expected_bytes < self.get_headroom_bytes(timeline) {
+                expected_bytes += deferral.chunk_bytes * MAX_EXPANSION_FACTOR;
+                self.deferrals.remove(&timeline);
             }
-            headroom_bytes =
-                headroom_bytes.saturating_sub(deferral.chunk_bytes * MAX_EXPANSION_FACTOR);
-            self.deferrals.remove(&timeline);
         }
     }
 }

@@ -309,3 +309,26 @@ fn page_reports_the_highest_discarded_position() {
         );
     }
 }
+
+#[test]
+fn backlog_of_a_followed_shard_defers_no_owned_timeline() {
+    let (mut replay, followed) = (create_replay(), ShardId(1));
+    replay.add_shard(Instant::ZERO, followed);
+    replay.set_followed(followed, true);
+    replay.set_owner_silent(followed, true);
+    let log = Vec::from_iter((0..128).flat_map(|number| encode_update(number, &[1; PAGE_SIZE])));
+    let outcomes = Vec::from_iter((10..50).map(TimelineId::from).map(|timeline| {
+        let position = ReplayPosition {
+            timeline,
+            ..ReplayPosition::default()
+        };
+        replay.add_timeline(followed, position);
+        apply_bytes(&mut replay, timeline, &log).is_deferred
+    }));
+    assert!(
+        !outcomes[0] && !outcomes[18..].contains(&false),
+        "{outcomes:?}"
+    );
+    assert_eq!(replay.take_resumable_timelines(), []);
+    assert_eq!(apply_bytes(&mut replay, QUIET, &log).record_count, 128);
+}
