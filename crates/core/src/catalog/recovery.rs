@@ -1,6 +1,8 @@
 //! Gives a chain that was restored from a backup what a node's catalog still knows.
 
-use super::{Batch, Catalog, NodeSpec, NodeState};
+use std::cmp::Ordering;
+
+use super::{Batch, Catalog, NodeSpec, NodeState, TimelineSpec};
 use crate::CatalogVersion;
 use crate::progress::NodeRole;
 
@@ -61,13 +63,13 @@ impl Catalog {
         }
         next.extension.admissions = (self.extension.admissions.clone())
             .union_with(known.extension.admissions.clone(), Ord::max);
+        next.extension.consumer_versions = (self.extension.consumer_versions.clone())
+            .union_with(known.extension.consumer_versions.clone(), Ord::max);
         for spec in known.iter_timelines() {
-            // A change of the consumer keeps the membership version.
-            let is_newer = self.get_timeline(spec.id).is_none_or(|restored| {
-                (restored.membership.version, false) < (spec.membership.version, is_later)
-            });
-            if is_newer && !self.is_deleted(spec.id) {
-                next.put_timeline(*spec);
+            if self.is_deleted(spec.id) {
+                next.extension.consumer_versions.remove(&spec.id);
+            } else {
+                next.put_timeline(self.merge_timeline(known, spec, is_later));
             }
         }
         for (&timeline, &tenant) in &known.tombstones {
@@ -82,6 +84,22 @@ impl Catalog {
         }
         next.resume_incomplete_removals();
         next.compute_batch(self)
+    }
+
+    /// Merges `spec`, a timeline of `known`, with this catalog's entry.
+    fn merge_timeline(&self, known: &Self, spec: &TimelineSpec, is_later: bool) -> TimelineSpec {
+        let restored = self.get_timeline(spec.id).unwrap_or(spec);
+        let is_newer = (restored.membership.version, false) < (spec.membership.version, is_later);
+        let base = if is_newer { spec } else { restored };
+        // Unrelated commits can make either chain the longer one. Version 0.4.0 records no consumer
+        // version, so only its changes depend on `is_later`.
+        let restored_version = self.get_consumer_version(spec.id);
+        let consumer = match known.get_consumer_version(spec.id).cmp(&restored_version) {
+            Ordering::Greater => spec.consumer,
+            Ordering::Less => restored.consumer,
+            Ordering::Equal => base.consumer,
+        };
+        TimelineSpec { consumer, ..*base }
     }
 
     /// One history can give a replica or a shard to a node that the other has removed. Only a
@@ -165,5 +183,41 @@ mod tests {
                 .unwrap();
         }
         assert_eq!(recovered.get_shard(shard).unwrap().owner, owner);
+    }
+
+    #[test]
+    fn consumer_changes_of_both_chains_survive_whichever_is_longer() {
+        let mut backup = build_catalog(3, 3, 1, 0);
+        let create_timeline = |catalog: &mut Catalog, id: u128| {
+            let request = TimelineRequest {
+                consumer: Some(ConsumerSpec::NONE),
+                ..TimelineRequest::new(id.into())
+            };
+            create_timelines(catalog, &[request]).unwrap();
+        };
+        create_timeline(&mut backup, 1);
+        create_timeline(&mut backup, 2);
+        let (timelines, node) = ([1.into(), 2.into()], Some(NodeId(5000)));
+        for longer_index in [0, 1] {
+            let mut chains = [backup.clone(), backup.clone()];
+            for (chain, timeline) in chains.iter_mut().zip(timelines) {
+                chain
+                    .apply_changes([Change::SetConsumer { timeline, node }])
+                    .unwrap();
+            }
+            for id in 3..6 {
+                create_timeline(&mut chains[longer_index], id);
+            }
+            let [mut recovered, lost] = chains;
+            for known in [&backup, &lost, &backup] {
+                recover_from(&mut recovered, known);
+            }
+            for timeline in timelines {
+                let consumer = recovered.get_timeline(timeline).unwrap().consumer;
+                assert_eq!(consumer, ConsumerSpec::External(NodeId(5000)));
+                assert!(recovered.get_consumer_version(timeline).is_some());
+            }
+            assert!(recovered.plan_recovery(&lost).is_empty());
+        }
     }
 }

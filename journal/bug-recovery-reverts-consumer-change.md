@@ -1,0 +1,14 @@
+# A recovery reverted `set-consumer` if the restored chain was the longer one
+
+**Found by.** A model tester of the operations manual.
+
+**Symptom.** After two unrelated commits on a restored bucket, the recovery kept the consumers of the backup, and replicas trimmed past the real one.
+
+**Cause.** The lengths of two forked chains decided every consumer.
+
+**Fix.** For each timeline, the chain with the higher consumer version supplies the consumer, whichever supplies the membership.
+
+**Cost.** None. The lengths still decide changes that version 0.4.0 has committed, which have no version, and drains and shard owners.
+If both chains have changed one consumer, the higher version wins, which need not be the later change.
+
+**Test.** `consumer_changes_of_both_chains_survive_whichever_is_longer` in `core`.
