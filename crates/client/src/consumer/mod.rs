@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::Sleep;
-use walbroker_core::catalog::{Catalog, TimelineSpec};
+use walbroker_core::catalog::{Catalog, ConsumerSpec, TimelineSpec};
 use walbroker_core::consumer::{
     Chunk, Consumer, ConsumerEvent, ConsumerSettings, ConsumerSettingsError, MissingSources,
 };
@@ -76,6 +76,7 @@ pub struct ConsumerBatch {
 /// # }
 /// ```
 pub struct LogConsumer {
+    node: NodeId,
     consumer: Consumer,
     sessions: SessionPool,
     progress: ProgressClient,
@@ -96,7 +97,8 @@ impl LogConsumer {
         settings: ConsumerSettings,
     ) -> Result<Self, ConsumerError> {
         let applied_catalog = catalog.borrow().clone();
-        let options = settings.to_session_options(reporter.node);
+        let node = reporter.node;
+        let options = settings.to_session_options(node);
         let participant = Participant {
             cluster: applied_catalog.get_cluster_id(),
             reporter: Some(reporter),
@@ -104,6 +106,7 @@ impl LogConsumer {
         let mut sessions = SessionPool::new(transport.clone(), catalog.clone(), options);
         sessions.set_batch_interval(DEFAULT_BATCH_INTERVAL);
         Ok(Self {
+            node,
             consumer: Consumer::new(settings)?,
             progress: ProgressClient::start(&transport, broker_addresses, participant)?,
             sessions,
@@ -253,6 +256,16 @@ impl LogConsumer {
                 .iter_timeline_changes(&self.applied_catalog)
                 .filter_map(|(_, spec)| spec)
             {
+                let is_assigned =
+                    |spec: &TimelineSpec| spec.consumer == ConsumerSpec::External(self.node);
+                if !is_assigned(spec)
+                    && self
+                        .applied_catalog
+                        .get_timeline(spec.id)
+                        .is_some_and(is_assigned)
+                {
+                    self.consumer.fence_timeline(spec.id);
+                }
                 self.consumer.update_membership(spec.id, &spec.membership);
                 self.progress.replay_reports(spec.id);
             }

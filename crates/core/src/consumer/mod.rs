@@ -153,6 +153,15 @@ impl Consumer {
         }
     }
 
+    /// Fences the stream of a timeline that the catalog has assigned to another consumer. Replicas
+    /// fence only their open streams, and a paused or disconnected consumer has none.
+    pub fn fence_timeline(&mut self, timeline: TimelineId) {
+        if let Some(stream) = self.streams.get_stream_mut(timeline) {
+            let claim = stream.claim.saturating_add(1);
+            stream.fence_stream(&mut self.context, crate::StreamEpoch { claim, counter: 0 });
+        }
+    }
+
     /// Publishes that the log below `lsn` is no longer needed, which permits trimming. The value
     /// never decreases, and is limited to the end of the delivered bytes.
     pub fn report_durable(&mut self, timeline: TimelineId, lsn: Lsn) {

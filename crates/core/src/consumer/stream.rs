@@ -142,6 +142,14 @@ impl Stream {
         self.review_sources(context);
     }
 
+    pub(super) fn fence_stream(&mut self, context: &mut Context, epoch: StreamEpoch) {
+        if self.state != StreamState::Fenced {
+            self.set_state(context, StreamState::Fenced);
+            let timeline = self.timeline;
+            (context.events).push(ConsumerEvent::Fenced { timeline, epoch });
+        }
+    }
+
     pub(super) fn update_membership(&mut self, context: &mut Context, membership: &Membership) {
         if membership.version <= self.membership_version {
             return;
@@ -249,9 +257,7 @@ impl Stream {
         match refusal {
             Refusal::StaleEpoch(_) if self.is_follower() => {}
             Refusal::StaleEpoch(epoch) if epoch.claim > self.claim || is_replaced => {
-                self.set_state(context, StreamState::Fenced);
-                let timeline = self.timeline;
-                return (context.events).push(ConsumerEvent::Fenced { timeline, epoch });
+                return self.fence_stream(context, epoch);
             }
             // An earlier process used the same claim.
             Refusal::StaleEpoch(epoch) if epoch.counter < MAX_ADOPTED_COUNTER => {

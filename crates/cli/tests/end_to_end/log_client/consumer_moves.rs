@@ -198,3 +198,32 @@ async fn shard_timeline_and_id_of_a_node_are_refused() {
         expect_failure(cluster.build_command(&arguments), expected).await;
     }
 }
+
+#[tokio::test]
+async fn paused_consumer_is_fenced_by_a_consumer_change() {
+    let cluster = TestCluster::start(|settings| settings.page_server_count = 0).await;
+    let output = cluster
+        .run_command(&["timeline", "create", "--external-consumer=5000"])
+        .await;
+    let (timeline, client) = (output.trim(), cluster.connect_client().await);
+    let spec = client
+        .find_timeline(timeline.parse().unwrap())
+        .await
+        .unwrap();
+    let mut paused = TestConsumer::start(&cluster, &client, &spec, 5000, 5);
+    paused.consumer.set_paused(spec.id, true);
+    cluster
+        .run_command(&[
+            "timeline",
+            "set-consumer",
+            timeline,
+            "--external-consumer=5001",
+        ])
+        .await;
+    let is_fenced =
+        |event: &_| matches!(event, ConsumerEvent::Fenced { epoch, .. } if epoch.claim == 6);
+    let fence = paused.receive_until(|_, events| events.iter().any(is_fenced));
+    tokio::time::timeout(TIMEOUT, fence)
+        .await
+        .expect("the consumer gets Fenced");
+}
