@@ -216,19 +216,22 @@ impl StoreGuard {
 
     /// Waits for [`Self::has_matching_node`], or fails if the store is wrong.
     pub async fn wait_for_matching_node(&mut self) -> Result<(), StoreError> {
-        loop {
+        self.verifier.retries_failed_calls.store(true, Relaxed);
+        let result = loop {
             match self.run_check(ROUND_TIMEOUT).await {
-                (Ok(()), _) => return Ok(()),
+                (Ok(()), _) => break Ok(()),
                 (Err(StoreError::Unverified { .. }), _) if self.verifier.has_matching_node() => {
-                    return Ok(());
+                    break Ok(());
                 }
                 (Err(error), _) if error.is_transient() => {}
                 (Err(error), StoreState::Usable) if error.is_wrong_store() => {}
-                (Err(error), _) => return Err(error),
+                (Err(error), _) => break Err(error),
             }
             sleep(MAX_RETRY_DELAY).await;
             self.refresh_verifiers().await;
-        }
+        };
+        self.verifier.retries_failed_calls.store(false, Relaxed);
+        result
     }
 
     /// The verifiers may have registered new addresses, in batches that this node must not apply yet.

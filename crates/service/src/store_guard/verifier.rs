@@ -35,6 +35,7 @@ pub(super) const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_VERIFIER_COUNT: u32 = 3;
 /// A round without an answer calls every log node, so the next one for a segment waits this long.
 const SILENCE_RETRY_DELAY: Duration = Duration::from_millis(500);
+const CALL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 struct RoundOutcome {
     result: VerificationResult,
@@ -53,6 +54,8 @@ pub struct ObjectVerifier {
     pub(super) is_trusted: AtomicBool,
     /// Set until a node with a history has confirmed the store of this empty disk.
     pub(super) has_empty_disk: AtomicBool,
+    /// Set while a starting node waits for a verifier, which may start while a round awaits a silent one.
+    pub(super) retries_failed_calls: AtomicBool,
     /// Supplies the addresses that the verifiers have registered in unverified batches.
     pub(super) unverified_catalog: Mutex<Option<Arc<Catalog>>>,
     /// Whether a round was denied since the last verified one.
@@ -94,6 +97,7 @@ impl ObjectVerifier {
             is_trusted: is_trusted.into(),
             is_denied: AtomicBool::default(),
             has_empty_disk: AtomicBool::default(),
+            retries_failed_calls: AtomicBool::default(),
             unverified_catalog: Mutex::default(),
             has_match: AtomicBool::default(),
             result_lock: Mutex::default(),
@@ -356,6 +360,7 @@ impl ObjectVerifier {
         let collect_replies = async {
             let (mut calls, mut new_call_count) =
                 (FuturesUnordered::new(), round.get_required_count());
+            let mut failed_nodes = Vec::new();
             loop {
                 for spec in std::iter::from_fn(|| nodes.pop()).take(new_call_count) {
                     called_nodes.push(spec.id);
@@ -367,6 +372,10 @@ impl ObjectVerifier {
                 let answer = tokio::select! {
                     answer = calls.next() => Some(answer?),
                     () = sleep(hedge_delay), if !nodes.is_empty() => None,
+                    () = sleep(CALL_RETRY_DELAY), if nodes.is_empty() && !failed_nodes.is_empty() => {
+                        nodes = std::mem::take(&mut failed_nodes);
+                        None
+                    }
                 };
                 new_call_count = 1;
                 let Some((node, reply)) = answer else {
@@ -383,6 +392,8 @@ impl ObjectVerifier {
                     if let Some(result) = round.record_reply(reply) {
                         return Some(result);
                     }
+                } else if self.retries_failed_calls.load(Relaxed) {
+                    failed_nodes.extend(catalog.get_node(node));
                 }
                 let is_sufficient = round.finish_round() == VerificationResult::Verified;
                 if is_sufficient && awaited_nodes.is_empty() {
@@ -508,7 +519,7 @@ mod tests {
 
     async fn start_fleet(
         is_trusted: bool,
-        mocks: impl IntoIterator<Item = MockVerifier>,
+        mocks: impl IntoIterator<Item = impl ObjectVerification>,
     ) -> (ObjectVerifier, ObjectReference, TempDir) {
         let (directory, transport) = (tempfile::tempdir().unwrap(), Transport::default());
         let settings = StoreSettings {
@@ -634,5 +645,49 @@ mod tests {
         let result = verifier.run_round(&object, ROUND_TIMEOUT).await;
         assert_eq!(result, VerificationResult::Verified);
         assert!(verifier.is_trusted());
+    }
+
+    /// Fails its first call, as a node that has not started yet, and then finds every object.
+    struct StartingVerifier(AtomicBool);
+
+    #[tonic::async_trait]
+    impl ObjectVerification for StartingVerifier {
+        async fn verify_object(
+            &self,
+            request: Request<VerifyObjectRequest>,
+        ) -> Result<Response<VerifyObjectResponse>, Status> {
+            match self.0.swap(true, Relaxed) {
+                true => build_mock(0, true, true).verify_object(request).await,
+                false => Err(Status::unavailable("the node is starting")),
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn starting_node_calls_a_failed_verifier_again_while_another_is_silent() {
+        let (first, _, _directory) = start_fleet(true, [StartingVerifier(false.into())]).await;
+        let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let registration = Change::RegisterNode(NodeRegistration {
+            id: NodeId(2),
+            role: NodeRole::LogNode,
+            rack: "rack".to_owned(),
+            address: silent_listener.local_addr().unwrap().to_string(),
+        });
+        let catalog = first.catalog;
+        catalog
+            .commit_unconditionally(vec![registration])
+            .await
+            .unwrap();
+        let mut guard =
+            crate::store_guard::StoreGuard::new(NodeId(0), first.transport, catalog, None);
+        guard.wait_for_matching_node().await.unwrap();
+        let verifier = guard.get_verifier();
+        assert!(
+            !verifier
+                .hedging
+                .lock()
+                .is_silent(verifier.clock.now(), &NodeId(2)),
+            "a round has waited for node 2 until its timeout"
+        );
     }
 }
