@@ -159,6 +159,13 @@ impl StoreSettings {
         if directory.is_empty() || directory.contains("://") {
             return Err(to_error(&"expected a directory or s3://BUCKET/PREFIX"));
         }
+        let lowercase = directory.trim_start().to_lowercase();
+        let has_scheme = (directory.split_once('/')).is_some_and(|(first, _)| first.ends_with(':'));
+        if has_scheme || lowercase.starts_with("s3:") || lowercase.starts_with("s3//") {
+            return Err(to_error(&format!(
+                "expected s3://BUCKET/PREFIX, or ./{directory} for a directory of that name"
+            )));
+        }
         if self.store_endpoint.is_some() {
             return Err(to_error(&"store_endpoint applies only to an s3:// store"));
         }
@@ -192,6 +199,10 @@ mod tests {
                 5,
                 "expected a directory or s3://",
             ),
+            (Some("s3:/bucket"), None, 5, "or ./s3:/bucket for"),
+            (Some("S3:bucket"), None, 5, "expected s3://BUCKET"),
+            (Some("s3//bucket"), None, 5, "expected s3://BUCKET"),
+            (Some("gs:/bucket"), None, 5, "expected s3://BUCKET"),
             (Some("s3:///prefix"), None, 5, "invalid bucket name"),
             (
                 Some("s3://bucket"),
