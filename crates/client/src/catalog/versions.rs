@@ -1,4 +1,4 @@
-//! Asks the nodes for their catalog version, on behalf of a client that has the store.
+//! Asks the nodes for their catalog version, on behalf of a client whose store or node may be outdated.
 
 use std::time::Duration;
 
@@ -6,8 +6,10 @@ use futures::future::BoxFuture;
 use futures::stream;
 use rand::seq::SliceRandom;
 use tonic::Status;
+use tonic::transport::Channel;
 use walbroker_core::CatalogVersion;
 use walbroker_core::catalog::{Catalog, NodeState};
+use walbroker_core::progress::NodeRole;
 use walbroker_proto::v1::WatchCatalogRequest;
 use walbroker_proto::v1::catalog_client::CatalogClient as GrpcClient;
 use walbroker_proto::{Identity, Transport};
@@ -33,21 +35,7 @@ impl CatalogVersionSource for NodeCaller {
         // A firewall may admit a writer only to the log nodes.
         targets.sort_by_key(|target| matches!(target.identity, Some(Identity::PageServer(_))));
         targets.truncate(MAX_TARGET_COUNT);
-        let start_call = move |channel| async move {
-            let request = WatchCatalogRequest {
-                sequence: 1,
-                use_stored_format: true,
-                ..WatchCatalogRequest::default()
-            };
-            let response = GrpcClient::new(channel)
-                .watch_catalog(stream::iter([request]))
-                .await?;
-            let update = response.into_inner().message().await?;
-            update
-                .filter(|update| update.cluster == catalog.get_cluster_id().to_string())
-                .map(|update| CatalogVersion(update.version))
-                .ok_or_else(|| Status::unavailable("the node has no catalog of this cluster"))
-        };
+        let start_call = move |channel| request_version(channel, catalog);
         Box::pin(async move {
             let result = self
                 .call_first_node(&targets, Duration::ZERO, start_call)
@@ -55,4 +43,46 @@ impl CatalogVersionSource for NodeCaller {
             result.ok().map(|(_, version)| version)
         })
     }
+}
+
+async fn request_version(channel: Channel, catalog: &Catalog) -> Result<CatalogVersion, Status> {
+    let request = WatchCatalogRequest {
+        sequence: 1,
+        use_stored_format: true,
+        ..WatchCatalogRequest::default()
+    };
+    let response = GrpcClient::new(channel)
+        .watch_catalog(stream::iter([request]))
+        .await?;
+    let update = response.into_inner().message().await?;
+    update
+        .filter(|update| update.cluster == catalog.get_cluster_id().to_string())
+        .map(|update| CatalogVersion(update.version))
+        .ok_or_else(|| Status::unavailable("the node has no catalog of this cluster"))
+}
+
+/// Asks up to `target_count` log nodes for a version above that of `catalog`, which is from the node at
+/// `source_address`. Other racks come first, because a rack is often cut off as a whole.
+pub(super) async fn find_later_version(
+    transport: &Transport,
+    catalog: &Catalog,
+    source_address: &str,
+    target_count: usize,
+) -> Option<(Target, CatalogVersion)> {
+    let source = (catalog.iter_nodes()).find(|spec| spec.address == source_address);
+    let nodes = catalog.iter_active_nodes(NodeRole::LogNode);
+    let mut nodes = Vec::from_iter(nodes.filter(|spec| spec.address != source_address));
+    nodes.shuffle(&mut rand::rng());
+    nodes.sort_by_key(|spec| source.is_some_and(|source| source.rack == spec.rack));
+    let mut targets = Vec::from_iter(nodes.into_iter().take(target_count).map(Target::from));
+    let start_call = |channel| async move {
+        Some(request_version(channel, catalog).await?)
+            .filter(|&version| version > catalog.get_version())
+            .ok_or_else(|| Status::unavailable("the node has no later catalog version"))
+    };
+    // A shared caller would remember a node with the same version as failed.
+    let caller = NodeCaller::new(transport.clone());
+    let result = caller.call_first_node(&targets, Duration::ZERO, start_call);
+    let (index, version) = result.await.ok()?;
+    Some((targets.swap_remove(index), version))
 }

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -13,9 +13,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Status, Streaming};
-use walbroker_core::Backoff;
 use walbroker_core::catalog::{Catalog, Proposal};
 use walbroker_core::progress::NodeRole;
+use walbroker_core::{Backoff, CatalogVersion};
 use walbroker_proto::Transport;
 use walbroker_proto::catalog::{MAX_BULK_BYTES, MAX_WATCHED_TIMELINES};
 use walbroker_proto::v1::catalog_client::CatalogClient as GrpcClient;
@@ -26,6 +26,7 @@ use walbroker_remote_store::{
 };
 
 use super::calls::{NodeCaller, Target, decode_node_batch, is_refusal};
+use super::versions::find_later_version;
 use crate::ClientError;
 
 /// Three missed heartbeats.
@@ -35,6 +36,10 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
 /// The node that has accepted a proposal may itself have to replace a committer.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(4);
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(1));
+/// While its node has no store, a client asks one other node for its version at this mean interval.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
+/// How many other nodes it asks before it accepts such a node's listing.
+const LISTING_COMPARISON_COUNT: usize = 3;
 
 type Reply = oneshot::Sender<Result<(), StoreError>>;
 
@@ -72,6 +77,7 @@ pub(crate) async fn connect_to_nodes(
         queries: query_receiver,
         pending: VecDeque::new(),
         last_sequence: 0,
+        next_node: None,
         has_all_timelines: false,
     };
     tokio::spawn(async move {
@@ -111,6 +117,26 @@ impl Shared {
             targets.insert(0, current);
         }
         targets
+    }
+
+    async fn find_later_version(&self, target_count: usize) -> Option<(Target, CatalogVersion)> {
+        let catalog = self.catalog.borrow().clone();
+        let address = self.current_node.lock().clone()?.address;
+        find_later_version(&self.caller.transport, &catalog, &address, target_count).await
+    }
+
+    /// Returns a node with a version that the watch has not delivered in time. During a store outage of
+    /// the whole fleet there is none, so no client moves.
+    async fn wait_for_missed_version(self: Arc<Self>) -> (Target, CatalogVersion) {
+        loop {
+            sleep(COMPARISON_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+            if let Some((node, version)) = self.find_later_version(1).await {
+                sleep(SILENCE_TIMEOUT).await;
+                if self.catalog.borrow().get_version() < version {
+                    return (node, version);
+                }
+            }
+        }
     }
 
     fn build_timeout_error(&self, cause: &str) -> StoreError {
@@ -197,6 +223,8 @@ struct Watcher {
     queries: mpsc::UnboundedReceiver<(CatalogQuery, Reply)>,
     pending: VecDeque<PendingQuery>,
     last_sequence: u64,
+    /// A node that has a later version than that of the current watch.
+    next_node: Option<Target>,
     has_all_timelines: bool,
 }
 
@@ -212,6 +240,7 @@ impl Watcher {
                 failed_addresses.retain(|address| *address != node.address);
                 failed_addresses.push(node.address);
             }
+            *self.shared.current_node.lock() = self.next_node.take();
             tracing::debug!(cause = status.message(), "the catalog watch has ended");
             status
                 .message()
@@ -235,6 +264,7 @@ impl Watcher {
         let mut update_time = Instant::now();
         // A node answers each request with an update. The queries that arrive until then share one.
         let mut may_send = false;
+        let mut comparison = None;
         let (mut queries, mut batch) = (Vec::new(), Vec::new());
         loop {
             let is_listing = self.has_all_timelines && catalog.is_none()
@@ -254,6 +284,11 @@ impl Watcher {
                     }
                     if !update.is_batch_prefix {
                         update.batch = std::mem::take(&mut batch).into();
+                        if !update.is_store_failing {
+                            comparison = None;
+                        } else if comparison.is_none() {
+                            comparison = Some(Box::pin(self.shared.clone().wait_for_missed_version()));
+                        }
                         self.handle_update(&mut catalog, update).await?;
                         may_send = true;
                     }
@@ -267,11 +302,46 @@ impl Watcher {
                         may_send = false;
                     }
                 }
+                Some((node, version)) = OptionFuture::from(comparison.as_mut()) => {
+                    return Err(self.select_next_node(node, version));
+                }
                 () = sleep_until(update_time + timeout) => {
                     return Err(Status::unavailable(format!("no update within {timeout:?}")));
                 }
             }
         }
+    }
+
+    /// Returns the error that ends the current watch.
+    fn select_next_node(&mut self, node: Target, version: CatalogVersion) -> Status {
+        let address = &self.next_node.insert(node).address;
+        Status::unavailable(format!(
+            "it lacks catalog version {version}, which node {address} has"
+        ))
+    }
+
+    /// Fails if another node has a later version than the listings up to `answered_sequence`. They then
+    /// need that version and no further comparison, which continuous changes could fail indefinitely.
+    async fn compare_listings(&mut self, answered_sequence: u64) -> Result<(), Status> {
+        let needs_comparison = |pending: &PendingQuery| {
+            let query = &pending.query;
+            pending.sequence <= answered_sequence
+                && query.has_all_timelines
+                && query.min_version == CatalogVersion(0)
+                && !(query.needs_latest || query.accepts_outdated_listing)
+        };
+        if !self.pending.iter().any(needs_comparison) {
+            return Ok(());
+        }
+        // A silent node must not make the listing exceed its timeout.
+        let search = self.shared.find_later_version(LISTING_COMPARISON_COUNT);
+        let Ok(Some((node, version))) = timeout(self.shared.timeout / 4, search).await else {
+            return Ok(());
+        };
+        for pending in self.pending.iter_mut().filter(|it| needs_comparison(it)) {
+            pending.query.min_version = version;
+        }
+        Err(self.select_next_node(node, version))
     }
 
     /// Asks a node for everything that this client follows or waits for.
@@ -394,6 +464,9 @@ impl Watcher {
             catalog.insert(result.map_err(|error| Status::unavailable(error.to_string()))?);
         if has_changed {
             self.shared.catalog.send_replace(Arc::new(catalog.clone()));
+        }
+        if update.is_store_failing || update.is_isolated {
+            self.compare_listings(update.answered_sequence).await?;
         }
         for pending in std::mem::take(&mut self.pending) {
             let has_failed = pending.sequence <= update.failed_sequence;

@@ -292,6 +292,8 @@ impl Watch {
             && !request.needs_latest
             && !request.accepts_outdated_listing
         {
+            let read = timeout(LISTING_STORE_TIMEOUT, self.follower.confirm_head()).await;
+            self.template.is_store_failing = !matches!(read, Ok(Ok(())));
             let listing = confirm_listing(&self.follower, request.accepts_unverified_listing);
             self.unverified_catalog = listing.await.map_err(to_status)?;
         }
@@ -393,27 +395,28 @@ impl Watch {
         self.view = Some(view);
         let changes = changes?;
         self.reserve_update(unsent_count);
-        let template = &mut self.template;
+        let (template, health) = (&mut self.template, self.follower.get_health());
         Some(CatalogUpdate {
             cluster: self.head.get_cluster_id().to_string(),
             version: self.head.get_version().0,
             answered_sequence: template.answered_sequence,
             failed_sequence: template.failed_sequence,
             failure: std::mem::take(&mut template.failure),
-            is_isolated: self.follower.get_health().is_isolated,
+            is_isolated: health.is_isolated,
+            is_store_failing: std::mem::take(&mut template.is_store_failing)
+                || health.is_store_failing,
             ..changes
         })
     }
 }
 
-/// Confirms the head, but does not fail for a store outage alone: the node's peers then still relay
-/// every version, and clients must be able to connect.
+/// Waits for every version that the node knows to exist. It does not fail for a store outage alone,
+/// during which clients must be able to connect.
 /// Returns the store's catalog instead if `accepts_unverified` and no other node can verify it.
 async fn confirm_listing(
     follower: &CatalogFollower,
     accepts_unverified: bool,
 ) -> Result<Option<Arc<Catalog>>, StoreError> {
-    _ = timeout(LISTING_STORE_TIMEOUT, follower.confirm_head()).await;
     let (version, is_alone) = follower
         .query_chain(|chain| (chain.get_known_version(), chain.has_read_store_alone()))
         .await?;

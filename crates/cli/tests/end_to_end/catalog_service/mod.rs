@@ -1,6 +1,7 @@
 //! The catalog through the nodes.
 
 pub mod fixture;
+mod isolation;
 mod lookups;
 mod removals;
 mod store_faults;

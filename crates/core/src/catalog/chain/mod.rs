@@ -108,6 +108,8 @@ pub struct ChainHealth {
     pub has_source: bool,
     /// The process gets verified batches neither from nodes nor from the store.
     pub is_isolated: bool,
+    /// The last read of the chain has failed.
+    pub is_store_failing: bool,
     /// The head has been compared with the store's or another node's.
     pub is_current: bool,
     /// The process can be expected to commit promptly.
@@ -193,11 +195,21 @@ impl CatalogChain {
         ChainHealth {
             has_source,
             is_isolated: !has_source && (has_failed || self.log.is_pending_for(now, STALL_TIMEOUT)),
+            is_store_failing: has_failed,
             is_current: has_source || self.reader.has_found_end(),
             accepts_proposals: !has_failed && self.committer.is_prompt(now, &self.log),
             needs_verifier: self.log.needs_verifier(now),
             overdue_version: (self.log.is_pending_for(now, VERIFICATION_TIMEOUT))
                 .then(|| self.get_head().get_version().next()),
+        }
+    }
+
+    /// Returns whether the process may leave polls to its sources. A client then sends none, so it needs
+    /// a source that reads the store: the others may be cut off from every later batch.
+    fn has_polling_source(&self) -> bool {
+        match self.log.node {
+            Some(_) => self.relay.has_source(),
+            None => self.relay.has_source_with_store(),
         }
     }
 
@@ -290,8 +302,8 @@ impl CatalogChain {
         let is_fetching = self.relay.fetch_batches(now, &mut self.log);
         self.reader.answer_confirmations(now, &mut self.log);
         if !is_fetching {
-            self.reader
-                .start_read(now, &mut self.log, health.has_source);
+            let has_source = self.has_polling_source();
+            self.reader.start_read(now, &mut self.log, has_source);
         }
         std::mem::take(&mut self.log.actions)
     }
@@ -304,9 +316,37 @@ impl CatalogChain {
         let tick = now + Duration::from_millis(if is_waiting { 50 } else { 1000 });
         let read_time = self
             .reader
-            .find_read_time(&self.log, self.relay.has_source());
+            .find_read_time(&self.log, self.has_polling_source());
         read_time
             .filter(|&time| time > now)
             .map_or(tick, |time| time.min(tick))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn client_polls_the_store_only_while_its_source_does_not_read_it() {
+        for is_store_failing in [false, true] {
+            let mut chain = CatalogChain::new(Instant::ZERO, Arc::default(), 0, None);
+            let peer = LinkPeer {
+                is_node: true,
+                node: Some(NodeId(1)),
+                has_same_store_name: true,
+            };
+            chain.add_link(0, peer);
+            let status = ChainStatus {
+                is_store_failing,
+                ..ChainStatus::default()
+            };
+            chain.handle_message(Instant::ZERO, 0, LinkMessage::Status(status));
+            let actions = chain.poll_actions(Instant::ZERO + Duration::from_secs(2));
+            let has_read = actions
+                .iter()
+                .any(|action| matches!(action, ChainAction::Read(_)));
+            assert_eq!(has_read, is_store_failing);
+        }
     }
 }

@@ -123,6 +123,10 @@ impl Relay {
         self.iter_sources().any(|(_, status)| !status.is_isolated)
     }
 
+    pub(super) fn has_source_with_store(&self) -> bool {
+        (self.iter_sources()).any(|(_, status)| !(status.is_isolated || status.is_store_failing))
+    }
+
     /// Returns the latest verified version of any source.
     pub(super) fn get_verified_version(&self) -> CatalogVersion {
         let versions = self
