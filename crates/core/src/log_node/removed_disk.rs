@@ -17,10 +17,19 @@ pub fn find_lost_lsn(
     // A quorum has promised every elected opening, so one that knows none as late has an old disk.
     // Its `writer_promise` is permanent only if the writer became open, as its appends show.
     let has_appends = stored.end_lsn > acceptor.history.get_adopted_lsn();
+    // A vote for a reopening leaves `writer_promise` at an earlier term of the same writer.
+    let has_earlier_writer = |state: &ReplicaState| {
+        let promise = state.writer_promise;
+        promise.term < term
+            && state.opened_term.is_none_or(|it| it == promise.term)
+            && (promise.writer).map_or(promise.term.0 == 0, |id| {
+                Some(id) != acceptor.promise.writer
+            })
+    };
     let is_opening_forgotten = acceptor.promise == acceptor.writer_promise
         && acceptor.promise.term == term
         && (states.iter())
-            .all(|it| it.promise.term < term || (has_appends && it.writer_promise.term < term));
+            .all(|it| it.promise.term < term || (has_appends && has_earlier_writer(it)));
     let lsn = match is_opening_forgotten {
         true => stored.end_lsn,
         false => metadata.confirmed_lsn.unwrap_or(acceptor.commit_lsn),

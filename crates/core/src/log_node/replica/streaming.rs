@@ -51,7 +51,11 @@ impl Replica {
         let claim = self.streams.get_epoch().claim;
         (self.streams).open_stream(context, header, session, subscribe, is_follower);
         if self.streams.get_epoch().claim != claim {
-            self.save_positions(context);
+            match self.spec.consumer {
+                // Only the replicas fence an external consumer, even before the first writer.
+                ConsumerSpec::External(_) => self.log.save_metadata(context),
+                ConsumerSpec::Shard(_) => self.save_positions(context),
+            }
         }
         self.advance_streams(context);
         Ok(())
