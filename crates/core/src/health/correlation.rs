@@ -2,8 +2,44 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Cause, Finding, HealthBoard, NodeHealth};
-use crate::{Instant, NodeId, TimelineId};
+use super::{Cause, Finding, HealthBoard, NodeHealth, Probe, Roster};
+use crate::{Instant, NodeId, RackKey, TimelineId};
+
+/// Returns the probes of each node, without the failures that are the prober's fault: it reaches no
+/// other rack, while the node has a link to a third one. One rack can have most of a node's probers.
+pub(super) fn collect_probes<'a>(
+    now: Instant,
+    board: &'a HealthBoard,
+    roster: &Roster,
+) -> BTreeMap<NodeId, Vec<&'a Probe>> {
+    let specs = roster.nodes.iter().map(|entry| &entry.spec);
+    let racks = BTreeMap::from_iter(specs.map(|spec| (spec.id, RackKey::new(&spec.rack))));
+    let probes: Vec<_> = (board.iter_current_reports(now))
+        .flat_map(|report| report.probes.iter().map(|probe| (report.node, probe)))
+        .collect();
+    let mut connected_probers = BTreeSet::new();
+    let mut linked_racks = BTreeMap::<_, Vec<_>>::new();
+    for &(prober, probe) in &probes {
+        let (prober_rack, target_rack) = (racks.get(&prober), racks.get(&probe.node));
+        if probe.error.is_none() && prober_rack != target_rack {
+            connected_probers.insert(prober);
+            linked_racks.entry(prober).or_default().push(target_rack);
+            linked_racks
+                .entry(probe.node)
+                .or_default()
+                .push(prober_rack);
+        }
+    }
+    let mut counted_probes = BTreeMap::<_, Vec<_>>::new();
+    for (prober, probe) in probes {
+        let has_third_rack = (linked_racks.get(&probe.node).into_iter().flatten())
+            .any(|&rack| rack != racks.get(&prober));
+        if probe.error.is_none() || connected_probers.contains(&prober) || !has_third_rack {
+            counted_probes.entry(probe.node).or_default().push(probe);
+        }
+    }
+    counted_probes
+}
 
 /// Returns a finding on each working node that does not reach another working node.
 pub(super) fn diagnose_links(

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::correlation::{diagnose_links, find_unconsumed_timelines};
+use super::correlation::{collect_probes, diagnose_links, find_unconsumed_timelines};
 use super::process::diagnose_verification;
 use super::report::is_replica_excluded;
 use super::timeline::{count_unknown_replicas, find_quorum_cause};
@@ -88,10 +88,7 @@ pub struct FleetHealth {
 pub fn diagnose_fleet(observation: FleetObservation) -> FleetHealth {
     let FleetObservation { now, board, .. } = observation;
     let roster = observation.roster.cloned().unwrap_or_default();
-    let mut probes = BTreeMap::<_, Vec<_>>::new();
-    for probe in board.iter_current_reports(now).flat_map(|it| &it.probes) {
-        probes.entry(probe.node).or_default().push(probe);
-    }
+    let mut probes = collect_probes(now, board, &roster);
     let mut sessions: BTreeMap<_, _> = (observation.sessions.iter())
         .filter(|view| !view.is_stale && !roster.removed_nodes.contains(&view.reporter.node))
         .map(|view| (view.reporter.node, view))

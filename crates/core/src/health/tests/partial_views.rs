@@ -182,3 +182,43 @@ fn stream_is_stalled_only_if_it_waits_at_one_position_in_every_sample() {
         assert_eq!(Vec::from_iter(stalls.iter().map(|it| it.0)), expected);
     }
 }
+
+#[test]
+fn cut_rack_makes_only_its_own_nodes_unreachable() {
+    for rack_sizes in [[1, 1, 1], [2, 2, 2], [3, 1, 1], [47, 47, 46]] {
+        let mut roster = create_roster(1);
+        roster.nodes = (roster.nodes.iter().zip(rack_sizes))
+            .flat_map(|(entry, size)| vec![entry.clone(); size as usize])
+            .collect();
+        let ids = Vec::from_iter(1..=roster.nodes.len() as u32);
+        for (&id, entry) in ids.iter().zip(&mut roster.nodes) {
+            entry.spec.id = NodeId(id);
+        }
+        let is_cut = |node: NodeId| node.0 <= rack_sizes[0];
+        let mut board = HealthBoard::default();
+        for seconds in 0..=6 {
+            for node in ids.iter().copied().map(NodeId) {
+                let probes = roster
+                    .list_probed_nodes(node)
+                    .into_iter()
+                    .map(|spec| Probe {
+                        node: spec.id,
+                        address: spec.address.clone(),
+                        error: (is_cut(node) != is_cut(spec.id)).then(|| "timeout".to_owned()),
+                    });
+                let report = NodeReport {
+                    node,
+                    catalog_version: roster.version,
+                    probes: probes.collect(),
+                    roster: Some(roster.clone()),
+                    ..NodeReport::default()
+                };
+                board.handle_report(get_time(seconds), report);
+            }
+        }
+        let mut nodes = diagnose_board(&board, 6, &ids).nodes;
+        nodes.retain(NodeHealth::is_unavailable);
+        assert!(!nodes.is_empty(), "{rack_sizes:?}");
+        assert!(nodes.iter().all(|node| is_cut(node.id)), "{rack_sizes:?}");
+    }
+}
