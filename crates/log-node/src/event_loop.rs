@@ -418,8 +418,8 @@ impl EventLoop {
                     .limit_slow_frames();
             }
             Action::RefreshCatalog => self.catalog.request_refresh(),
-            Action::RegisterTimeline(timeline, tenant) => {
-                self.progress.register_timeline(timeline, Some(tenant))
+            Action::RegisterTimeline(timeline, tenant, consumer) => {
+                self.progress.register_replica(timeline, tenant, consumer)
             }
             Action::UnregisterTimeline(timeline) => {
                 // A waiting report must not be published for a later replica of the timeline.

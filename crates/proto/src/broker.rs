@@ -178,6 +178,7 @@ impl From<ClientMessage> for v1::BrokerSessionRequest {
             timeline: Some(item.timeline.into()),
             is_publisher: item.is_publisher,
             tenant: item.tenant.map(|tenant| tenant.0),
+            has_no_consumer: item.has_no_consumer,
         };
         Self {
             hello: None,
@@ -201,6 +202,7 @@ impl TryFrom<v1::BrokerSessionRequest> for ClientMessage {
                 timeline: require_field(item.timeline, "timeline")?.into(),
                 is_publisher: item.is_publisher,
                 tenant: item.tenant.map(TenantId),
+                has_no_consumer: item.has_no_consumer,
             })
         });
         Ok(Self {

@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use walbroker_core::broker::ClientState;
 pub use walbroker_core::broker::{Participant, Reporter, Updates};
+use walbroker_core::catalog::ConsumerSpec;
 use walbroker_core::progress::{NodeLoad, Progress};
 use walbroker_core::{Instant, TenantId, TimelineId};
 use walbroker_proto::{Identity, Transport, TransportError};
@@ -160,6 +161,12 @@ impl ProgressClient {
     /// published reports. The client must have a [`Reporter`].
     pub fn register_timeline(&self, timeline: TimelineId, tenant: Option<TenantId>) {
         self.update_state(|client| client.register_timeline(timeline, tenant));
+    }
+
+    /// For log nodes: see [`ClientState::register_replica`].
+    #[doc(hidden)]
+    pub fn register_replica(&self, timeline: TimelineId, tenant: TenantId, consumer: ConsumerSpec) {
+        self.update_state(|client| client.register_replica(timeline, tenant, consumer));
     }
 
     /// Subscribes to `timeline`. Its current reports arrive first, and then their changes.

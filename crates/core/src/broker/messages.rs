@@ -40,6 +40,8 @@ pub struct Registration {
     pub is_publisher: bool,
     /// The tenant whose writers may read the published reports.
     pub tenant: Option<TenantId>,
+    /// Set by a replica whose timeline has no consumer.
+    pub has_no_consumer: bool,
 }
 
 /// A batch from a client. The broker applies the fields in their declared order.

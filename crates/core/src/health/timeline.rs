@@ -57,6 +57,8 @@ pub struct TimelineObservation {
     pub replicas: BTreeMap<NodeId, ReplicaObservation>,
     /// `None` if the consumer has not answered.
     pub applied_lsn: Option<Lsn>,
+    /// Whether a broker knows, even without `spec`, that no consumer will answer.
+    pub has_no_consumer: bool,
     /// The findings on the timeline's page server.
     pub consumer_findings: Vec<Finding>,
     /// The page server's findings on this timeline.
@@ -128,7 +130,10 @@ pub fn diagnose_timeline(observation: &TimelineObservation) -> TimelineHealth {
     if replicas.len() < REPLICA_COUNT {
         let detail = format!("{} of {REPLICA_COUNT} replicas report", replicas.len());
         findings.push(Finding::new(Cause::IncompleteView, detail));
-    } else if observation.spec.is_none() && observation.applied_lsn.is_none() {
+    } else if observation.spec.is_none()
+        && observation.applied_lsn.is_none()
+        && !observation.has_no_consumer
+    {
         let detail = "no consumer reports, and no node has described the timeline yet";
         findings.push(Finding::new(Cause::IncompleteView, detail));
     }
@@ -235,6 +240,7 @@ impl TimelineObservation {
     ) -> Self {
         let mut observation = Self {
             unavailable_rack_count: fleet.count_unavailable_racks(),
+            has_no_consumer: !view.needs_delivery(),
             ..Self::default()
         };
         let mut consumer = None;

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::DetachedSegments;
+use crate::catalog::ConsumerSpec;
 use crate::progress::{NodeLoad, Progress};
 use crate::protocol::Alarm;
 use crate::storage::{TailId, TailListing};
@@ -111,8 +112,9 @@ pub enum Action {
     ReopenSessions(Vec<SessionId>),
     /// Look for a newer catalog now.
     RefreshCatalog,
-    /// Subscribe to the timeline at the broker. It precedes every `PublishProgress`.
-    RegisterTimeline(TimelineId, TenantId),
+    /// Subscribe to the timeline at the broker. It precedes every `PublishProgress`, and is repeated
+    /// when the consumer changes.
+    RegisterTimeline(TimelineId, TenantId, ConsumerSpec),
     UnregisterTimeline(TimelineId),
     PublishProgress(TimelineId, Progress),
     PublishLoad(NodeLoad),

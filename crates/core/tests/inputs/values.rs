@@ -156,6 +156,7 @@ generate_with! { input:
         timeline: input.take_value(),
         is_publisher: input.take_value(),
         tenant: input.take_value(),
+        has_no_consumer: input.take_value(),
     };
 }
 

@@ -176,10 +176,10 @@ impl LogNodeProcess {
                 std::mem::replace(&mut self.peers, peers).close_sockets(environment);
             }
             Action::RefreshCatalog => self.catalog.needs_refresh = true,
-            Action::RegisterTimeline(timeline, tenant) => self
+            Action::RegisterTimeline(timeline, tenant, consumer) => self
                 .progress
                 .state
-                .register_timeline(timeline, Some(tenant)),
+                .register_replica(timeline, tenant, consumer),
             Action::UnregisterTimeline(timeline) => {
                 self.published.remove(&timeline);
                 environment

@@ -192,6 +192,7 @@ impl Link {
                 timeline: timeline.id,
                 is_publisher: timeline.is_publisher,
                 tenant: timeline.tenant,
+                has_no_consumer: timeline.has_no_consumer,
             });
         }
         // A key cannot address a higher handle, and the broker refuses its registration.

@@ -14,6 +14,7 @@ pub use self::inbox::Updates;
 use self::link::Link;
 use super::rows::Version;
 use super::{BrokerMessage, ClientMessage, ProtocolError};
+use crate::catalog::ConsumerSpec;
 use crate::prefetch::prefetch_object;
 use crate::progress::{NodeLoad, Progress, Report};
 use crate::{Instant, TenantId, TimelineId};
@@ -27,6 +28,7 @@ struct Timeline {
     id: TimelineId,
     is_publisher: bool,
     tenant: Option<TenantId>,
+    has_no_consumer: bool,
     latest: Option<Version>,
 }
 
@@ -83,6 +85,21 @@ impl ClientState {
         }
     }
 
+    /// Like [`Self::register_timeline`], for a log node, which repeats it when the consumer changes.
+    pub fn register_replica(
+        &mut self,
+        timeline: TimelineId,
+        tenant: TenantId,
+        consumer: ConsumerSpec,
+    ) {
+        self.register_timeline(timeline, Some(tenant));
+        let (handle, has_no_consumer) = (self.handles[&timeline], consumer == ConsumerSpec::NONE);
+        let entry = &mut self.timelines[handle as usize];
+        if std::mem::replace(&mut entry.has_no_consumer, has_no_consumer) != has_no_consumer {
+            self.reset_handle(handle);
+        }
+    }
+
     /// Subscribes to `timeline` unless it is registered already.
     pub fn subscribe_timeline(&mut self, timeline: TimelineId) {
         if !self.handles.contains_key(&timeline) {
@@ -90,6 +107,7 @@ impl ClientState {
                 id: timeline,
                 is_publisher: false,
                 tenant: None,
+                has_no_consumer: false,
                 latest: None,
             }) as u32;
             self.handles.insert(timeline, handle);

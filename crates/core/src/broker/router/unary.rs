@@ -156,6 +156,7 @@ impl Router {
             timeline,
             is_publisher: true,
             tenant: None,
+            has_no_consumer: false,
         };
         let result = self.add_registration(id.index, &registration);
         if result.is_err() && (handle as usize) < self.table.get_handle_count(id.index) {

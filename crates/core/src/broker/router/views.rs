@@ -37,6 +37,8 @@ pub struct ReportView {
     pub age: Duration,
     /// Whether the publisher is silent.
     pub is_stale: bool,
+    /// Whether the publisher is a replica that has registered the timeline without a consumer.
+    pub has_no_consumer: bool,
 }
 
 /// A byte count by which timelines are ranked.
@@ -66,7 +68,13 @@ impl TimelineView {
     /// Returns whether the report of a replica or of the page server is missing.
     pub fn is_incomplete(&self) -> bool {
         self.iter_progress(NodeRole::LogNode).count() < REPLICA_COUNT
-            || self.iter_progress(NodeRole::PageServer).next().is_none()
+            || (self.needs_delivery() && self.iter_progress(NodeRole::PageServer).next().is_none())
+    }
+
+    /// Returns whether the timeline may have a consumer. One replica's denial suffices, because those
+    /// of version 0.4.0 send none.
+    pub fn needs_delivery(&self) -> bool {
+        !self.reports.iter().any(|view| view.has_no_consumer)
     }
 
     /// Returns whether a publisher is silent.
@@ -87,6 +95,7 @@ impl TimelineView {
                 return sizes.max().unwrap_or_default();
             }
             LagMetric::Upload => get_maximum(NodeRole::LogNode, |progress| progress.uploaded_lsn),
+            LagMetric::Delivery if !self.needs_delivery() => return 0,
             LagMetric::Delivery => Lsn::max(
                 get_maximum(NodeRole::PageServer, |progress| progress.commit_lsn),
                 get_maximum(NodeRole::LogNode, |progress| progress.page_durable_lsn),
@@ -252,6 +261,7 @@ impl Router {
             },
             age: stored.get_age(now),
             is_stale: self.get_silence(now, stored.session) >= REPORT_STALE_TIMEOUT,
+            has_no_consumer: stored.has_no_consumer(),
         })
     }
 

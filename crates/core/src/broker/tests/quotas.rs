@@ -231,6 +231,7 @@ fn high_handle_of_one_tenant_leaves_registrations_for_another() {
             timeline: u128::from(handle).into(),
             is_publisher: false,
             tenant,
+            has_no_consumer: false,
         });
         let message = ClientMessage {
             registrations: registrations.collect(),

@@ -1,8 +1,9 @@
 use super::fixture::*;
 use crate::broker::*;
+use crate::catalog::ConsumerSpec;
 use crate::health::FleetHealth;
 use crate::progress::Progress;
-use crate::{Lsn, TimelineId};
+use crate::{Lsn, NodeId, TenantId, TimelineId};
 
 /// Timeline N is worst by metric N. Timeline 2 has no page server.
 fn create_fleet() -> Network {
@@ -103,4 +104,17 @@ fn scan_names_the_timelines_that_lack_a_quorum() {
     health.finish_census(scan.census.unwrap());
     health.problem_timelines.sort();
     assert_eq!(health.problem_timelines, [5, 7].map(TimelineId::from));
+}
+
+#[test]
+fn timeline_has_delivery_lag_only_while_it_has_a_consumer() {
+    let mut network = create_fleet();
+    let external = ConsumerSpec::External(NodeId(5000));
+    for (consumer, expected) in [(ConsumerSpec::NONE, (0, 10)), (external, (1, 310))] {
+        (network.clients[0].state).register_replica(2.into(), TenantId(0), consumer);
+        network.run_millis(2000);
+        let scan = scan_fleet(&network);
+        let lag_bytes = scan.get_ranking(LagMetric::Delivery).total_bytes;
+        assert_eq!((scan.incomplete_count, lag_bytes), expected);
+    }
 }

@@ -38,6 +38,7 @@ fn create_view(reports: &[(u32, bool)]) -> TimelineView {
         },
         age: Duration::ZERO,
         is_stale,
+        has_no_consumer: false,
     };
     TimelineView {
         timeline: 1.into(),

@@ -120,11 +120,13 @@ impl Replica {
             uploader: Uploader::new(context, metadata.uploaded_lsn, metadata.lease),
         };
         replica.connect_peers(context);
-        replica.log.emit_when_durable(
-            context,
-            Output::Action(Action::RegisterTimeline(spec.id, spec.tenant)),
-        );
+        replica.register_timeline(context);
         replica
+    }
+
+    fn register_timeline(&self, context: &mut Context) {
+        let action = Action::RegisterTimeline(self.spec.id, self.spec.tenant, self.spec.consumer);
+        self.log.emit_when_durable(context, Output::Action(action));
     }
 
     pub(super) fn encode_metadata(&self) -> Bytes {
@@ -210,6 +212,7 @@ impl Replica {
         self.streams = Streams::new(context.now, 0);
         self.save_positions(context);
         context.save_metadata();
+        self.register_timeline(context);
         self.request_review();
         self.trim_log(context);
     }

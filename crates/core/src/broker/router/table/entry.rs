@@ -60,6 +60,7 @@ pub(super) struct EntryDetails {
     has_lease_holder: bool,
     has_tenant: bool,
     is_verified: bool,
+    pub(super) has_no_consumer: bool,
 }
 
 const _: () = assert!(size_of::<Entry>() == 64 && size_of::<EntryDetails>() == 40);

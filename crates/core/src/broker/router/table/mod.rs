@@ -20,6 +20,7 @@ use crate::broker::blocks::BlockArray;
 use crate::broker::rows::{MAX_PUBLISHER_COUNT, Source, Version};
 use crate::broker::{Participant, Registration};
 use crate::prefetch::prefetch_object;
+use crate::progress::NodeRole;
 use crate::{ClusterId, Instant, TenantId, TimelineId};
 
 /// The number of handles whose topics and reports fit in the L1 cache.
@@ -118,6 +119,10 @@ impl<'a> StoredReport<'a> {
 
     pub(super) fn get_version(&self) -> Version {
         self.entry.get_version(self.details)
+    }
+
+    pub(super) fn has_no_consumer(&self) -> bool {
+        self.details.has_no_consumer && self.source.role == NodeRole::LogNode
     }
 
     pub(super) fn get_age(&self, now: Instant) -> std::time::Duration {
@@ -255,6 +260,7 @@ impl RoutingTable {
         (entry.state, entry.slot) = (state, slot.unwrap_or_default());
         table.details[handle] =
             EntryDetails::new(topic_index, table.tenant.or(registration.tenant));
+        table.details[handle].has_no_consumer = registration.has_no_consumer;
         table.counts.registration_count += 1;
         refresh_routes(&mut self.tables, topic);
         self.queue_snapshot(session, handle, slot_mask);
