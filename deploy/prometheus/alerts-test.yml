@@ -10,6 +10,7 @@ tests:
       - { series: 'up{job="walbroker-page-server"}', values: 1+0x20 }
       - { series: 'walbroker_broker_refusals_total', values: 0+0x20 }
       - { series: 'walbroker_log_node_corruptions_total', values: 0+0x20 }
+      - { series: 'walbroker_log_node_last_corruption_timestamp_seconds', values: 0+0x20 }
       - { series: 'walbroker_log_node_block_repairs_total', values: 0+0x20 }
       - { series: 'walbroker_log_node_upload_failures_total', values: 0+1x20 }
       - { series: 'walbroker_log_node_uploads_total', values: 0+100x20 }
@@ -34,6 +35,17 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 15m
         exp_samples: [{ labels: "{}", value: 8 }]
+  - name: corruption before the first scrape raises an alert for an hour
+    interval: 1m
+    input_series:
+      - { series: 'walbroker_log_node_corruptions_total', values: 1x70 }
+      - { series: 'walbroker_log_node_last_corruption_timestamp_seconds', values: 1x70 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="WalbrokerDiskCorrupt", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{ labels: "{}", value: 1 }]
+    alert_rule_test:
+      - { eval_time: 65m, alertname: WalbrokerDiskCorrupt, exp_alerts: [] }
   - name: each finding raises one alert, with its cause and remedy
     interval: 1m
     input_series:

@@ -93,7 +93,6 @@ impl EventLoop {
             clock,
             disk,
             catalog,
-            ..
         } = recovered;
         let NodeIdentity {
             cluster,

@@ -86,7 +86,7 @@ async fn repeat_incarnations<F: Future<Output = anyhow::Result<()>>>(
         context.liveness.record_exit();
         match result {
             Err(error) if matches!(error.downcast_ref(), Some(StoreError::Corrupt(_))) => {
-                metrics.corruptions.inc();
+                metrics.record_corruption();
                 tracing::error!(%error, "reopening the disk as unverified");
             }
             Err(error)
@@ -161,7 +161,10 @@ async fn run_incarnation(
         );
         let mut server =
             NodeServer::start(transport, listener, catalog, registration, early_routes);
-        match startup::recover_node(settings, context, &server, &address, inputs, &mut guard).await
+        match startup::recover_node(
+            settings, context, metrics, &server, &address, inputs, &mut guard,
+        )
+        .await
         {
             Ok(recovered) => Ok((server, guard, recovered)),
             Err(error) => {
@@ -174,10 +177,6 @@ async fn run_incarnation(
         return Ok(());
     };
     let (mut server, mut guard, recovered) = started?;
-    // A reopening has counted its cause already.
-    if recovered.was_corrupt && metrics.corruptions.get() == 0 {
-        metrics.corruptions.inc();
-    }
     let (shutdown, health) = (context.shutdown.clone(), context.health.clone());
     let (verifier, loop_end) = (guard.get_verifier(), CancellationToken::new());
     let guard_token = loop_end.clone();

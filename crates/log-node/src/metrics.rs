@@ -59,7 +59,9 @@ const GAUGES: [GaugeDefinition; 9] = [
 ];
 
 pub(crate) struct Metrics {
-    pub(crate) corruptions: Counter,
+    corruptions: Counter,
+    /// The counter shows no increase if the start raises it before the first scrape.
+    last_corruption_time: Gauge,
     pub(crate) repairs: Counter,
     pub(crate) replacement: ReplacementMetrics,
     pub(crate) health: HealthMetrics,
@@ -75,6 +77,12 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
+    pub(crate) fn record_corruption(&self) {
+        let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.last_corruption_time.set(unix_time.as_secs() as _);
+        self.corruptions.inc();
+    }
+
     pub(crate) fn new(registry: &mut Registry) -> Self {
         let registry = registry.sub_registry_with_prefix("log_node");
         Self {
@@ -82,7 +90,12 @@ impl Metrics {
             corruptions: add_metric(
                 registry,
                 "corruptions",
-                "Times that the disk was corrupt at the start, or was reopened because it was corrupt",
+                "Times that the disk was corrupt at a start, or was reopened because it was corrupt",
+            ),
+            last_corruption_time: add_metric(
+                registry,
+                "last_corruption_timestamp_seconds",
+                "The Unix time of the last such corruption, or 0",
             ),
             repairs: add_metric(
                 registry,

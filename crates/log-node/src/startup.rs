@@ -15,8 +15,7 @@ use walbroker_core::log_node::{
 };
 use walbroker_core::{ClusterId, Generation};
 use walbroker_log_store::{
-    LogStore, LogStoreSettings, OsFileSystem, Recovery, UnverifiedReason, Verification,
-    read_identity,
+    LogStore, LogStoreSettings, OsFileSystem, Recovery, Verification, read_identity,
 };
 use walbroker_remote_store::{
     CatalogClient, DetachedFiles, HistoryFile, RemoteStore, read_tail_substitution,
@@ -26,6 +25,7 @@ use walbroker_service::{CatalogOpener, LocalHistory, NodeServer, ServiceContext,
 
 use crate::LogNodeSettings;
 use crate::disk::{Disk, measure_usage};
+use crate::metrics::Metrics;
 use crate::registration_file::RegistrationFile;
 use crate::removed_disk::report_lost_commits;
 
@@ -39,8 +39,6 @@ pub(crate) struct RecoveredNode {
     pub(crate) identity: NodeIdentity,
     pub(crate) clock: Clock,
     pub(crate) disk: Disk,
-    /// The disk had a corrupt block, or lacked a write that it had synced.
-    pub(crate) was_corrupt: bool,
     pub(crate) catalog: CatalogClient,
 }
 
@@ -74,6 +72,7 @@ impl StartupInputs {
 pub(crate) async fn recover_node(
     settings: &LogNodeSettings,
     context: &ServiceContext,
+    metrics: &Metrics,
     server: &NodeServer,
     address: &str,
     inputs: StartupInputs,
@@ -93,6 +92,9 @@ pub(crate) async fn recover_node(
         Some(disk) => disk,
         None => open_disk(settings, cluster).await?,
     };
+    if recovery.verification.has_new_corruption() {
+        metrics.record_corruption();
+    }
     let mut verification = DiskVerification::from(&recovery.verification);
     if verification == DiskVerification::Rebooted && guard.is_disk_outdated().await {
         tracing::warn!("data_directory is an old copy, because it had saved a later write counter");
@@ -161,12 +163,7 @@ pub(crate) async fn recover_node(
         // A flag that reappeared after a power loss would discard a cache that a recovery needs.
         File::open(get_cache_directory(settings))?.sync_all()?;
     }
-    let mut was_corrupt = false;
     if let Verification::Unverified(reason) = &recovery.verification {
-        if let UnverifiedReason::Corrupt(_) | UnverifiedReason::SequenceMismatch { .. } = reason {
-            was_corrupt = true;
-            tracing::warn!(%reason, "data_directory has lost synced bytes");
-        }
         tracing::info!(%reason, "taking a new disk generation");
     }
 
@@ -227,7 +224,6 @@ pub(crate) async fn recover_node(
         node,
         identity,
         clock,
-        was_corrupt,
         disk: Disk::start(store, detached, budget_bytes),
         catalog,
     })
@@ -338,6 +334,11 @@ pub(crate) async fn open_existing_disk(
 async fn open_disk(settings: &LogNodeSettings, cluster: ClusterId) -> anyhow::Result<OpenedDisk> {
     let store_settings = build_store_settings(settings, cluster);
     let (store, recovery) = spawn_blocking(|| LogStore::open(store_settings)).await??;
+    if let Verification::Unverified(reason) = &recovery.verification
+        && recovery.verification.has_new_corruption()
+    {
+        tracing::warn!(%reason, "data_directory has lost synced data");
+    }
     Ok(OpenedDisk {
         cluster,
         store,

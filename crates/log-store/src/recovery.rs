@@ -34,6 +34,17 @@ pub enum Verification {
     Unverified(UnverifiedReason),
 }
 
+impl Verification {
+    /// Returns whether this open has found damage that no power loss or empty disk explains.
+    pub fn has_new_corruption(&self) -> bool {
+        match self {
+            Self::Unverified(UnverifiedReason::Corrupt(_)) => true,
+            Self::Unverified(UnverifiedReason::SequenceMismatch { disk, marker }) => disk < marker,
+            _ => false,
+        }
+    }
+}
+
 impl From<&Verification> for DiskVerification {
     fn from(verification: &Verification) -> Self {
         match verification {
@@ -68,6 +79,9 @@ pub enum UnverifiedReason {
     IncompleteFrame { sequence: u64 },
     #[error("an interrupted start found the disk empty, damaged or old")]
     InterruptedRecovery,
+    /// By a read, or by an earlier open, which may have found only a torn frame.
+    #[error("damage was found since the disk's last generation began")]
+    RecordedDamage,
 }
 
 /// Reads the directory without changing it.
@@ -103,10 +117,7 @@ pub(crate) fn recover_index(
         marker.get_position(),
     ) {
         (Some(reason), _) => Err(reason),
-        (None, None) if marker.has_damage() => Err(UnverifiedReason::Corrupt(Corruption {
-            path: directory.path.clone(),
-            cause: "damage was found since its last generation began".into(),
-        })),
+        (None, None) if marker.has_damage() => Err(UnverifiedReason::RecordedDamage),
         (None, _) if has_damage_flag => Err(UnverifiedReason::InterruptedRecovery),
         (None, None) => Err(UnverifiedReason::MissingMarker),
         (None, Some((marker, _))) if marker != disk => {

@@ -69,6 +69,30 @@ fn corrupt_block(cluster: &TestCluster, content: &[u8]) {
 }
 
 #[tokio::test]
+async fn start_counts_corruption_but_no_reboot_or_empty_disk() {
+    let content: Vec<u8> = (0..500_000).map(|_| rand::random()).collect();
+    let (mut cluster, _client) = start_with_content(&content).await;
+    let name = NodeName::LogNode(NODE);
+    let check_start = async |cluster: &mut TestCluster, expected_count: f64| {
+        cluster.start_node(name).await.unwrap();
+        assert_eq!(
+            fetch_metric(cluster, NODE, "corruptions_total").await,
+            expected_count
+        );
+        let timestamp = fetch_metric(cluster, NODE, "last_corruption_timestamp_seconds").await;
+        assert_eq!(timestamp > 0.0, expected_count > 0.0);
+    };
+    cluster.get_node_mut(name).kill_process().unwrap();
+    corrupt_block(&cluster, &content);
+    check_start(&mut cluster, 1.0).await;
+    crate::recovery::cut_power(&mut cluster, NODE);
+    check_start(&mut cluster, 0.0).await;
+    cluster.get_node_mut(name).kill_process().unwrap();
+    cluster.get_node_mut(name).wipe_disk().unwrap();
+    check_start(&mut cluster, 0.0).await;
+}
+
+#[tokio::test]
 async fn corrupt_block_is_repaired_from_a_peer_without_a_new_generation() {
     let content: Vec<u8> = (0..500_000).map(|_| rand::random()).collect();
     let (mut cluster, client) = start_with_content(&content).await;

@@ -159,7 +159,7 @@ fn reboot_reads_no_old_block_and_still_yields_no_wrong_byte() {
         let recovery = fixture.open_store().unwrap();
         assert!(matches!(
             recovery.verification,
-            Verification::Unverified(UnverifiedReason::Corrupt(_))
+            Verification::Unverified(UnverifiedReason::RecordedDamage)
         ));
         assert_eq!(recovery.state.timelines[1].end_lsn, Lsn(1092));
     }

@@ -161,6 +161,7 @@ impl Fixture {
                 || expected[0] == Model::default(),
             "a power loss left the disk {verification:?}"
         );
+        assert!(!verification.has_new_corruption(), "{verification:?}");
         assert_ne!(verification, Verification::Verified);
         assert!(
             expected.contains(&self.model),

@@ -79,6 +79,9 @@ fn corrupt_last_frame_never_passes_for_the_end_of_the_log() {
             bytes.iter_mut().for_each(|byte| *byte ^= 1);
         });
         let verification = fixture.open_store().unwrap().verification;
+        // It may be a torn write, also for the open after an interrupted start.
+        let next_verification = fixture.open_store().unwrap().verification;
+        assert!(!verification.has_new_corruption() && !next_verification.has_new_corruption());
         assert_eq!(verification == REBOOTED, range.is_empty(), "{range:?}");
         assert_eq!(
             DiskVerification::from(&verification) == DiskVerification::Damaged,
