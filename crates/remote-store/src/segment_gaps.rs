@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 
-use walbroker_core::{SegmentIndex, TimelineId};
+use walbroker_core::{Lsn, SegmentIndex, SegmentSize, TimelineId};
 
 use crate::blocking::run_blocking;
 use crate::catalog::replace_file;
@@ -21,6 +21,22 @@ const ENVELOPE: Envelope = Envelope {
 const MAX_LISTED_KEY_COUNT: usize = 1000;
 
 impl RemoteStore {
+    /// Returns the end of the last stored segment of a timeline whose log ends at `end_lsn`.
+    pub async fn find_segments_end(
+        &self,
+        timeline: TimelineId,
+        segment_size: SegmentSize,
+        end_lsn: Lsn,
+    ) -> Result<Option<Lsn>, StoreError> {
+        let objects = self.list_objects(&format_segment_prefix(timeline)).await?;
+        let indexes = (objects.iter()).filter_map(|object| Some(parse_segment_key(&object.key)?.1));
+        // A listing can omit keys.
+        let next_index = segment_size.get_index(end_lsn);
+        let key = format_segment_key(timeline, next_index);
+        let unlisted_index = (!self.confirm_absence(&key).await?).then_some(next_index);
+        Ok((indexes.max().max(unlisted_index)).map(|index| segment_size.get_range(index).end))
+    }
+
     /// Sends one listing, and removes the stored segments from the start of `segments`. Returns the
     /// next one if its absence is confirmed.
     pub async fn skip_stored_segments(

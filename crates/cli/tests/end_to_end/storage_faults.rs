@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use walbroker_client::Client;
 use walbroker_core::catalog::{ConsumerSpec, TimelineRequest};
+use walbroker_core::protocol::Alarm;
 use walbroker_core::{Lsn, NodeId, TimelineId};
 use walbroker_harness::cluster::NodeName;
 use walbroker_harness::store_service::{
@@ -106,6 +107,49 @@ fn corrupt_byte(path: &Path, offset: u64) {
         file.write_all_at(&[2], offset).unwrap();
         file.sync_all().unwrap();
     }
+}
+
+#[tokio::test]
+async fn loss_of_every_disk_stops_only_the_timelines_with_stored_segments() {
+    let mut cluster = create_cluster().await;
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    let stored = create_log(&client, ConsumerSpec::NONE, 16 << 10, 32 << 10).await;
+    let empty = create_log(&client, ConsumerSpec::NONE, 16 << 10, 0).await;
+    let (reader, end_lsn) = (client.get_reader(), Lsn(32 << 10));
+    wait_until("the segments are uploaded", async || {
+        let state = reader.get_replica_state(NODES[0], stored).await;
+        state.is_ok_and(|state| state.progress.uploaded_lsn == end_lsn)
+    })
+    .await;
+    // A broker would remember the commit.
+    for node in cluster.iter_nodes_mut() {
+        node.kill_process().unwrap();
+    }
+    for name in NODES.map(NodeName::LogNode) {
+        cluster.get_node_mut(name).wipe_disk().unwrap();
+    }
+    let first_node = cluster.get_node_mut(NodeName::LogNode(NODES[0]));
+    first_node.arguments.push("--replace-generation=1".into());
+    cluster.start_nodes().await.unwrap();
+    let mut witnessed_lsn = Lsn(0);
+    for node in NODES {
+        wait_until("the replica reports the lost log", async || {
+            reader
+                .get_replica_state(node, stored)
+                .await
+                .is_ok_and(|state| {
+                    assert!(!state.progress.is_verified, "{state:?}");
+                    // A replica that a peer has told of the loss does not ask the store.
+                    witnessed_lsn = witnessed_lsn.max(state.witnessed_lsn);
+                    state.alarm == Some(Alarm::LogLost)
+                })
+        })
+        .await;
+    }
+    assert_eq!(witnessed_lsn, end_lsn);
+    let writer = client.open_writer(empty).await.unwrap();
+    assert_eq!(writer.append("record").await.unwrap(), Lsn(6));
 }
 
 #[tokio::test]

@@ -96,6 +96,12 @@ pub enum Action {
         plans: Vec<ReadPlan>,
     },
     ListTails,
+    /// Find the end of the stored segments of a timeline whose log is empty at `start_lsn`.
+    FindSegmentsEnd {
+        timeline: TimelineId,
+        segment_size: SegmentSize,
+        start_lsn: Lsn,
+    },
     /// Test whether the object store accepts this node's writes.
     ProbeStore,
     /// Store a [`crate::storage::DeletionIntent`], read the catalog, and delete the object only if
@@ -174,6 +180,11 @@ pub enum Completion {
     ChangeAdmission,
     /// `None` if the listing failed.
     ListTails(Option<TailListing>),
+    FindSegmentsEnd {
+        timeline: TimelineId,
+        /// `start_lsn` if the store has no segment, and `None` if a request failed.
+        end_lsn: Option<Lsn>,
+    },
     ProbeStore {
         is_writable: bool,
     },

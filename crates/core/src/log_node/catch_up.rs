@@ -46,6 +46,14 @@ enum DonorChoice {
     Preferred(NodeId),
 }
 
+/// The search for stored segments that contradict an empty log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum StoreCheck {
+    Due,
+    InFlight,
+    Complete,
+}
+
 #[derive(Debug)]
 pub(super) struct CatchUp {
     timeline: TimelineId,
@@ -67,6 +75,7 @@ pub(super) struct CatchUp {
     pub(super) refused_writer: Option<(SessionId, Term)>,
     /// An administrator lets the replica be verified although a peer has another content.
     pub(super) is_divergence_accepted: bool,
+    pub(super) store_check: StoreCheck,
 }
 
 impl CatchUp {
@@ -85,6 +94,7 @@ impl CatchUp {
             peer_grant_expiry: None,
             refused_writer: None,
             is_divergence_accepted: false,
+            store_check: StoreCheck::Due,
         }
     }
 

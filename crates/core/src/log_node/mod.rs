@@ -304,6 +304,11 @@ impl LogNode {
             } => self.handle_offload_result(tail, is_stored, &unreadable_indexes),
             Completion::ChangeAdmission => self.context.exclusion.finish_commit(now),
             Completion::ListTails(tails) => self.handle_tail_listing(tails),
+            Completion::FindSegmentsEnd { timeline, end_lsn } => {
+                self.update_replica(timeline, |replica, context| {
+                    replica.finish_store_check(context, end_lsn)
+                });
+            }
             Completion::ProbeStore { is_writable } => {
                 self.context.store.finish_probe(now, is_writable)
             }

@@ -187,6 +187,11 @@ impl Reconciliation {
         self.get_answer(peer).is_some()
     }
 
+    /// Returns whether a verified peer has answered.
+    pub fn has_verified_answer(&self) -> bool {
+        (self.answers.iter().flatten()).any(|answer| answer.is_verified)
+    }
+
     /// Returns whether a peer has answered only while it was unverified itself.
     pub fn has_unverified_answer(&self) -> bool {
         (self.answers.iter().flatten()).any(|answer| !answer.is_verified)

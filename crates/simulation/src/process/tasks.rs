@@ -114,6 +114,11 @@ fn build_request(
             written.segment,
         )),
         Action::ListTails => Ok(StoreRequest::ListTails(node)),
+        Action::FindSegmentsEnd {
+            timeline,
+            start_lsn,
+            ..
+        } => Ok(StoreRequest::FindSegmentsEnd(timeline, start_lsn)),
         Action::ProbeStore => Ok(StoreRequest::Probe),
         Action::DeleteTail(tail) => {
             let generation = world.disks[&node].marker.expect("the node is running");
@@ -170,6 +175,13 @@ pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Opt
         }
         (StoreRequest::CommitChanges(_), _) => Some(Completion::ChangeAdmission),
         (StoreRequest::ListTails(_), _) => Some(Completion::ListTails(None)),
+        (&StoreRequest::FindSegmentsEnd(timeline, _), reply) => Some(Completion::FindSegmentsEnd {
+            timeline,
+            end_lsn: match reply {
+                StoreReply::SegmentsEnd(lsn) => Some(lsn),
+                _ => None,
+            },
+        }),
         (StoreRequest::Probe, _) => Some(Completion::ProbeStore {
             is_writable: is_success,
         }),

@@ -16,7 +16,6 @@ use walbroker_proto::Identity;
 use walbroker_proto::v1::GetPageRequest;
 use walbroker_proto::v1::pages_client::PagesClient;
 use walbroker_remote_store::checkpoints::ShardView;
-use walbroker_remote_store::keys::{format_segment_key, format_segment_prefix, parse_segment_key};
 use walbroker_remote_store::{RemoteStore, StoreSettings};
 
 use super::TimelineArguments;
@@ -131,24 +130,10 @@ async fn find_stored_lsn(
     let store = RemoteStore::open_existing(settings)?;
     let position = client.get_catalog_client().get_catalog().get_position();
     store.check_catalog_position(position).await?;
-    let objects = store.list_objects(&format_segment_prefix(spec.id)).await?;
-    let mut indexes = Vec::from_iter(
-        objects
-            .iter()
-            .filter_map(|object| Some(parse_segment_key(&object.key)?.1)),
-    );
-    // A listing can omit keys.
-    let next_index = spec.segment_size.get_index(end_lsn);
-    if !store
-        .confirm_absence(&format_segment_key(spec.id, next_index))
-        .await?
-    {
-        indexes.push(next_index);
-    }
     let mut lsns = Vec::from_iter(
-        indexes
-            .iter()
-            .map(|&index| spec.segment_size.get_range(index).end),
+        store
+            .find_segments_end(spec.id, spec.segment_size, end_lsn)
+            .await?,
     );
     if let ConsumerSpec::Shard(shard) = spec.consumer {
         let view = store.load_view(&ShardView::new(shard), 0).await?;

@@ -358,7 +358,11 @@ impl Replica {
             {
                 return;
             }
-            if let Some(promise) = reconciliation.find_unanimous_promise() {
+            let promise = reconciliation.find_unanimous_promise();
+            if self.request_store_check(context) {
+                return;
+            }
+            if let Some(promise) = promise {
                 self.acceptor.raise_promises(promise.term, promise);
             }
             self.reconciliation = None;

@@ -1,0 +1,53 @@
+//! Before a damaged disk verifies an empty log, the store must have no segment of it. Otherwise every
+//! member has lost its disk, and new appends would contradict those segments.
+
+use super::Replica;
+use crate::Lsn;
+use crate::log_node::Action;
+use crate::log_node::catch_up::StoreCheck;
+use crate::log_node::context::Context;
+use crate::rules::UnverifiedCause;
+
+impl Replica {
+    /// Returns whether the verification waits for the store. Each answer of a peer repeats a failed check.
+    pub(super) fn request_store_check(&mut self, context: &mut Context) -> bool {
+        let is_needed = self.needs_store_check();
+        let Some(catch_up) = self.catch_up.as_mut().filter(|_| is_needed) else {
+            return is_needed;
+        };
+        if catch_up.store_check == StoreCheck::Due {
+            catch_up.store_check = StoreCheck::InFlight;
+            context.actions.push_back(Action::FindSegmentsEnd {
+                timeline: self.spec.id,
+                segment_size: self.spec.segment_size,
+                start_lsn: self.spec.start_lsn,
+            });
+        }
+        catch_up.store_check != StoreCheck::Complete
+    }
+
+    /// The next answer of a peer continues the reconciliation.
+    pub(in crate::log_node) fn finish_store_check(
+        &mut self,
+        context: &mut Context,
+        end_lsn: Option<Lsn>,
+    ) {
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.store_check = end_lsn.map_or(StoreCheck::Due, |_| StoreCheck::Complete);
+        }
+        if let Some(lsn) = end_lsn.filter(|&lsn| lsn > self.acceptor.end_lsn)
+            && self.needs_store_check()
+        {
+            self.record_loss(context, lsn);
+            self.restart_reconciliation(context);
+        }
+    }
+
+    /// A peer with an intact disk becomes verified without the store, and so ends the wait.
+    fn needs_store_check(&self) -> bool {
+        self.acceptor.end_lsn == self.spec.start_lsn
+            && (self.reconciliation.as_ref()).is_some_and(|it| {
+                it.cause == UnverifiedCause::DiskUnverified && !it.has_verified_answer()
+            })
+    }
+}
