@@ -19,8 +19,8 @@ The eight new models have 184,047 to 11,477,259 states, and the two smallest run
 ## What remains
 
 If A loses its disk before C has caught up, it still waits for B, although the guarantees say that an empty disk needs only
-the other peer. No fix exists: what A and B committed is then on B alone. A torn last write counts as damage too, because it
-cannot be told from a corrupt, acknowledged one. `status` reports `awaiting_verification`. The test is
+the other peer. No fix exists: what A and B committed is then on B alone.
+`status` reports `awaiting_verification`. The test is
 `known_issue_lost_disk_waits_beside_a_lagging_partner`.
 
 If C knows of those commits, it knows that no running disk has their bytes. If it does not, two runs are indistinguishable:

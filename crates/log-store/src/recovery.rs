@@ -50,6 +50,7 @@ impl From<&Verification> for DiskVerification {
         match verification {
             Verification::Verified => Self::Verified,
             Verification::Unverified(UnverifiedReason::MissingMarker) => Self::Rebooted,
+            Verification::Unverified(UnverifiedReason::IncompleteFrame { .. }) => Self::Torn,
             Verification::Unverified(_) => Self::Damaged,
         }
     }

@@ -133,7 +133,7 @@ impl LogStore {
             unterminated_time: None,
             _directory_lock: directory_lock,
         };
-        if DiskVerification::from(&verification) == DiskVerification::Damaged {
+        if DiskVerification::from(&verification).needs_damage_flag() {
             store.mark_damaged()?;
         } else if verification == Verification::Verified {
             store

@@ -37,6 +37,8 @@ pub(crate) struct Disk {
     /// The next start finds the disk empty or corrupt. It cannot recognize an old copy.
     pub(crate) is_damaged: bool,
     pub(crate) has_damage_flag: bool,
+    /// The next start finds a fragment of a write.
+    pub(crate) is_torn: bool,
     /// The generation in the manifest.
     pub(crate) generation: Generation,
     pub(crate) history: RegistrationHistory,

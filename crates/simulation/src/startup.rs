@@ -38,7 +38,7 @@ impl StartupStep {
 impl Disk {
     fn save_state(&mut self, state: &DiskState) {
         self.history = state.history.clone();
-        self.has_damage_flag |= state.verification == DiskVerification::Damaged;
+        self.has_damage_flag |= state.verification.needs_damage_flag();
     }
 }
 
@@ -54,6 +54,7 @@ impl World {
                 DiskVerification::Damaged
             }
             Some(_) => DiskVerification::Verified,
+            None if disk.is_torn => DiskVerification::Torn,
             None => DiskVerification::Rebooted,
         };
         RegistrationRequest {
@@ -109,7 +110,7 @@ impl World {
         }
         if last_step >= StartupStep::WriteManifest {
             disk.generation = new_generation.unwrap_or(disk.generation);
-            disk.is_damaged = false;
+            (disk.is_damaged, disk.is_torn) = (false, false);
         }
         request.disk.verification
     }
@@ -160,6 +161,13 @@ impl World {
 }
 
 impl Simulation {
+    /// Cuts the power of a log node, whose next start finds a fragment of a write.
+    pub fn tear_write(&mut self, node: NodeId) {
+        self.stop_node(node, Shutdown::PowerLoss);
+        let disk = self.world.get_disk_mut(node);
+        (disk.is_torn, disk.expected_verification) = (true, None);
+    }
+
     /// Reboots a log node, and cuts its power again after `last_step` of its start.
     pub fn interrupt_start(&mut self, node: NodeId, last_step: StartupStep) {
         self.stop_node(node, Shutdown::PowerLoss);

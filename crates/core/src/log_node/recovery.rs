@@ -8,6 +8,7 @@ use super::sweep::Sweep;
 use super::{DiskUsage, LogNode, LogNodeSettings, MetadataError};
 use crate::catalog::Catalog;
 use crate::progress::Incarnation;
+use crate::rules::UnverifiedCause;
 use crate::storage::StoredState;
 use crate::{ClusterId, Instant, NodeId};
 
@@ -28,9 +29,18 @@ pub enum DiskVerification {
     Verified,
     /// Only the marker is missing, so the disk is intact unless it is an old copy.
     Rebooted,
+    /// Like `Rebooted`, but the last write is torn or corrupt, so the disk has the state before it.
+    Torn,
     /// The disk is empty, corrupt or known to be old. It stays so until that batch is durable.
     #[default]
     Damaged,
+}
+
+impl DiskVerification {
+    /// Returns whether an interrupted start must leave the disk damaged, because it erases the evidence.
+    pub fn needs_damage_flag(self) -> bool {
+        matches!(self, Self::Torn | Self::Damaged)
+    }
 }
 
 /// What the driver has found at start-up.
@@ -113,13 +123,15 @@ impl LogNode {
         node.context.restore_admission(metadata.catalog_epoch);
         // A node's first disk has no predecessor whose promises it could lack.
         if verification != DiskVerification::Verified && generation.0 > 1 {
-            let is_damaged = verification == DiskVerification::Damaged;
+            let cause = match verification {
+                DiskVerification::Rebooted => UnverifiedCause::Rebooted,
+                DiskVerification::Torn => UnverifiedCause::Torn,
+                _ => UnverifiedCause::DiskUnverified,
+            };
             // An old disk can refer to objects that a later generation has deleted.
             let tails = &mut node.context.tails;
             tails.set_suspects(now, tails.list_objects());
-            node.update_all_replicas(|replica, context| {
-                replica.mark_unverified(context, is_damaged)
-            });
+            node.update_all_replicas(|replica, context| replica.mark_unverified(context, cause));
         }
         node.initialize_statistics();
         Ok(node)

@@ -16,6 +16,9 @@ pub enum UnverifiedCause {
     Joining,
     /// Like `DiskUnverified`, but the disk shows no damage: it is intact unless it is an old copy.
     Rebooted,
+    /// Like `Rebooted`, but the disk lacks its last write, which may have been acknowledged. It then
+    /// equals an old copy.
+    Torn,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -61,11 +64,12 @@ impl Reconciliation {
 
     /// Returns the cause after a start without the marker. `stored` is the reconciliation that the
     /// disk holds, whose doubt a reboot does not remove.
-    pub fn select_boot_cause(stored: Option<&Self>, is_damaged: bool) -> UnverifiedCause {
-        if is_damaged || stored.is_some_and(|stored| stored.cause != UnverifiedCause::Rebooted) {
-            UnverifiedCause::DiskUnverified
-        } else {
-            UnverifiedCause::Rebooted
+    pub fn select_boot_cause(stored: Option<&Self>, cause: UnverifiedCause) -> UnverifiedCause {
+        use UnverifiedCause::{DiskUnverified, Rebooted, Torn};
+        match (stored.map_or(Rebooted, |stored| stored.cause), cause) {
+            (Rebooted, Rebooted) => Rebooted,
+            (Rebooted | Torn, Rebooted | Torn) => Torn,
+            _ => DiskUnverified,
         }
     }
 
@@ -94,8 +98,10 @@ impl Reconciliation {
         peer: NodeId,
         state: &ReplicaState,
     ) {
-        if self.cause == UnverifiedCause::Rebooted
-            && peer == exclusion.partner
+        if matches!(
+            self.cause,
+            UnverifiedCause::Rebooted | UnverifiedCause::Torn
+        ) && peer == exclusion.partner
             && own_takeover == Some(exclusion)
         {
             self.has_unanimous_votes = true;
@@ -303,6 +309,31 @@ impl Reconciliation {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn torn_disk_waits_for_a_lost_member_even_after_another_reboot() {
+        use UnverifiedCause::{DiskUnverified, Rebooted, Torn};
+        let [node, peer, lost] = [1, 2, 3].map(NodeId);
+        let membership = Membership::new([node, peer, lost]);
+        let state = ReplicaState {
+            membership_version: membership.version,
+            ..ReplicaState::default()
+        };
+        for (stored, found, expected) in [
+            (Rebooted, Rebooted, Rebooted),
+            (Rebooted, Torn, Torn),
+            (Torn, Rebooted, Torn),
+            (DiskUnverified, Torn, DiskUnverified),
+        ] {
+            let stored = Reconciliation::new(stored, node, membership);
+            let cause = Reconciliation::select_boot_cause(Some(&stored), found);
+            assert_eq!(cause, expected);
+            let mut reconciliation = Reconciliation::new(cause, node, membership);
+            reconciliation.record_answer(peer, &state);
+            reconciliation.excuse_lost_member(lost);
+            assert_eq!(reconciliation.has_enough_answers(), cause == Rebooted);
+        }
+    }
 
     #[test]
     fn target_falls_when_its_only_holder_loses_an_uncommitted_tail() {

@@ -466,7 +466,10 @@ impl Replication {
         };
         self.read_catalog(state, node);
         if self.defect != Some(Defect::TrustLostDisk) {
-            let cause = Reconciliation::select_boot_cause(None, !is_undetected);
+            let cause = match is_undetected {
+                true => UnverifiedCause::Rebooted,
+                false => UnverifiedCause::DiskUnverified,
+            };
             state.replicas[node].start_reconciliation(node, cause);
         }
     }

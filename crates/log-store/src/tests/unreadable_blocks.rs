@@ -84,7 +84,7 @@ fn corrupt_last_frame_never_passes_for_the_end_of_the_log() {
         assert!(!verification.has_new_corruption() && !next_verification.has_new_corruption());
         assert_eq!(verification == REBOOTED, range.is_empty(), "{range:?}");
         assert_eq!(
-            DiskVerification::from(&verification) == DiskVerification::Damaged,
+            DiskVerification::from(&verification) == DiskVerification::Torn,
             !range.is_empty()
         );
     }

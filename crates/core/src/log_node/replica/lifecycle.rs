@@ -52,7 +52,7 @@ impl Replica {
             replica.change_membership(context, spec.membership);
         }
         if let Some(cause) = unverified_cause {
-            replica.mark_unverified(context, cause != UnverifiedCause::Rebooted);
+            replica.mark_unverified(context, cause);
         }
         replica.inherit_exclusion(context);
         replica
@@ -160,8 +160,12 @@ impl Replica {
     }
 
     /// Marks the replica unverified, because the disk may be old.
-    pub(in crate::log_node) fn mark_unverified(&mut self, context: &mut Context, is_damaged: bool) {
-        let cause = Reconciliation::select_boot_cause(self.reconciliation.as_deref(), is_damaged);
+    pub(in crate::log_node) fn mark_unverified(
+        &mut self,
+        context: &mut Context,
+        cause: UnverifiedCause,
+    ) {
+        let cause = Reconciliation::select_boot_cause(self.reconciliation.as_deref(), cause);
         self.start_reconciliation(context, cause);
     }
 
@@ -254,9 +258,12 @@ impl Replica {
     /// Treats a damaged disk as intact, if it waits for a member whose disk is declared lost.
     pub(in crate::log_node) fn accept_damage(&mut self, context: &mut Context) {
         let mut peers = self.spec.membership.iter_peers(context.node);
-        if (self.reconciliation.as_ref())
-            .is_some_and(|it| it.cause == UnverifiedCause::DiskUnverified)
-            && peers.any(|peer| context.is_peer_lost(peer))
+        if (self.reconciliation.as_ref()).is_some_and(|it| {
+            matches!(
+                it.cause,
+                UnverifiedCause::DiskUnverified | UnverifiedCause::Torn
+            )
+        }) && peers.any(|peer| context.is_peer_lost(peer))
         {
             self.start_reconciliation(context, UnverifiedCause::Rebooted);
         }

@@ -285,7 +285,7 @@ impl Replication {
                 let replica = &mut state.replicas[node];
                 (replica.readmission, replica.last_exclusion) = Default::default();
                 let previous = replica.reconciliation.as_deref();
-                let cause = Reconciliation::select_boot_cause(previous, false);
+                let cause = Reconciliation::select_boot_cause(previous, UnverifiedCause::Rebooted);
                 replica.version = state.version;
                 replica.disk.takeover = Takeover::new(replica.disk.takeover.completed);
                 replica.start_reconciliation(node, cause);

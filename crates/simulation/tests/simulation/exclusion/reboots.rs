@@ -20,6 +20,37 @@ fn intact_disk_is_verified_beside_a_lost_one() {
 }
 
 #[test]
+fn torn_disk_is_verified_beside_a_lost_or_torn_one() {
+    check_seeds(30, |seed| {
+        let mut run = AbsenceRun::start(seed);
+        let [torn, partner] = run.peers;
+        run.simulation.stop_node(run.absent, Shutdown::PowerLoss);
+        run.simulation.run_seconds(ABSENCE_SECONDS);
+        run.simulation.snapshot_disk(torn);
+        run.commit_everywhere(COMMIT_TIMEOUT);
+        match seed % 3 {
+            0 => {
+                let loss = run.draw_item(&LOSSES);
+                assert!(run.simulation.lose_disk(partner, loss));
+            }
+            // The invalid write is corrupt, and was acknowledged.
+            1 => assert!(run.simulation.lose_disk(torn, DiskLoss::Restore)),
+            _ => {}
+        }
+        run.simulation.tear_write(torn);
+        run.simulation.tear_write(partner);
+        if seed % 3 == 2 {
+            (run.timelines).push(run.simulation.create_timeline(MEMBERS, Lsn(0)));
+        }
+        run.simulation.start_node(torn);
+        run.simulation.start_node(partner);
+        run.commit_everywhere(COMMIT_TIMEOUT);
+        assert!(run.simulation.get_count("start.Torn") > 0);
+        run.simulation.check_recovery();
+    });
+}
+
+#[test]
 fn timeline_created_while_both_peers_are_down_inherits_the_exclusion() {
     check_seeds(20, |seed| {
         let mut run = AbsenceRun::start(seed);
