@@ -5,4 +5,5 @@
   until the store was back. `timeline status` called commits possible.
 - **Cause.** A fetch starts at the donor's trim point, and so needs its tail object. A log is one contiguous range, which can start only there.
 - **No fix was tried.** The replica would have to acknowledge a log whose prefix only another node's tail objects hold, which changes what an election can rely on.
-- **Test.** `known_issue_catch_up_over_offloaded_bytes_needs_the_store`.
+- **Changed.** While reads fail and every quorum needs a lagging replica, `timeline status` says that commits wait for it. On a busy timeline, that lag can be momentary.
+- **Tests.** `known_issue_catch_up_over_offloaded_bytes_needs_the_store`, `commits_wait_for_a_needed_replica_that_lags_while_reads_fail`.

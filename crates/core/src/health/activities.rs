@@ -89,7 +89,8 @@ impl<'a> Activities<'a> {
                 _ if is_sealed => "none, because the timeline is sealed".into(),
                 Some(finding) => finding.to_string(),
                 None if voter_count < 2 => "unknown: fewer than two replicas answered".into(),
-                None => format!("possible, on {voter_count} verified replicas"),
+                None => (self.describe_failing_catch_up(diagnosis))
+                    .unwrap_or_else(|| format!("possible, on {voter_count} verified replicas")),
             },
             trimming: qualify(describe(&|spec| {
                 alarm
@@ -102,6 +103,23 @@ impl<'a> Activities<'a> {
                 None => qualify(describe(&|spec| self.describe_streaming(spec))),
             },
         }
+    }
+
+    /// Names a lagging voter that every quorum needs, while reads of the log fail. A lag alone may
+    /// only mean that the replicas of a busy timeline have answered at different times.
+    fn describe_failing_catch_up(&self, diagnosis: &Diagnosis) -> Option<String> {
+        let finding = diagnosis.find_cause(Cause::ReadsFailing)?;
+        let (spec, commit_lsn) = (self.0.spec?, self.get_maximum(|it| it.commit_lsn));
+        self.0.replicas.iter().find_map(|(&node, replica)| {
+            let lsn = replica.progress?.flush_lsn;
+            let is_needed = !(spec.membership).has_quorum(|it| it != node && self.can_vote(it));
+            (is_needed && lsn < commit_lsn).then(|| {
+                format!(
+                    "waiting for log node {node} to catch up from LSN {lsn}, while {}",
+                    finding.summary
+                )
+            })
+        })
     }
 
     fn can_vote(&self, node: NodeId) -> bool {

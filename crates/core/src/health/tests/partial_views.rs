@@ -223,3 +223,26 @@ fn cut_rack_makes_only_its_own_nodes_unreachable() {
         assert!(nodes.iter().all(|node| is_cut(node.id)), "{rack_sizes:?}");
     }
 }
+
+#[test]
+fn commits_wait_for_a_needed_replica_that_lags_while_reads_fail() {
+    for (is_peer_down, are_reads_failing, expected) in [
+        (
+            true,
+            true,
+            "waiting for log node 3 to catch up from LSN 1000",
+        ),
+        (false, true, "possible"),
+        (true, false, "possible"),
+    ] {
+        let mut observation = create_observation(0, 0, 0);
+        let mut replicas = Vec::from_iter(observation.replicas.values_mut());
+        (replicas[0].own_findings)
+            .extend(are_reads_failing.then(|| Finding::new(Cause::ReadsFailing, "")));
+        replicas[1].is_excluded = is_peer_down;
+        let progress = replicas[2].progress.as_mut().unwrap();
+        (progress.flush_lsn, progress.commit_lsn) = (Lsn(1000), Lsn(1000));
+        let description = diagnose_timeline(&observation).blockers.commits;
+        assert!(description.starts_with(expected), "{description}");
+    }
+}
