@@ -11,7 +11,7 @@ use std::time::UNIX_EPOCH;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, Semaphore};
-use walbroker_core::catalog::{AdmissionChange, Change};
+use walbroker_core::catalog::{AdmissionChange, Catalog, Change};
 use walbroker_core::log_node::{Completion, NodeIdentity, ReadPart, ReadPlan, TaskId};
 use walbroker_core::storage::{DeletionIntent, TailId};
 use walbroker_core::{Generation, Lsn, NodeId, SegmentSize, TimelineId};
@@ -276,8 +276,24 @@ impl Storage {
 
     /// Another node may have made the same change first.
     async fn commit_admissions(&self, changes: Vec<Change>) -> Completion {
-        let commit =
-            (self.catalog).commit_changes(|catalog| Ok(catalog.select_valid_changes(&changes)));
+        let plan_changes = |catalog: &Catalog| Ok(catalog.select_valid_changes(&changes));
+        let health = self
+            .catalog
+            .find_follower()
+            .map(|follower| follower.get_health());
+        let commit = async {
+            // The committer validates the changes, so a relayed catalog needs no refresh, which takes
+            // several store round trips.
+            let catalog = match health {
+                Some(health) if health.has_source && health.accepts_proposals => {
+                    self.catalog.get_catalog()
+                }
+                _ => self.catalog.refresh_catalog().await?,
+            };
+            self.catalog
+                .commit_changes_from(catalog, plan_changes)
+                .await
+        };
         if let Err(error) = commit.await {
             tracing::warn!(%error, "cannot commit an exclusion or admission");
         }

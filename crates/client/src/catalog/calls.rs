@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::Channel;
 use tonic::{Code, Status};
-use walbroker_core::catalog::{Batch, NodeSpec, Proposal};
+use walbroker_core::catalog::{Batch, Change, NodeSpec, Proposal};
 use walbroker_core::links::{HedgePolicy, HedgeSettings};
 use walbroker_core::{CatalogVersion, ClusterId};
 use walbroker_proto::catalog::MAX_BULK_BYTES;
@@ -33,6 +33,9 @@ const HEDGE_SETTINGS: HedgeSettings = HedgeSettings {
 };
 /// How long the calls continue after the last one has started.
 const ACCEPT_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this long without a result, an urgent proposal goes to the next committer too. Of several
+/// busy committers, one wins every race, and it need not be the first.
+const URGENT_HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// What each change adds to the timeouts of a proposal.
 const DURATION_PER_CHANGE: Duration = Duration::from_micros(50);
 /// A committer holds connections only with the processes that have just committed.
@@ -210,19 +213,28 @@ impl NodeCaller {
         };
         let extension = DURATION_PER_CHANGE * proposal.get_change_count() as u32;
         let (mut targets, mut late_responses) = (targets.to_vec(), SelectAll::new());
-        loop {
+        let hedge_delay = match !store.is_empty() && is_urgent(proposal) {
+            true => URGENT_HEDGE_DELAY.min(result_timeout),
+            false => result_timeout,
+        };
+        // Hedging does not shorten the total wait, after which the caller becomes a competitor.
+        let mut remaining_timeout = Duration::ZERO;
+        let status = loop {
             let attempt = async {
                 let (index, response) = self
                     .call_first_node(&targets, extension, start_call)
                     .await?;
                 let mut responses = response.into_inner();
-                let result = timeout(result_timeout + extension, responses.message()).await;
+                let result = timeout(hedge_delay + extension, responses.message()).await;
                 Ok::<_, Status>((index, result, responses))
             };
             let (index, result, responses) = tokio::select! {
                 // A node that is only slow answers before its successor, which starts over.
                 Some(response) = late_responses.next() => return decode_outcome(response).await,
-                result = attempt => result?,
+                result = attempt => match result {
+                    Ok(accepted) => accepted,
+                    Err(status) => break status,
+                },
             };
             let has_timed_out = result.is_err();
             let status = match result {
@@ -233,6 +245,7 @@ impl NodeCaller {
             let status = targets[index].describe_failure(&status);
             targets.drain(..=index);
             if has_timed_out {
+                remaining_timeout += result_timeout - hedge_delay;
                 late_responses.push(responses.take(1).filter_map(|result| ready(result.ok())));
             } else {
                 // The other log nodes may have lost the store too, and not know it yet.
@@ -241,10 +254,26 @@ impl NodeCaller {
                 });
             }
             if is_refusal(&status) || targets.is_empty() {
-                return Err(status);
+                break status;
             }
+        };
+        if !is_refusal(&status)
+            && let Ok(Some(response)) = timeout(remaining_timeout, late_responses.next()).await
+        {
+            return decode_outcome(response).await;
         }
+        Err(status)
     }
+}
+
+/// Returns whether `proposal` registers, excludes or admits a node, for which appends may wait.
+fn is_urgent(proposal: &Proposal) -> bool {
+    proposal.changes.iter().any(|change| {
+        matches!(
+            change,
+            Change::RegisterNode(_) | Change::ChangeAdmission { .. }
+        )
+    })
 }
 
 async fn decode_outcome(response: ChangeCatalogResponse) -> Result<CommitOutcome, Status> {
@@ -266,4 +295,88 @@ pub(super) async fn decode_node_batch(encoded: Bytes) -> Result<Batch, Status> {
     })
     .await;
     result.map_err(|error| Status::unavailable(error.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::stream::{BoxStream, once};
+    use tonic::{Request, Response, Streaming};
+    use walbroker_core::{Generation, NodeId};
+    use walbroker_proto::Routes;
+    use walbroker_proto::v1::ChainUpdate;
+    use walbroker_proto::v1::catalog_relay_server::{CatalogRelay, CatalogRelayServer};
+
+    use super::*;
+
+    /// Accepts each proposal, and answers with `version` after `delay`.
+    struct MockCommitter {
+        version: u64,
+        delay: Duration,
+    }
+
+    #[tonic::async_trait]
+    impl CatalogRelay for MockCommitter {
+        type RelayChainStream = BoxStream<'static, Result<ChainUpdate, Status>>;
+        type ProposeChangeStream = BoxStream<'static, Result<ChangeCatalogResponse, Status>>;
+
+        async fn relay_chain(
+            &self,
+            _: Request<Streaming<ChainUpdate>>,
+        ) -> Result<Response<Self::RelayChainStream>, Status> {
+            Err(Status::unimplemented("the mock has no chain"))
+        }
+
+        async fn propose_change(
+            &self,
+            _: Request<ProposeChangeRequest>,
+        ) -> Result<Response<Self::ProposeChangeStream>, Status> {
+            let Self { version, delay } = *self;
+            let response = async move {
+                sleep(delay).await;
+                Ok(ChangeCatalogResponse {
+                    version,
+                    ..Default::default()
+                })
+            };
+            Ok(Response::new(once(response).boxed()))
+        }
+    }
+
+    /// Returns the index of the committer whose result `send_proposal` returns for `changes`.
+    async fn propose_changes(changes: Vec<Change>, delays: [Duration; 2]) -> u64 {
+        let mut targets = Vec::new();
+        for (version, delay) in (0..).zip(delays) {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            targets.push(Target {
+                address: listener.local_addr().unwrap().to_string(),
+                identity: None,
+            });
+            let service = CatalogRelayServer::new(MockCommitter { version, delay });
+            let (routes, shutdown) = (
+                Routes::default().add_service(service),
+                std::future::pending(),
+            );
+            tokio::spawn(async {
+                Transport::default()
+                    .serve_routes(listener, routes, shutdown)
+                    .await
+            });
+        }
+        let caller = NodeCaller::new(Transport::default());
+        let proposal = Proposal {
+            changes,
+            ..Proposal::default()
+        };
+        let result_timeout = Duration::from_secs(3600);
+        let outcome =
+            caller.send_proposal(&targets, (1.into(), "store"), &proposal, result_timeout);
+        outcome.await.unwrap().get_version().0
+    }
+
+    #[tokio::test]
+    async fn exclusion_goes_to_the_next_committer_before_the_result_timeout() {
+        let exclusions = Change::build_exclusions(vec![(NodeId(1), Generation(1))], 0);
+        let delays = [Duration::from_secs(60), 2 * URGENT_HEDGE_DELAY];
+        assert_eq!(propose_changes(exclusions, delays).await, 1);
+    }
 }

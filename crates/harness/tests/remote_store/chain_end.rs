@@ -1,5 +1,7 @@
 //! What a process does when the store's chain seems to end early.
 
+use std::time::Duration;
+
 use walbroker_core::SegmentIndex;
 use walbroker_harness::faults::disk::{restore_directory, snapshot_directory};
 use walbroker_harness::store_service::{FaultRule, RequestMethod, StoreFault};
@@ -45,6 +47,30 @@ async fn catalog_is_loaded_and_refreshed_while_listings_fail() {
         reader.refresh_catalog().await.unwrap().get_timeline_count(),
         1
     );
+}
+
+#[tokio::test]
+async fn refresh_completes_although_a_batch_is_committed_during_each_listing() {
+    let fixture = Fixture::new();
+    let author = create_cluster(&fixture.open_store("author")).await;
+    let reader = open_client(&fixture.open_store("reader"), CatalogScope::All).await;
+    fixture.service.add_fault(FaultRule {
+        callers: vec!["reader".to_owned()],
+        methods: vec![RequestMethod::List],
+        ..FaultRule::new(StoreFault::Latency(Duration::from_secs(1)))
+    });
+    let commits = async {
+        for id in 0.. {
+            let requests = build_requests(id..id + 1);
+            author.create_timelines(&requests).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let refresh = tokio::time::timeout(Duration::from_secs(60), reader.refresh_catalog());
+    tokio::select! {
+        () = commits => unreachable!("the commits never end"),
+        result = refresh => result.expect("the refresh has timed out").unwrap(),
+    };
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use backon::{ConstantBuilder, Retryable};
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::PutOptions;
 use walbroker_core::catalog::chain::{BatchRead, CommitInputs, ReadEnd, StoredBatch};
@@ -204,18 +205,23 @@ impl RemoteStore {
         &self,
         read: BatchRead,
     ) -> Result<(Vec<StoredBatch>, ReadEnd), StoreError> {
-        if let Some(position) = read.predecessor {
-            match self.check_catalog_position(position).await {
-                Err(StoreError::WrongStore { .. }) => return Ok((Vec::new(), ReadEnd::Diverged)),
-                result => result?,
-            }
-        }
+        let base_version = CatalogVersion(read.versions.start - 1);
+        let check = (read.predecessor).map(|position| self.check_catalog_position(position));
+        // The listing precedes the GETs, so that a new commit cannot make it contradict their 404.
+        let listing = (read.needs_confirmed_end).then(|| self.list_batches_after(base_version));
+        let (check, listing) = tokio::join!(OptionFuture::from(check), OptionFuture::from(listing));
+        match check.transpose() {
+            Err(StoreError::WrongStore { .. }) => return Ok((Vec::new(), ReadEnd::Diverged)),
+            result => result?,
+        };
         let (mut batches, end) = self
             .read_batch_range(read.versions.clone(), read.max_bytes)
             .await?;
-        if read.needs_confirmed_end && end == ReadEnd::Absent {
-            let version = CatalogVersion(read.versions.start + batches.len() as u64 - 1);
-            let listed_keys = self.list_batches_after(version).await?;
+        if let Some(listing) = listing
+            && end == ReadEnd::Absent
+        {
+            let version = CatalogVersion(base_version.0 + batches.len() as u64);
+            let listed_keys = listing?;
             if let Some(batch) = self
                 .find_denied_batch(version.next(), listed_keys.as_deref())
                 .await?

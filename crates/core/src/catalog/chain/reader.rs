@@ -20,6 +20,8 @@ const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(25);
 const REQUIRED_ABSENCE_COUNT: u32 = 2;
 const MIN_CONFIRMATION_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_PARALLEL_READS: u64 = 64;
+/// Exceeds the number of commits that complete during one read.
+const READ_AHEAD_COUNT: u64 = 3;
 /// A poll leaves a larger batch to the relay, for as long as the store would take to serve it to
 /// the whole fleet at [`STORE_BYTES_PER_SECOND`].
 const MAX_POLLED_BYTES: u64 = 256 << 10;
@@ -66,7 +68,7 @@ struct Confirmation {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum ReadPurpose {
-    /// It ends at the announced version.
+    /// It ends at the announced version, unless a confirmation needs the end of the chain.
     Announcement,
     /// It continues to the end of the chain.
     Poll,
@@ -159,6 +161,11 @@ impl StoreReader {
         duration * (512 + hash as u32 % 1024) / 1024
     }
 
+    /// Returns whether a confirmation waits for a read that ends with [`ReadEnd::Absent`].
+    fn needs_chain_end(&self) -> bool {
+        (self.confirmations.iter()).any(|confirmation| confirmation.deadline.is_none())
+    }
+
     /// Returns when the next read is due, unless one is in flight.
     pub(super) fn find_read_time(&self, log: &ChainLog, has_source: bool) -> Option<Instant> {
         if self.in_flight.is_some() {
@@ -174,11 +181,7 @@ impl StoreReader {
         }
         let delay = if self.found_count > 0 {
             Duration::ZERO
-        } else if self
-            .confirmations
-            .iter()
-            .any(|confirmation| confirmation.deadline.is_none())
-        {
+        } else if self.needs_chain_end() {
             MIN_CONFIRMATION_INTERVAL
         } else if self.needs_refresh {
             MIN_REFRESH_INTERVAL
@@ -200,10 +203,15 @@ impl StoreReader {
             return;
         }
         let last_version = log.get_last_version();
-        let (purpose, count) = match self.announced_version.0.saturating_sub(last_version.0) {
+        let (purpose, mut count) = match self.announced_version.0.saturating_sub(last_version.0) {
             0 => (ReadPurpose::Poll, self.found_count.saturating_pow(2)),
             count => (ReadPurpose::Announcement, count),
         };
+        // While commits continue, a read that stops at the last known version never finds the end.
+        let is_growing = count > 0 || log.get_pending_time().is_some();
+        if is_growing && self.needs_chain_end() {
+            count = count.saturating_add(READ_AHEAD_COUNT);
+        }
         let is_limited = purpose == ReadPurpose::Poll
             && has_source
             && self.get_deferred_version() <= last_version;

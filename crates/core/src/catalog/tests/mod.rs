@@ -1,4 +1,5 @@
 mod changes;
+mod confirmations;
 mod placement;
 mod scopes;
 mod sharing;
