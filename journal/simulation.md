@@ -113,6 +113,9 @@ The first fix for 355069 left a narrower race: the late heartbeat could arrive a
 now carry the sender's incarnation, and a draining flag counts only for the newest one. Its test had one schedule, which
 later shifted until it passed without the fix. It now runs 176, of which 23 fail without the fix.
 
+In seed 4296877960 the identity check was wrong. The replaced machine had an empty disk, and no request of it had been granted, so it
+never held the id. The check lets such a disk take the id only as `Damaged`, and only while the successor is silent.
+
 ## Regression seeds
 
 By 0.3.0 the tests ran 48 seeds that had once failed. Their schedules had shifted many times, and nothing showed whether they still

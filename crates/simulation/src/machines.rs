@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use walbroker_core::admission::{ProbeResult, ProbeResults};
+use walbroker_core::log_node::DiskVerification;
 use walbroker_core::{Generation, NodeId};
 
 use crate::disk::Disk;
@@ -14,6 +15,8 @@ use crate::{DiskLoss, Fault, SEGMENT_BYTES, Shutdown, Simulation, WRITERS};
 pub struct ReplacedMachine {
     node: NodeId,
     disk: Box<Disk>,
+    /// Its disk is empty, and the catalog has granted none of its requests.
+    is_unregistered: bool,
 }
 
 impl World {
@@ -39,23 +42,27 @@ impl Simulation {
         if !std::mem::take(&mut disk.unsynced_batch).is_empty() {
             disk.marker = None;
         }
-        // An empty disk whose first request was never committed has not held the id.
-        if disk.generation == Generation(0)
-            && (disk.history.requests.iter()).all(|request| request.1 > spec.generation)
-        {
-            disk.history.requests.clear();
-        }
         disk.address = Some(spec.address);
         self.world.get_disk_mut(node).address =
             Some(format!("node-{node}:{}", spec.generation.next()));
         self.start_node(node);
-        Some(ReplacedMachine { node, disk })
+        let is_unregistered = disk.generation == Generation(0)
+            && (disk.history.requests.iter()).all(|request| request.1 > spec.generation);
+        Some(ReplacedMachine {
+            node,
+            disk,
+            is_unregistered,
+        })
     }
 
     /// Starts the log node of `machine` with the current catalog, and panics if it would take the
     /// id from its successor.
     pub fn restart_replaced_machine(&mut self, machine: &ReplacedMachine, has_rebooted: bool) {
-        let ReplacedMachine { node, mut disk } = machine.clone();
+        let ReplacedMachine {
+            node,
+            mut disk,
+            is_unregistered,
+        } = machine.clone();
         // An empty disk is a replacement in its turn.
         if disk.history.requests.is_empty() {
             return;
@@ -67,8 +74,14 @@ impl Simulation {
             registered: self.probe_node(node),
         };
         let catalog = &self.world.catalog;
+        let is_admitted =
+            request.is_registered(catalog) || request.plan_commit(catalog, probes).is_ok();
+        // A disk that has never had the id equals a replacement whose first request was refused.
+        let is_replacement = is_unregistered
+            && probes.registered == ProbeResult::Silent
+            && request.disk.verification == DiskVerification::Damaged;
         assert!(
-            !request.is_registered(catalog) && request.plan_commit(catalog, probes).is_err(),
+            !is_admitted || is_replacement,
             "identity: a replaced machine takes the id of node {node} back"
         );
         self.world
@@ -80,7 +93,7 @@ impl Simulation {
     /// the writers append. With its marker and its cached catalog, it serves until it learns of the
     /// successor's generation.
     pub fn run_replaced_machine(&mut self, machine: ReplacedMachine, duration: Duration) {
-        let ReplacedMachine { node, disk } = machine;
+        let ReplacedMachine { node, disk, .. } = machine;
         if !self
             .world
             .build_registration(node, &disk)
@@ -127,6 +140,26 @@ impl Simulation {
         match self.hosts[&node].process {
             Some(_) if !is_silent => ProbeResult::Node(node),
             _ => ProbeResult::Silent,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{LOG_NODES, StartupStep};
+
+    #[test]
+    fn machine_is_replaced_after_each_step_of_its_first_start() {
+        for step in StartupStep::ALL {
+            let (mut simulation, node) = (Simulation::new(Default::default()), LOG_NODES[0]);
+            assert!(simulation.lose_disk(node, DiskLoss::Wipe));
+            simulation.interrupt_start(node, step);
+            let machine = simulation.replace_machine(node).unwrap();
+            assert_eq!(machine.is_unregistered, step == StartupStep::SaveRequest);
+            simulation.restart_replaced_machine(&machine, true);
+            simulation.stop_node(node, Shutdown::Crash);
+            simulation.restart_replaced_machine(&machine, true);
         }
     }
 }
