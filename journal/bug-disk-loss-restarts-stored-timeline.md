@@ -9,3 +9,6 @@
 - **What remains.** A timeline without a stored segment restarts empty: tail objects are not searched. A replica of 0.4.0 verifies itself without the check.
   Beside `log_lost`, the nodes report `upload_late` for the segments that they lack.
 - **Test.** `loss_of_every_disk_stops_only_the_timelines_with_stored_segments`.
+- **Known issue.** `known_issue_loss_of_every_disk_restarts_a_timeline_without_a_stored_segment` shows the remainder end to end: after 100 committed bytes
+  and the loss, all replicas become verified without an alarm, and an append commits at LSN 0. No fix was attempted. Without any object, such a timeline
+  equals one that was never written. A search of tail objects would cover those that were offloaded.

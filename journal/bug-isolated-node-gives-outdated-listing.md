@@ -12,3 +12,6 @@
 A client that reaches only cut-off nodes still gets their catalog: it cannot tell that from an outage of the store and the other nodes.
 
 **Test.** `listing_has_the_version_of_other_nodes_even_during_a_store_outage` end to end.
+
+**Known issue.** `known_issue_listing_from_isolated_nodes_is_outdated_without_a_warning` shows the remainder end to end, with the other nodes stopped:
+`timeline list` succeeds without the timeline, and prints no warning. No fix was attempted. The client could warn, because the node reports its failed store read.

@@ -32,3 +32,5 @@ and 7 of 18 reboots took over 5 s. Refused changes, the first suspect, do cause 
 
 **Tests.** In the order of the causes: `confirmation_completes_although_a_batch_is_committed_during_each_read`,
 `refresh_completes_although_a_batch_is_committed_during_each_listing`, `exclusion_goes_to_the_next_committer_before_the_result_timeout`.
+
+The unfair races are a [known issue](bug-busy-committer-starves-another.md).

@@ -12,3 +12,7 @@
 If both chains have changed one consumer, the higher version wins, which need not be the later change.
 
 **Test.** `consumer_changes_of_both_chains_survive_whichever_is_longer` in `core`.
+
+**Known issue.** `known_issue_recovery_reverts_node_and_shard_changes_of_the_shorter_chain` in `core` shows the remainder, which was found by reading
+`plan_recovery`: a drain, a shard assignment and a declared disk loss survive on the longer chain, and are reverted on the shorter one, whether that is
+the restored or the lost one. It was not run on processes, and no fix was attempted. These entries have no version of their own.

@@ -109,6 +109,20 @@ fn corrupt_byte(path: &Path, offset: u64) {
     }
 }
 
+/// Restarts the cluster on empty disks, as the manual describes.
+async fn replace_all_disks(cluster: &mut TestCluster) {
+    // A broker would remember the commit.
+    for node in cluster.iter_nodes_mut() {
+        node.kill_process().unwrap();
+    }
+    for name in NODES.map(NodeName::LogNode) {
+        cluster.get_node_mut(name).wipe_disk().unwrap();
+    }
+    let first_node = cluster.get_node_mut(NodeName::LogNode(NODES[0]));
+    first_node.arguments.push("--replace-generation=1".into());
+    cluster.start_nodes().await.unwrap();
+}
+
 #[tokio::test]
 async fn loss_of_every_disk_stops_only_the_timelines_with_stored_segments() {
     let mut cluster = create_cluster().await;
@@ -122,16 +136,7 @@ async fn loss_of_every_disk_stops_only_the_timelines_with_stored_segments() {
         state.is_ok_and(|state| state.progress.uploaded_lsn == end_lsn)
     })
     .await;
-    // A broker would remember the commit.
-    for node in cluster.iter_nodes_mut() {
-        node.kill_process().unwrap();
-    }
-    for name in NODES.map(NodeName::LogNode) {
-        cluster.get_node_mut(name).wipe_disk().unwrap();
-    }
-    let first_node = cluster.get_node_mut(NodeName::LogNode(NODES[0]));
-    first_node.arguments.push("--replace-generation=1".into());
-    cluster.start_nodes().await.unwrap();
+    replace_all_disks(&mut cluster).await;
     let mut witnessed_lsn = Lsn(0);
     for node in NODES {
         wait_until("the replica reports the lost log", async || {
@@ -150,6 +155,34 @@ async fn loss_of_every_disk_stops_only_the_timelines_with_stored_segments() {
     assert_eq!(witnessed_lsn, end_lsn);
     let writer = client.open_writer(empty).await.unwrap();
     assert_eq!(writer.append("record").await.unwrap(), Lsn(6));
+}
+
+#[tokio::test]
+async fn known_issue_loss_of_every_disk_restarts_a_timeline_without_a_stored_segment() {
+    let mut cluster = create_cluster().await;
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    let timeline = create_log(&client, ConsumerSpec::NONE, 16 << 10, 100).await;
+    replace_all_disks(&mut cluster).await;
+    let mut has_alarm = false;
+    for node in NODES {
+        wait_until("the replica is verified or has an alarm", async || {
+            let state = client.get_reader().get_replica_state(node, timeline).await;
+            state.is_ok_and(|state| {
+                has_alarm |= state.alarm.is_some();
+                has_alarm || state.progress.is_verified
+            })
+        })
+        .await;
+    }
+    let shows = !has_alarm && {
+        let writer = client.open_writer(timeline).await.unwrap();
+        writer.append("record").await.unwrap() == Lsn(6)
+    };
+    assert!(
+        shows,
+        "known issue no longer shows: the timeline does not restart at LSN 0 without an alarm; remove it from the README and invert this test"
+    );
 }
 
 #[tokio::test]

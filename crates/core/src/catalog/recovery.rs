@@ -121,7 +121,9 @@ impl Catalog {
 #[cfg(test)]
 mod tests {
     use crate::catalog::tests::{PAGE_SERVER, build_catalog, create_timelines};
-    use crate::catalog::{Catalog, Change, ConsumerSpec, NodeState, TimelineRequest};
+    use crate::catalog::{
+        AdmissionChange, Catalog, Change, ConsumerSpec, NodeState, TimelineRequest,
+    };
     use crate::{NodeId, ShardId};
 
     fn recover_from(recovered: &mut Catalog, known: &Catalog) {
@@ -218,6 +220,52 @@ mod tests {
                 assert!(recovered.get_consumer_version(timeline).is_some());
             }
             assert!(recovered.plan_recovery(&lost).is_empty());
+        }
+    }
+
+    #[test]
+    fn known_issue_recovery_reverts_node_and_shard_changes_of_the_shorter_chain() {
+        let mut backup = build_catalog(6, 3, 2, 1);
+        let (drained_node, lost_node) = (NodeId(0), NodeId(1));
+        let build_drain = |node| Change::SetNodeState {
+            node,
+            state: NodeState::Draining,
+        };
+        backup.apply_changes([build_drain(lost_node)]).unwrap();
+        let generation = backup.get_quorum_generation(lost_node);
+        let (shard, owner) = (ShardId(0), NodeId(PAGE_SERVER.0 + 1));
+        let changes = [
+            build_drain(drained_node),
+            Change::AssignShard { shard, owner },
+            Change::ChangeAdmission {
+                node: lost_node,
+                change: AdmissionChange::DeclareDiskLost { generation },
+            },
+        ];
+        let find_surviving_changes = |changed_index: usize, longer_index: usize| {
+            let mut chains = [backup.clone(), backup.clone()];
+            chains[changed_index]
+                .apply_changes(changes.clone())
+                .unwrap();
+            for id in 2..4 {
+                let request = TimelineRequest::new(id.into());
+                create_timelines(&mut chains[longer_index], &[request]).unwrap();
+            }
+            let [mut recovered, lost] = chains;
+            recover_from(&mut recovered, &lost);
+            [
+                recovered.get_node(drained_node).unwrap().state == NodeState::Draining,
+                recovered.get_shard(shard).unwrap().owner == owner,
+                recovered.is_disk_declared_lost(lost_node),
+            ]
+        };
+        for index in [0, 1] {
+            assert_eq!(find_surviving_changes(index, index), [true; 3]);
+            let survivors = find_surviving_changes(index, 1 - index);
+            assert!(
+                survivors == [false; 3],
+                "known issue no longer shows: a change of the shorter chain {index} survives ({survivors:?}); remove it from the README and invert this test"
+            );
         }
     }
 }

@@ -6,6 +6,7 @@
 
 mod checker;
 mod faults;
+mod races;
 mod redirections;
 mod store;
 mod world;

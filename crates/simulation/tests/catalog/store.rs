@@ -56,6 +56,11 @@ impl World {
                 ChainAction::Create(batch) => {
                     let batch = store_batch(batch, world.rng.random_bool(0.1));
                     let winner = (!has_failed).then(|| world.create_batch(store, batch.clone()));
+                    // The loser of a race reads the winner's batch in another round trip.
+                    let has_lost =
+                        (winner.as_ref()).is_some_and(|it| it.batch.id != batch.batch.id);
+                    let latency = world.store_latency.filter(|_| has_lost);
+                    let delay = delay + 2 * latency.unwrap_or_default();
                     if has_failed && world.rng.random_bool(0.7) {
                         // Without a delay, only the reply is lost.
                         let delay = world.draw_duration(3000) * world.rng.random_range(0..2);
@@ -75,7 +80,7 @@ impl World {
 
     fn draw_store_latency(&mut self) -> Duration {
         let max_millis = if self.draw_fault() { 1000 } else { 25 };
-        self.draw_duration(max_millis)
+        (self.store_latency).unwrap_or_else(|| self.draw_duration(max_millis))
     }
 
     fn create_batch(&mut self, store: usize, stored: StoredBatch) -> StoredBatch {

@@ -53,6 +53,8 @@ pub(crate) struct World {
     /// Those whose last 404 was false.
     pub(crate) misinformed_processes: BTreeSet<ProcessId>,
     pub(crate) fault_probability: f64,
+    /// The latency in each direction. `None` draws one per request.
+    pub(crate) store_latency: Option<Duration>,
     pub(crate) checker: Checker,
     pub(crate) paths: BTreeSet<&'static str>,
     links: BTreeMap<LinkId, Link>,
@@ -69,6 +71,7 @@ impl World {
             stores: Default::default(),
             misinformed_processes: BTreeSet::new(),
             fault_probability: 0.0,
+            store_latency: None,
             checker: Checker::default(),
             paths: BTreeSet::new(),
             links: BTreeMap::new(),

@@ -300,3 +300,61 @@ fn known_issue_catch_up_over_offloaded_bytes_needs_the_store() {
         "known issue no longer shows: a replica catches up over offloaded bytes without the store; remove it from the README and invert this test"
     );
 }
+
+#[test]
+fn known_issue_detached_segments_fill_the_disk_budget_during_a_store_outage() {
+    let is_other_timeline_blocked = |is_partitioned: bool| {
+        let mut simulation = start_small_disks(32 * SEGMENT_BYTES);
+        let timelines = [(); 10].map(|()| simulation.create_timeline(MEMBERS, Lsn(0)));
+        let open_timelines = |simulation: &mut Simulation, writer| {
+            for timeline in timelines {
+                simulation.open_timeline(writer, timeline);
+            }
+            simulation.run_seconds(5);
+        };
+        let append_segments = |simulation: &mut Simulation, writer, segment_count| {
+            for timeline in timelines {
+                simulation.append_bytes(writer, timeline, segment_count * SEGMENT_BYTES);
+            }
+            simulation.run_seconds(60);
+        };
+        open_timelines(&mut simulation, WRITER);
+        let cuts = Vec::from_iter(
+            (LOG_NODES.into_iter().chain(BROKERS).chain(PAGE_SERVERS))
+                .filter(|&node| is_partitioned && node != ABSENT_NODE)
+                .flat_map(|node| [(node, ABSENT_NODE), (ABSENT_NODE, node)])
+                .map(|(from, to)| Fault::Cut { from, to }),
+        );
+        cuts.iter().for_each(|&cut| simulation.add_fault(cut));
+        append_segments(&mut simulation, WRITER, 2);
+        simulation.stop_node(ABSENT_NODE, Shutdown::Crash);
+        cuts.iter().for_each(|&cut| simulation.remove_fault(cut));
+        // Its commits remove the first term from the peers' histories.
+        open_timelines(&mut simulation, RIVAL_WRITER);
+        append_segments(&mut simulation, RIVAL_WRITER, 1);
+
+        let refusals = LOG_NODES.map(|node| Fault::Store(node, StoreFault::Refusal));
+        refusals.iter().for_each(|&it| simulation.add_fault(it));
+        simulation.start_node(ABSENT_NODE);
+        simulation.run_seconds(20);
+        simulation.stop_node(MEMBERS[1], Shutdown::Crash);
+        for _ in 0..10 {
+            simulation.append_bytes(WRITER, TIMELINE, SEGMENT_BYTES);
+            simulation.run_seconds(1);
+        }
+        let is_committed = |it: &Simulation| it.get_committed_lsn(TIMELINE).0 == 10 * SEGMENT_BYTES;
+        let is_blocked = !simulation.run_until(Duration::from_secs(30), is_committed);
+        if is_blocked {
+            assert!(simulation.get_committed_lsn(TIMELINE) > Lsn(0));
+            assert!(simulation.has_detached_segment(ABSENT_NODE, timelines[0], SegmentIndex(0)));
+        }
+        refusals.iter().for_each(|&it| simulation.remove_fault(it));
+        simulation.wait_until(60, is_committed);
+        is_blocked
+    };
+    assert!(!is_other_timeline_blocked(false));
+    assert!(
+        is_other_timeline_blocked(true),
+        "known issue no longer shows: detached segments block no commit of another timeline; remove it from the README and invert this test"
+    );
+}

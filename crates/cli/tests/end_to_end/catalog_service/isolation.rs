@@ -3,7 +3,7 @@
 use walbroker_core::catalog::ConsumerSpec;
 
 use super::*;
-use crate::support::TIMEOUT;
+use crate::support::{TIMEOUT, build_command, collect_output};
 
 /// Neither is a committer.
 const ISOLATED_NODES: [NodeName; 2] = [NodeName::LogNode(NodeId(4)), NodeName::LogNode(NodeId(5))];
@@ -75,4 +75,25 @@ async fn listing_has_the_version_of_other_nodes_even_during_a_store_outage() {
         assert!(has_timeline(&client, timeline));
         fixture.store.add_fault(FaultRule::new(StoreFault::Refusal));
     }
+}
+
+#[tokio::test]
+async fn known_issue_listing_from_isolated_nodes_is_outdated_without_a_warning() {
+    let (mut fixture, _) = start_isolated_nodes().await;
+    let timeline = create_timeline(&fixture).await;
+    // To the client, these nodes are unreachable as in a partition.
+    for name in [1, 2, 3].map(|id| NodeName::LogNode(NodeId(id))) {
+        fixture.cluster.get_node_mut(name).kill_process().unwrap();
+    }
+    let address = (fixture.cluster.get_node(ISOLATED_NODES[0]).address).to_string();
+    let arguments = ["timeline", "list", "--nodes", &address];
+    let command = build_command(fixture.cluster.get_directory(), &arguments);
+    let output = collect_output(command, b"").await;
+    let shows = output.status.success()
+        && output.stderr.is_empty()
+        && !String::from_utf8_lossy(&output.stdout).contains(&timeline.to_string());
+    assert!(
+        shows,
+        "known issue no longer shows: the listing is current, fails or warns ({output:?}); remove it from the README and invert this test"
+    );
 }
