@@ -28,8 +28,8 @@ const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration:
 /// How long the reader waits beyond its timeout for the server's error, which names the cause.
 const RESPONSE_MARGIN: Duration = Duration::from_millis(100);
 
-/// Together they carry as many reads as a server holds.
-const MAX_CHANNELS_PER_SERVER: usize = 4;
+/// Together they carry fewer reads than a server allows a tenant, which leaves some to other readers.
+const MAX_CHANNELS_PER_SERVER: usize = 3;
 
 /// One call of [`PageReader::get_page`].
 struct Read {
@@ -412,6 +412,17 @@ mod tests {
 
     fn create_reader() -> PageReader {
         PageReader::new(Transport::default(), watch::channel(Arc::default()).1)
+    }
+
+    #[tokio::test]
+    async fn full_channels_leave_reads_to_other_clients_of_the_tenant() {
+        let (reader, address) = (create_reader(), "127.0.0.1:1".to_owned());
+        let route = Route {
+            node: NodeId(1),
+            address,
+        };
+        let _channels = Vec::from_iter((0..20_000).map(|_| reader.get_channel(&route).unwrap()));
+        assert_eq!(reader.channels.lock()[&route].len(), 3);
     }
 
     /// Reads a page that neither of two servers has cached, and returns how many of them fetch it.

@@ -9,8 +9,9 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 use tonic::{Request, Response, Status};
+use walbroker_core::catalog::Catalog;
 use walbroker_core::page::CheckpointView;
-use walbroker_core::{Lsn, ShardId, TenantId};
+use walbroker_core::{Lsn, ShardId, TenantId, TimelineId};
 use walbroker_proto::v1::pages_server::Pages;
 use walbroker_proto::{Identity, v1};
 use walbroker_remote_store::StoreError;
@@ -86,6 +87,27 @@ impl PageService {
         })
     }
 
+    /// Waits until the catalog has `timeline` or is the latest. Another tenant's timeline counts as
+    /// absent, so that neither the delay nor an error reveals it.
+    async fn look_up_timeline(
+        &self,
+        timeline: TimelineId,
+        tenant: Option<TenantId>,
+    ) -> Result<(), StoreError> {
+        let is_visible = |catalog: &Arc<Catalog>| {
+            (catalog.get_timeline(timeline))
+                .is_some_and(|spec| tenant.is_none_or(|it| it == spec.tenant))
+        };
+        if is_visible(&self.shared.catalog.get_catalog()) {
+            return Ok(());
+        }
+        let mut updates = self.shared.catalog.subscribe();
+        tokio::select! {
+            result = Box::pin(self.shared.catalog.refresh_catalog()) => result.map(drop),
+            true = async { updates.wait_for(is_visible).await.is_ok() } => Ok(()),
+        }
+    }
+
     async fn read_page(
         &self,
         request: Request<v1::GetPageRequest>,
@@ -123,17 +145,11 @@ impl PageService {
         };
         let start_time = Instant::now();
         let (min_lsn, deadline) = (Lsn(request.min_lsn), start_time + timeout);
-        let catalog = &self.shared.catalog;
-        if catalog.get_catalog().get_timeline(page.timeline).is_none() {
-            let message = "the timeline is unknown, and the catalog was not refreshed in time";
-            timeout_at(
-                deadline,
-                Box::pin(catalog.look_up_timelines(&[page.timeline])),
-            )
+        let message = "the timeline is unknown, and the catalog was not refreshed in time";
+        timeout_at(deadline, self.look_up_timeline(page.timeline, tenant))
             .await
             .map_err(|_| Status::deadline_exceeded(message))?
             .map_err(|error| Status::unavailable(error.to_string()))?;
-        }
         let snapshot = self
             .send_command(|reply| {
                 Command::ReadPage(PageRead {

@@ -56,8 +56,10 @@ async fn find_duplicate_name(
 ) -> Result<Option<String>, PostgresError> {
     let mut session = Connection::open_session(settings, database).await?;
     let setting = session.query_row("SHOW synchronous_standby_names").await?;
+    // A base backup has two connections. The state is null for a role without `pg_read_all_stats`.
     let query = "SELECT string_agg(name, chr(10)) FROM (SELECT lower(application_name) AS name \
-                 FROM pg_catalog.pg_stat_replication GROUP BY 1 HAVING count(*) > 1) AS duplicates";
+                 FROM pg_catalog.pg_stat_replication WHERE state IS DISTINCT FROM 'backup' \
+                 GROUP BY 1 HAVING count(*) > 1) AS duplicates";
     let duplicates = session.query_row(query).await?.concat();
     let (_, names) = parse_setting(&setting.concat());
     Ok(names.into_iter().find(|name| {

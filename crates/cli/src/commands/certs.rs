@@ -69,6 +69,7 @@ pub(crate) fn run_command(Command::Create(arguments): Command) -> anyhow::Result
         true => identities.clone(),
         false => BTreeSet::new(),
     };
+    let has_ids = !identities.is_empty();
     identities.extend(implicit_identities);
 
     let directory = &arguments.output_directory;
@@ -79,8 +80,8 @@ pub(crate) fn run_command(Command::Create(arguments): Command) -> anyhow::Result
     {
         // A rotation starts with a new authority that signs nothing yet.
         ensure!(
-            !arguments.renew && identities.is_subset(&issued_identities),
-            "{} has no authority/cert.pem, and no node trusts a new authority; put the cluster's `authority` directory there",
+            !arguments.renew && !has_ids && identities.is_subset(&issued_identities),
+            "{} has no authority/cert.pem, and no node trusts a new authority; put the cluster's `authority` directory there, or name no ids to start a rotation",
             directory.display()
         );
         eprintln!("warning: creating a new authority, which no existing ca.pem lists");

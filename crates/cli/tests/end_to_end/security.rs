@@ -677,10 +677,10 @@ async fn certificate_is_not_issued_without_the_authority_of_its_directory() {
     let read_files =
         || ["admin/cert.pem", "admin/ca.pem"].map(|it| fs::read(path.join(it)).unwrap());
     expect_failure(build_creation(&["--renew"]), "has no authority/cert.pem").await;
-    expect_success(build_creation(&[]), b"").await;
+    expect_success(build_creation(&["--log-nodes=1"]), b"").await;
     let files = read_files();
     fs::remove_dir_all(path.join("authority")).unwrap();
-    for argument in ["--renew", "--log-nodes=1"] {
+    for argument in ["--renew", "--log-nodes=1", "--log-nodes=2"] {
         expect_failure(build_creation(&[argument]), "has no authority/cert.pem").await;
     }
     assert!(!path.join("authority").exists());

@@ -3,6 +3,7 @@
 use std::process::Stdio;
 
 use walbroker_core::TimelineId;
+use walbroker_harness::cluster::ChildProcess;
 use walbroker_harness::cluster::Signal;
 use walbroker_harness::postgres::LocalPostgres;
 
@@ -364,6 +365,22 @@ async fn failover_refuses_a_server_whose_standbys_share_a_synchronous_name() {
 
     second.stop_server(Signal::INT).await.unwrap();
     let condition = "count(*) = 0 FROM pg_stat_replication WHERE application_name = 'Reporting'";
+    standby.wait_for_condition(condition).await.unwrap();
+    fixture.run_failover(&standby).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn base_backup_with_a_synchronous_name_does_not_block_a_failover() {
+    let mut fixture = Fixture::start().await;
+    let settings = format_upstream_setting(&fixture.primary) + "\n" + REPORTING_SETTING;
+    let mut standby = fixture.start_standby("standby", &settings).await;
+    let mut command = standby.build_command("pg_basebackup");
+    command.args(["--pgdata=backup", "--checkpoint=fast", "--max-rate=32k"]);
+    command.env("PGAPPNAME", "reporting");
+    let log_path = fixture.cluster.get_directory().join("backup.log");
+    let _backup = ChildProcess::spawn(command, &log_path).unwrap();
+    let condition = "count(*) = 2 AND bool_or(state = 'backup') FROM pg_stat_replication WHERE application_name = 'reporting'";
     standby.wait_for_condition(condition).await.unwrap();
     fixture.run_failover(&standby).await;
 }
