@@ -17,3 +17,31 @@ The scenario's bounds (30 ms, and 50 ms for reads) were missed by two runs of 0.
 in the first run of a043d89. The cause of the longer stall is not known.
 
 These runs precede the [acknowledgements between replicas](bug-false-commit-replaces-bytes.md), which cost far more.
+
+## With those acknowledgements
+
+Each pair ran back to back, once. Cells are the stall p99 in ms, the log nodes' cores, and the wait for the host in vCPU seconds.
+
+| Scenario | ec88a20 | 6021e3e | Broken promises |
+|---|---|---|---|
+| `node-removal` | 17; 13.1; 16 | 79; 18.7; 63 | |
+| `reboot-beside-dead-rack` | 139; 14.7; 153 | 864; 18.2; 53 | 6021e3e: 10 late commits. 241 appends failed. |
+| `node-replacement` | 12; 13.4; 21 | 28; 18.8; 9 | |
+| `rolling-restart` | 80; 13.3; 67 | 422; 17.0; 96 | |
+| `rack-restarts` | 42; 13.0; 66 | 317; 17.3; 57 | |
+| `source-loss-broker-down` | 12; 12.1; 9 | 90; 17.6; 74 | |
+| `triple-load` | none; 14.3; 108 | none; 17.0; 77 | Both: 11 million rejected appends. 6021e3e: three failed reads, and an upload after 36 s. The other violations were not kept. |
+| `rack-outage` | 33; 13.2; 18 | 496; 18.3; 80 | |
+| `fleet-growth` | none; 14.4; 19 | none; 19.5; 3 | |
+
+| Scenario | 6021e3e | 92f9bc8 | Late commits |
+|---|---|---|---|
+| `rack-bounce` | 3,228; 15.0; 999 | 1,909; 15.5; 818 | 844 and 0 |
+| `rack-loss` | 326; 17.1; 105 | 2,179; 17.2; 46 | 0 and 1 |
+| `broker-restart` | none; 18.3; 13 | none; 18.4; 7 | |
+| `reboot-beside-dead-rack` | 795; 18.6; 8 | 1,044; 19.0; 15 | 2,161 and 1,502. On 92f9bc8, 4,651 appends failed. |
+| The same with two thirds of the nodes and timelines | 516; 17.0; 25 | 479; 16.8; 47 | 483 and 0. On 92f9bc8, 4,998 appends failed. |
+
+The best `rack-loss` and `rack-bounce` in the manual ran on another machine, shortly before 6021e3e. The generator was saturated in every
+full-size run with late commits, so starvation is the likely cause. That is not proven: no run was profiled, and at two thirds of the size,
+6021e3e had late commits with an unsaturated generator.
