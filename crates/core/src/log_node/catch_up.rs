@@ -118,7 +118,15 @@ impl CatchUp {
     }
 
     pub(super) fn is_fetching_from(&self, peer: NodeId) -> bool {
-        matches!(self.step, Step::Fetching { donor, .. } if donor == peer)
+        self.get_donor() == Some(peer)
+    }
+
+    /// Returns the donor of the fetch in flight.
+    pub(super) fn get_donor(&self) -> Option<NodeId> {
+        match self.step {
+            Step::Fetching { donor, .. } => Some(donor),
+            _ => None,
+        }
     }
 
     /// Makes the next fetch ask `peer` without a delay, because its session has just opened.

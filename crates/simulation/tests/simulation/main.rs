@@ -3,6 +3,7 @@
 mod busy_replicas;
 mod commit_quorum;
 mod comparison;
+mod crash_comparison;
 mod deletion;
 mod disk_pressure;
 mod elections;

@@ -23,9 +23,7 @@ impl Replica {
             return self.stop_catch_up(context);
         }
         match &self.catch_up {
-            Some(catch_up) if catch_up.has_fetch_failed(context) => {
-                self.finish_attempt(context, false)
-            }
+            Some(catch_up) if catch_up.has_fetch_failed(context) => self.fail_fetch(context),
             Some(catch_up) if catch_up.is_deferred() && self.is_deferrable(context) => {}
             Some(catch_up) if !catch_up.is_deferred() && !catch_up.is_retry_due(context.now) => {}
             None if !self.is_log_unsettled(context) && self.is_takeover_postponed(context) => {
@@ -170,6 +168,8 @@ impl Replica {
         let has_advanced = before != get_progress(self);
         if has_advanced {
             self.acknowledge_log(context);
+        } else {
+            self.reschedule_comparison(donor, 0);
         }
         self.complete_reconciliation(context);
         self.advance_takeover(context, donor, &state);
@@ -198,7 +198,7 @@ impl Replica {
             self.handle_peer_state(context, peer, None);
         }
         if refused.tag == RequestTag::Fetch && self.get_fetch_from(peer).is_some() {
-            self.finish_attempt(context, false);
+            self.fail_fetch(context);
         }
     }
 
@@ -402,6 +402,14 @@ impl Replica {
         if catch_up.count_answer(&self.spec.membership, context.node, donor, is_short) {
             self.raise_alarm(context, Alarm::LogLost);
         }
+    }
+
+    /// Ends a fetch that was refused or has timed out.
+    fn fail_fetch(&mut self, context: &mut Context) {
+        if let Some(donor) = self.catch_up.as_ref().and_then(|it| it.get_donor()) {
+            self.reschedule_comparison(donor, self.get_lag_bytes());
+        }
+        self.finish_attempt(context, false);
     }
 
     fn finish_attempt(&mut self, context: &mut Context, has_advanced: bool) {

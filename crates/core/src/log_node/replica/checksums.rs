@@ -59,6 +59,8 @@ pub(super) struct PeerContent {
     diverged_lsn: Lsn,
     /// From the peer's last answer to a fetch.
     commit_lsn: Lsn,
+    /// Fetches from the peer compare nothing while the log ends below this LSN.
+    resume_lsn: Lsn,
     pending: Vec<PendingChecksum>,
 }
 
@@ -266,9 +268,24 @@ impl Replica {
         let may_compare = !self.has_diverged_peer()
             || (self.reconciliation.as_ref()).is_none_or(|it| it.is_complete(&self.acceptor));
         let is_needed = lsn < self.quorum.get_target_lsn() || self.has_uncompared_copy(donor);
-        match is_needed && !is_pending && may_compare {
+        let is_postponed =
+            self.is_verified() && member.is_some_and(|it| end_lsn < it.content.resume_lsn);
+        match is_needed && !is_pending && may_compare && !is_postponed {
             true => lsn,
             false => end_lsn,
+        }
+    }
+
+    /// Postpones the comparison with `donor` until the log has grown by `lag_bytes`, or resumes a
+    /// postponed one. A donor may be unable to read one of the two ranges, which must not block the other.
+    pub(super) fn reschedule_comparison(&mut self, donor: NodeId, lag_bytes: u64) {
+        if self.spec.membership.contains(donor) {
+            let end_lsn = self.acceptor.end_lsn;
+            let content = &mut (self.quorum.get_member_mut(&self.spec.membership, donor)).content;
+            content.resume_lsn = match end_lsn < content.resume_lsn || lag_bytes == 0 {
+                true => Lsn(0),
+                false => end_lsn + lag_bytes,
+            };
         }
     }
 
