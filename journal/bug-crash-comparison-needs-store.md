@@ -6,10 +6,11 @@
 nor fetched 100 later bytes that both peers had on disk. After one peer stopped, nothing committed.
 
 **Cause.** Every fetch started at the first uncompared byte. The donor needed its tail object for the checksum, and refused the whole fetch.
+The tester's case also has a new writer, and still fails for [a second cause](bug-missed-term-fetches-offloaded-bytes.md).
 
 **Fix.** After a fetch is refused or times out, a verified replica first asks that donor for the bytes that it is known to lack. It resumes the comparison
 once it has them, or when such a fetch fails or brings nothing. The state is per donor, because two donors in turn would otherwise each see only one kind of fetch.
-The conditions for a commit are unchanged.
+The conditions for a commit are unchanged. With one writer on real processes, commits stopped in 2 of 2 runs before the fix, and in 0 of 2 after it.
 
 **Cost.** After one failed fetch, the comparison with that donor waits for the catch-up.
 
