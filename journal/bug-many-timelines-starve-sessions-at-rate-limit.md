@@ -1,17 +1,16 @@
-# At a rate limit, a session of many timelines starved the others
+# At a rate limit, a session of many timelines starves the others (open)
 
 **Found by.** A model tester who reviewed the flow control fixes. 0.4.0 fails too.
 
-**Symptom.** At 1 MiB/s, beside one `Client` with 3,000 busy timelines, 3 other writers timed out after at most 512 KiB. After the fix they committed 6,656 to 7,680 KiB
-in 30 s, of an equal share of 7,680.
+**Symptom.** At 1 MiB/s, beside one `Client` with 1,000 busy timelines, 3 or 4 of 7 other writers timed out.
 
-**Cause.** Two rules ignored a timeline's share. A reservation was at least 1 KiB, and each timeline gets one after 3 s, so a thousand took most of the rate.
-A timeline with under 16 KiB uncommitted also went first, however far it was ahead.
+**Cause.** By reading: after 3 s a timeline's lead no longer counts, so many small grants keep the balance below one large reservation. Each also postpones the overdraft.
 
-**Fix.** A reservation has no minimum. A timeline goes first only while it leads its share by less than a second.
+**Attempt, undone.** A reservation lost its minimum of 1 KiB, and a small append went first only while its timeline led its share by less than a second.
+Beside 3,000 busy timelines, 3 other writers then committed 6,656 to 7,680 KiB in 30 s, of an equal share of 7,680. A model tester who reviewed it found two loads that
+work on 0.4.0 and no longer did: `bug-rate-limit-times-out-old-clients.md` and `bug-small-appends-lag-after-a-burst.md`. Programs of 0.4.0 must keep working,
+so both changes were undone, and those 3 writers time out again.
 
-**Cost.** Many limited timelines append in smaller pieces: 256 bytes for 1,000 timelines in one of 8 sessions at 1 MiB/s. Small appends above their timeline's share wait like large ones.
-The session of many timelines now gets only its share, so a client of 0.4.0 can time out where it formerly took the others' bytes. Beside 7 sessions, 865 of its 1,000 appends
-of 12 KB did. None did with this version's client, which waits while an append advances.
+**Next.** An overdraft per session, or a grant of whatever the balance covers, may work.
 
-**Test.** `session_of_many_timelines_shares_a_tenant_limit_with_others`.
+**Test.** `known_issue_session_of_many_timelines_starves_another_at_a_tenant_limit`.

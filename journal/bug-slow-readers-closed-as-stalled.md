@@ -27,7 +27,7 @@ Each slow session still held one response of 1 MiB, so about 16 filled the share
 | 14 at 12 Mbit/s, with the client of 0.4.0 | 11 | 0 |
 | 24 at 6 Mbit/s, with the client of 0.4.0 | 22 | 11 |
 
-**Cost.** In that quarter, a fast reader needs eight times the requests, and its pipelined reads of trimmed log get no read-ahead. A local read of 3 MB beside the 24 slow readers
+**Cost.** In that quarter, a fast reader needs eight times the requests. For trimmed log, see `bug-short-responses-defeat-read-ahead.md`. A local read of 3 MB beside the 24 slow readers
 took about 80 ms instead of 30, on a busy machine.
 
 **Tests.** `short_responses_leave_capacity_beside_many_slow_sessions`, `disk_read_is_shortened_only_in_the_last_quarter_of_a_share`.

@@ -25,7 +25,7 @@ const MAX_UNSENT_BYTES: u64 = 4 << 20;
 const GUARANTEED_SESSION_BYTES: u64 = 256 << 10;
 /// Further reads get this fraction of their account's limit, so that slow sessions leave it capacity.
 const PIPELINING_DIVISOR: u64 = 3;
-/// The limit on a response in the last quarter of an account's share, since each slow session holds one.
+/// The limit on a response near the end of an account's share, since each slow session holds one.
 const SHORT_RESPONSE_BYTES: u64 = 128 << 10;
 
 /// The request that a read answers.
@@ -286,7 +286,12 @@ impl ReadQueue {
             }
             // The limit falls as the usage grows, and they meet at the share.
             let share_bytes = used_bytes.midpoint(limit);
-            let byte_count = match used_bytes >= share_bytes / 4 * 3 {
+            // Store reads are shortened last, because short ones are not adjacent and get no read-ahead.
+            let threshold_bytes = match read.store_owner {
+                Some(_) => share_bytes / 8 * 7,
+                None => share_bytes / 4 * 3,
+            };
+            let byte_count = match used_bytes >= threshold_bytes {
                 true => read.get_cost().min(SHORT_RESPONSE_BYTES),
                 false => read.get_cost(),
             };

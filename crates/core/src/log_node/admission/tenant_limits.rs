@@ -18,6 +18,8 @@ const BURST_DURATION: Duration = Duration::from_secs(1);
 const QUIET_BURST_DURATION: Duration = Duration::from_millis(1400);
 /// A reservation is this fraction of the rate, or twice that for one append, so that timelines alternate.
 const RESERVATION_DIVISOR: u64 = 8;
+/// The least to which many waiting timelines reduce a reservation.
+const MIN_SHARED_RESERVATION_BYTES: u64 = 1 << 10;
 /// Small appends can keep the balance below what a larger one needs. If no timeline that has been refused
 /// for this long is served for this long, one of them may overdraw the bucket.
 const STARVATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -114,13 +116,10 @@ impl TenantBucket {
         self.queue.advance_time(self.queue.get_first());
         let first_time = (self.queue.get_value_mut(timeline)).and_then(|times| times.first);
         let wait_duration = first_time.map_or(Duration::ZERO, |time| now - time);
-        let lead_bytes = self.queue.get_lead(timeline);
-        // Many timelines with few uncommitted bytes each can still exceed their session's share.
-        let is_quiet = uncommitted_bytes < SMALL_APPEND_BYTES && lead_bytes < self.bytes_per_second;
-        let (burst, lead_bytes) = match is_quiet {
+        let (burst, lead_bytes) = match uncommitted_bytes < SMALL_APPEND_BYTES {
             true => (QUIET_BURST_DURATION, 0),
             false if wait_duration >= MAX_LEAD_DELAY => (BURST_DURATION, 0),
-            false => (BURST_DURATION, lead_bytes),
+            false => (BURST_DURATION, self.queue.get_lead(timeline)),
         };
         let lead_bytes = lead_bytes.saturating_mul((self.queue.get_group_count() - 1).max(1));
         let required_bytes = required_bytes + lead_bytes.min(self.bytes_per_second / 2);
@@ -162,8 +161,8 @@ impl TenantBucket {
         first_bytes: u64,
     ) -> u64 {
         let share_bytes = self.queue.compute_share(session, self.bytes_per_second);
-        let min_bytes =
-            (self.bytes_per_second.div_ceil(RESERVATION_DIVISOR)).min(share_bytes.max(1));
+        let min_bytes = (self.bytes_per_second.div_ceil(RESERVATION_DIVISOR))
+            .min(share_bytes.max(MIN_SHARED_RESERVATION_BYTES));
         first_bytes.clamp(min_bytes, 2 * min_bytes)
     }
 

@@ -68,3 +68,35 @@ fn disk_read_is_shortened_only_in_the_last_quarter_of_a_share() {
     });
     assert_eq!(response_bytes, [1 << 20, 128 << 10]);
 }
+
+/// Returns the admitted bytes of a store read of 1 MiB while its account holds `used_bytes`.
+fn admit_store_read(used_bytes: u64) -> u64 {
+    let (mut queue, owner) = (ReadQueue::default(), MemoryOwner::Operator);
+    let reservation = (queue.memory).try_reserve(Account::Responses(owner), used_bytes);
+    assert!(reservation.is_some());
+    let read = PendingRead {
+        timeline: TIMELINE,
+        session: SessionId(0),
+        range: Lsn(0)..Lsn(1 << 20),
+        purpose: ReadPurpose::Client { request_id: 0 },
+        store_owner: Some(owner),
+        reservation: None,
+    };
+    queue.push_read(owner, TenantId(1), read);
+    let range = queue.pop_admissible(0).unwrap().get_admitted_range();
+    range.end - range.start
+}
+
+#[test]
+fn store_read_is_not_shortened_before_the_last_eighth_of_a_share() {
+    let used_bytes = [24 << 20, 27 << 20];
+    assert_eq!(used_bytes.map(admit_store_read), [1 << 20; 2]);
+}
+
+#[test]
+fn known_issue_store_read_is_too_short_for_read_ahead_in_the_last_eighth_of_a_share() {
+    assert!(
+        admit_store_read(28 << 20) == 128 << 10,
+        "known issue no longer shows: the store read is not shortened to 128 KiB; remove it from the README and invert this test"
+    );
+}
