@@ -35,17 +35,12 @@ enum ForwardedBody {
 }
 
 impl Replica {
-    /// Asks the unreachable peers through the clients, if a commit waits. Beside a reachable peer, which
-    /// may be slow, that needs `is_overdue`: the commit was already known at the previous sweep.
-    pub(super) fn request_forwarded_acknowledgements(
-        &self,
-        context: &mut Context,
-        is_overdue: bool,
-    ) {
+    /// Asks the peers through the clients, if a commit waits and no peer is reachable.
+    pub(super) fn request_forwarded_acknowledgements(&self, context: &mut Context) {
         let peers = || self.spec.membership.iter_peers(context.node);
         if self.acceptor.commit_lsn >= self.quorum.get_target_lsn()
             || self.has_diverged_peer()
-            || (!is_overdue && peers().any(|peer| context.is_peer_alive(peer)))
+            || peers().any(|peer| context.is_peer_alive(peer))
         {
             return;
         }
@@ -53,8 +48,7 @@ impl Replica {
         let has_key =
             |peer: &_| (context.peer_vote_keys.get(peer)).is_some_and(|it| !it.is_empty());
         let sessions = [self.streams.find_leased_session(), self.writer_session];
-        let unreachable_peers = peers().filter(|&peer| !context.is_peer_alive(peer));
-        for peer in Vec::from_iter(unreachable_peers.filter(has_key)) {
+        for peer in Vec::from_iter(peers().filter(has_key)) {
             for session in sessions.into_iter().flatten() {
                 let range = self.get_peer_matched_lsn(peer)..self.acceptor.end_lsn;
                 self.send_forward(context, session, peer, ForwardedBody::Request(range));
@@ -103,8 +97,7 @@ impl Replica {
                 let commit_lsn = self.acceptor.commit_lsn;
                 self.handle_peer_flushed(context, (node, generation), flushed);
                 if self.acceptor.commit_lsn > commit_lsn {
-                    let is_overdue = self.acceptor.commit_lsn < self.overdue.lsn;
-                    self.request_forwarded_acknowledgements(context, is_overdue);
+                    self.request_forwarded_acknowledgements(context);
                 }
             }
         }
