@@ -4,7 +4,7 @@
 - **Symptom.** After a start with `--replace-generation` on three empty disks, reads returned nothing, health was `ok`, and an append committed at LSN 0, where the store had other bytes.
 - **Cause.** Three empty replicas verified each other. Only a page server or the broker's memory could contradict them.
 - **Fix.** A damaged disk verifies an empty log only if a verified peer has answered, or the store has no segment of the timeline. Otherwise it witnesses
-  the end of the last segment and raises `log_lost`. A check during the start was rejected, because it would delay every disk replacement.
+  the end of the last segment and raises `log_lost` if its peers still lack it. A check during the start was rejected, because it would delay every disk replacement.
 - **Cost.** A listing and a check of the first segment for each empty timeline of a damaged disk whose peers are unverified too. One intact peer ends the wait without the store.
 - **What remains.** A timeline without a stored segment restarts empty: tail objects are not searched. A replica of 0.4.0 verifies itself without the check.
   Beside `log_lost`, the nodes report `upload_late` for the segments that they lack.

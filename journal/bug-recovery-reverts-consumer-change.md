@@ -10,6 +10,7 @@
 
 **Cost.** None. The lengths still decide changes that version 0.4.0 has committed, which have no version, and drains and shard owners.
 If both chains have changed one consumer, the higher version wins, which need not be the later change.
+A change with a version also [wins over a later one of 0.4.0](bug-recovery-prefers-older-consumer.md).
 
 **Test.** `consumer_changes_of_both_chains_survive_whichever_is_longer` in `core`.
 

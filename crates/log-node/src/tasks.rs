@@ -26,7 +26,6 @@ use crate::segment_reader::SegmentReader;
 
 const MAX_DISK_READ_COUNT: usize = 4;
 const MAX_TAIL_DELETION_COUNT: usize = 16;
-const MAX_SEGMENT_LISTING_COUNT: usize = 16;
 const MAX_PARALLEL_PART_COUNT: usize = 16;
 /// A batch's reads run one after another, so these limits bound the delay of its first result.
 const MAX_BATCH_READ_COUNT: usize = 32;
@@ -73,7 +72,6 @@ pub(crate) struct Storage {
     disk_reads: Arc<Semaphore>,
     comparison_bytes: Arc<Semaphore>,
     tail_deletions: Arc<Semaphore>,
-    segment_listings: Arc<Semaphore>,
     /// Keeps each listing from queueing the waiting deletions again.
     deleting_tails: Arc<Mutex<BTreeSet<TailId>>>,
     /// The tail objects of which a read has failed its checksum.
@@ -107,7 +105,6 @@ impl Storage {
             disk_reads: Arc::new(Semaphore::new(MAX_DISK_READ_COUNT)),
             comparison_bytes: Arc::new(Semaphore::new(segments::MAX_COMPARISON_BYTES as usize)),
             tail_deletions: Arc::new(Semaphore::new(MAX_TAIL_DELETION_COUNT)),
-            segment_listings: Arc::new(Semaphore::new(MAX_SEGMENT_LISTING_COUNT)),
             deleting_tails: Arc::default(),
             corrupt_tails: Arc::default(),
         }
@@ -245,7 +242,6 @@ impl Storage {
         segment_size: SegmentSize,
         start_lsn: Lsn,
     ) -> Completion {
-        let _permit = self.segment_listings.acquire().await;
         let search = (self.remote).find_segments_end(timeline, segment_size, start_lsn);
         let end_lsn = (search.await)
             .inspect_err(|error| tracing::warn!(%timeline, %error, "segment listing failed"))

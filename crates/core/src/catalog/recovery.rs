@@ -224,6 +224,36 @@ mod tests {
     }
 
     #[test]
+    fn known_issue_recovery_reverts_a_consumer_change_of_the_previous_release() {
+        let (mut backup, timeline) = (build_catalog(3, 3, 1, 0), 1.into());
+        let request = TimelineRequest {
+            consumer: Some(ConsumerSpec::External(NodeId(5000))),
+            ..TimelineRequest::new(timeline)
+        };
+        create_timelines(&mut backup, &[request]).unwrap();
+        let build_change = |node| [Change::SetConsumer { timeline, node }];
+        let mut outdated = backup.clone();
+        outdated.apply_changes(build_change(None)).unwrap();
+        let mut latest = outdated.clone();
+        latest
+            .apply_changes(build_change(Some(NodeId(5002))))
+            .unwrap();
+        // A cache that version 0.4.0 has written has no consumer versions.
+        latest.extension.consumer_versions.clear();
+        for catalogs in [[&outdated, &latest], [&latest, &outdated]] {
+            let mut recovered = backup.clone();
+            for known in catalogs {
+                recover_from(&mut recovered, known);
+            }
+            let consumer = recovered.get_timeline(timeline).unwrap().consumer;
+            assert!(
+                consumer == ConsumerSpec::NONE,
+                "known issue no longer shows: the recovered consumer is {consumer:?}; remove it from the README and invert this test"
+            );
+        }
+    }
+
+    #[test]
     fn known_issue_recovery_reverts_node_and_shard_changes_of_the_shorter_chain() {
         let mut backup = build_catalog(6, 3, 2, 1);
         let (drained_node, lost_node) = (NodeId(0), NodeId(1));

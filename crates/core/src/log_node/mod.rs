@@ -305,6 +305,7 @@ impl LogNode {
             Completion::ChangeAdmission => self.context.exclusion.finish_commit(now),
             Completion::ListTails(tails) => self.handle_tail_listing(tails),
             Completion::FindSegmentsEnd { timeline, end_lsn } => {
+                self.context.store_check_count -= 1;
                 self.update_replica(timeline, |replica, context| {
                     replica.finish_store_check(context, end_lsn)
                 });
@@ -418,6 +419,11 @@ impl LogNode {
         }
         while let Some(timeline) = self.context.detachments.pop_admissible() {
             self.update_replica(timeline, Replica::admit_detachment);
+        }
+        while self.context.store_check_count < replica::MAX_STORE_CHECK_COUNT
+            && let Some(timeline) = self.context.queued_store_checks.pop_front()
+        {
+            self.update_replica(timeline, Replica::admit_store_check);
         }
         // Catch-up yields the disk to commits.
         if self.context.disk.get_unsynced_bytes() <= self.context.settings.transfer_bytes / 4 {

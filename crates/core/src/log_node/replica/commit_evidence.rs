@@ -79,11 +79,16 @@ impl Replica {
 
     /// Learns that the log lacks committed bytes up to `lsn`, which a removed node holds.
     pub(in crate::log_node) fn record_loss(&mut self, context: &mut Context, lsn: Lsn) {
+        self.record_missing_commit(context, lsn);
+        self.raise_alarm(context, Alarm::LogLost);
+    }
+
+    /// Stores that `lsn`, which is beyond this log, is committed.
+    pub(super) fn record_missing_commit(&mut self, context: &mut Context, lsn: Lsn) {
         self.witnessed.lsn = self.witnessed.lsn.max(lsn);
         self.overdue.lsn = self.witnessed.lsn;
         self.evidence.record_proof(lsn);
         self.log.save_metadata(context);
-        self.raise_alarm(context, Alarm::LogLost);
     }
 
     /// Forgets the claims above the log that a newly followed term has adopted.

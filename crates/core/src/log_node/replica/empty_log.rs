@@ -1,5 +1,5 @@
-//! Before a damaged disk verifies an empty log, the store must have no segment of it. Otherwise every
-//! member has lost its disk, and new appends would contradict those segments.
+//! Before a damaged disk or a joining replica verifies an empty log, the store must have no segment of it.
+//! Otherwise every member has lost its disk, and new appends would contradict those segments.
 
 use super::Replica;
 use crate::Lsn;
@@ -7,6 +7,8 @@ use crate::log_node::Action;
 use crate::log_node::catch_up::StoreCheck;
 use crate::log_node::context::Context;
 use crate::rules::UnverifiedCause;
+
+pub(in crate::log_node) const MAX_STORE_CHECK_COUNT: usize = 16;
 
 impl Replica {
     /// Returns whether the verification waits for the store. Each answer of a peer repeats a failed check.
@@ -17,13 +19,23 @@ impl Replica {
         };
         if catch_up.store_check == StoreCheck::Due {
             catch_up.store_check = StoreCheck::InFlight;
+            context.queued_store_checks.push_back(self.spec.id);
+        }
+        catch_up.store_check != StoreCheck::Complete
+    }
+
+    /// Starts the queued check, unless an answer has made it unnecessary meanwhile.
+    pub(in crate::log_node) fn admit_store_check(&mut self, context: &mut Context) {
+        if self.needs_store_check() {
+            context.store_check_count += 1;
             context.actions.push_back(Action::FindSegmentsEnd {
                 timeline: self.spec.id,
                 segment_size: self.spec.segment_size,
                 start_lsn: self.spec.start_lsn,
             });
+        } else {
+            self.finish_store_check(context, None);
         }
-        catch_up.store_check != StoreCheck::Complete
     }
 
     /// The next answer of a peer continues the reconciliation.
@@ -38,7 +50,8 @@ impl Replica {
         if let Some(lsn) = end_lsn.filter(|&lsn| lsn > self.acceptor.end_lsn)
             && self.needs_store_check()
         {
-            self.record_loss(context, lsn);
+            // The segments may postdate the peers' answers, so only new answers raise the alarm.
+            self.record_missing_commit(context, lsn);
             self.restart_reconciliation(context);
         }
     }
@@ -47,7 +60,10 @@ impl Replica {
     fn needs_store_check(&self) -> bool {
         self.acceptor.end_lsn == self.spec.start_lsn
             && (self.reconciliation.as_ref()).is_some_and(|it| {
-                it.cause == UnverifiedCause::DiskUnverified && !it.has_verified_answer()
+                matches!(
+                    it.cause,
+                    UnverifiedCause::DiskUnverified | UnverifiedCause::Joining
+                ) && !it.has_verified_answer()
             })
     }
 }

@@ -28,6 +28,8 @@ pub(super) struct Cluster {
     /// The nodes whose writes do not complete.
     pub(super) held_syncs: BTreeSet<NodeId>,
     pub(super) events: Vec<(NodeId, Event)>,
+    /// The requested [`Action::FindSegmentsEnd`], which only a test completes.
+    pub(super) store_checks: Vec<(NodeId, TimelineId)>,
     isolated_nodes: BTreeSet<NodeId>,
     /// The session of each (client, server) pair of nodes.
     links: BTreeMap<(NodeId, NodeId), SessionId>,
@@ -71,6 +73,7 @@ impl Cluster {
             catalog,
             held_syncs: BTreeSet::new(),
             events: Vec::new(),
+            store_checks: Vec::new(),
             isolated_nodes: BTreeSet::new(),
             links: BTreeMap::new(),
             sessions: Vec::new(),
@@ -256,6 +259,9 @@ impl Cluster {
                     }
                     Action::ReopenSessions(_) => self.close_links(node),
                     Action::RecordEvent(event) => self.events.push((node, event)),
+                    Action::FindSegmentsEnd { timeline, .. } => {
+                        self.store_checks.push((node, timeline))
+                    }
                     _ => {}
                 }
             } else if process.is_writing() && !self.held_syncs.contains(&node) {

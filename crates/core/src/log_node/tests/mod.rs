@@ -16,6 +16,7 @@ mod signed_votes;
 mod silent_writer;
 mod slow_writes;
 mod states;
+mod store_checks;
 mod stored_promises;
 mod tail_extents;
 mod tenant_shares;
