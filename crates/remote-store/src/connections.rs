@@ -12,12 +12,20 @@ use object_store::client::{
     ReqwestConnector,
 };
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
+
+/// Each request needs its own connection, and a log node exits if none is left for a log file.
+const DESCRIPTORS_PER_REQUEST: u64 = 8;
 
 /// Creates the HTTP clients of one store handle.
 #[derive(Clone, Debug)]
 pub(crate) struct ConnectionPools {
     times: Arc<Mutex<PoolTimes>>,
+    max_request_count: usize,
+    /// A request holds one until the head of its response arrives.
+    request_permits: Arc<Semaphore>,
 }
 
 #[derive(Debug)]
@@ -29,12 +37,23 @@ struct PoolTimes {
 
 impl ConnectionPools {
     pub(crate) fn new() -> Self {
+        Self::from_descriptor_limit(
+            getrlimit(Resource::Nofile)
+                .current
+                .unwrap_or(u32::MAX.into()),
+        )
+    }
+
+    fn from_descriptor_limit(descriptor_limit: u64) -> Self {
+        let max_request_count = descriptor_limit.div_ceil(DESCRIPTORS_PER_REQUEST) as usize;
         let times = PoolTimes {
             reset_time: Instant::now(),
             verified_time: Instant::now(),
         };
         Self {
             times: Arc::new(Mutex::new(times)),
+            max_request_count,
+            request_permits: Arc::new(Semaphore::new(max_request_count)),
         }
     }
 
@@ -57,10 +76,13 @@ impl ConnectionPools {
 
 impl HttpConnector for ConnectionPools {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(options)?;
+        let options = options
+            .clone()
+            .with_pool_max_idle_per_host(self.max_request_count);
+        let client = ReqwestConnector::default().connect(&options)?;
         Ok(HttpClient::new(ConnectionPool {
             pools: self.clone(),
-            options: options.clone(),
+            options,
             client: Mutex::new((self.times.lock().reset_time, client)),
         }))
     }
@@ -91,6 +113,7 @@ impl ConnectionPool {
 #[async_trait::async_trait]
 impl HttpService for ConnectionPool {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let _permit = self.pools.request_permits.acquire().await;
         let client = self
             .get_client()
             .map_err(|error| HttpError::new(HttpErrorKind::Connect, error))?;
@@ -119,6 +142,36 @@ mod tests {
             pools.record_success(start_time + Duration::from_secs(success_seconds));
             pools.record_timeout(start_time + Duration::from_secs(2));
             assert_eq!(pools.times.lock().reset_time > start_time, expects_reset);
+        }
+    }
+
+    #[tokio::test]
+    async fn parallel_requests_use_an_eighth_of_the_descriptor_limit() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let pools = ConnectionPools::from_descriptor_limit(32);
+        let backend = build_mock_settings(&listener)
+            .build_s3_backend("bucket", 0, &pools)
+            .unwrap();
+        let path = "key".into();
+        let requests = join_all((0..12).map(|_| backend.get_opts(&path, Default::default())));
+        let (results, ()) = tokio::join!(requests, async {
+            for _ in 0..3 {
+                let mut sockets = Vec::new();
+                for _ in 0..4 {
+                    sockets.push(listener.accept().await.unwrap().0);
+                }
+                let excess = tokio::time::timeout(Duration::from_millis(200), listener.accept());
+                assert!(excess.await.is_err(), "a fifth connection is open");
+                for mut socket in sockets {
+                    _ = socket.read(&mut [0; 4096]).await.unwrap();
+                    let response =
+                        b"HTTP/1.1 404 \r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
+                    socket.write_all(response).await.unwrap();
+                }
+            }
+        });
+        for result in results {
+            assert!(matches!(result, Err(object_store::Error::NotFound { .. })));
         }
     }
 

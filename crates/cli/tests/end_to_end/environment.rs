@@ -69,6 +69,27 @@ async fn idle_connections_leave_descriptors_for_log_files() {
     .await;
 }
 
+/// On 32 cores, a log node of this cluster has about 70 descriptors open without a client.
+#[tokio::test]
+async fn node_with_the_least_descriptor_limit_accepts_connections_beside_its_own_descriptors() {
+    let (mut cluster, name) = (
+        TestCluster::create(|_| {}).await,
+        NodeName::LogNode(NodeId(1)),
+    );
+    let wrapper = ["sh", "-c", "ulimit -n 128 && exec \"$@\"", "sh"].map(Into::into);
+    cluster.get_node_mut(name).launcher.splice(..0, wrapper);
+    cluster.start_nodes().await.unwrap();
+    let (node, mut connections) = (cluster.get_node(name), Vec::new());
+    let directory = format!("/proc/{}/fd", node.get_pid().unwrap());
+    wait_until("the node has 85 descriptors open", async || {
+        if connections.len() < 128 {
+            connections.push(TcpStream::connect(node.metrics_address).unwrap());
+        }
+        std::fs::read_dir(&directory).unwrap().count() >= 85
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn store_endpoint_overrides_the_aws_variables() {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());

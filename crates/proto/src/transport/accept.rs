@@ -7,9 +7,11 @@ use std::time::Duration;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
 
-/// The descriptors that remain for files and outgoing connections, up to half of the limit. A log
-/// node exits if it cannot open its next log file.
+/// The descriptors that remain for files and outgoing connections, up to half of those above
+/// `FIXED_DESCRIPTOR_COUNT`. A log node exits if it cannot open its next log file.
 const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 2048;
+/// About what a log node's runtimes, listeners and permanent files use on a large machine.
+const FIXED_DESCRIPTOR_COUNT: u64 = 48;
 
 /// After `EMFILE` the connection stays in the backlog, so an immediate retry would spin.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -20,7 +22,7 @@ fn get_descriptor_limit() -> u64 {
 
 pub(super) fn get_first_reserved_descriptor() -> u64 {
     let limit = get_descriptor_limit();
-    limit - MAX_RESERVED_DESCRIPTOR_COUNT.min(limit / 2)
+    limit - MAX_RESERVED_DESCRIPTOR_COUNT.min(limit.saturating_sub(FIXED_DESCRIPTOR_COUNT) / 2)
 }
 
 /// Returns the next connection, and closes those that would occupy a reserved descriptor.
