@@ -96,11 +96,7 @@ pub(crate) async fn recover_node(
         metrics.record_corruption();
     }
     let mut verification = DiskVerification::from(&recovery.verification);
-    if matches!(
-        verification,
-        DiskVerification::Rebooted | DiskVerification::Torn
-    ) && guard.is_disk_outdated().await
-    {
+    if verification != DiskVerification::Verified && guard.is_disk_outdated().await {
         tracing::warn!("data_directory is an old copy, because it had saved a later write counter");
         store.mark_damaged()?;
         verification = DiskVerification::Damaged;

@@ -18,7 +18,7 @@ const ENVELOPE: Envelope = Envelope {
     version: 1,
 };
 
-/// How many slots may prove that a disk is old. A process's first write has no [`SavedCounter`].
+/// How many slots are read at once to prove that a disk is old. A process's first write has no [`SavedCounter`].
 const INSPECTED_SLOT_COUNT: u64 = 4;
 
 /// A counter that is durable in a data directory, which can thus never have a lower one.
@@ -52,15 +52,24 @@ impl RemoteStore {
         saved: SavedCounter,
     ) -> Result<bool, StoreError> {
         // The write of the next counter names `saved` itself.
-        let reads = (0..INSPECTED_SLOT_COUNT).map(async |index| {
-            match self.read_slot(node, saved.counter + 2 + index).await {
-                Err(StoreError::Corrupt { .. }) => Ok(None),
-                result => result,
+        for offset in (2..COUNTER_SLOT_COUNT).step_by(INSPECTED_SLOT_COUNT as usize) {
+            let reads = (0..INSPECTED_SLOT_COUNT).map(async |index| {
+                match self.read_slot(node, saved.counter + offset + index).await {
+                    Err(StoreError::Corrupt { .. }) => Ok(None),
+                    result => result,
+                }
+            });
+            let slots = futures::future::try_join_all(reads).await?;
+            if (slots.iter().filter_map(|&slot| slot?.1))
+                .any(|it| it.sequence_id == saved.sequence_id && it.counter > saved.counter)
+            {
+                return Ok(true);
             }
-        });
-        let slots = futures::future::try_join_all(reads).await?;
-        Ok((slots.into_iter().filter_map(|slot| slot?.1))
-            .any(|it| it.sequence_id == saved.sequence_id && it.counter > saved.counter))
+            if !slots.iter().flatten().any(|slot| slot.0 > saved.counter) {
+                break;
+            }
+        }
+        Ok(false)
     }
 
     async fn read_slot(
@@ -180,6 +189,15 @@ mod tests {
                 .await
                 .unwrap();
             assert_eq!(is_outdated().await, expected, "{saved:?}");
+        }
+        // Six processes have crashed after their first write.
+        for counter in 12..=18 {
+            let saved = (counter == 18).then(|| build_saved(7, 17));
+            store
+                .write_counter(NodeId(1), counter, saved)
+                .await
+                .unwrap();
+            assert_eq!(is_outdated().await, saved.is_some());
         }
     }
 }

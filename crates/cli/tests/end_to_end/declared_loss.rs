@@ -200,3 +200,38 @@ async fn old_disk_that_the_write_counter_reveals_waits_despite_a_declared_loss()
         "record and a lost one"
     );
 }
+
+#[tokio::test]
+async fn restored_disk_no_longer_counts_as_old_after_its_next_counter() {
+    let (mut cluster, _client, _, [node, ..]) = start_with_record().await;
+    let (name, settings) = (NodeName::LogNode(node), cluster.get_store_settings());
+    let directory = cluster.get_node(name).data_directory.clone();
+    let read_counter = |path: &Path| {
+        HistoryFile::open(path, &settings)
+            .unwrap()
+            .get_saved_counter()
+    };
+    let wait_for_counter = async |previous| {
+        wait_until("the node has saved a counter", async || {
+            read_counter(&directory) != previous
+        })
+        .await
+    };
+    wait_for_counter(None).await;
+    cut_power(&mut cluster, node);
+    let saved = read_counter(&directory).unwrap();
+    // The writes of an original disk that has run for ten more minutes.
+    let store = walbroker_remote_store::RemoteStore::open(&settings).unwrap();
+    for counter in saved.counter..saved.counter + 10 {
+        let later = walbroker_remote_store::SavedCounter { counter, ..saved };
+        store
+            .write_counter(node, counter + 1, Some(later))
+            .await
+            .unwrap();
+    }
+    assert!(store.has_later_saved_counter(node, saved).await.unwrap());
+    cluster.start_node(name).await.unwrap();
+    wait_for_counter(Some(saved)).await;
+    let saved = read_counter(&directory).unwrap();
+    assert!(!store.has_later_saved_counter(node, saved).await.unwrap());
+}

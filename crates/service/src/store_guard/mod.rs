@@ -68,6 +68,8 @@ pub struct StoreGuard {
     saved_counter: Option<SavedCounter>,
     /// Each attempt writes the same value, so that none which lands late can lower it.
     pending_counter: Option<u64>,
+    /// What the next counter skips, so that an old disk overtakes every counter of its original.
+    skipped_counter_count: u64,
     /// The newest of the recent segments, or one that the store has denied.
     expected_segment: Option<SegmentId>,
     /// Set while the last check has passed.
@@ -96,6 +98,7 @@ impl StoreGuard {
             clock,
             saved_counter: None,
             pending_counter: None,
+            skipped_counter_count: 0,
             checked_position: None,
         }
     }
@@ -126,7 +129,7 @@ impl StoreGuard {
 
     /// Returns whether the store proves that the node's disk is an old copy. The caller records that
     /// before the first check, which advances the disk's counter.
-    pub async fn is_disk_outdated(&self) -> bool {
+    pub async fn is_disk_outdated(&mut self) -> bool {
         let Some(saved) = self.file.as_ref().and_then(HistoryFile::get_saved_counter) else {
             return false;
         };
@@ -140,7 +143,11 @@ impl StoreGuard {
                     tracing::warn!(%error, "waiting for the object store")
                 }
                 // The first check reports any other error.
-                result => return result.unwrap_or(false),
+                Err(_) | Ok(false) => return false,
+                Ok(true) => {
+                    self.skipped_counter_count = COUNTER_SLOT_COUNT;
+                    return true;
+                }
             }
             sleep(STARTUP_TIMEOUT).await;
         }
@@ -403,14 +410,15 @@ impl StoreGuard {
             Err(StoreError::Corrupt { .. }) => None,
             result => result?,
         };
-        let counter = *self
-            .pending_counter
-            .get_or_insert(plan_counter(last_counter, next_slot_counter));
+        let counter = *self.pending_counter.get_or_insert(
+            plan_counter(last_counter, next_slot_counter) + self.skipped_counter_count,
+        );
         store.write_counter(node, counter, self.saved_counter).await
     }
 
     async fn save_counter(&mut self) {
         let counter = self.pending_counter.take().expect("a counter is written");
+        self.skipped_counter_count = 0;
         *self.verifier.verified_counter.lock() = Some(counter);
         // An older value is still a valid lower bound, so a full disk stops nothing.
         if let Some(file) = &mut self.file {
