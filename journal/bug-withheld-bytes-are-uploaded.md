@@ -19,7 +19,7 @@ verified their digest. If none has, and one has verified the stored object, the 
 | Path | Now |
 |---|---|
 | Detached segments | Withheld or uncompared ones follow the same rule. |
-| `--recover-store` | It leaves them to the running node, which can ask its peers. |
+| `--recover-store` | It [compares them with published digests](bug-recovery-skips-uncompared-segments.md). |
 | The lease holder, after a recovery has lowered `uploaded_lsn` | It uploads nothing until a peer has reported the withheld range as uploaded. |
 | Offloading, whose objects a recovery copies between nodes | It skips withheld bytes. |
 
@@ -32,4 +32,5 @@ that answers has the first digest, correct withheld bytes can be discarded.
 **Rejected.** Never uploading withheld bytes would leave the last copy of a correct writer's segment unused after any cut.
 
 **Tests.** `cut_replica_discards_a_second_content_that_differs_from_the_verified_object`, `withheld_bytes_replace_a_lost_object_only_if_it_had_their_digest`,
-`detached_withheld_bytes_replace_a_lost_object_only_if_it_had_their_digest`. The last three paths of the table have no test.
+`detached_withheld_bytes_replace_a_lost_object_only_if_it_had_their_digest`.
+The last three paths: `recovery_never_uploads_withheld_segments_that_differ_from_the_verified_ones`, `lease_holder_uploads_no_withheld_bytes_after_a_recovery`, `withheld_bytes_are_not_offloaded`.

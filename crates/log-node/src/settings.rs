@@ -65,6 +65,9 @@ pub struct LogNodeSettings {
     /// list what is missing, and exit
     #[arg(long)]
     pub recover_store: bool,
+    /// With --recover-store: also upload committed segments whose digest no log node has verified
+    #[arg(long, requires = "recover_store")]
+    pub accept_uncompared_segments: bool,
 }
 
 impl LogNodeSettings {

@@ -2,23 +2,28 @@
 
 mod generation;
 mod tails;
+mod uncompared;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::Context;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use walbroker_core::catalog::Catalog;
-use walbroker_core::log_node::{StoredReplica, list_stored_replicas, read_catalog_position};
+use walbroker_core::log_node::{
+    ReplicaSummary, StoredReplica, list_stored_replicas, read_catalog_position,
+};
 use walbroker_core::storage::{StoredState, TailId};
-use walbroker_core::{CatalogVersion, Lsn, NodeId, SegmentIndex, TimelineId};
+use walbroker_core::{CatalogVersion, Lsn, NodeId, SegmentIndex, SegmentSize, TimelineId};
 use walbroker_log_store::LogReader;
-use walbroker_remote_store::keys::format_segment_prefix;
+use walbroker_remote_store::keys::{format_segment_key, format_segment_prefix};
 use walbroker_remote_store::{
-    CreateOutcome, DetachedFiles, HistoryFile, RemoteStore, StoreError, StoredObject,
+    CreateOutcome, DetachedFile, DetachedFiles, DigestFile, DigestMatch, HistoryFile,
+    ObjectReference, RemoteStore, StoreError, StoredObject, compute_segment_digest,
     read_cached_catalog, read_initial_extents, retry_transient, write_cached_catalog,
     write_incomplete_timelines, write_tail_substitution,
 };
@@ -32,6 +37,8 @@ const MAX_PARALLEL_REQUESTS: usize = 8;
 /// Each holds one segment in memory.
 const MAX_PARALLEL_UPLOADS: usize = 16;
 
+type TimelineSummaries = BTreeMap<TimelineId, Vec<ReplicaSummary>>;
+
 /// The result of [`recover_store`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StoreRecovery {
@@ -39,6 +46,33 @@ pub struct StoreRecovery {
     pub uploaded_segment_count: usize,
     /// The committed bytes of this node's timelines that are neither in the store nor on its disk.
     pub missing_ranges: Vec<(TimelineId, Range<Lsn>)>,
+    /// The committed segments on its disk that the store lacks, and whose digest no node has published.
+    pub uncompared_ranges: Vec<(TimelineId, Range<Lsn>)>,
+}
+
+enum SegmentOutcome {
+    Uploaded,
+    Uncompared,
+    /// Has the parts of the segment that are neither in the store nor on the disk.
+    Skipped(Vec<Range<Lsn>>),
+}
+
+impl StoreRecovery {
+    fn record_segment(&mut self, timeline: TimelineId, range: Range<Lsn>, outcome: SegmentOutcome) {
+        let (rows, ranges) = match outcome {
+            SegmentOutcome::Uploaded => return self.uploaded_segment_count += 1,
+            SegmentOutcome::Uncompared => (&mut self.uncompared_ranges, vec![range]),
+            SegmentOutcome::Skipped(gaps) => (&mut self.missing_ranges, gaps),
+        };
+        for range in ranges {
+            match rows.last_mut() {
+                Some((id, last)) if *id == timeline && last.end == range.start => {
+                    last.end = range.end
+                }
+                _ => rows.push((timeline, range)),
+            }
+        }
+    }
 }
 
 /// Adds the node's catalog and complete segments to the store, and then lets the node accept that
@@ -79,9 +113,15 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
     .await?;
     substitution.replace_extents(&mut disk.recovery.state)?;
     write_tail_substitution(&cache_directory, &substitution)?;
-    let replicas = exchange_summaries(&store, node, &catalog, &disk.recovery.state).await?;
+    let digests = DigestFile::open(&settings.data_directory).list_entries();
+    retry_transient(|| store.write_recovery_digests(node, &digests)).await?;
+    let detached = DetachedFiles::open(&settings.data_directory)?;
+    let (replicas, detached_summaries) =
+        exchange_summaries(&store, node, &catalog, &disk.recovery.state, &detached).await?;
     let uploader = Uploader {
         node,
+        digests: uncompared::PublishedDigests::new(&catalog),
+        accepts_uncompared_segments: settings.accept_uncompared_segments,
         released_extents: tails::ReleasedExtents::new(
             node,
             read_initial_extents(&cache_directory),
@@ -92,23 +132,19 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
         reader: disk.store.create_reader(),
         upload_permits: Semaphore::new(MAX_PARALLEL_UPLOADS),
     };
-    let detached = DetachedFiles::open(&settings.data_directory)?;
-    let uploaded_segment_count = uploader
-        .recover_detached_segments(&catalog, &detached)
+    let mut recovery = uploader
+        .recover_detached_segments(&detached, &detached_summaries)
         .await;
     let results: Vec<_> = stream::iter(&replicas)
         .map(|replica| uploader.recover_replica(replica))
         .buffered(MAX_PARALLEL_TIMELINES)
         .try_collect()
         .await?;
-    let mut recovery = StoreRecovery {
-        catalog_version: catalog.get_version(),
-        uploaded_segment_count,
-        ..StoreRecovery::default()
-    };
-    for (replica, (segment_count, ranges)) in replicas.iter().zip(results) {
-        recovery.uploaded_segment_count += segment_count;
-        (recovery.missing_ranges).extend(ranges.into_iter().map(|range| (replica.spec.id, range)));
+    recovery.catalog_version = catalog.get_version();
+    for result in results {
+        recovery.uploaded_segment_count += result.uploaded_segment_count;
+        recovery.missing_ranges.extend(result.missing_ranges);
+        recovery.uncompared_ranges.extend(result.uncompared_ranges);
     }
     let timelines = recovery
         .missing_ranges
@@ -124,13 +160,14 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
 }
 
 /// Publishes the summaries of the `stored` replicas, and returns all replicas of `node` with those
-/// that its peers have published so far.
+/// that its peers have published so far. Also returns the summaries of each `detached` timeline that exists.
 async fn exchange_summaries(
     store: &RemoteStore,
     node: NodeId,
     catalog: &Catalog,
     stored: &StoredState,
-) -> anyhow::Result<Vec<StoredReplica>> {
+    detached: &DetachedFiles,
+) -> anyhow::Result<(Vec<StoredReplica>, TimelineSummaries)> {
     let mut stored_replicas = list_stored_replicas(stored)?;
     stored_replicas.retain(|replica| catalog.get_timeline(replica.spec.id).is_some());
     let summaries = Vec::from_iter(stored_replicas.iter().map(StoredReplica::to_summary));
@@ -147,6 +184,13 @@ async fn exchange_summaries(
         peers.extend(replica.spec.membership.iter_peers(node));
         replicas.insert(replica.spec.id, replica);
     }
+    let mut detached_summaries = TimelineSummaries::new();
+    for file in detached.list_files() {
+        if let Some(spec) = catalog.get_timeline(file.segments.timeline) {
+            peers.extend(spec.membership.iter_peers(node));
+            detached_summaries.insert(spec.id, Vec::new());
+        }
+    }
     let mut results = stream::iter(peers)
         .map(|peer| retry_transient(move || store.read_replica_summaries(peer)))
         .buffered(MAX_PARALLEL_REQUESTS);
@@ -155,9 +199,12 @@ async fn exchange_summaries(
             if let Some(replica) = replicas.get_mut(&summary.timeline) {
                 replica.merge_summary(&summary);
             }
+            if let Some(summaries) = detached_summaries.get_mut(&summary.timeline) {
+                summaries.push(summary);
+            }
         }
     }
-    Ok(replicas.into_values().collect())
+    Ok((replicas.into_values().collect(), detached_summaries))
 }
 
 /// Returns whether an object passes `check`. `false` rests on at least two answers of the store, of
@@ -197,74 +244,130 @@ struct Uploader {
     tails: BTreeSet<TailId>,
     released_extents: tails::ReleasedExtents,
     upload_permits: Semaphore,
+    digests: uncompared::PublishedDigests,
+    accepts_uncompared_segments: bool,
 }
 
 impl Uploader {
-    /// Returns the number of uploaded segments. The files stay, so the running node repeats a failed
-    /// upload, and handles the segments that only a peer can prove committed.
-    async fn recover_detached_segments(&self, catalog: &Catalog, files: &DetachedFiles) -> usize {
-        let mut segment_count = 0;
+    /// The files stay, so the running node repeats a failed upload.
+    async fn recover_detached_segments(
+        &self,
+        files: &DetachedFiles,
+        summaries: &TimelineSummaries,
+    ) -> StoreRecovery {
+        let mut recovery = StoreRecovery::default();
         for file in files.list_files() {
             let (timeline, segments) = (file.segments.timeline, &file.segments);
-            let end_index =
-                (segments.segment_size).get_index(segments.uploaded_lsn.min(segments.compared_lsn));
-            let is_needed =
-                |&index: &_| index < end_index && catalog.get_timeline(timeline).is_some();
-            for index in segments.iter_segments().filter(is_needed) {
-                let upload = retry_transient(|| async {
-                    let data = files
-                        .read_segment(&self.store, self.node, &file, index)
-                        .await?;
-                    self.store.upload_segment(timeline, index, data).await
-                });
-                match upload.await {
-                    Ok(outcome) => segment_count += usize::from(outcome == CreateOutcome::Created),
+            let Some(summaries) = summaries.get(&timeline) else {
+                continue;
+            };
+            let commit_lsn = summaries.iter().fold(segments.uploaded_lsn, |lsn, peer| {
+                peer.extend_commit_lsn(&segments.history, lsn..segments.range.end)
+            });
+            for index in segments.iter_segments() {
+                let range = segments.segment_size.get_range(index);
+                match self
+                    .recover_detached_segment(files, &file, index, range.end <= commit_lsn)
+                    .await
+                {
+                    // The members list the missing ranges.
+                    Ok(SegmentOutcome::Skipped(_)) => {}
+                    Ok(outcome) => recovery.record_segment(timeline, range, outcome),
                     Err(error) => {
                         tracing::warn!(%timeline, %index, %error, "cannot upload a detached segment")
                     }
                 }
             }
         }
-        segment_count
+        recovery
     }
 
-    /// Returns the number of uploaded segments, and the missing ranges.
-    async fn recover_replica(
+    async fn recover_detached_segment(
         &self,
-        replica: &StoredReplica,
-    ) -> anyhow::Result<(usize, Vec<Range<Lsn>>)> {
+        files: &DetachedFiles,
+        file: &Arc<DetachedFile>,
+        index: SegmentIndex,
+        is_committed: bool,
+    ) -> Result<SegmentOutcome, StoreError> {
+        let (timeline, segment_size) = (file.segments.timeline, file.segments.segment_size);
+        let data =
+            retry_transient(|| files.read_segment(&self.store, self.node, file, index)).await?;
+        if !is_committed || file.segments.compared_lsn < segment_size.get_range(index).end {
+            let check = async || {
+                self.store
+                    .check_segment(timeline, segment_size, index)
+                    .await
+            };
+            if has_intact_object(&self.store, &[], check).await? {
+                return Ok(SegmentOutcome::Skipped(Vec::new()));
+            }
+            let refusal =
+                self.find_upload_refusal(timeline, segment_size, index, &data, is_committed);
+            if let Some(outcome) = refusal.await? {
+                return Ok(outcome);
+            }
+        }
+        let upload = retry_transient(|| self.store.upload_segment(timeline, index, data.clone()));
+        Ok(match upload.await? == CreateOutcome::Created {
+            true => SegmentOutcome::Uploaded,
+            false => SegmentOutcome::Skipped(Vec::new()),
+        })
+    }
+
+    /// Returns `None` if the uncompared `data` may be uploaded. A verified digest also proves a commit.
+    async fn find_upload_refusal(
+        &self,
+        timeline: TimelineId,
+        segment_size: SegmentSize,
+        index: SegmentIndex,
+        data: &Bytes,
+        is_committed: bool,
+    ) -> Result<Option<SegmentOutcome>, StoreError> {
+        let object = ObjectReference {
+            key: format_segment_key(timeline, index),
+            digest: compute_segment_digest(segment_size, data),
+        };
+        Ok(
+            match self.digests.match_segment(&self.store, &object).await? {
+                DigestMatch::Equal => None,
+                DigestMatch::Unknown if is_committed => {
+                    (!self.accepts_uncompared_segments).then_some(SegmentOutcome::Uncompared)
+                }
+                _ => Some(SegmentOutcome::Skipped(vec![segment_size.get_range(index)])),
+            },
+        )
+    }
+
+    async fn recover_replica(&self, replica: &StoredReplica) -> anyhow::Result<StoreRecovery> {
         let (timeline, segment_size) = (replica.spec.id, replica.spec.segment_size);
         let prefix = format_segment_prefix(timeline);
         let listing = retry_transient(|| self.store.list_objects(&prefix)).await?;
-        let (mut segment_count, mut missing_ranges) = (0, Vec::<Range<Lsn>>::new());
+        let mut recovery = StoreRecovery::default();
         let indexes = segment_size.get_index(replica.spec.start_lsn).0
             ..=segment_size.get_index(replica.get_recovery_end_lsn()).0;
-        let mut results = stream::iter(indexes)
-            .map(|index| self.recover_segment(replica, SegmentIndex(index), &listing))
+        let mut results = stream::iter(indexes.map(SegmentIndex))
+            .map(|index| {
+                self.recover_segment(replica, index, &listing)
+                    .map_ok(move |outcome| (index, outcome))
+            })
             .buffered(MAX_PARALLEL_REQUESTS);
-        while let Some((is_uploaded, gaps)) = results.try_next().await? {
-            segment_count += usize::from(is_uploaded);
-            for gap in gaps {
-                match missing_ranges.last_mut() {
-                    Some(last) if last.end == gap.start => last.end = gap.end,
-                    _ => missing_ranges.push(gap),
-                }
-            }
+        while let Some((index, outcome)) = results.try_next().await? {
+            recovery.record_segment(timeline, segment_size.get_range(index), outcome);
         }
-        Ok((segment_count, missing_ranges))
+        Ok(recovery)
     }
 
-    /// Returns whether it has uploaded the segment, and the missing ranges.
     async fn recover_segment(
         &self,
         replica: &StoredReplica,
         index: SegmentIndex,
         listing: &[StoredObject],
-    ) -> anyhow::Result<(bool, Vec<Range<Lsn>>)> {
+    ) -> anyhow::Result<SegmentOutcome> {
         let (timeline, segment_size) = (replica.spec.id, replica.spec.segment_size);
         let range = segment_size.get_range(index);
         let gaps = replica.find_gaps(range.clone(), &self.tails);
-        let is_committed = range.end <= replica.committed_range.end.min(replica.compared_lsn);
+        let is_committed = range.end <= replica.committed_range.end;
+        let is_compared = range.end <= replica.compared_lsn;
         let has_released_prefix = replica.extents.is_empty()
             && (range.start + 1..range.end).contains(&replica.committed_range.start);
         let check = async || {
@@ -273,27 +376,35 @@ impl Uploader {
                 .await
         };
         let needs_upload = match gaps.is_empty() {
-            true => is_committed && check().await.is_err(),
-            false if has_intact_object(&self.store, listing, check).await? => {
-                return Ok((false, Vec::new()));
+            true if is_compared || !is_committed => is_committed && check().await.is_err(),
+            _ if has_intact_object(&self.store, listing, check).await? => {
+                return Ok(SegmentOutcome::Skipped(Vec::new()));
             }
+            true => true,
             false => is_committed && has_released_prefix,
         };
         if needs_upload {
             let _permit = self.upload_permits.acquire().await?;
             let Some(data) = self.read_segment(replica, range).await? else {
-                return Ok((false, gaps));
+                return Ok(SegmentOutcome::Skipped(gaps));
             };
+            if !is_compared
+                && let Some(outcome) = self
+                    .find_upload_refusal(timeline, segment_size, index, &data, true)
+                    .await?
+            {
+                return Ok(outcome);
+            }
             let upload =
                 retry_transient(|| self.store.upload_segment(timeline, index, data.clone()));
             return match upload.await {
                 Err(error @ StoreError::Mismatch { .. }) => anyhow::bail!(
                     "{error}. This disk has the committed bytes: delete that object, and repeat the recovery"
                 ),
-                result => Ok(result.map(|_| (true, Vec::new()))?),
+                result => Ok(result.map(|_| SegmentOutcome::Uploaded)?),
             };
         }
-        Ok((false, gaps))
+        Ok(SegmentOutcome::Skipped(gaps))
     }
 
     /// Returns `None` if the disk starts within `range`, and no tail object holds the earlier bytes.
@@ -336,7 +447,6 @@ impl Uploader {
 
 #[cfg(test)]
 mod tests {
-    use walbroker_remote_store::keys::format_segment_key;
     use walbroker_remote_store::{StoreSettings, initialize_cluster};
 
     use super::*;

@@ -35,6 +35,36 @@ fn hash_key(key: &str) -> u64 {
     (!xxh3_64_with_seed(key.as_bytes(), 0)).max(1)
 }
 
+/// The union of several nodes' entries.
+#[derive(Debug, Default)]
+pub struct DigestSet(HashSet<u64>);
+
+/// How a segment's digest relates to those that nodes have verified for its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DigestMatch {
+    Equal,
+    Different,
+    Unknown,
+}
+
+impl DigestSet {
+    /// Adds the result of [`DigestFile::list_entries`].
+    pub fn add_entries(&mut self, entries: Vec<u64>) {
+        self.0.extend(entries);
+    }
+
+    /// One equal digest takes precedence over different ones.
+    pub fn match_segment(&self, object: &ObjectReference) -> DigestMatch {
+        if self.0.contains(&hash_object(object)) {
+            DigestMatch::Equal
+        } else if self.0.contains(&hash_key(&object.key)) {
+            DigestMatch::Different
+        } else {
+            DigestMatch::Unknown
+        }
+    }
+}
+
 impl DigestFile {
     /// A missing or unreadable file counts as empty.
     pub fn open(data_directory: &Path) -> Self {
@@ -59,6 +89,14 @@ impl DigestFile {
     /// Returns whether `key` was added with any digest.
     pub fn has_key(&self, key: &str) -> bool {
         self.entries.lock().0.contains(&hash_key(key))
+    }
+
+    /// Omits the oldest entry of a full file: a key whose digest is evicted would read as different.
+    pub fn list_entries(&self) -> Vec<u64> {
+        let skipped_count = usize::from(self.is_full());
+        let entries = self.entries.lock();
+        let hashes = entries.1.iter().copied().filter(|&hash| hash != 0);
+        hashes.skip(skipped_count).collect()
     }
 
     /// Returns whether another segment would evict one.

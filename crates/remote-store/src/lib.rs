@@ -61,7 +61,7 @@ pub use catalog::{
     initialize_cluster, read_cached_catalog, write_cached_catalog,
 };
 pub use detached_files::{DetachedFile, DetachedFiles};
-pub use digest_file::DigestFile;
+pub use digest_file::{DigestFile, DigestMatch, DigestSet};
 pub use digests::ObjectReference;
 pub use error::StoreError;
 pub use history_file::HistoryFile;

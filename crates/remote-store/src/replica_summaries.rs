@@ -1,6 +1,8 @@
-//! The objects through which stopped log nodes exchange their positions during a recovery.
+//! The objects through which stopped log nodes exchange positions and digests during a recovery.
 
 use object_store::PutOptions;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use walbroker_core::NodeId;
 use walbroker_core::log_node::ReplicaSummary;
 
@@ -17,6 +19,10 @@ fn format_summaries_key(node: NodeId) -> String {
     format!("{PROBES_PREFIX}recovery/{node}")
 }
 
+fn format_digests_key(node: NodeId) -> String {
+    format!("{}-digests", format_summaries_key(node))
+}
+
 impl RemoteStore {
     /// Replaces the summaries of `node`. They hold lower bounds, so an older object is valid too.
     pub async fn write_replica_summaries(
@@ -24,12 +30,7 @@ impl RemoteStore {
         node: NodeId,
         summaries: &[ReplicaSummary],
     ) -> Result<(), StoreError> {
-        let (key, data) = (
-            format_summaries_key(node),
-            ENVELOPE.encode_value(&summaries),
-        );
-        self.send_put(&key, data, PutOptions::default()).await?;
-        self.sync_directory_entries(&key).await
+        (self.write_recovery_list(format_summaries_key(node), summaries)).await
     }
 
     /// Returns no summary only if the object of `node` is confirmed to be absent.
@@ -37,7 +38,37 @@ impl RemoteStore {
         &self,
         node: NodeId,
     ) -> Result<Vec<ReplicaSummary>, StoreError> {
-        let key = format_summaries_key(node);
+        self.read_recovery_list(format_summaries_key(node)).await
+    }
+
+    /// Replaces the published `entries` of the [`crate::DigestFile`] of `node`.
+    pub async fn write_recovery_digests(
+        &self,
+        node: NodeId,
+        entries: &[u64],
+    ) -> Result<(), StoreError> {
+        (self.write_recovery_list(format_digests_key(node), entries)).await
+    }
+
+    /// Returns no entry if `node` has run no recovery, or only those of version 0.4.0.
+    pub async fn read_recovery_digests(&self, node: NodeId) -> Result<Vec<u64>, StoreError> {
+        self.read_recovery_list(format_digests_key(node)).await
+    }
+
+    async fn write_recovery_list<T: Serialize>(
+        &self,
+        key: String,
+        items: &[T],
+    ) -> Result<(), StoreError> {
+        let data = ENVELOPE.encode_value(&items);
+        self.send_put(&key, data, PutOptions::default()).await?;
+        self.sync_directory_entries(&key).await
+    }
+
+    async fn read_recovery_list<T: DeserializeOwned>(
+        &self,
+        key: String,
+    ) -> Result<Vec<T>, StoreError> {
         match self.read_object(&key).await? {
             Some(content) => ENVELOPE.decode_value(&key, &content),
             None if self.confirm_absence(&key).await? => Ok(Vec::new()),

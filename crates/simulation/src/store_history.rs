@@ -10,6 +10,11 @@ use crate::world::Event;
 use crate::{BROKERS, LOG_NODES, PAGE_SERVERS, Shutdown, Simulation};
 
 impl Simulation {
+    /// Stops the fleet, and recovers the store from a backup that has the current catalog.
+    pub fn recover_store(&mut self) {
+        self.restore_store(&self.world.catalog.clone(), &[]);
+    }
+
     /// Restores the catalog to `backup` and the claims of all shards to 0, and runs the recovery:
     /// it stops the fleet, and adds each of the `cached` catalogs and the current one in a random
     /// order. The caller starts the nodes again. Segments and checkpoints are not rolled back,

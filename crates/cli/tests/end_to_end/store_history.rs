@@ -9,6 +9,7 @@ mod random_recovery;
 mod recovery;
 mod restarts;
 mod shared_copy;
+mod uncompared_segments;
 mod verification;
 
 use std::path::{Path, PathBuf};

@@ -35,7 +35,7 @@ pub struct StoredReplica {
     /// The LSNs of each offloaded extent, its object, and its offset there. The extents are
     /// contiguous and end at the start of `committed_range`.
     pub extents: Vec<(Range<Lsn>, TailId, u64)>,
-    /// The bytes from it may be a faulty writer's second content, which only running peers can tell.
+    /// The bytes from it may be a faulty writer's second content, which only a verified digest rules out.
     pub compared_lsn: Lsn,
     history: TermHistory,
     end_lsn: Lsn,
@@ -55,6 +55,15 @@ pub struct ReplicaSummary {
     discarded_lsn: Lsn,
     /// The end of the segments of which the replica has discarded a part.
     trimmed_lsn: Lsn,
+}
+
+impl ReplicaSummary {
+    /// Returns how far this replica proves another log committed, which has `history`, and the
+    /// bytes of `uncommitted_range` after its own commit position.
+    pub fn extend_commit_lsn(&self, history: &TermHistory, uncommitted_range: Range<Lsn>) -> Lsn {
+        let Range { start, end } = uncommitted_range;
+        start.max((history.find_match_lsn(start, end, &self.history)).min(self.commit_lsn))
+    }
 }
 
 impl StoredReplica {
@@ -85,9 +94,8 @@ impl StoredReplica {
 
     /// Extends `committed_range` over the bytes that `peer` shares and knows to be committed.
     pub fn merge_summary(&mut self, peer: &ReplicaSummary) {
-        let commit_lsn = self.committed_range.end;
-        let match_lsn = (self.history).find_match_lsn(commit_lsn, self.end_lsn, &peer.history);
-        self.committed_range.end = commit_lsn.max(match_lsn.min(peer.commit_lsn));
+        self.committed_range.end =
+            peer.extend_commit_lsn(&self.history, self.committed_range.end..self.end_lsn);
         self.discarded_lsn = self.discarded_lsn.max(peer.discarded_lsn);
         self.trimmed_lsn = self.trimmed_lsn.max(peer.trimmed_lsn);
     }
