@@ -7,7 +7,8 @@
   the command goes on. Otherwise it waits if the node's address accepts connections, as that of a paused process does.
 - **Cost.** A drain or removal of a silent node queries every replica, and sends one listing per timeline and 1,000 trimmed segments. For a dead node that
   ends after `--stall-timeout`. The check finds missing objects, not altered ones. Members of 0.4.0 cannot check, and the command says so.
-- **Open.** A stopped or cut-off node, or a paused one with a full listen queue, sends what a destroyed one sends. A dead node must stay removable without a flag,
-  also beside a gap that a recovery has left. The command therefore names the timelines and goes on. `--recover-store` on the removed disk restores a detached segment that it knows as uploaded.
+- **Second fix.** A stopped or cut-off node, or a paused one with a full listen queue (found by another model tester), looks like a destroyed one, and was still removed.
+  If a segment is shown to be missing, `node remove` now moves its replicas and fails. A check that is only impossible blocks nothing.
+  The cost: beside any gap, also one that a recovery has left, the removal of a dead node needs `--declare-disk-lost`.
 - **Tests.** `removal_waits_for_a_paused_node_only_while_the_store_lacks_a_segment`, `declared_loss_removes_a_paused_node_beside_a_missing_segment`,
-  `known_issue_removal_retires_a_stopped_node_with_the_only_copy_of_a_segment`.
+  `removal_keeps_a_stopped_node_with_the_only_copy_of_a_segment`, `declared_loss_removes_a_dead_node_beside_a_missing_segment`.

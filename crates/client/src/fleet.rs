@@ -21,7 +21,7 @@ use walbroker_proto::Transport;
 use walbroker_remote_store::{CatalogClient, StoreError};
 
 use crate::page_handover::wait_for_page_handover;
-use crate::segment_handover::SegmentHandover;
+use crate::segment_handover::{SegmentHandover, format_timelines};
 use crate::{Clock, LogReader, ReplicaError};
 
 /// Bounds how long a frozen node delays a round.
@@ -35,6 +35,15 @@ pub enum FleetError {
     Store(#[from] StoreError),
     #[error("the fleet change made no progress for {timeout:?}: {cause}")]
     Stalled { timeout: Duration, cause: String },
+    /// The node is drained, but not removed.
+    #[error(
+        "log node {node} is drained, but not removed: it is down, and may hold the only copy of segments that the store lacks. Start it, or include its disk in a recovery, and repeat the command. If that disk or those segments are gone, add --declare-disk-lost. {}",
+        format_timelines(timelines)
+    )]
+    MissingSegments {
+        node: NodeId,
+        timelines: BTreeSet<TimelineId>,
+    },
 }
 
 /// What a drain does about a silent node whose answer rebooted replicas need.
@@ -73,8 +82,13 @@ impl FleetClient {
         nodes: &[NodeId],
         report_progress: impl FnMut(&FleetProgress),
     ) -> Result<FleetProgress, FleetError> {
-        self.run_drain(nodes, SilentNodePolicy::Wait, report_progress)
-            .await
+        self.run_drain(
+            nodes,
+            SilentNodePolicy::Wait,
+            NodeState::Draining,
+            report_progress,
+        )
+        .await
     }
 
     /// Drains `nodes`, retires their ids permanently, and deletes their offloaded tails.
@@ -117,7 +131,9 @@ impl FleetClient {
         policy: SilentNodePolicy,
         report_progress: impl FnMut(&FleetProgress),
     ) -> Result<FleetProgress, FleetError> {
-        let progress = self.run_drain(nodes, policy, report_progress).await?;
+        let progress = self
+            .run_drain(nodes, policy, NodeState::Removed, report_progress)
+            .await?;
         // A drained page server follows its shards, but a removed one drops them.
         wait_for_page_handover(
             &self.transport,
@@ -154,6 +170,7 @@ impl FleetClient {
         &self,
         nodes: &[NodeId],
         policy: SilentNodePolicy,
+        final_state: NodeState,
         report_progress: impl FnMut(&FleetProgress),
     ) -> Result<FleetProgress, FleetError> {
         self.catalog
@@ -166,6 +183,7 @@ impl FleetClient {
             reader: &self.reader,
             catalog: &self.catalog,
             stall_timeout: self.limits.stall_timeout,
+            is_removal: final_state == NodeState::Removed,
             is_disk_lost: policy != SilentNodePolicy::Wait,
         };
         handover.wait_for_nodes(nodes).await?;

@@ -58,6 +58,8 @@ pub(crate) struct SegmentHandover<'a> {
     pub(crate) stall_timeout: Duration,
     /// The operator has given up the disks of the nodes that do not answer.
     pub(crate) is_disk_lost: bool,
+    /// The nodes are removed next, after which they upload nothing.
+    pub(crate) is_removal: bool,
 }
 
 impl SegmentHandover<'_> {
@@ -78,22 +80,21 @@ impl SegmentHandover<'_> {
         let fetch_report = || fetch_dependency_report(self.transport, node, PROBE_TIMEOUT);
         let (mut timelines, mut has_answered) = match fetch_report().await {
             Ok(report) => (report.uncompared_timelines, true),
-            Err(_) => (self.inspect_silent_node(node, first_scan).await, false),
+            Err(_) => (self.inspect_silent_node(node, first_scan).await?, false),
         };
         let mut advance_time = Instant::now();
         while !timelines.is_empty() {
             if advance_time.elapsed() >= self.stall_timeout {
-                let (reason, remedy) = match has_answered {
-                    true => ("it has not found in the store", "stop the node first"),
-                    false => (
-                        "its peers do not find in the store. It accepts connections, but does not answer",
-                        "stop the node first, or remove it with --declare-disk-lost",
-                    ),
+                let reason = match has_answered {
+                    true => "it has not found in the store",
+                    false => {
+                        "its peers do not find in the store. It accepts connections, but does not answer"
+                    }
                 };
                 return Err(FleetError::Stalled {
                     timeout: self.stall_timeout,
                     cause: format!(
-                        "log node {} may hold the only copy of segments that {reason}. Keep its disk, resolve its findings in `walbroker status`, and repeat the command. To go on regardless, {remedy}. {}",
+                        "log node {} may hold the only copy of segments that {reason}. Keep its disk, resolve its findings in `walbroker status`, and repeat the command. To go on regardless, stop the node, and remove it with --declare-disk-lost. {}",
                         node.id,
                         format_timelines(&timelines)
                     ),
@@ -118,12 +119,13 @@ impl SegmentHandover<'_> {
     }
 
     /// Returns the timelines for which `node` is awaited, although it does not answer. It may have
-    /// detached segments of any timeline. A dead node must stay removable, so it is never awaited.
+    /// detached segments of any timeline. A dead node is never awaited, and only a segment that is
+    /// shown to be missing fails its removal.
     async fn inspect_silent_node(
         &self,
         node: &NodeSpec,
         first_scan: &OnceCell<MissingSegments>,
-    ) -> BTreeSet<TimelineId> {
+    ) -> Result<BTreeSet<TimelineId>, FleetError> {
         // The kernel completes the handshake for a process that is paused.
         let connection = timeout(PROBE_TIMEOUT, TcpStream::connect(&node.address));
         let is_awaited = !self.is_disk_lost && matches!(connection.await, Ok(Ok(_)));
@@ -140,16 +142,23 @@ impl SegmentHandover<'_> {
         }
         match scan {
             Some(scan) if is_awaited => {
-                return &scan.incomplete_timelines | &scan.unchecked_timelines;
+                return Ok(&scan.incomplete_timelines | &scan.unchecked_timelines);
             }
-            Some(scan) if !scan.incomplete_timelines.is_empty() => tracing::error!(
+            Some(scan) if scan.incomplete_timelines.is_empty() => {}
+            Some(scan) if self.is_removal && !self.is_disk_lost => {
+                return Err(FleetError::MissingSegments {
+                    node: node.id,
+                    timelines: scan.incomplete_timelines.clone(),
+                });
+            }
+            Some(scan) => tracing::error!(
                 "log node {} is down, and may hold the only copy of segments that the store lacks. Keep its disk. {}",
                 node.id,
                 format_timelines(&scan.incomplete_timelines)
             ),
-            _ => {}
+            None => {}
         }
-        BTreeSet::new()
+        Ok(BTreeSet::new())
     }
 
     async fn scan_timelines(&self, is_included: impl Fn(TimelineId) -> bool) -> MissingSegments {
@@ -160,11 +169,23 @@ impl SegmentHandover<'_> {
                 .filter(|spec| is_included(spec.id))
                 .copied(),
         );
-        find_missing_segments(self.transport, self.reader, &catalog, specs).await
+        let mut scan = find_missing_segments(self.transport, self.reader, &catalog, specs).await;
+        // A deletion during the scan removes segments too.
+        if !(scan.incomplete_timelines.is_empty() && scan.unchecked_timelines.is_empty())
+            && let Ok(catalog) = self.catalog.refresh_catalog().await
+        {
+            for timelines in [
+                &mut scan.incomplete_timelines,
+                &mut scan.unchecked_timelines,
+            ] {
+                timelines.retain(|&id| catalog.get_timeline(id).is_some());
+            }
+        }
+        scan
     }
 }
 
-fn format_timelines(timelines: &BTreeSet<TimelineId>) -> String {
+pub(crate) fn format_timelines(timelines: &BTreeSet<TimelineId>) -> String {
     let ids = Vec::from_iter(timelines.iter().map(TimelineId::to_string));
     format!("Timelines at risk ({}): {}", ids.len(), ids.join(" "))
 }

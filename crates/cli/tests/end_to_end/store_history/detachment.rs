@@ -249,6 +249,21 @@ async fn recovery_uploads_detached_segments() {
 }
 
 #[tokio::test]
+async fn recovery_uploads_a_detached_segment_that_is_not_known_as_uploaded() {
+    let (mut fixture, path) = lose_unconfirmed_segment().await;
+    let link_path = fixture.links.join("segments");
+    std::fs::remove_file(&link_path).unwrap();
+    std::os::unix::fs::symlink("segments", link_path).unwrap();
+    fixture.commit_with_lagging_node().await;
+    fixture.cluster.stop_nodes().await.unwrap();
+    assert!(!path.exists() && fixture.has_detached_files());
+    link_prefix(&fixture.links, &fixture.store, "segments");
+    super::recovery::recover_twice(&fixture.cluster, &LOG_NODES).await;
+    let expected = fixture.log.content.chunks(SEGMENT_BYTES as usize).nth(2);
+    assert!(std::fs::read(path).unwrap() == expected.unwrap());
+}
+
+#[tokio::test]
 async fn detached_segment_that_differs_keeps_the_alarm_until_the_object_is_removed() {
     let mut fixture = Fixture::start_with_lagging_node(3).await;
     fixture.remove_first_segment().await;
@@ -417,21 +432,28 @@ async fn declared_loss_removes_a_paused_node_beside_a_missing_segment() {
 }
 
 #[tokio::test]
-async fn known_issue_removal_retires_a_stopped_node_with_the_only_copy_of_a_segment() {
+async fn removal_keeps_a_stopped_node_with_the_only_copy_of_a_segment() {
     let mut fixture = start_with_only_copy().await;
     fixture.cluster.stop_node(LAGGING_NAME).await.unwrap();
+    fixture.cluster.run_command(&["node", "drain", "1"]).await;
     let removal = fixture.cluster.build_command(&["node", "remove", "1"]);
-    let output = crate::support::collect_output(removal, b"").await;
-    let expected = format!("Timelines at risk (1): {}", fixture.log.timeline);
-    assert!(
-        String::from_utf8_lossy(&output.stderr).contains(&expected),
-        "{output:?}"
+    let expected = format!(
+        "--declare-disk-lost. Timelines at risk (1): {}",
+        fixture.log.timeline
     );
-    let shows = output.status.success() && !fixture.get_first_segment_path().exists();
-    assert!(
-        shows,
-        "known issue no longer shows: a stopped node is removed with a segment's only copy; remove it from the README and invert this test"
-    );
+    crate::support::expect_failure(removal, &expected).await;
+    fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
+    fixture.wait_for_restored_segment().await;
+    fixture.cluster.stop_node(LAGGING_NAME).await.unwrap();
+    fixture.cluster.run_command(&["node", "remove", "1"]).await;
+}
+
+#[tokio::test]
+async fn declared_loss_removes_a_dead_node_beside_a_missing_segment() {
+    let mut fixture = start_with_only_copy().await;
+    fixture.kill_lagging_node();
+    let arguments = ["node", "remove", "1", "--declare-disk-lost"];
+    fixture.cluster.run_command(&arguments).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,7 @@
+# A removal named deleted timelines as at risk
+
+- **Found by** a model tester of the last fixes. A regression of [this fix](bug-removal-skips-unresponsive-node.md).
+- **Symptom.** Timelines that were deleted during the scan of a dead node's removal were reported as lacking segments.
+- **Cause.** The scan used the catalog from before the deletion.
+- **Fix.** A scan with findings refreshes the catalog, which is its only cost, and drops deleted timelines.
+- **Test.** Only the tester's script, with 1,500 timelines and delayed listings. The project has none.
