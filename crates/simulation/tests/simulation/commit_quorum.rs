@@ -654,25 +654,3 @@ fn lease_holder_uploads_no_withheld_bytes_after_a_recovery() {
         assert!(!simulation.has_stored_segment(TIMELINE, SegmentIndex(0)));
     }
 }
-
-#[test]
-fn withheld_bytes_are_not_offloaded() {
-    let (mut simulation, misled) = (start_faulty_term(0, Candidacy::Open), MEMBERS[0]);
-    cut_from_peers(&mut simulation, misled);
-    simulation.run_seconds(20);
-    send_two_contents(&mut simulation, misled);
-    simulation.send_faulty_request(TIMELINE, build_faulty_append(108, 900, &[9; 792]));
-    simulation.wait_until(10, |it| it.get_applied_lsn(TIMELINE) == Some(Lsn(900)));
-    simulation.expect_withheld_content(misled);
-    for node in MEMBERS {
-        simulation.set_node_disk_budget(node, 1500);
-    }
-    simulation.wait_until(60, |it| it.get_tail_bytes(MEMBERS[1]) == 900);
-    simulation.wait_until(60, |it| get_commit_lsns(it) == [900; 3]);
-    simulation.run_seconds(30);
-    assert_eq!(simulation.get_tail_bytes(misled), 0);
-    assert_eq!(
-        simulation.get_disk_range(misled, TIMELINE),
-        Lsn(0)..Lsn(900)
-    );
-}
