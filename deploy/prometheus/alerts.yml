@@ -44,9 +44,7 @@ groups:
         annotations:
           summary: The node's timelines have only two replicas. Restart or replace it.
       - alert: WalbrokerDiskCorrupt
-        expr: >-
-          increase(walbroker_log_node_corruptions_total[1h]) > 0 or increase(walbroker_log_node_block_repairs_total[1h]) > 0
-          or time() - (walbroker_log_node_last_corruption_timestamp_seconds > 0) < 3600
+        expr: increase(walbroker_log_node_corruptions_total[1h]) > 0 or increase(walbroker_log_node_block_repairs_total[1h]) > 0 or time() - (walbroker_log_node_last_corruption_timestamp_seconds > 0) < 3600
         labels: { severity: warning, promise: retention }
         annotations:
           summary: The node found corrupt data and repairs it from its peers. Check the disk.

@@ -46,7 +46,8 @@ impl Fixture {
         cluster.start_nodes().await.unwrap();
         let client = cluster.connect_client().await;
         let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
-        let writer = client.open_writer(log.timeline).await.unwrap();
+        let writer_client = cluster.connect_client().await;
+        let writer = writer_client.open_writer(log.timeline).await.unwrap();
         // The writer must stream to `CUT_NAME`, which can fetch nothing after the cut.
         for _ in 0..20 {
             log.content.push(7);
@@ -69,6 +70,12 @@ impl Fixture {
         let data = Vec::from_iter((0..LOST_BYTES).map(|_| rand::random::<u8>()));
         log.content.extend(&data);
         writer.append(data).await.unwrap();
+        wait_for_progress(&client, &log, &[CUT_NAME], |it| {
+            it.flush_lsn.0 >= LOST_BYTES
+        })
+        .await;
+        // Once the cut is detected, a writer would forward the peers' checksums.
+        drop((writer, writer_client));
         wait_for_progress(&client, &log, &LOG_NODES[1..], |it| {
             it.start_lsn.0 == LOST_BYTES
         })
@@ -77,7 +84,7 @@ impl Fixture {
             it.flush_lsn.0 >= LOST_BYTES && (it.commit_lsn.0 >= LOST_BYTES) == has_broker
         })
         .await;
-        drop((writer, client));
+        drop(client);
         cluster.stop_nodes().await.unwrap();
         link_prefix(&links, &store, "segments");
         let segment_paths =
