@@ -7,6 +7,8 @@ use walbroker_core::NodeId;
 use crate::keys::{CHECKPOINTS_PREFIX, PROBES_PREFIX, SEGMENTS_PREFIX, format_probe_key};
 use crate::{RemoteStore, StoreError};
 
+const RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(100);
+
 impl RemoteStore {
     /// Fails with [`StoreError::NoConditionalWrites`] if a conditional create overwrites an object.
     /// The first conditional create of each handle runs this check by itself.
@@ -51,10 +53,16 @@ impl RemoteStore {
     /// Does [`Self::probe_write`], and also writes and reads an object among the checkpoints, because
     /// access can be denied by prefix.
     pub async fn probe_checkpoints(&self, node: NodeId) -> Result<(), StoreError> {
-        self.probe_write(node).await?;
         let key = format!("{CHECKPOINTS_PREFIX}{}", format_probe_key(node));
-        self.send_put(&key, Bytes::from_static(b"probe"), PutOptions::default())
-            .await?;
+        loop {
+            self.probe_write(node).await?;
+            let request = self.send_put(&key, Bytes::from_static(b"probe"), PutOptions::default());
+            match request.await {
+                // Failures of other keys have kept it from being sent, which says nothing about the prefix.
+                Err(StoreError::Suspended { .. }) => tokio::time::sleep(RETRY_DELAY).await,
+                result => break result?,
+            }
+        }
         self.read_object(&key).await.map(drop)
     }
 
