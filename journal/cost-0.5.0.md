@@ -45,3 +45,6 @@ Each pair ran back to back, once. Cells are the stall p99 in ms, the log nodes' 
 The best `rack-loss` and `rack-bounce` in the manual ran on another machine, shortly before 6021e3e. The generator was saturated in every
 full-size run with late commits, so starvation is the likely cause. That is not proven: no run was profiled, and at two thirds of the size,
 6021e3e had late commits with an unsaturated generator.
+
+Three more alternating runs of `rack-loss` had a stall p99 of 4,014, 676 and 299 ms on 6021e3e, and 272, 124 and 158 ms on 8b03cd4. In the
+first, the host withheld 172 s, and 188,223 appends overflowed. The others broke no promise.

@@ -449,6 +449,26 @@ async fn removal_keeps_a_stopped_node_with_the_only_copy_of_a_segment() {
 }
 
 #[tokio::test]
+async fn known_issue_removal_retires_a_dead_node_if_its_scan_times_out() {
+    let mut fixture = start_with_only_copy().await;
+    fixture.cluster.stop_node(LAGGING_NAME).await.unwrap();
+    fixture.cluster.run_command(&["node", "drain", "1"]).await;
+    // The scan of this many timelines outlasts the timeout.
+    let arguments = ["timeline", "create", "--no-consumer", "--count=2000"];
+    fixture.cluster.run_command(&arguments).await;
+    let removal = (fixture.cluster).build_command(&["node", "remove", "1", "--stall-timeout=1ms"]);
+    let output = tokio::process::Command::from(removal)
+        .output()
+        .await
+        .unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.success() && message.contains("have not checked every segment"),
+        "known issue no longer shows: {message}; remove it from the README and invert this test"
+    );
+}
+
+#[tokio::test]
 async fn declared_loss_removes_a_dead_node_beside_a_missing_segment() {
     let mut fixture = start_with_only_copy().await;
     fixture.kill_lagging_node();

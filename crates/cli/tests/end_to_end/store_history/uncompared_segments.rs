@@ -24,6 +24,11 @@ impl Fixture {
     /// Stops a cluster whose store has lost two segments that `CUT_NAME` has received without a peer
     /// or a store. With `has_broker`, that node has committed and withheld them.
     async fn create(has_broker: bool) -> Self {
+        Self::create_with_later_writers(has_broker, 0).await
+    }
+
+    /// `writer_count` further writers append while `CUT_NAME` is stopped.
+    async fn create_with_later_writers(has_broker: bool, writer_count: usize) -> Self {
         let mut cluster = TestCluster::create(|settings| {
             (settings.store, settings.page_server_count) = (None, 0)
         })
@@ -84,6 +89,21 @@ impl Fixture {
             it.flush_lsn.0 >= LOST_BYTES && (it.commit_lsn.0 >= LOST_BYTES) == has_broker
         })
         .await;
+        if writer_count > 0 {
+            cluster.stop_node(CUT_NAME).await.unwrap();
+        }
+        for _ in 0..writer_count {
+            let writer = client.open_writer(log.timeline).await.unwrap();
+            log.content.push(7);
+            writer.append(vec![7]).await.unwrap();
+            for node in LOG_NODES[1..].iter().filter_map(|name| name.get_node_id()) {
+                wait_until("the peer has pruned the first term", async || {
+                    let state = (client.get_reader().get_replica_state(node, log.timeline)).await;
+                    state.is_ok_and(|it| it.history.get_base_lsn().0 >= LOST_BYTES)
+                })
+                .await;
+            }
+        }
         drop(client);
         cluster.stop_nodes().await.unwrap();
         link_prefix(&links, &store, "segments");
@@ -168,4 +188,15 @@ async fn recovery_never_uploads_withheld_segments_that_differ_from_the_verified_
     assert!(!fixture.expect_listed_segments().await.contains(ACCEPT_FLAG));
     fixture.accept_uncompared_segments().await;
     assert!(!fixture.segment_paths.iter().any(|path| path.exists()));
+}
+
+#[tokio::test]
+async fn known_issue_recovery_ignores_uncompared_segments_of_an_earlier_term() {
+    let fixture = Fixture::create_with_later_writers(false, 2).await;
+    recover_twice(&fixture.cluster, &LOG_NODES).await;
+    fixture.accept_uncompared_segments().await;
+    assert!(
+        !fixture.segment_paths.iter().any(|path| path.exists()),
+        "known issue no longer shows: the recovery uploads the segments; remove it from the README and invert this test"
+    );
 }
