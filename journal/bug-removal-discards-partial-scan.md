@@ -1,7 +1,10 @@
-# A removal discards an unfinished scan for missing segments (open)
+# A removal discarded an unfinished scan for missing segments
 
 - **Found by** a model tester of that scan. 0.4.0 has none.
 - **Symptom.** One timeline lacked a segment, and another's listing hung. `node remove` retired the dead node with the only copy, and named no timeline.
-- **Cause.** `inspect_silent_node` drops the results so far at `--stall-timeout`, and goes on.
-- **No fix was tried,** for lack of time. The scan could return its partial result at the deadline.
-- **Test.** `known_issue_removal_retires_a_dead_node_if_its_scan_times_out`.
+- **Cause.** `inspect_silent_node` dropped the results so far at `--stall-timeout`, and went on. It also went on if the check of the incomplete timeline itself had failed.
+- **Fix.** Every timeline counts as unchecked until a member has answered. The scan ends only after `--stall-timeout` without such an answer, and keeps its results.
+  A removal repeats the unchecked timelines, and fails with their ids if they make no progress. Returning the partial result alone would have left the timelines that the scan never reached.
+- **Cost.** While any timeline has no member that can check it, a dead node is drained but not removed, unless `--declare-disk-lost` is given. That failure takes up to twice `--stall-timeout`.
+  Timelines whose members all run 0.4.0 still only cause a logged error.
+- **Tests.** `removal_keeps_a_dead_node_if_its_scan_times_out`, `removal_keeps_a_dead_node_while_a_listing_fails`.

@@ -4,4 +4,4 @@
 - **Symptom.** Timelines that were deleted during the scan of a dead node's removal were reported as lacking segments.
 - **Cause.** The scan used the catalog from before the deletion.
 - **Fix.** A scan with findings refreshes the catalog, which is its only cost, and drops deleted timelines.
-- **Test.** Only the tester's script, with 1,500 timelines and delayed listings. The project has none.
+- **Test.** `removal_ignores_a_timeline_that_is_deleted_during_its_scan`.

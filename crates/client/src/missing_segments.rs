@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::StreamExt;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tonic::Code;
 use tonic::transport::Channel;
 use walbroker_core::catalog::{Catalog, TimelineSpec};
@@ -24,7 +24,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) struct MissingSegments {
     /// The timelines of which a store lacks a trimmed segment.
     pub(crate) incomplete_timelines: BTreeSet<TimelineId>,
-    /// The timelines that no member has checked, although one that runs this release could.
+    /// The timelines that no member has checked, unless `unsupported_count` covers them.
     pub(crate) unchecked_timelines: BTreeSet<TimelineId>,
     /// The number of timelines whose answering members all run version 0.4.0, which cannot check.
     pub(crate) unsupported_count: usize,
@@ -37,13 +37,19 @@ enum CheckOutcome {
     Unsupported,
 }
 
-/// Checks `specs`. Each costs one listing per 1,000 trimmed segments.
+/// Checks `specs`, until no check has succeeded for `stall_timeout`. Each costs one listing per 1,000
+/// trimmed segments.
 pub(crate) async fn find_missing_segments(
     transport: &Transport,
     reader: &LogReader,
     catalog: &Catalog,
     specs: Vec<TimelineSpec>,
+    stall_timeout: Duration,
 ) -> MissingSegments {
+    let mut result = MissingSegments {
+        unchecked_timelines: specs.iter().map(|spec| spec.id).collect(),
+        ..MissingSegments::default()
+    };
     let channels = &BTreeMap::from_iter(catalog.iter_nodes().filter_map(|node| {
         let channel = transport.create_lazy_channel(&node.address, Identity::LogNode(node.id));
         Some((node.id, channel.ok()?))
@@ -53,14 +59,21 @@ pub(crate) async fn find_missing_segments(
             |(spec, states)| async move { (spec.id, check_timeline(channels, spec, states).await) },
         )
         .buffer_unordered(MAX_PARALLEL_TIMELINE_COUNT);
-    let mut result = MissingSegments::default();
-    while let Some((timeline, outcome)) = outcomes.next().await {
+    let mut advance_time = Instant::now();
+    while let Ok(Some((timeline, outcome))) = timeout(
+        stall_timeout.saturating_sub(advance_time.elapsed()),
+        outcomes.next(),
+    )
+    .await
+    {
         match outcome {
             CheckOutcome::Complete => {}
             CheckOutcome::Incomplete => _ = result.incomplete_timelines.insert(timeline),
-            CheckOutcome::Failed => _ = result.unchecked_timelines.insert(timeline),
+            CheckOutcome::Failed => continue,
             CheckOutcome::Unsupported => result.unsupported_count += 1,
         }
+        result.unchecked_timelines.remove(&timeline);
+        advance_time = Instant::now();
     }
     result
 }

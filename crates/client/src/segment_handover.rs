@@ -87,9 +87,7 @@ impl SegmentHandover<'_> {
             if advance_time.elapsed() >= self.stall_timeout {
                 let reason = match has_answered {
                     true => "it has not found in the store",
-                    false => {
-                        "its peers do not find in the store. It accepts connections, but does not answer"
-                    }
+                    false => "its peers have not found in the store. It does not answer",
                 };
                 return Err(FleetError::Stalled {
                     timeout: self.stall_timeout,
@@ -119,8 +117,8 @@ impl SegmentHandover<'_> {
     }
 
     /// Returns the timelines for which `node` is awaited, although it does not answer. It may have
-    /// detached segments of any timeline. A dead node is never awaited, and only a segment that is
-    /// shown to be missing fails its removal.
+    /// detached segments of any timeline. A dead node's removal fails at once for a missing segment,
+    /// and awaits the timelines that are unchecked.
     async fn inspect_silent_node(
         &self,
         node: &NodeSpec,
@@ -129,34 +127,31 @@ impl SegmentHandover<'_> {
         // The kernel completes the handshake for a process that is paused.
         let connection = timeout(PROBE_TIMEOUT, TcpStream::connect(&node.address));
         let is_awaited = !self.is_disk_lost && matches!(connection.await, Ok(Ok(_)));
-        let scan = first_scan.get_or_init(|| self.scan_timelines(|_| true));
-        let scan = match is_awaited {
-            true => Some(scan.await),
-            false => timeout(self.stall_timeout, scan).await.ok(),
-        };
-        if scan.is_none_or(|it| it.unsupported_count + it.unchecked_timelines.len() > 0) {
+        let scan = (first_scan.get_or_init(|| self.scan_timelines(|_| true))).await;
+        if scan.unsupported_count + scan.unchecked_timelines.len() > 0 {
             tracing::error!(
                 "log node {} does not answer, and its peers have not checked every segment. Keep its disk until `walbroker store verify` passes",
                 node.id
             );
         }
-        match scan {
-            Some(scan) if is_awaited => {
-                return Ok(&scan.incomplete_timelines | &scan.unchecked_timelines);
-            }
-            Some(scan) if scan.incomplete_timelines.is_empty() => {}
-            Some(scan) if self.is_removal && !self.is_disk_lost => {
-                return Err(FleetError::MissingSegments {
+        if is_awaited {
+            return Ok(&scan.incomplete_timelines | &scan.unchecked_timelines);
+        }
+        if self.is_removal && !self.is_disk_lost {
+            return match scan.incomplete_timelines.is_empty() {
+                true => Ok(scan.unchecked_timelines.clone()),
+                false => Err(FleetError::MissingSegments {
                     node: node.id,
                     timelines: scan.incomplete_timelines.clone(),
-                });
-            }
-            Some(scan) => tracing::error!(
+                }),
+            };
+        }
+        if !scan.incomplete_timelines.is_empty() {
+            tracing::error!(
                 "log node {} is down, and may hold the only copy of segments that the store lacks. Keep its disk. {}",
                 node.id,
                 format_timelines(&scan.incomplete_timelines)
-            ),
-            None => {}
+            );
         }
         Ok(BTreeSet::new())
     }
@@ -169,7 +164,14 @@ impl SegmentHandover<'_> {
                 .filter(|spec| is_included(spec.id))
                 .copied(),
         );
-        let mut scan = find_missing_segments(self.transport, self.reader, &catalog, specs).await;
+        let mut scan = find_missing_segments(
+            self.transport,
+            self.reader,
+            &catalog,
+            specs,
+            self.stall_timeout,
+        )
+        .await;
         // A deletion during the scan removes segments too.
         if !(scan.incomplete_timelines.is_empty() && scan.unchecked_timelines.is_empty())
             && let Ok(catalog) = self.catalog.refresh_catalog().await

@@ -3,6 +3,8 @@
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::net::unix::pipe;
 use walbroker_core::Replacement;
 use walbroker_core::catalog::{Change, ConsumerSpec};
 use walbroker_core::progress::Progress;
@@ -449,23 +451,59 @@ async fn removal_keeps_a_stopped_node_with_the_only_copy_of_a_segment() {
 }
 
 #[tokio::test]
-async fn known_issue_removal_retires_a_dead_node_if_its_scan_times_out() {
+async fn removal_keeps_a_dead_node_if_its_scan_times_out() {
     let mut fixture = start_with_only_copy().await;
     fixture.cluster.stop_node(LAGGING_NAME).await.unwrap();
     fixture.cluster.run_command(&["node", "drain", "1"]).await;
-    // The scan of this many timelines outlasts the timeout.
-    let arguments = ["timeline", "create", "--no-consumer", "--count=2000"];
-    fixture.cluster.run_command(&arguments).await;
     let removal = (fixture.cluster).build_command(&["node", "remove", "1", "--stall-timeout=1ms"]);
-    let output = tokio::process::Command::from(removal)
-        .output()
-        .await
-        .unwrap();
-    let message = String::from_utf8_lossy(&output.stderr);
-    assert!(
-        output.status.success() && message.contains("have not checked every segment"),
-        "known issue no longer shows: {message}; remove it from the README and invert this test"
-    );
+    let expected = format!("Timelines at risk (1): {}", fixture.log.timeline);
+    crate::support::expect_failure(removal, &expected).await;
+}
+
+#[tokio::test]
+async fn removal_keeps_a_dead_node_while_a_listing_fails() {
+    let fixture = start_with_moved_replica().await;
+    fixture.cluster.run_command(&["node", "drain", "1"]).await;
+    // A link to itself fails the listing of its directory.
+    let link = fixture.get_first_segment_path().with_file_name("link");
+    std::os::unix::fs::symlink("link", &link).unwrap();
+    let removal = (fixture.cluster).build_command(&["node", "remove", "1", "--stall-timeout=2s"]);
+    let expected = format!("Timelines at risk (1): {}", fixture.log.timeline);
+    crate::support::expect_failure(removal, &expected).await;
+    std::fs::remove_file(link).unwrap();
+    fixture.cluster.run_command(&["node", "remove", "1"]).await;
+}
+
+#[tokio::test]
+async fn removal_ignores_a_timeline_that_is_deleted_during_its_scan() {
+    let mut fixture = start_with_moved_replica().await;
+    fixture.cluster.run_command(&["node", "drain", "1"]).await;
+    fixture.remove_first_segment().await;
+    // The scan opens this pipe, and then needs a second to confirm the absence of the next segment.
+    let path = fixture.get_first_segment_path();
+    let next_key = format_segment_key(fixture.log.timeline, SegmentIndex(1));
+    std::fs::remove_file(fixture.store.join(next_key)).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    let command = fixture.cluster.build_command(&["node", "remove", "1"]);
+    let mut removal = (tokio::process::Command::from(command)
+        .kill_on_drop(true)
+        .spawn())
+    .unwrap();
+    let pid = Pid::from_raw(removal.id().unwrap() as i32).unwrap();
+    let mut pipe = None;
+    wait_until("the scan opens the pipe", async || {
+        pipe = pipe::OpenOptions::new().open_sender(&path).ok();
+        pipe.is_some()
+    })
+    .await;
+    kill_process(pid, Signal::STOP).unwrap();
+    let timeline = fixture.log.timeline.to_string();
+    (fixture
+        .cluster
+        .run_command(&["timeline", "delete", &timeline]))
+    .await;
+    kill_process(pid, Signal::CONT).unwrap();
+    assert!(removal.wait().await.unwrap().success());
 }
 
 #[tokio::test]
