@@ -8,7 +8,12 @@ use humantime::Duration;
 use walbroker_core::fleet::{MoveLimits, ReplacementSettings};
 use walbroker_core::log_node::{LogNodeSettings as CoreSettings, TenantLimits};
 use walbroker_remote_store::StoreSettings;
+use walbroker_remote_store::get_max_request_count;
 use walbroker_service::{FleetSettings, NodeSettings};
+
+/// A PUT, and the reads of the three replicas. Uploads must wait in their own queue, where no
+/// timeout runs, and not for a connection.
+const REQUESTS_PER_UPLOAD: usize = 4;
 
 const MIN_DISK_BUDGET: ByteSize = ByteSize::mib(32);
 
@@ -72,6 +77,7 @@ pub struct LogNodeSettings {
 
 impl LogNodeSettings {
     pub(crate) fn to_core_settings(&self) -> CoreSettings {
+        let defaults = CoreSettings::default();
         CoreSettings {
             report_interval: *self.report_interval,
             lease_duration: *self.lease_duration,
@@ -79,7 +85,9 @@ impl LogNodeSettings {
             tail_recovery_timeout: *self.tail_recovery_timeout,
             disk_stall_timeout: *self.disk_stall_timeout,
             timeline_retention_bytes: self.timeline_retention.as_u64(),
-            ..CoreSettings::default()
+            max_upload_count: (defaults.max_upload_count)
+                .min(get_max_request_count().div_ceil(REQUESTS_PER_UPLOAD)),
+            ..defaults
         }
     }
 

@@ -19,6 +19,12 @@ use tokio::time::Instant;
 /// Each request needs its own connection, and a log node exits if none is left for a log file.
 const DESCRIPTORS_PER_REQUEST: u64 = 8;
 
+/// Returns how many S3 requests a store handle sends at a time. Others wait within their timeout.
+pub fn get_max_request_count() -> usize {
+    let descriptor_limit = getrlimit(Resource::Nofile).current;
+    (descriptor_limit.unwrap_or(u32::MAX.into())).div_ceil(DESCRIPTORS_PER_REQUEST) as usize
+}
+
 /// Creates the HTTP clients of one store handle.
 #[derive(Clone, Debug)]
 pub(crate) struct ConnectionPools {
@@ -37,15 +43,10 @@ struct PoolTimes {
 
 impl ConnectionPools {
     pub(crate) fn new() -> Self {
-        Self::from_descriptor_limit(
-            getrlimit(Resource::Nofile)
-                .current
-                .unwrap_or(u32::MAX.into()),
-        )
+        Self::from_request_count(get_max_request_count())
     }
 
-    fn from_descriptor_limit(descriptor_limit: u64) -> Self {
-        let max_request_count = descriptor_limit.div_ceil(DESCRIPTORS_PER_REQUEST) as usize;
+    fn from_request_count(max_request_count: usize) -> Self {
         let times = PoolTimes {
             reset_time: Instant::now(),
             verified_time: Instant::now(),
@@ -148,7 +149,7 @@ mod tests {
     #[tokio::test]
     async fn parallel_requests_use_an_eighth_of_the_descriptor_limit() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let pools = ConnectionPools::from_descriptor_limit(32);
+        let pools = ConnectionPools::from_request_count(32 / DESCRIPTORS_PER_REQUEST as usize);
         let backend = build_mock_settings(&listener)
             .build_s3_backend("bucket", 0, &pools)
             .unwrap();

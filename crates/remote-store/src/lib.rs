@@ -60,6 +60,7 @@ pub use catalog::{
     CatalogVersionSource, CommitOutcome, MAX_CHANGES_PER_COMMIT, decode_batch, encode_batch,
     initialize_cluster, read_cached_catalog, write_cached_catalog,
 };
+pub use connections::get_max_request_count;
 pub use detached_files::{DetachedFile, DetachedFiles};
 pub use digest_file::{DigestFile, DigestMatch, DigestSet};
 pub use digests::ObjectReference;

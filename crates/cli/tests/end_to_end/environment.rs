@@ -1,12 +1,15 @@
 //! Process limits and environment variables that a node does not control.
 
 use std::net::TcpStream;
+use std::time::Duration;
 
 use walbroker_core::NodeId;
 use walbroker_core::catalog::{ConsumerSpec, TimelineRequest};
 use walbroker_harness::cluster::{NodeName, set_store_credentials};
-use walbroker_harness::store_service::{StoreService, StoreServiceSettings};
-use walbroker_remote_store::keys::CATALOG_PREFIX;
+use walbroker_harness::store_service::{
+    FaultRule, RequestMethod, StoreFault, StoreService, StoreServiceSettings,
+};
+use walbroker_remote_store::keys::{CATALOG_PREFIX, format_segment_prefix};
 
 use crate::support::{TestCluster, build_command, expect_success, wait_until};
 
@@ -88,6 +91,58 @@ async fn node_with_the_least_descriptor_limit_accepts_connections_beside_its_own
         std::fs::read_dir(&directory).unwrap().count() >= 85
     })
     .await;
+}
+
+#[tokio::test]
+async fn burst_of_uploads_leaves_store_connections_for_other_requests() {
+    const SEGMENT_BYTES: usize = 8192;
+    const SEGMENT_COUNT: usize = 64;
+    let directory = tempfile::tempdir().unwrap();
+    let store = StoreService::start(StoreServiceSettings::new(directory.path())).unwrap();
+    let mut cluster = TestCluster::create(|settings| {
+        (settings.store, settings.page_server_count) =
+            (Some(store.get_store_settings("client")), 0);
+    })
+    .await;
+    for node in cluster.iter_nodes_mut() {
+        node.store = store.get_store_settings(&node.name.to_string());
+        // This limit permits 32 parallel requests.
+        let wrapper = ["sh", "-c", "ulimit -n 256 && exec \"$@\"", "sh"].map(Into::into);
+        node.launcher.splice(..0, wrapper);
+    }
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    let request = TimelineRequest {
+        segment_size: (SEGMENT_BYTES as u64).try_into().unwrap(),
+        consumer: Some(ConsumerSpec::NONE),
+        ..TimelineRequest::new(1.into())
+    };
+    let catalog = client.get_catalog_client();
+    catalog.create_timelines(&[request]).await.unwrap();
+    let key_prefix = format_segment_prefix(request.id);
+    store.add_fault(FaultRule {
+        key_prefix: key_prefix.clone(),
+        methods: vec![RequestMethod::Put],
+        ..FaultRule::new(StoreFault::Latency(Duration::from_millis(500)))
+    });
+    let writer = client.open_writer(request.id).await.unwrap();
+    (writer.append(vec![7; SEGMENT_COUNT * SEGMENT_BYTES]).await).unwrap();
+    wait_until("every segment is stored", async || {
+        store.list_objects(&key_prefix).len() == SEGMENT_COUNT
+    })
+    .await;
+
+    let mut puts = store.take_records();
+    puts.retain(|it| it.method == RequestMethod::Put && it.key.starts_with(&key_prefix));
+    let parallel_counts = puts.iter().map(|put| {
+        (puts.iter().filter(|other| other.caller == put.caller))
+            .filter(|other| {
+                (other.received_nanos..=other.completed_nanos).contains(&put.received_nanos)
+            })
+            .count()
+    });
+    let max_count = parallel_counts.max().unwrap();
+    assert!(max_count <= 8, "a node sent {max_count} uploads at a time");
 }
 
 #[tokio::test]

@@ -34,6 +34,8 @@ pub struct LogNodeSettings {
     pub cache_bytes: u64,
     /// The memory for each of: reads, fetches, uploads, tail offloads and appends behind a gap.
     pub transfer_bytes: u64,
+    /// The limit on parallel uploads, each of which takes a connection.
+    pub max_upload_count: usize,
     pub max_session_count: usize,
 }
 
@@ -48,6 +50,7 @@ impl Default for LogNodeSettings {
             timeline_retention_bytes: 64 << 30,
             cache_bytes: 32 << 20,
             transfer_bytes: 32 << 20,
+            max_upload_count: 256,
             max_session_count: 16_384,
         }
     }

@@ -12,8 +12,6 @@ use super::WrittenSegment;
 use crate::protocol::UploadLimit;
 use crate::{Instant, SegmentIndex, TimelineId};
 
-/// Each upload takes a connection.
-const MAX_UPLOAD_COUNT: usize = 256;
 /// The window shrinks once uploads take longer. It is 70% of the default `store_timeout`.
 const TARGET_DURATION: Duration = Duration::from_millis(3500);
 /// The segment size that doubles [`TARGET_DURATION`], as it doubles the timeout.
@@ -65,6 +63,7 @@ struct PendingVerification {
 pub(super) struct UploadQueue {
     waiting: BinaryHeap<Reverse<WaitingUpload>>,
     active: FxHashMap<(TimelineId, SegmentIndex), ActiveUpload>,
+    max_active_count: usize,
     active_bytes: u64,
     /// The segments that await their verification. They use no memory or bandwidth.
     verifying: FxHashMap<(TimelineId, SegmentIndex), PendingVerification>,
@@ -92,10 +91,11 @@ pub(super) struct UploadQueue {
 }
 
 impl UploadQueue {
-    pub(super) fn new(transfer_bytes: u64) -> Self {
+    pub(super) fn new(transfer_bytes: u64, max_active_count: usize) -> Self {
         Self {
             waiting: BinaryHeap::new(),
             active: FxHashMap::default(),
+            max_active_count,
             active_bytes: 0,
             verifying: FxHashMap::default(),
             verified_count: 0,
@@ -156,7 +156,7 @@ impl UploadQueue {
         // The largest upload is exempt, so that any size proceeds, and small ones pass beside it.
         let excess_bytes = (self.active_bytes + byte_count).saturating_sub(self.window_bytes);
         let mut sizes = self.active.values().map(|upload| upload.byte_count);
-        self.active.len() < MAX_UPLOAD_COUNT
+        self.active.len() < self.max_active_count
             && (byte_count >= excess_bytes || sizes.any(|size| size >= excess_bytes))
     }
 
@@ -331,6 +331,7 @@ fn compute_fair_limit(mut total_bytes: u64, mut backlogs: Vec<u64>) -> u64 {
 mod tests {
     use super::*;
 
+    const MAX_UPLOAD_COUNT: usize = 256;
     const TRANSFER_BYTES: u64 = 32 << 20;
     const STEP: Duration = Duration::from_millis(10);
 
@@ -341,7 +342,10 @@ mod tests {
         latency: Duration,
         bytes_per_second: u64,
     ) -> (u64, Duration, u64) {
-        let (mut queue, timeline) = (UploadQueue::new(TRANSFER_BYTES), TimelineId::from(1));
+        let (mut queue, timeline) = (
+            UploadQueue::new(TRANSFER_BYTES, MAX_UPLOAD_COUNT),
+            TimelineId::from(1),
+        );
         let waiting = WaitingUpload {
             follows_upload: false,
             commit_time: Instant::ZERO,
@@ -413,7 +417,7 @@ mod tests {
 
     #[test]
     fn segment_that_can_start_at_once_sets_no_limit() {
-        let mut queue = UploadQueue::new(TRANSFER_BYTES);
+        let mut queue = UploadQueue::new(TRANSFER_BYTES, MAX_UPLOAD_COUNT);
         queue.push_upload(WaitingUpload {
             follows_upload: false,
             commit_time: Instant::ZERO,
@@ -426,8 +430,11 @@ mod tests {
 
     #[test]
     fn failed_verification_lifts_the_limit_although_puts_succeed() {
-        let (mut queue, now, timeline) =
-            (UploadQueue::new(TRANSFER_BYTES), Instant::ZERO, 0.into());
+        let (mut queue, now, timeline) = (
+            UploadQueue::new(TRANSFER_BYTES, MAX_UPLOAD_COUNT),
+            Instant::ZERO,
+            0.into(),
+        );
         queue.push_upload(WaitingUpload {
             follows_upload: true,
             commit_time: now,
