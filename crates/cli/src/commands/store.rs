@@ -1,6 +1,6 @@
 //! `walbroker store verify`.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use walbroker_core::catalog::{
 };
 use walbroker_core::page::CheckpointView;
 use walbroker_core::progress::NodeRole;
-use walbroker_core::{NodeId, SegmentIndex, ShardId};
+use walbroker_core::{NodeId, SegmentIndex, ShardId, TimelineId};
 use walbroker_remote_store::checkpoints::ShardView;
 use walbroker_remote_store::keys::format_segment_key;
 use walbroker_remote_store::{CatalogClient, RemoteStore, StoreError};
@@ -49,6 +49,8 @@ struct StoreCheck {
     store: RemoteStore,
     client: Client,
     problem_count: Cell<u64>,
+    /// Not yet reported, because a deletion of the timeline during the check may explain them.
+    timeline_problems: RefCell<Vec<(TimelineId, String)>>,
 }
 
 pub(crate) async fn run_command(Command::Verify(arguments): Command) -> anyhow::Result<()> {
@@ -57,6 +59,7 @@ pub(crate) async fn run_command(Command::Verify(arguments): Command) -> anyhow::
         client: Client::connect(&arguments.client).await?,
         arguments,
         problem_count: Cell::default(),
+        timeline_problems: RefCell::default(),
     };
     let (client, timeout) = (&check.client, check.arguments.client.timeout);
     client.get_transport().require_administrator()?;
@@ -76,18 +79,19 @@ pub(crate) async fn run_command(Command::Verify(arguments): Command) -> anyhow::
         .iter()
         .filter_map(|(node, position)| position.map(|_| *node));
     let timelines = query_positions(client, specs, &Vec::from_iter(running_nodes), timeout).await;
-    for problem in timelines
-        .iter()
-        .filter_map(|positions| positions.problem.clone())
-    {
-        check.report_problem(problem);
+    for positions in &timelines {
+        if let Some(problem) = positions.problem.clone() {
+            check.add_timeline_problem(positions.spec.id, problem);
+        }
     }
+    check.report_timeline_problems().await;
     let summary = format!(
         "{} of {}, and the checkpoints of {}",
         format_count(check.check_segments(&timelines).await, "segment"),
         format_count(timelines.len() as u64, "timeline"),
         format_count(check.check_shards(&timelines).await, "shard")
     );
+    check.report_timeline_problems().await;
     let problem_count = check.problem_count.get();
     ensure!(
         problem_count == 0,
@@ -102,6 +106,25 @@ impl StoreCheck {
         self.problem_count.update(|count| count + 1);
         // The command fails in any case, and a closed standard output would count as success.
         _ = write_output(format!("{problem}\n").as_bytes());
+    }
+
+    fn add_timeline_problem(&self, timeline: TimelineId, problem: String) {
+        self.timeline_problems
+            .borrow_mut()
+            .push((timeline, problem));
+    }
+
+    /// Reports the added problems, except those of timelines that are shown to be deleted.
+    async fn report_timeline_problems(&self) {
+        let mut problems = self.timeline_problems.take();
+        if !problems.is_empty()
+            && let Ok(catalog) = self.client.get_catalog_client().refresh_catalog().await
+        {
+            problems.retain(|&(timeline, _)| catalog.get_timeline(timeline).is_some());
+        }
+        for (_, problem) in problems {
+            self.report_problem(problem);
+        }
     }
 
     /// Checks the tail objects of `nodes`, and returns the catalog position of each that answers.
@@ -237,7 +260,7 @@ impl StoreCheck {
                 Err(StoreError::MissingChecksums { .. }) if self.arguments.add_checksums => {
                     unprotected_segments.push((spec, index));
                 }
-                Err(error) => self.report_problem(error.to_string()),
+                Err(error) => self.add_timeline_problem(spec.id, error.to_string()),
             }
         }
         stream::iter(unprotected_segments)
@@ -247,7 +270,7 @@ impl StoreCheck {
                     anyhow::Ok(check_segment(spec, index).await?)
                 };
                 if let Err(error) = repair.await {
-                    self.report_problem(error.to_string());
+                    self.add_timeline_problem(spec.id, error.to_string());
                 }
             })
             .await;
@@ -298,7 +321,7 @@ impl StoreCheck {
                 .find_position(spec.id)
                 .map_or(spec.start_lsn, |position| position.lsn);
             if lsn < *page_durable_lsn {
-                self.report_problem(format!(
+                self.add_timeline_problem(spec.id, format!(
                     "the checkpoint of shard {shard} ends at LSN {lsn} of timeline {}, but page_durable_lsn is {page_durable_lsn}",
                     spec.id
                 ));

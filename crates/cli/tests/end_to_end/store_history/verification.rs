@@ -1,9 +1,11 @@
 //! `store verify` and `timeline repair` take no missing answer for a good one.
 
+use std::cell::Cell;
 use std::process::Stdio;
 
 use walbroker_core::catalog::ConsumerSpec;
 use walbroker_core::protocol::Alarm;
+use walbroker_harness::store_service::{FaultRule, StoreFault, StoreService, StoreServiceSettings};
 use walbroker_proto::v1::GetPageRequest;
 use walbroker_proto::v1::pages_client::PagesClient;
 
@@ -71,6 +73,74 @@ async fn verification_needs_the_catalog_version_and_the_answer_of_every_log_node
         log.timeline
     );
     expect_problem(&cluster, &[], &expected).await;
+}
+
+#[tokio::test]
+async fn verification_ignores_a_timeline_that_is_deleted_during_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = StoreService::start(StoreServiceSettings::new(directory.path())).unwrap();
+    let mut cluster = TestCluster::create(|settings| {
+        (settings.store, settings.page_server_count) =
+            (Some(store.get_store_settings("client")), 0);
+    })
+    .await;
+    for node in cluster.iter_nodes_mut() {
+        node.store = store.get_store_settings(&node.name.to_string());
+    }
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
+    log.extend_to(&client, 1).await;
+    log.wait_for_segments(&client, true).await;
+    let key = format_segment_key(log.timeline, SegmentIndex(0));
+    let stall = store.add_fault(FaultRule {
+        callers: vec!["client".into()],
+        key_prefix: key.clone(),
+        ..FaultRule::new(StoreFault::Stall)
+    });
+    // A second timeline's request shows that the check has reached the segments.
+    let mut other_log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
+    other_log.extend_to(&client, 1).await;
+    other_log.wait_for_segments(&client, true).await;
+    let other_key = format_segment_key(other_log.timeline, SegmentIndex(0));
+    store.take_records();
+    let mut command = cluster.build_command(&["store", "verify"]);
+    let settings = store.get_store_settings("client");
+    command.args(["--store", &settings.store.unwrap()]);
+    command.args(["--store-endpoint", &settings.store_endpoint.unwrap()]);
+    tokio::join!(expect_success(command, b""), async {
+        wait_until("the check reads segments", async || {
+            (store.take_records().iter()).any(|it| it.caller == "client" && it.key == other_key)
+        })
+        .await;
+        (cluster.run_command(&["timeline", "delete", &log.timeline.to_string()])).await;
+        wait_until("the segment is erased", async || {
+            store.list_objects(&key).is_empty()
+        })
+        .await;
+        store.remove_fault(stall);
+    });
+}
+
+#[tokio::test]
+async fn verification_follows_replicas_that_move_during_it() {
+    let cluster = TestCluster::start(|settings| {
+        (settings.log_node_count, settings.page_server_count) = (4, 0);
+    })
+    .await;
+    (cluster.run_command(&["timeline", "create", "--no-consumer", "--count=2000"])).await;
+    let is_drained = Cell::new(false);
+    let drain = async {
+        cluster.run_command(&["node", "drain", "1"]).await;
+        is_drained.set(true);
+    };
+    tokio::join!(drain, async {
+        while !is_drained.get() {
+            cluster
+                .run_command(&["store", "verify", "--timeout=60s"])
+                .await;
+        }
+    });
 }
 
 /// Returns a copy of the store, and the path of its only segment.
