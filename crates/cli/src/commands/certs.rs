@@ -42,7 +42,7 @@ pub(crate) struct CreateArguments {
     /// Time until the new certificates expire
     #[arg(long, value_name = "DURATION", default_value = "5years", value_parser = humantime::parse_duration)]
     validity: Duration,
-    /// Reissue the certificates of the named ids, or without ids those of admin and broker, keeping their keys
+    /// Reissue the certificates of the named ids, or without ids those of admin and broker. A new authority also replaces their keys
     #[arg(long)]
     renew: bool,
     #[command(flatten)]
@@ -92,7 +92,12 @@ pub(crate) fn run_command(Command::Create(arguments): Command) -> anyhow::Result
         let issue_certificate = || authority.issue_certificate(identity, arguments.validity);
         let (action, tls_directory) = match authority.find_certificate(identity) {
             None => ("created", issue_certificate()?),
-            Some(_) if renewed_identities.contains(&identity) => ("renewed", issue_certificate()?),
+            Some(_) if renewed_identities.contains(&identity) => {
+                match authority.has_signed(identity) {
+                    true => ("renewed", issue_certificate()?),
+                    false => ("rekeyed", issue_certificate()?),
+                }
+            }
             Some(tls_directory) => ("kept", tls_directory),
         };
         summaries.push(CertificateSummary {

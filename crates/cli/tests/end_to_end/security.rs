@@ -687,3 +687,30 @@ async fn certificate_is_not_issued_without_the_authority_of_its_directory() {
     expect_warning(build_creation(&[]), "creating a new authority").await;
     assert_eq!(read_files(), files);
 }
+
+#[tokio::test]
+async fn renewal_under_a_new_authority_replaces_the_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let create_certificates = async |flags: &[&str]| {
+        let arguments = [&["certs", "create", "tls"], flags].concat();
+        let output = expect_success(build_command(directory.path(), &arguments), b"").await;
+        String::from_utf8(output).unwrap()
+    };
+    let tls_directory = directory.path().join("tls");
+    let read_key = || std::fs::read(tls_directory.join("log-node-1/key.pem")).unwrap();
+    create_certificates(&["--log-nodes=1"]).await;
+    let leaked_key = read_key();
+    std::fs::remove_dir_all(tls_directory.join("authority")).unwrap();
+    create_certificates(&[]).await;
+    let output = create_certificates(&["--log-nodes=1", "--renew"]).await;
+    let new_key = read_key();
+    assert!(
+        new_key != leaked_key && output.contains("rekeyed"),
+        "{output}"
+    );
+    let output = create_certificates(&["--log-nodes=1", "--renew"]).await;
+    assert!(
+        read_key() == new_key && output.contains("renewed"),
+        "{output}"
+    );
+}

@@ -10,6 +10,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
+use x509_parser::pem::parse_x509_pem;
 
 use super::Identity;
 use super::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
@@ -95,8 +96,23 @@ impl CertificateAuthority {
             .then_some(directory)
     }
 
-    /// Creates or renews the certificate of `identity`, and returns its TLS directory. A renewal
-    /// keeps the key, so that the directory is consistent at every moment.
+    /// Returns whether this authority has signed the present certificate of `identity`.
+    pub fn has_signed(&self, identity: Identity) -> bool {
+        let files = KeyDirectory(self.directory.join(identity.to_string()));
+        let verify_signature = || {
+            let content = files.read_file(CERTIFICATE_FILE).ok()?;
+            let (_, certificate) = parse_x509_pem(content.as_bytes()).ok()?;
+            let (_, authority) = parse_x509_pem(self.certificate.as_bytes()).ok()?;
+            let (certificate, authority) =
+                (certificate.parse_x509().ok()?, authority.parse_x509().ok()?);
+            (certificate.verify_signature(Some(authority.public_key()))).ok()
+        };
+        verify_signature().is_some()
+    }
+
+    /// Creates or renews the certificate of `identity`, and returns its TLS directory. A renewal by
+    /// the same authority keeps the key, so that the directory is consistent at every moment. Another
+    /// authority replaces the key, which may have leaked.
     pub fn issue_certificate(
         &self,
         identity: Identity,
@@ -116,8 +132,11 @@ impl CertificateAuthority {
             ExtendedKeyUsagePurpose::ClientAuth,
             ExtendedKeyUsagePurpose::ServerAuth,
         ];
-        let certificate =
-            files.check_result(parameters.signed_by(&files.load_or_create_key()?, &self.issuer))?;
+        let key = match self.has_signed(identity) {
+            true => files.load_or_create_key()?,
+            false => files.create_key()?,
+        };
+        let certificate = files.check_result(parameters.signed_by(&key, &self.issuer))?;
         // During a rotation, the file lists a second authority.
         if !files.contains(AUTHORITY_FILE)
             || !files
@@ -161,12 +180,17 @@ impl KeyDirectory {
     }
 
     fn load_or_create_key(&self) -> Result<KeyPair, AuthorityError> {
-        if !self.contains(KEY_FILE) {
-            // As strong as the key exchange. With the default of P-384, signatures dominate a handshake.
-            let key = self.check_result(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256))?;
-            self.write_file(KEY_FILE, &key.serialize_pem())?;
+        match self.contains(KEY_FILE) {
+            true => self.load_key(),
+            false => self.create_key(),
         }
-        self.load_key()
+    }
+
+    fn create_key(&self) -> Result<KeyPair, AuthorityError> {
+        // As strong as the key exchange. With the default of P-384, signatures dominate a handshake.
+        let key = self.check_result(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256))?;
+        self.write_file(KEY_FILE, &key.serialize_pem())?;
+        Ok(key)
     }
 
     fn read_file(&self, name: &str) -> Result<String, AuthorityError> {
