@@ -9,9 +9,17 @@
 **Fix.** The node reports that read. The client then asks up to three other log nodes, and repeats the listing once, on one with a later version.
 
 **Cost.** During a store outage, up to three more connections per listing, and about a second if one of those nodes is silent, at most a quarter of the timeout.
-A client that reaches only cut-off nodes still gets their catalog: it cannot tell that from an outage of the store and the other nodes.
 
-**Test.** `listing_has_the_version_of_other_nodes_even_during_a_store_outage` end to end.
+**Second fix.** A client that reached only cut-off nodes still got their catalog without any sign. It now keeps the node's report of the failed read.
+`timeline list` and `node list` warn, and `CatalogClient::is_listing_confirmed` returns false. They also do so in every plain store outage.
 
-**Known issue.** `known_issue_listing_from_isolated_nodes_is_outdated_without_a_warning` shows the remainder end to end, with the other nodes stopped:
-`timeline list` succeeds without the timeline, and prints no warning. No fix was attempted. The client could warn, because the node reports its failed store read.
+**Test.** `listing_has_the_version_of_other_nodes_even_during_a_store_outage` and `listing_warns_only_if_its_node_cannot_read_the_store`, end to end.
+
+**Why the listing stays outdated.** Take two runs in which the client and its nodes lose the store and all other nodes. In the first, those are down.
+In the second, they run and commit a timeline. The client's side receives the same messages in both, so it cannot list that timeline. Refusing in
+the second run would refuse in the first, where clients must connect to the timelines that still have a quorum. No number of answering nodes
+settles it, because any two others can commit a change. `known_issue_listing_from_isolated_nodes_is_outdated` shows it.
+
+**A lead, judged only from the source.** The comparison checks the cluster id and the version, not the history, so a client can move to a node
+with a forked catalog and a higher version. Any reconnection can choose that node too. The fork itself needs nodes that have applied
+[a copy's batches](bug-shared-bucket-copy-catalog.md), which is a known issue. A lone node's unverified batches do not count in the version that it reports.

@@ -15,7 +15,7 @@ pub(crate) async fn open_catalog(settings: &ClientSettings) -> anyhow::Result<Ca
     Ok(catalog)
 }
 
-/// Like [`open_catalog`], for a command that only prints it. It warns of one that rests on a single store.
+/// Like [`open_catalog`], for a command that only prints it. It warns of one that may be wrong.
 pub(crate) async fn read_catalog(settings: &ClientSettings) -> anyhow::Result<Arc<Catalog>> {
     let (client, cause) = Client::connect_for_listing(settings).await?;
     let catalog = client.get_catalog_client();
@@ -23,6 +23,10 @@ pub(crate) async fn read_catalog(settings: &ClientSettings) -> anyhow::Result<Ar
         eprintln!("warning: the listing rests only on the object store of one node: {cause}");
     } else if !catalog.compare_with_nodes().await? {
         eprintln!("warning: the listing rests only on the object store, because no node answers");
+    } else if !catalog.is_listing_confirmed() {
+        eprintln!(
+            "warning: the listing may be outdated, because its node cannot read the object store"
+        );
     }
     Ok(catalog.get_catalog())
 }

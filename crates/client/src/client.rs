@@ -91,7 +91,7 @@ pub struct Client {
 
 impl Client {
     /// Opens the catalog with every timeline that the client may see. Sessions with log nodes open
-    /// on first use.
+    /// on first use. During a store outage, see [`CatalogClient::is_listing_confirmed`].
     pub async fn connect(settings: &ClientSettings) -> Result<Self, ClientError> {
         let query = CatalogQuery {
             has_all_timelines: true,

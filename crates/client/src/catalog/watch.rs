@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture};
@@ -68,6 +69,7 @@ pub(crate) async fn connect_to_nodes(
         timeout,
         current_node: Mutex::default(),
         failed_addresses: Mutex::default(),
+        is_listing_confirmed: AtomicBool::new(true),
         last_failure: Mutex::new("no node has answered".to_owned()),
     });
     let nodes = Nodes(shared.clone());
@@ -102,6 +104,7 @@ struct Shared {
     /// The nodes whose watch has failed, each once, with the latest failure last.
     failed_addresses: Mutex<Vec<String>>,
     last_failure: Mutex<String>,
+    is_listing_confirmed: AtomicBool,
 }
 
 impl Shared {
@@ -167,6 +170,10 @@ impl CatalogNodes for Nodes {
                 Ok(Err(_)) | Err(_) => Err(shared.build_timeout_error(&shared.last_failure.lock())),
             }
         })
+    }
+
+    fn is_listing_confirmed(&self) -> bool {
+        self.0.is_listing_confirmed.load(Ordering::Relaxed)
     }
 
     fn submit_proposal<'a>(
@@ -465,12 +472,17 @@ impl Watcher {
         if has_changed {
             self.shared.catalog.send_replace(Arc::new(catalog.clone()));
         }
-        if update.is_store_failing || update.is_isolated {
+        let may_be_outdated = update.is_store_failing || update.is_isolated;
+        if may_be_outdated {
             self.compare_listings(update.answered_sequence).await?;
         }
         for pending in std::mem::take(&mut self.pending) {
             let has_failed = pending.sequence <= update.failed_sequence;
             let is_confirmed = pending.sequence <= update.answered_sequence && !has_failed;
+            if is_confirmed && pending.query.has_all_timelines {
+                let is_current = pending.query.needs_latest || !may_be_outdated;
+                (self.shared.is_listing_confirmed).store(is_current, Ordering::Relaxed);
+            }
             if is_confirmed || pending.is_answered_by(catalog) {
                 _ = pending.reply.send(Ok(()));
             } else if !(has_failed && pending.reply.is_closed()) {

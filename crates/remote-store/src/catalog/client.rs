@@ -208,6 +208,15 @@ impl CatalogClient {
         Ok(is_confirmed)
     }
 
+    /// Returns false if the last listing is from a node that could not read the store. That node and all
+    /// others that the client reaches may be cut off from later versions.
+    pub fn is_listing_confirmed(&self) -> bool {
+        match &self.source {
+            Source::Store(_) => true,
+            Source::Nodes(nodes) => nodes.is_listing_confirmed(),
+        }
+    }
+
     async fn run_query(&self, query: CatalogQuery) -> Result<Arc<Catalog>, StoreError> {
         match &self.source {
             Source::Store(_) => {

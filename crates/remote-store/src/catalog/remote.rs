@@ -47,6 +47,9 @@ pub trait CatalogNodes: Send + Sync {
     /// the catalog then lacks did not exist at the call.
     fn send_query(&self, query: CatalogQuery) -> BoxFuture<'static, Result<(), StoreError>>;
 
+    /// Returns false if the node that answered the last listing could not read the store.
+    fn is_listing_confirmed(&self) -> bool;
+
     /// Tries the nodes until one returns an outcome.
     fn submit_proposal<'a>(
         &'a self,

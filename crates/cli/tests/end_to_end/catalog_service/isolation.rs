@@ -77,23 +77,45 @@ async fn listing_has_the_version_of_other_nodes_even_during_a_store_outage() {
     }
 }
 
-#[tokio::test]
-async fn known_issue_listing_from_isolated_nodes_is_outdated_without_a_warning() {
-    let (mut fixture, _) = start_isolated_nodes().await;
-    let timeline = create_timeline(&fixture).await;
-    // To the client, these nodes are unreachable as in a partition.
-    for name in [1, 2, 3].map(|id| NodeName::LogNode(NodeId(id))) {
-        fixture.cluster.get_node_mut(name).kill_process().unwrap();
-    }
-    let address = (fixture.cluster.get_node(ISOLATED_NODES[0]).address).to_string();
+/// Returns the standard output and standard error of `timeline list` through `node`.
+async fn list_timelines(fixture: &Fixture, node: NodeName) -> [String; 2] {
+    let address = fixture.cluster.get_node(node).address.to_string();
     let arguments = ["timeline", "list", "--nodes", &address];
     let command = build_command(fixture.cluster.get_directory(), &arguments);
     let output = collect_output(command, b"").await;
-    let shows = output.status.success()
-        && output.stderr.is_empty()
-        && !String::from_utf8_lossy(&output.stdout).contains(&timeline.to_string());
+    assert!(output.status.success(), "{output:?}");
+    [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap())
+}
+
+/// To a client, the nodes with the store are then unreachable as in a partition.
+fn kill_connected_nodes(fixture: &mut Fixture) {
+    for name in [1, 2, 3].map(|id| NodeName::LogNode(NodeId(id))) {
+        fixture.cluster.get_node_mut(name).kill_process().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn listing_warns_only_if_its_node_cannot_read_the_store() {
+    let (mut fixture, settings) = start_isolated_nodes().await;
+    wait_until("a node with the store causes no warning", async || {
+        list_timelines(&fixture, NodeName::LogNode(NodeId(1))).await[1].is_empty()
+    })
+    .await;
+    kill_connected_nodes(&mut fixture);
+    let [_, warning] = list_timelines(&fixture, ISOLATED_NODES[0]).await;
+    assert!(warning.contains("may be outdated"), "{warning}");
+    let client = Client::connect(&settings).await.unwrap();
+    assert!(!client.get_catalog_client().is_listing_confirmed());
+}
+
+#[tokio::test]
+async fn known_issue_listing_from_isolated_nodes_is_outdated() {
+    let (mut fixture, _) = start_isolated_nodes().await;
+    let timeline = create_timeline(&fixture).await;
+    kill_connected_nodes(&mut fixture);
+    let [listing, _] = list_timelines(&fixture, ISOLATED_NODES[0]).await;
     assert!(
-        shows,
-        "known issue no longer shows: the listing is current, fails or warns ({output:?}); remove it from the README and invert this test"
+        !listing.contains(&timeline.to_string()),
+        "known issue no longer shows: the listing is current; remove it from the README and invert this test"
     );
 }
