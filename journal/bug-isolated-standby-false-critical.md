@@ -14,6 +14,13 @@ are unknown instead of down. `WalbrokerBrokerCutOff` names the other broker.
 
 **Test.** End-to-end `status_does_not_believe_an_isolated_broker`, and the last case of `deploy/prometheus/alerts-test.yml`.
 
-**Open.** The cut-off broker's own page and metrics still show the nodes as down, now beside a finding that it may be cut off. It
-receives nothing both when every node is dead and when it is cut off in both directions, and the first must be critical. The test is
+**Second fix.** The cut-off broker's own page and metrics still showed the nodes as down. A broker without any current report of a cluster now
+probes the nodes of its last roster, as `status` does. Those that answer are unknown. A background task does it, so that no query waits.
+Test: `page_of_a_broker_that_no_node_reaches_shows_only_dead_nodes_as_down`.
+
+**Its cost.** A broker opens connections to nodes, about once a second and only while it hears none. A firewall that forbids them restores the old
+behaviour. The nodes can show as down until the first round of probes ends.
+
+**Why the rest cannot be fixed.** A broker that is cut off in both directions receives nothing, exactly as when every node's machine has lost power,
+and that must be critical. Its page then also says that it may be cut off. The test is
 `known_issue_page_of_an_isolated_broker_shows_running_nodes_as_down`.

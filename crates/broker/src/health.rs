@@ -27,7 +27,7 @@ const CACHE_DURATION: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub(crate) struct HealthService {
     pub(crate) broker: Broker,
-    transport: Transport,
+    pub(crate) transport: Transport,
     boards: Arc<Mutex<BTreeMap<ClusterId, HealthBoard>>>,
     cache: Arc<tokio::sync::Mutex<Option<CachedHealth>>>,
 }
@@ -129,7 +129,11 @@ impl HealthService {
         }))
     }
 
-    fn access_board<T>(&self, cluster: ClusterId, access: impl FnOnce(&mut HealthBoard) -> T) -> T {
+    pub(crate) fn access_board<T>(
+        &self,
+        cluster: ClusterId,
+        access: impl FnOnce(&mut HealthBoard) -> T,
+    ) -> T {
         match self.boards.lock().get_mut(&cluster) {
             Some(board) => access(board),
             None => access(&mut HealthBoard::default()),

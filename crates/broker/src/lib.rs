@@ -7,6 +7,7 @@ mod fleet_metrics;
 mod health;
 mod metrics;
 mod pauses;
+mod probes;
 mod queries;
 mod routing;
 mod service;
@@ -88,6 +89,7 @@ async fn serve_endpoints(
     let updates =
         fleet_metrics::FleetMetrics::new(&context).run_updates(health.clone(), context.clone());
     let _metrics_task = AbortOnDropHandle::new(io_handle.spawn(updates));
+    let _probe_task = AbortOnDropHandle::new(io_handle.spawn(health.clone().run_probes()));
     context.set_http_routes(dashboard::create_routes(health.clone(), public_live_page));
     metrics::register_metrics(&mut context.metrics.lock(), broker);
     let routes = service::create_routes(health, context.transport.clone());

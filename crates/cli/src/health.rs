@@ -1,10 +1,7 @@
 //! Fetches and prints diagnoses.
 
-use std::time::Duration;
-
 use anyhow::ensure;
 use futures::future::join_all;
-use tokio::time::timeout;
 use walbroker_client::Client;
 use walbroker_core::health::{
     Cause, Finding, FleetHealth, HealthState, Roster, diagnose_certificate,
@@ -12,13 +9,12 @@ use walbroker_core::health::{
 use walbroker_proto::Transport;
 use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
 use walbroker_proto::v1::{GetFleetHealthRequest, HealthDocument};
-use walbroker_service::probe_node;
+use walbroker_service::find_answering_nodes;
 
 use crate::brokers::BrokerAddresses;
 
 /// The text form lists this many findings of one cause.
 const MAX_PRINTED_FINDING_COUNT: usize = 5;
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, clap::Args)]
 pub(crate) struct CheckArguments {
@@ -59,11 +55,7 @@ pub(crate) async fn query_fleet_health(
         return Ok(health);
     }
     // A broker that hears no node cannot tell whether they are down, or it is cut off.
-    let probes = roster.nodes.iter().map(async |entry| {
-        let probe = probe_node(client.get_transport(), &entry.spec, None);
-        matches!(timeout(PROBE_TIMEOUT, probe).await, Ok(Ok(_))).then_some(entry.spec.id)
-    });
-    roster.answering_nodes = join_all(probes).await.into_iter().flatten().collect();
+    roster.answering_nodes = find_answering_nodes(client.get_transport(), &roster).await;
     match roster.answering_nodes.is_empty() {
         true => Ok(health),
         false => query_with_roster(client, brokers, &roster).await,

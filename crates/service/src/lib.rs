@@ -29,7 +29,7 @@ pub use catalog::add_catalog_services;
 pub use catalog_opener::CatalogOpener;
 pub use context::{Readiness, ServiceContext};
 pub use event_log::{EventLog, EventRecord, get_monotonic_nanos};
-pub use health::{HealthMonitor, Inspection, ProcessHealth, probe_node};
+pub use health::{HealthMonitor, Inspection, ProcessHealth, find_answering_nodes};
 pub use limits::{check_file_limit, check_memory_limit, find_memory_limit};
 pub use liveness::Liveness;
 pub use loader::{SettingsError, load_settings};

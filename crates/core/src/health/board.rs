@@ -1,6 +1,6 @@
 //! A broker's soft state about the health of one cluster. It outlives the nodes' sessions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,7 @@ pub struct HealthBoard {
     /// When each node last started, or returned from a silence.
     return_times: BTreeMap<NodeId, Instant>,
     watched_timelines: BTreeMap<TimelineId, Instant>,
+    answering_nodes: BTreeSet<NodeId>,
 }
 
 impl HealthBoard {
@@ -87,6 +88,15 @@ impl HealthBoard {
         let return_time = self.return_times.get(&node);
         self.get_current_report(now, node).is_some()
             && return_time.is_some_and(|&time| now - time >= PROBE_LIFETIME)
+    }
+
+    /// Records the result of the broker's own probes.
+    pub fn set_answering_nodes(&mut self, nodes: BTreeSet<NodeId>) {
+        self.answering_nodes = nodes;
+    }
+
+    pub(super) fn has_probe_answer(&self, node: NodeId) -> bool {
+        self.answering_nodes.contains(&node)
     }
 
     /// Returns `None` until a node has sent one.

@@ -191,7 +191,10 @@ fn diagnose_member(
     let probe_error =
         (2 * errors.len() > probes.len()).then(|| format!("{}: {}", entry.spec.address, errors[0]));
     let is_probed_successfully = match probes {
-        [] => (observation.roster).is_some_and(|roster| roster.answering_nodes.contains(&id)),
+        [] => {
+            board.has_probe_answer(id)
+                || (observation.roster).is_some_and(|roster| roster.answering_nodes.contains(&id))
+        }
         _ => probe_error.is_none(),
     };
     let mut findings = match (session, board.get_current_report(observation.now, id)) {

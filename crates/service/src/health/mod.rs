@@ -15,7 +15,7 @@ use walbroker_core::health::{Cause, Finding, ProcessFacts};
 
 use self::metrics::ProblemCollector;
 pub use self::monitor::HealthMonitor;
-pub use self::probes::probe_node;
+pub use self::probes::find_answering_nodes;
 
 /// A request to the node's event loop, about once a second for each broker.
 pub struct Inspection {

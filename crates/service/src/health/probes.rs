@@ -1,8 +1,10 @@
 //! Tests of other nodes and of the object store.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 use walbroker_core::NodeId;
 use walbroker_core::catalog::NodeSpec;
@@ -12,12 +14,13 @@ use walbroker_proto::v1::node_client::NodeClient;
 use walbroker_proto::{Identity, Transport};
 use walbroker_remote_store::CatalogClient;
 
+const NODE_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const STORE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 const STORE_PROBE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Checks that the node of `spec` answers at its address. Returns `channel`, or a new one if there
 /// is none.
-pub async fn probe_node(
+pub(super) async fn probe_node(
     transport: &Transport,
     spec: &NodeSpec,
     channel: Option<Channel>,
@@ -38,6 +41,15 @@ pub async fn probe_node(
         Ok(answer) => anyhow::bail!("node {} answers there", answer.get_ref().node),
         Err(status) => anyhow::bail!("{}", status.message()),
     }
+}
+
+/// Probes all nodes of `roster` at once.
+pub async fn find_answering_nodes(transport: &Transport, roster: &Roster) -> BTreeSet<NodeId> {
+    let probes = roster.nodes.iter().map(|entry| async move {
+        let probe = probe_node(transport, &entry.spec, None);
+        matches!(timeout(NODE_PROBE_TIMEOUT, probe).await, Ok(Ok(_))).then_some(entry.spec.id)
+    });
+    join_all(probes).await.into_iter().flatten().collect()
 }
 
 /// Writes to the store while [`Roster::is_store_prober`], so that an idle fleet notices failing

@@ -43,14 +43,15 @@ async fn status_does_not_believe_an_isolated_broker() {
     }
 }
 
-#[tokio::test]
-async fn known_issue_page_of_an_isolated_broker_shows_running_nodes_as_down() {
-    let (fixture, addresses) = start_with_isolated_standby().await;
+/// Sends the standby the last report before the cut, with the roster that `edit_roster` leaves.
+async fn send_last_report(fixture: &Fixture, edit_roster: impl FnOnce(&mut Roster)) {
+    let addresses = fixture.cluster.get_broker_addresses();
     let client = fixture.cluster.connect_client().await;
     let catalog = client.get_catalog_client().get_catalog();
-    // The last report before the cut.
+    let mut roster = Roster::new(&catalog);
+    edit_roster(&mut roster);
     let report = HealthDocument::from_value(&NodeReport {
-        roster: Some(Roster::new(&catalog)),
+        roster: Some(roster),
         ..NodeReport::new(NodeId(1), &catalog)
     });
     let channel = client
@@ -60,6 +61,37 @@ async fn known_issue_page_of_an_isolated_broker_shows_running_nodes_as_down() {
         .report_health(report)
         .await
         .unwrap();
+}
+
+#[tokio::test]
+async fn page_of_a_broker_that_no_node_reaches_shows_only_dead_nodes_as_down() {
+    let (mut fixture, _) = start_with_isolated_standby().await;
+    send_last_report(&fixture, |_| ()).await;
+    for (state, cause) in [("unknown", "not_reporting"), ("critical", "down")] {
+        wait_until(cause, async || {
+            let health = &fetch_fleet(&fixture, STANDBY).await["health"];
+            let nodes = health["nodes"].as_array().unwrap();
+            let has_cause = |node: &Value| node["findings"][0]["cause"] == cause;
+            health["state"] == state && !nodes.is_empty() && nodes.iter().all(has_cause)
+        })
+        .await;
+        for node in (fixture.cluster.iter_nodes_mut()).filter(|node| node.name != STANDBY) {
+            node.kill_process().unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn known_issue_page_of_an_isolated_broker_shows_running_nodes_as_down() {
+    let (fixture, _) = start_with_isolated_standby().await;
+    // It accepts no connection, so the broker's probes time out as in a partition.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    send_last_report(&fixture, |roster| {
+        for entry in &mut roster.nodes {
+            entry.spec.address = listener.local_addr().unwrap().to_string();
+        }
+    })
+    .await;
     let wait_for_critical = async {
         while fetch_fleet(&fixture, STANDBY).await["health"]["state"] != "critical" {
             tokio::time::sleep(Duration::from_millis(200)).await;
