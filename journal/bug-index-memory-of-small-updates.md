@@ -17,14 +17,19 @@ workload now peaks at 156 MiB. Loading lists on demand would have cost the same 
 
 **Cost.** Large indexes shrink the cache. Release 0.4.0 reads a large new run as one without page lists, which costs it store requests.
 A run without lists is not prefetched, an uncached read requests its block even if that lacks the page, and a merge reads it twice. After such
-a merge, one pass over the cache keeps its entries current. A read that precedes the pass, or that follows a checkpoint without lists, may
+a merge, one pass over the cache keeps its entries current. A read that precedes the pass may
 fetch a cached page again. A load still holds a run's stored lists briefly, before it drops them.
 
 **Test.** `small_updates_of_many_pages_keep_small_indexes_through_a_merge_and_a_load`, `large_indexes_displace_cached_pages`,
 `indexes_larger_than_the_cache_stay_within_the_stated_memory`, `page_lists_stay_within_their_budget_through_checkpoints_merges_and_loads` and
 `only_current_entries_stay_current_after_a_merge_without_page_lists`.
 
-**Open.** That fetch breaks the promise that a cached page needs no store request:
-`known_issue_cached_page_needs_the_store_after_a_checkpoint_beyond_the_index_budget`. Keeping it needs a pass over the whole cache before each
-such checkpoint or merge becomes visible, on the owner and on the follower. The changes would stay in memory meanwhile, on a server that is
-already short of it, so that was not built.
+**Second fix.** That fetch breaks the promise that a cached page needs no store request. Before a view with a new run without lists becomes
+visible, the owner and the follower now raise each current entry of an unchanged page to the position of their changes. It costs one pass over the
+cache for each such checkpoint, during which the changes stay in memory. Its duration was not measured. In one run of a real server with a 256 KiB cache, the
+uncached reads of six pages over 24 rounds of scattered updates fell from 102 to 5.
+Test: `only_current_entries_stay_current_after_a_checkpoint_without_page_lists`.
+
+**Open.** A follower that has not replayed up to the checkpoint knows the changed pages neither from the log nor from a list, so only the store can tell
+it: `known_issue_cached_page_needs_the_store_on_a_follower_behind_a_run_without_page_lists`. The pass after the owner's merge still runs once that
+merge is visible. No attempt was made to move it.

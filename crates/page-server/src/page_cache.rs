@@ -4,13 +4,17 @@
 //! whether the page has changed since. No entry therefore needs invalidation, a compaction affects
 //! none, and a lost or reordered update costs only a store request.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::task::coop::consume_budget;
 use walbroker_core::Lsn;
-use walbroker_core::page::{Checkpoint, CheckpointView, DeltaMerger, PAGE_SIZE, has_page_image};
+use walbroker_core::page::{
+    Checkpoint, CheckpointView, DeltaMerger, PAGE_SIZE, TimelineCheckpoint, has_page_image,
+};
 use walbroker_remote_store::checkpoints::{PageContent, PageKey, ShardView};
 use walbroker_remote_store::{RemoteStore, StoreError};
 
@@ -168,9 +172,43 @@ impl PageCache {
         }
     }
 
+    /// Keeps the entries current in `view`, which is about to replace `base`. `changes` has all changes
+    /// since `base`, up to its own positions.
+    pub(crate) async fn prepare_view(
+        &self,
+        base: &ShardView,
+        changes: &Checkpoint,
+        view: &ShardView,
+    ) {
+        self.apply_changes(base, changes).await;
+        if view.has_new_unlisted_run(base) {
+            self.advance_unchanged_pages(base, changes).await;
+        }
+    }
+
+    /// Raises the LSN of each entry that is current in `base`, and whose page is not in `changes`, to the
+    /// position of `changes`. A read may have inserted an old entry of a changed page at any time.
+    async fn advance_unchanged_pages(&self, base: &ShardView, changes: &Checkpoint) {
+        let mut timelines = BTreeMap::new();
+        for TimelineCheckpoint { position, pages } in &changes.timelines {
+            let page_numbers = Vec::from_iter(pages.list_deltas().iter().map(|entry| entry.0));
+            timelines.insert(position.timeline, (position.lsn, page_numbers));
+            consume_budget().await;
+        }
+        for (page, content) in self.0.iter() {
+            if let Some(&(lsn, ref page_numbers)) = timelines.get(&page.timeline)
+                && page_numbers.binary_search(&page.page_number).is_err()
+                && content.lsn >= base.find_page_lsn(page)
+            {
+                self.insert_page(page, PageContent { lsn, ..content });
+            }
+            consume_budget().await;
+        }
+    }
+
     /// Updates the entries of the pages in `changes`, which has all changes since `base`. A page whose
     /// earlier content is only in the store is skipped.
-    pub(crate) async fn apply_changes(&self, base: &ShardView, changes: &Checkpoint) {
+    async fn apply_changes(&self, base: &ShardView, changes: &Checkpoint) {
         let mut builder = ContentBuilder::default();
         for timeline in &changes.timelines {
             let entries = timeline.pages.list_deltas();
@@ -206,7 +244,7 @@ mod tests {
     use futures::future::BoxFuture;
     use rand::rngs::SmallRng;
     use rand::{RngExt, SeedableRng};
-    use walbroker_core::page::{TimelineCheckpoint, apply_delta};
+    use walbroker_core::page::apply_delta;
     use walbroker_core::{CatalogVersion, Generation, NodeId, ShardId, TimelineId};
     use walbroker_remote_store::checkpoints::{
         Claimant, ShardWriter, TransferBudget, WriteContext,
@@ -330,32 +368,62 @@ mod tests {
         assert_eq!(pages.map(is_current), [false, true]);
     }
 
-    /// Returns whether a cached page is current after a checkpoint of 100,000 other, scattered pages.
-    async fn is_current_after_large_checkpoint(cache_bytes: u64) -> bool {
-        let (directory, cache) = (tempfile::tempdir().unwrap(), PageCache::new(cache_bytes));
+    #[tokio::test]
+    async fn only_current_entries_stay_current_after_a_checkpoint_without_page_lists() {
+        let (directory, cache) = (tempfile::tempdir().unwrap(), PageCache::new(256 << 10));
+        let (writer, _) = claim_shard(&directory, &cache).await;
+        // The first checkpoint changes pages 0 to 2, and the second changes page 2.
+        let (mut first, mut second) = (create_changes(1..2), create_changes(3..3));
+        for page_number in [1, 2] {
+            (first.timelines[0].pages).push_patch(page_number, 0, &[1], Lsn(2));
+        }
+        for page_number in (2..100_000_000).step_by(1000) {
+            (second.timelines[0].pages).push_patch(page_number, 0, &[2], Lsn(3));
+        }
+        let write_checkpoint = |changes| writer.write_checkpoint(changes, CatalogVersion(1));
+        let base = write_checkpoint(&first).await.unwrap();
+        let view = write_checkpoint(&second).await.unwrap();
+        let pages = [0, 1, 2].map(|page_number| PageKey {
+            timeline: TimelineId::default(),
+            page_number,
+        });
+        let insert_page = |index: usize, lsn| {
+            let content = ContentBuilder::default().build_content(Lsn(lsn), &[]);
+            cache.insert_page(pages[index], content);
+        };
+        let is_current = |page| cache.get_page(page).unwrap().lsn >= view.find_page_lsn(page);
+        insert_page(0, 2);
+        insert_page(1, 1);
+        assert!(!is_current(pages[0]));
+        cache.prepare_view(&base, &second, &view).await;
+        assert!(is_current(pages[0]) && !is_current(pages[1]));
+        // A read inserts the changed page after `apply_changes` has skipped it.
+        insert_page(2, 2);
+        cache.advance_unchanged_pages(&base, &second).await;
+        assert!(!is_current(pages[2]));
+    }
+
+    #[tokio::test]
+    async fn known_issue_cached_page_needs_the_store_on_a_follower_behind_a_run_without_page_lists()
+    {
+        let (directory, cache) = (tempfile::tempdir().unwrap(), PageCache::new(256 << 10));
         let (writer, empty) = claim_shard(&directory, &cache).await;
         let (first, mut second) = (create_changes(0..1), create_changes(2..2));
         for page_number in (1..100_000_000).step_by(1000) {
             (second.timelines[0].pages).push_patch(page_number, 0, &[1], Lsn(2));
         }
-        cache.apply_changes(&empty, &first).await;
         let write_checkpoint = |changes| writer.write_checkpoint(changes, CatalogVersion(1));
         write_checkpoint(&first).await.unwrap();
         let view = write_checkpoint(&second).await.unwrap();
+        // The follower has replayed only `first`, and `second` does not change its cached page.
+        cache.prepare_view(&empty, &first, &view).await;
         let page = PageKey {
             timeline: TimelineId::default(),
             page_number: 0,
         };
-        cache.get_page(page).unwrap().lsn >= view.find_page_lsn(page)
-    }
-
-    #[tokio::test]
-    async fn known_issue_cached_page_needs_the_store_after_a_checkpoint_beyond_the_index_budget() {
-        assert!(is_current_after_large_checkpoint(16 << 20).await);
-        let shows = !is_current_after_large_checkpoint(256 << 10).await;
         assert!(
-            shows,
-            "known issue no longer shows: a cached page stays current beside a run without page lists; remove it from the README and invert this test"
+            cache.get_page(page).unwrap().lsn < view.find_page_lsn(page),
+            "known issue no longer shows: a lagging follower's page stays current; remove it from the README and invert this test"
         );
     }
 

@@ -164,7 +164,10 @@ impl Worker {
                 .send(Command::FreezeChanges(self.id.shard, reply))
                 .await;
             if let Ok(Some((base, changes))) = receiver.await {
-                self.shared.page_cache.apply_changes(&base, &changes).await;
+                self.shared
+                    .page_cache
+                    .prepare_view(&base, &changes, &view)
+                    .await;
             }
         }
         Ok(view)
@@ -220,7 +223,7 @@ impl Worker {
             // Before the commit, a concurrent merge could not use the updated pages.
             self.shared
                 .page_cache
-                .apply_changes(&base, &checkpoint)
+                .prepare_view(&base, &checkpoint, &view)
                 .await;
             base = view.clone();
             // The event loop reuses the buffers of an unshared checkpoint.

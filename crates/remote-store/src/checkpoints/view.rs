@@ -220,6 +220,12 @@ impl ShardView {
             && (inputs.chain(self.iter_runs_outside(previous))).any(|run| !run.has_page_lists())
     }
 
+    /// Returns whether a run that `previous` lacks has no page lists. For [`Self::find_page_lsn`], it
+    /// changes every page of its timelines.
+    pub fn has_new_unlisted_run(&self, previous: &Self) -> bool {
+        (self.iter_runs_outside(previous)).any(|run| !run.has_page_lists())
+    }
+
     /// Iterates in ascending order over the pages that have changed since `previous`. It omits those
     /// of deleted timelines, and of runs without page lists.
     pub fn iter_changed_pages<'a>(&'a self, previous: &'a Self) -> PageIterator<'a> {
