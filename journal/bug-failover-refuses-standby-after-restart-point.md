@@ -20,5 +20,11 @@ standby of a copy that was taken after it, has committed nothing, and has equal 
 which a standby of a diverged server can share. Version 0.4.0 accepted that, and so linked servers that lacked confirmed commits. No walbroker
 command runs on a streaming standby before PostgreSQL removes the segment, so nothing can record its digest.
 
-**Test.** The five in `postgres::restart_points`: three fail without the fix, and two show the refusal of false evidence. The remainder is
-`known_issue_failover_refuses_a_healthy_standby_after_a_restart_point`.
+The same holds if the timeline's last transaction is only prepared: a standby reports no time for a `PREPARE`, and an earlier commit's time would
+not cover it. A standby that has also removed the segment after the timeline's end cannot supply the start of the successor, whatever the evidence.
+
+**Attempt.** Accepting every standby that has replayed some transaction since its start let both healthy standbys below fail over. It also promoted
+the one in `failover_refuses_a_standby_whose_last_commit_is_not_the_last_of_the_timeline`, which lacks a confirmed commit, so it was undone.
+
+**Test.** The six in `postgres::restart_points`: three fail without the fix, and three show a necessary refusal. The remainder is
+`known_issue_failover_refuses_a_healthy_standby_after_a_restart_point` and `known_issue_failover_refuses_a_healthy_standby_after_a_prepare`.

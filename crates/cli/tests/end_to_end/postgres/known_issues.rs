@@ -2,14 +2,14 @@
 
 use walbroker_core::Lsn;
 use walbroker_harness::cluster::Signal;
-use walbroker_harness::postgres::read_output;
+use walbroker_harness::postgres::{LocalPostgres, read_output};
 
 use super::fixture::*;
 use super::histories::rewind_first_primary;
 use super::ingestion::hide_segment;
 use super::operations::*;
 use super::promotions::recover_rows;
-use super::restart_points::end_timeline_with_switch;
+use super::restart_points::{end_timeline_with_switch, remove_segment};
 use super::slots::demote_primary;
 use super::standbys::fail_over_behind_standby;
 use crate::support::wait_until;
@@ -150,11 +150,31 @@ async fn known_issue_failover_refuses_a_healthy_standby_after_a_restart_point() 
     wait_for_rows(&mut standby, 2).await;
     fixture.primary.stop_server(Signal::QUIT).await.unwrap();
     standby.run_query("CHECKPOINT").await.unwrap();
+    expect_known_refusal(&fixture, &standby).await;
+}
 
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn known_issue_failover_refuses_a_healthy_standby_after_a_prepare() {
+    let mut fixture = Fixture::start().await;
+    let settings = "max_prepared_transactions = 1\nautovacuum = off";
+    fixture.primary.append_settings(settings).unwrap();
+    crash_and_restart(&mut fixture.primary).await;
+    let standby = fixture.start_streaming_standby("standby").await;
+    fixture.insert_rows(1).await;
+    let sql = "BEGIN; INSERT INTO transfers VALUES (0, 0, 0); PREPARE TRANSACTION 'last'";
+    fixture.primary.run_query(sql).await.unwrap();
+    let name = end_timeline_with_switch(&mut fixture).await;
+    remove_segment(&fixture.primary, &standby, &name).await;
+    fixture.primary.stop_server(Signal::QUIT).await.unwrap();
+    expect_known_refusal(&fixture, &standby).await;
+}
+
+async fn expect_known_refusal(fixture: &Fixture, standby: &LocalPostgres) {
     let arguments = ["failover", &fixture.spec.id.to_string(), "--timeout=20s"];
     let result = read_output(&mut build_primary_command(
         &fixture.cluster,
-        &standby,
+        standby,
         &arguments,
     ))
     .await;

@@ -118,6 +118,22 @@ async fn failover_refuses_a_standby_whose_last_commit_is_not_the_last_of_the_tim
     expect_refused_failover(&fixture, &standby).await;
 }
 
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_refuses_a_standby_that_has_removed_the_segment_after_the_timeline() {
+    let mut fixture = Fixture::start().await;
+    let standby = fixture.start_streaming_standby("standby").await;
+    fixture.insert_rows(1).await;
+    end_timeline_with_switch(&mut fixture).await;
+    // The successor would start with this segment, which has no transaction.
+    fixture.primary.run_query("CHECKPOINT").await.unwrap();
+    let sql = "SELECT pg_walfile_name(pg_switch_wal())";
+    let name = fixture.primary.run_query(sql).await.unwrap();
+    remove_segment(&fixture.primary, &standby, &name).await;
+    fixture.primary.stop_server(Signal::QUIT).await.unwrap();
+    expect_refused_failover(&fixture, &standby).await;
+}
+
 /// Links a server at a segment boundary. Returns a restarted standby that has removed the segment before
 /// that boundary, and has streamed from the linked server or from another with its timeline number.
 async fn start_standby_beyond_link(
