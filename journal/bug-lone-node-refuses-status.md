@@ -11,6 +11,8 @@
 - **Cost:** With `--nodes`, these commands open one more watch. In this state they answer only after their timeout.
 - **Tests:** `status_through_a_lone_node_shows_its_outdated_catalog_with_a_warning`,
   `lone_node_lists_the_timelines_of_its_store_and_reports_the_unverified_batch`.
-- **Not fixed:** `Client::connect` with `nodes` still fails. A lone node sees the same store whether the batch is in the bucket or only
-  in a changed copy, so either catalog could be wrong, and a program acts on it.
+- **Why `Client::connect` with `nodes` must still fail:** Take two runs in which the node has the same disk, no peer, and a store with
+  one more batch. In the first, the store is the bucket and the batch was acknowledged, so the old catalog omits a confirmed change. In the
+  second, it is a changed copy, so the new catalog has a change that the fleet never made. The node receives the same answers in both, so
+  each listing is wrong in one of them, and a program acts on it. The test is
   `known_issue_client_with_a_listing_cannot_connect_to_a_lone_node_that_has_missed_a_change`.

@@ -21,3 +21,6 @@ record. That record has the time in microseconds, so a server that was rolled ba
 **Open.** A new `ingest` still waits if the untrimmed WAL has no such record: `known_issue_new_ingest_needs_the_store_after_a_crash_of_the_primary`.
 Take a primary that has crashed, and a snapshot of it that has rewritten the trimmed WAL with other rows of the same size. Their slots and
 their untrimmed WAL are equal, so only the store tells them apart. A fix needs the hashes on a disk, and `ingest` has no state directory.
+
+**Attempt.** Skipping every chunk that is unreadable for 0.5 s let that `ingest` stream. It was undone, because it would also accept the snapshot
+above, and append its WAL to a log with other rows. That follows from the argument: no test has a copy that differs only in trimmed WAL.

@@ -145,3 +145,39 @@ async fn waiting_reads_of_one_tenant_leave_permits_for_another() {
     while !(reads.join_next().await.unwrap().unwrap().message()).contains("concurrent reads") {}
     other_client.get_page(other_request).await.unwrap();
 }
+
+#[tokio::test]
+async fn known_issue_waiting_reads_exceed_the_stated_memory_of_a_page_server() {
+    // `memory_limit`, `cache_size`, the fixed part, and three log nodes.
+    const STATED_MIB: u64 = 16 + 1 + 64 + 3 * 16;
+    let cluster = TestCluster::start(|settings| {
+        let arguments = ["--memory-limit=16MiB", "--cache-size=1MiB"];
+        settings.page_server_arguments = arguments.map(str::to_owned).to_vec();
+    })
+    .await;
+    let specs = create_timelines(&cluster.connect_client().await, 1, 1 << 20).await;
+    let (node, endpoint) = find_node(&cluster, FIRST_PAGE_SERVER_ID);
+    let mut request = GetPageRequest {
+        timeline: specs[0].id.to_string(),
+        timeout_ms: 60_000,
+        ..Default::default()
+    };
+    let clients = [(); 5].map(|()| PagesClient::new(endpoint.connect_lazy()));
+    for client in &clients {
+        let is_readable = async || client.clone().get_page(request.clone()).await.is_ok();
+        wait_until("the page is readable", is_readable).await;
+    }
+    request.min_lsn = 1 << 40;
+    let mut reads = JoinSet::new();
+    for client in clients {
+        for (mut client, request) in vec![(client, request.clone()); 4000] {
+            reads.spawn(async move { client.get_page(request).await.unwrap_err() });
+        }
+    }
+    while !(reads.join_next().await.unwrap().unwrap().message()).contains("concurrent reads") {}
+    let peak_mib = node.read_usage().unwrap().peak_rss_bytes >> 20;
+    assert!(
+        peak_mib > STATED_MIB,
+        "known issue no longer shows: the server peaked at {peak_mib} MiB; remove it from the README and invert this test"
+    );
+}

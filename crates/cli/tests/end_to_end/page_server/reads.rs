@@ -5,6 +5,7 @@ use tonic::Code;
 use walbroker_client::{PageReadError, PageReader};
 use walbroker_core::page::Record;
 use walbroker_core::{Lsn, NodeId, TenantId};
+use walbroker_harness::store_service::{FaultRule, StoreFault};
 use walbroker_proto::v1::pages_client::PagesClient;
 use walbroker_proto::{Identity, MAX_STREAM_COUNT, Transport, v1};
 
@@ -152,6 +153,19 @@ async fn timeline_of_another_tenant_is_indistinguishable_from_an_unknown_one() {
         assert_eq!(
             (status.code(), status.message()),
             (Code::NotFound, &*expected_message)
+        );
+    }
+    // The server cannot deny an unknown timeline now, so a denial would reveal the other.
+    fixture.store.add_fault(FaultRule::new(StoreFault::Refusal));
+    for timeline in [spec.id.to_string(), "f".repeat(32)] {
+        let request = v1::GetPageRequest {
+            timeline,
+            ..Default::default()
+        };
+        let status = client.get_page(request).await.unwrap_err();
+        assert!(
+            matches!(status.code(), Code::Unavailable | Code::DeadlineExceeded),
+            "{status}"
         );
     }
 }
