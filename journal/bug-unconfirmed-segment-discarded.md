@@ -1,4 +1,4 @@
-# A crash before a confirmation discarded an uncompared segment (open on a full disk)
+# A crash before a confirmation discarded an uncompared segment
 
 - **Found by** a model developer, by reading.
 - **Symptom.** A replica flushed a segment and crashed before a peer had reported its commit. Its peers compared and trimmed the segment, and committed
@@ -8,7 +8,12 @@
 - **Fix.** Before it adopts such a history, from a donor or a writer, the replica detaches those segments. A [member's digest](bug-withheld-bytes-are-uploaded.md)
   tells the two runs apart: a missing object is replaced only if a member has verified the same one.
 - **Cost.** By construction, not measured: that replica's catch-up or election waits for the copy, and for one more attempt.
-- **Open.** A copy that fails, or does not fit below 15/16 of the disk budget, is abandoned. A wait would stop a timeline beside a dead node until
-  space appeared, although the store almost always has the object. Comparing unconfirmed bytes within the log would end that wait, and was not built.
+- **On a full disk** the first fix abandoned a copy that failed or did not fit, and so still lost the segment. The replica now compares such a segment
+  within its log, like withheld bytes, and adopts the history only afterwards. It starts copying only if the whole remainder fits, because the log frees nothing
+  before the last copy. Segments that the donor still holds need neither step.
+- **Cost on a full disk.** While no node reaches the store, or the object is missing and no member has its digest, that replica joins no quorum of the timeline.
+  Version 0.4.0 discarded the bytes and continued. `known_issue_unconfirmed_segment_needs_space_or_the_store` shows it.
+- **Limit.** Unconfirmed bytes that differ from a stored object are discarded, in the log as in a copy. A later term has usually replaced them.
 - **Tests.** `segment_whose_confirmation_a_crash_has_lost_replaces_a_lost_object`, `unconfirmed_segment_replaces_a_lost_object_whose_digest_a_member_has`,
-  `unconfirmed_segment_is_kept_but_not_uploaded_if_no_member_has_its_digest`, `known_issue_full_disk_discards_a_segment_whose_confirmation_a_crash_has_lost`.
+  `unconfirmed_segment_is_kept_but_not_uploaded_if_no_member_has_its_digest`, `full_disk_keeps_an_unconfirmed_segment_until_it_has_replaced_a_lost_object`,
+  `unconfirmed_segment_is_detached_if_it_fits_and_otherwise_compared_within_the_log`, `full_disk_needs_no_store_for_an_unconfirmed_segment_that_its_donor_holds`.

@@ -277,14 +277,22 @@ impl LogNode {
                 segment,
                 outcome,
             } => {
-                let count = (self.context.comparisons).finish_transfer(&(timeline, segment));
+                let active = (self.context.comparisons).finish_transfer(&(timeline, segment));
+                let count = active.as_ref().map(|it| it.resumption_count);
                 // A result from before a suspension may describe another store.
                 let outcome = match count == Some(self.context.store.resumption_count) {
                     true => outcome,
                     false => UploadOutcome::Failed,
                 };
                 self.update_replica(timeline, |replica, context| {
-                    replica.finish_comparison(context, segment, outcome)
+                    match active.and_then(|it| it.unconfirmed_version) {
+                        Some(version) => replica.finish_unconfirmed_comparison(
+                            context,
+                            (segment, version),
+                            outcome,
+                        ),
+                        None => replica.finish_comparison(context, segment, outcome),
+                    }
                 });
             }
             Completion::DetachSegments {

@@ -249,27 +249,95 @@ fn segment_whose_confirmation_a_crash_has_lost_replaces_a_lost_object() {
     }
 }
 
-/// Returns whether `ABSENT_NODE` has detached its unconfirmed segment when a commit that needs it ends.
-fn is_unconfirmed_segment_detached(budget_bytes: u64) -> bool {
-    let mut simulation = trim_after_a_crash(Duration::ZERO, Shutdown::Crash);
+/// Starts `ABSENT_NODE` with an unconfirmed segment, beside an append that needs it.
+fn require_unconfirmed_replica(simulation: &mut Simulation, budget_bytes: u64) {
     simulation.set_node_disk_budget(ABSENT_NODE, budget_bytes);
     let (from, to) = (RIVAL_WRITER, MEMBERS[0]);
     simulation.add_fault(Fault::Cut { from, to });
     simulation.append_bytes(RIVAL_WRITER, TIMELINE, 10);
     simulation.start_node(ABSENT_NODE);
-    simulation.wait_until(10, |it| {
-        it.get_committed_lsn(TIMELINE).0 > 2 * SEGMENT_BYTES
-    });
-    simulation.has_detached_segment(ABSENT_NODE, TIMELINE, SegmentIndex(0))
+}
+
+fn get_absent_commit_lsn(simulation: &Simulation) -> Lsn {
+    (simulation.get_progress(ABSENT_NODE, TIMELINE)).map_or(Lsn(0), |it| it.commit_lsn)
+}
+
+fn is_last_append_committed(simulation: &Simulation) -> bool {
+    get_absent_commit_lsn(simulation).0 > 2 * SEGMENT_BYTES
 }
 
 #[test]
-fn known_issue_full_disk_discards_a_segment_whose_confirmation_a_crash_has_lost() {
-    assert!(is_unconfirmed_segment_detached(4 * SEGMENT_BYTES));
-    assert!(
-        !is_unconfirmed_segment_detached(2 * SEGMENT_BYTES - 64),
-        "known issue no longer shows: a segment with an unconfirmed commit is kept without space for a copy; remove it from the README and invert this test"
+fn unconfirmed_segment_is_detached_if_it_fits_and_otherwise_compared_within_the_log() {
+    for (budget_bytes, is_detached) in [(4 * SEGMENT_BYTES, true), (2 * SEGMENT_BYTES - 64, false)]
+    {
+        let mut simulation = trim_after_a_crash(Duration::ZERO, Shutdown::Crash);
+        require_unconfirmed_replica(&mut simulation, budget_bytes);
+        simulation.wait_until(10, is_last_append_committed);
+        assert_eq!(
+            simulation.has_detached_segment(ABSENT_NODE, TIMELINE, SegmentIndex(0)),
+            is_detached
+        );
+    }
+}
+
+#[test]
+fn full_disk_keeps_an_unconfirmed_segment_until_it_has_replaced_a_lost_object() {
+    for shutdown in [Shutdown::Crash, Shutdown::PowerLoss] {
+        let mut simulation = trim_after_a_crash(Duration::ZERO, shutdown);
+        simulation.lose_segment(TIMELINE, SegmentIndex(0));
+        require_unconfirmed_replica(&mut simulation, 2 * SEGMENT_BYTES - 64);
+        simulation.run_seconds(30);
+        assert_eq!(
+            simulation.get_disk_range(ABSENT_NODE, TIMELINE),
+            Lsn(0)..Lsn(SEGMENT_BYTES)
+        );
+        simulation.remove_fault(Fault::Store(ABSENT_NODE, StoreFault::Refusal));
+        simulation.wait_until(10, is_last_append_committed);
+        assert!(simulation.has_stored_segment(TIMELINE, SegmentIndex(0)));
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn known_issue_unconfirmed_segment_needs_space_or_the_store() {
+    let mut simulation = trim_after_a_crash(Duration::ZERO, Shutdown::Crash);
+    for node in LOG_NODES.into_iter().filter(|&node| node != ABSENT_NODE) {
+        simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
+    }
+    require_unconfirmed_replica(&mut simulation, 2 * SEGMENT_BYTES - 64);
+    let shows = !simulation.run_until(Duration::from_secs(30), is_last_append_committed);
+    let get_term = |node| simulation.get_progress(node, TIMELINE).map(|it| it.term.0);
+    assert_eq!(
+        get_term(MEMBERS[1]),
+        Some(2),
+        "the waiting replica has held an election"
     );
+    simulation.remove_fault(Fault::Store(ABSENT_NODE, StoreFault::Refusal));
+    simulation.wait_until(60, is_last_append_committed);
+    assert!(
+        shows,
+        "known issue no longer shows: a replica with an unconfirmed segment catches up without the store or space for a copy; remove it from the README and invert this test"
+    );
+}
+
+#[test]
+fn full_disk_needs_no_store_for_an_unconfirmed_segment_that_its_donor_holds() {
+    let mut simulation = start_scenario(0);
+    for node in LOG_NODES {
+        simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
+    }
+    simulation.append_bytes(WRITER, TIMELINE, SEGMENT_BYTES);
+    simulation.wait_until(10, |simulation| {
+        simulation.get_disk_range(ABSENT_NODE, TIMELINE).end.0 == SEGMENT_BYTES
+    });
+    simulation.stop_node(ABSENT_NODE, Shutdown::Crash);
+    simulation.run_seconds(5);
+    simulation.open_timeline(RIVAL_WRITER, TIMELINE);
+    simulation.run_seconds(5);
+    simulation.append_bytes(RIVAL_WRITER, TIMELINE, 10);
+    simulation.run_seconds(10);
+    require_unconfirmed_replica(&mut simulation, 2 * SEGMENT_BYTES - 64);
+    simulation.wait_until(10, |it| get_absent_commit_lsn(it).0 == SEGMENT_BYTES + 20);
 }
 
 #[test]
@@ -338,18 +406,27 @@ fn known_issue_detached_segments_fill_the_disk_budget_during_a_store_outage() {
         simulation.start_node(ABSENT_NODE);
         simulation.run_seconds(20);
         simulation.stop_node(MEMBERS[1], Shutdown::Crash);
-        for _ in 0..10 {
-            simulation.append_bytes(WRITER, TIMELINE, SEGMENT_BYTES);
-            simulation.run_seconds(1);
-        }
-        let is_committed = |it: &Simulation| it.get_committed_lsn(TIMELINE).0 == 10 * SEGMENT_BYTES;
-        let is_blocked = !simulation.run_until(Duration::from_secs(30), is_committed);
+        // A blocked writer rejects further appends, so each waits for the previous one.
+        let count_commits = |simulation: &mut Simulation, segment_count| {
+            (0..segment_count)
+                .take_while(|_| !is_append_blocked(simulation, SEGMENT_BYTES))
+                .count() as u64
+        };
+        let commit_count = count_commits(&mut simulation, 10);
+        let is_blocked = commit_count < 10;
         if is_blocked {
             assert!(simulation.get_committed_lsn(TIMELINE) > Lsn(0));
             assert!(simulation.has_detached_segment(ABSENT_NODE, timelines[0], SegmentIndex(0)));
         }
         refusals.iter().for_each(|&it| simulation.remove_fault(it));
-        simulation.wait_until(60, is_committed);
+        let append_count = commit_count + u64::from(is_blocked);
+        simulation.wait_until(60, |it| {
+            it.get_committed_lsn(TIMELINE).0 == append_count * SEGMENT_BYTES
+        });
+        assert_eq!(
+            count_commits(&mut simulation, 10 - append_count),
+            10 - append_count
+        );
         is_blocked
     };
     assert!(!is_other_timeline_blocked(false));

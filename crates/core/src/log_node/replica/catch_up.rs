@@ -147,10 +147,10 @@ impl Replica {
         self.inherit_stream_claim(&state);
         self.discard_refuted_answers(context, &state);
         let is_contradicted = self.check_confirmed_bytes(context, &state.history).is_err();
-        if !is_contradicted
-            && self.accept_donor(context, donor, &state)
-            && self.detach_for_adoption(context, &state.history)
-        {
+        let is_accepted = !is_contradicted && self.accept_donor(context, donor, &state);
+        let is_detaching = is_accepted
+            && !self.detach_for_adoption(context, &state.history, Some(&state.progress));
+        if is_accepted && !is_detaching {
             self.adopt_donor_log(context, &state);
             if let Some(checksum) = checksum {
                 let member = self.quorum.get_member_mut(&self.spec.membership, donor);
@@ -182,7 +182,11 @@ impl Replica {
             // An election proves no content.
             let awaits_comparison =
                 self.acceptor.commit_lsn < self.quorum.proven_lsn && !self.has_incomplete_seal();
-            if self.is_log_unsettled(context) && !is_contradicted && !awaits_comparison {
+            if self.is_log_unsettled(context)
+                && !is_contradicted
+                && !is_detaching
+                && !awaits_comparison
+            {
                 self.start_due_tail_recovery(context, &state);
             }
         }

@@ -49,6 +49,14 @@ struct PendingComparisons {
     wait_start_time: Option<Instant>,
 }
 
+/// A comparison in flight.
+#[derive(Debug)]
+pub(in crate::log_node) struct ActiveComparison {
+    pub(in crate::log_node) resumption_count: u64,
+    /// The log version of a segment that is not known to be committed.
+    pub(in crate::log_node) unconfirmed_version: Option<u64>,
+}
+
 impl SegmentComparisons {
     pub(super) fn new(segment_size: SegmentSize, log: &Log) -> Self {
         // A segment loses its extents only once it has matched.
@@ -59,6 +67,13 @@ impl SegmentComparisons {
                 .unwrap_or(lsn)),
             saved_lsn: Lsn(lsn),
             pending: None,
+        }
+    }
+
+    /// `cursor` may have skipped `segment` while a comparison of it was in flight.
+    pub(super) fn rewind_cursor(&mut self, segment: SegmentIndex) {
+        if let Some(pending) = &mut self.pending {
+            pending.cursor = pending.cursor.min(segment);
         }
     }
 
@@ -178,19 +193,41 @@ impl Replica {
             pending.is_queued = false;
         }
         if let Some(segment) = self.find_due_comparison(context) {
-            let plan = self.plan_read(self.spec.segment_size.get_range(segment));
-            let is_withheld = self.has_withheld_bytes(&plan.range);
-            let resumption_count = context.store.resumption_count;
-            (context.comparisons).start_transfer((self.spec.id, segment), 0, resumption_count);
-            let may_delegate = self.is_under_disk_pressure(context);
-            (context.actions).push_back(Action::CompareSegment {
-                plan,
-                segment,
-                may_delegate,
-                is_withheld,
-            });
+            self.start_comparison(context, segment, None);
             self.queue_comparison(context);
         }
+    }
+
+    /// Compares a segment that an adoption truncates, unless that must wait. The adoption retries.
+    pub(super) fn compare_unconfirmed_segment(&self, context: &mut Context, segment: SegmentIndex) {
+        if may_compare(context)
+            && context.comparisons.has_capacity()
+            && !context.comparisons.is_active(&(self.spec.id, segment))
+        {
+            self.start_comparison(context, segment, Some(self.log.get_version()));
+        }
+    }
+
+    fn start_comparison(
+        &self,
+        context: &mut Context,
+        segment: SegmentIndex,
+        unconfirmed_version: Option<u64>,
+    ) {
+        let plan = self.plan_read(self.spec.segment_size.get_range(segment));
+        let is_withheld = unconfirmed_version.is_some() || self.has_withheld_bytes(&plan.range);
+        let active = ActiveComparison {
+            resumption_count: context.store.resumption_count,
+            unconfirmed_version,
+        };
+        (context.comparisons).start_transfer((self.spec.id, segment), 0, active);
+        let may_delegate = self.is_under_disk_pressure(context);
+        (context.actions).push_back(Action::CompareSegment {
+            plan,
+            segment,
+            may_delegate,
+            is_withheld,
+        });
     }
 
     /// Handles the result of a comparison, or this replica's own successful upload.
@@ -204,11 +241,7 @@ impl Replica {
         let mut next_segment = segment_size.get_index(self.comparisons.matched_lsn);
         // The result may precede a truncation, or be that of an earlier replica of the timeline.
         if segment < next_segment || segment >= segment_size.get_index(self.acceptor.commit_lsn) {
-            // `cursor` may have skipped the segment while it was in flight.
-            if let Some(pending) = &mut self.comparisons.pending {
-                pending.cursor = pending.cursor.min(segment);
-            }
-            return;
+            return self.comparisons.rewind_cursor(segment);
         }
         let pending = self.comparisons.pending.get_or_insert_default();
         if outcome != UploadOutcome::Stored {
@@ -259,7 +292,7 @@ impl Replica {
             .min(self.uploader.get_uploaded_lsn());
         let [first_segment, end_segment] =
             [self.comparisons.matched_lsn, end_lsn].map(|lsn| segment_size.get_index(lsn));
-        if first_segment >= end_segment || context.store.is_suspended || context.is_draining {
+        if first_segment >= end_segment || !may_compare(context) {
             return None;
         }
         let pending = self.comparisons.pending.get_or_insert_default();
@@ -276,4 +309,8 @@ impl Replica {
         Some(pending.cursor)
             .filter(|segment| segment.0 < end_segment.0.min(first_segment.0 + max_count))
     }
+}
+
+fn may_compare(context: &Context) -> bool {
+    !context.store.is_suspended && !context.is_draining
 }

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use super::Replica;
 use crate::log_node::context::Context;
-use crate::log_node::{Action, DetachedSegments, ReadPart};
+use crate::log_node::{Action, DetachedSegments, ReadPart, UploadOutcome};
+use crate::progress::Progress;
 use crate::rules::compute_reconciliation_allowance;
-use crate::{Instant, Lsn, TermHistory};
+use crate::{Instant, Lsn, SegmentIndex, TermHistory};
 
 pub(in crate::log_node) const MAX_DETACHMENT_COUNT: usize = 16;
 /// Limits one copy, unless a segment is larger, and all copies in flight.
@@ -22,8 +23,12 @@ pub(super) struct Detachment {
     /// A peer has trimmed the log below it.
     trimmable_lsn: Lsn,
     has_moved: bool,
-    /// No comparison can take the place of this copy, so it is abandoned if it fails or does not fit.
+    /// The log frees its space only after the last copy. If a copy fails or the remainder does not
+    /// fit, the next segment is compared within the log instead.
     precedes_truncation: bool,
+    has_copy_failed: bool,
+    /// A donor holds the committed log from this LSN, and compares those segments itself.
+    redundant_lsn: Lsn,
     is_queued: bool,
     retry_time: Instant,
 }
@@ -55,6 +60,7 @@ impl Replica {
         &mut self,
         context: &mut Context,
         history: &TermHistory,
+        donor: Option<&Progress>,
     ) -> bool {
         let own = &self.acceptor;
         let [start_lsn, end_lsn] = [
@@ -66,10 +72,16 @@ impl Replica {
         if start_lsn < end_lsn {
             (self.detachment).take_if(|it| !it.has_moved && !it.precedes_truncation);
             let detachment = self.start_detachment(context, end_lsn);
-            if !detachment.has_moved
-                && !std::mem::replace(&mut detachment.precedes_truncation, true)
-            {
-                detachment.remaining_range.start = start_lsn;
+            if !detachment.has_moved {
+                if !std::mem::replace(&mut detachment.precedes_truncation, true) {
+                    detachment.remaining_range.start = start_lsn;
+                }
+                if std::mem::replace(&mut detachment.remaining_range.end, end_lsn) < end_lsn {
+                    detachment.redundant_lsn = Lsn(u64::MAX);
+                }
+                if let Some(donor) = donor.filter(|it| it.commit_lsn >= end_lsn) {
+                    detachment.redundant_lsn = detachment.redundant_lsn.min(donor.start_lsn);
+                }
             }
             if !self.queue_detachment(context) {
                 return false;
@@ -105,6 +117,8 @@ impl Replica {
                 trimmable_lsn: Lsn(0),
                 has_moved: false,
                 precedes_truncation: false,
+                has_copy_failed: false,
+                redundant_lsn: Lsn(u64::MAX),
                 is_queued: false,
                 retry_time: context.now,
             })
@@ -118,11 +132,17 @@ impl Replica {
         };
         let range = &mut detachment.remaining_range;
         range.start = range.start.max(self.comparisons.matched_lsn);
+        let range = range.start..range.end.min(detachment.redundant_lsn);
         if !range.is_empty()
             && context.now >= detachment.retry_time
             && !std::mem::replace(&mut detachment.is_queued, true)
         {
-            context.detachments.waiting.push_back(self.spec.id);
+            let waiting = &mut context.detachments.waiting;
+            match detachment.precedes_truncation {
+                // Otherwise another replica could take the space for the remaining copies.
+                true => waiting.push_front(self.spec.id),
+                false => waiting.push_back(self.spec.id),
+            }
         }
         range.is_empty()
     }
@@ -139,13 +159,15 @@ impl Replica {
             + context.disk.get_unsynced_bytes()
             + context.detachments.get_active_bytes();
         let Range { start, end } = detachment.remaining_range;
+        let end = end.min(detachment.redundant_lsn);
+        let precedes_truncation = detachment.precedes_truncation;
         // Offloaded bytes are not copied.
         let disk_lsn = start.max(self.log.get_start_lsn());
         let mut limit_lsn =
             disk_lsn + compute_reconciliation_allowance(used_bytes, budget_bytes, 0);
-        // A trim follows the copy and frees as much, so one segment may use most of the reserve.
+        // A trim or truncation follows and frees as much, so one segment may use most of the reserve.
         let segment_end_lsn = start + segment_size.to_bytes();
-        if segment_end_lsn <= detachment.trimmable_lsn
+        if (precedes_truncation || segment_end_lsn <= detachment.trimmable_lsn)
             && context.detachments.get_active_bytes() == 0
             && used_bytes + (segment_end_lsn - disk_lsn) <= budget_bytes - budget_bytes / 64
         {
@@ -156,14 +178,16 @@ impl Replica {
             .max(segment_size.to_bytes());
         let end_lsn = (end.min(start + max_bytes).min(limit_lsn)).min(self.log.get_flush_lsn());
         let range = start..segment_size.round_down(end_lsn);
-        let precedes_truncation = detachment.precedes_truncation;
-        if precedes_truncation && range.is_empty() && context.detachments.get_active_bytes() == 0 {
-            detachment.remaining_range.end = start;
+        if start < self.comparisons.matched_lsn || context.detachments.is_active(&timeline) {
+            return;
         }
-        if range.is_empty()
-            || start < self.comparisons.matched_lsn
-            || context.detachments.is_active(&timeline)
+        if precedes_truncation
+            && segment_end_lsn <= end.min(self.log.get_flush_lsn())
+            && (std::mem::take(&mut detachment.has_copy_failed) || limit_lsn < end)
         {
+            return self.compare_unconfirmed_segment(context, segment_size.get_index(start));
+        }
+        if range.is_empty() {
             return;
         }
         let tail_parts = self.plan_read(range.clone()).parts.into_iter();
@@ -186,7 +210,8 @@ impl Replica {
             history: self.acceptor.history.clone(),
             catalog_version: context.catalog_version,
         };
-        let (byte_count, log_version) = (range.end - range.start, self.log.get_version());
+        let byte_count = if precedes_truncation { end } else { range.end } - range.start;
+        let log_version = self.log.get_version();
         let active = ActiveDetachment { range, log_version };
         (context.detachments).start_transfer(timeline, byte_count, active);
         (context.actions).push_back(Action::DetachSegments(Box::new(segments)));
@@ -204,9 +229,8 @@ impl Replica {
             return;
         };
         let remaining_range = &mut detachment.remaining_range;
-        if !is_stored && detachment.precedes_truncation {
-            remaining_range.start = range.end;
-        } else if !is_stored || log_version != self.log.get_version() {
+        detachment.has_copy_failed = !is_stored;
+        if !is_stored || log_version != self.log.get_version() {
             detachment.retry_time = context.now + FAILURE_RETRY_DELAY;
         } else if range.contains(&remaining_range.start) {
             remaining_range.start = range.end;
@@ -214,6 +238,31 @@ impl Replica {
                 self.trim_detached_segments(context, range.end);
             }
         }
+        self.continue_detachment(context);
+    }
+
+    /// Handles the result of [`Self::compare_unconfirmed_segment`] for the bytes of `log_version`.
+    /// Another stored content means that a later term has replaced these bytes.
+    pub(in crate::log_node) fn finish_unconfirmed_comparison(
+        &mut self,
+        context: &mut Context,
+        (segment, log_version): (SegmentIndex, u64),
+        outcome: UploadOutcome,
+    ) {
+        self.comparisons.rewind_cursor(segment);
+        let Some(detachment) = self.detachment.as_mut().filter(|it| it.precedes_truncation) else {
+            return;
+        };
+        let range = self.spec.segment_size.get_range(segment);
+        if outcome == UploadOutcome::Failed || log_version != self.log.get_version() {
+            detachment.retry_time = context.now + FAILURE_RETRY_DELAY;
+        } else if detachment.remaining_range.start == range.start {
+            detachment.remaining_range.start = range.end;
+        }
+        self.continue_detachment(context);
+    }
+
+    fn continue_detachment(&mut self, context: &mut Context) {
         if self.queue_detachment(context) && self.catch_up.is_some() {
             self.request_catch_up(context);
         }

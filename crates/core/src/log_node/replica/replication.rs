@@ -100,8 +100,9 @@ impl Replica {
         self.admit_election(context, elected)?;
         if elected.history.get_term() >= self.acceptor.promise.term {
             self.check_confirmed_bytes(context, &elected.history)?;
-            if !self.detach_for_adoption(context, &elected.history) {
-                let cause = "the replica is detaching segments that the term would truncate";
+            if !self.detach_for_adoption(context, &elected.history, None) {
+                let cause =
+                    "the replica is detaching or comparing segments that the term would truncate";
                 return Err(Refusal::Unavailable(cause.to_owned()));
             }
         }
