@@ -343,3 +343,25 @@ async fn other_files_on_the_disk_explain_failed_appends() {
     fixture.append_bytes(1000).await;
     fixture.wait_until_healthy().await;
 }
+
+#[tokio::test]
+async fn refused_large_append_is_reported_while_a_small_one_would_fit() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = StoreService::start(StoreServiceSettings::new(directory.path())).unwrap();
+    let fixture = Fixture::start_with_settings(|settings| {
+        settings.store = Some(store.get_store_settings("cluster"));
+        settings.log_node_arguments = vec!["--disk-budget=32MiB".into()];
+    })
+    .await;
+    fixture.wait_until_healthy().await;
+    for prefix in [SEGMENTS_PREFIX, "tails/"] {
+        store.add_fault(FaultRule {
+            key_prefix: prefix.to_owned(),
+            ..FaultRule::new(StoreFault::Refusal)
+        });
+    }
+    fixture.fail_append(32 << 20).await;
+    fixture.wait_for_finding(Cause::AppendsRefused, None).await;
+    store.clear_faults();
+    fixture.wait_until_healthy().await;
+}

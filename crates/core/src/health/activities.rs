@@ -105,15 +105,19 @@ impl<'a> Activities<'a> {
         }
     }
 
-    /// Names a lagging voter that every quorum needs, while reads of the log fail. A lag alone may
-    /// only mean that the replicas of a busy timeline have answered at different times.
+    /// Names a lagging voter that every quorum needs, while reads of the log fail, or the store fails
+    /// and it must discard segments. A lag alone may only mean that the replicas of a busy timeline
+    /// have answered at different times.
     fn describe_failing_catch_up(&self, diagnosis: &Diagnosis) -> Option<String> {
-        let finding = diagnosis.find_cause(Cause::ReadsFailing)?;
+        let finding = find_any(diagnosis, &[Cause::ReadsFailing, Cause::StoreFailing])?;
+        let start_lsn = self.get_maximum(|it| it.start_lsn);
         let (spec, commit_lsn) = (self.0.spec?, self.get_maximum(|it| it.commit_lsn));
         self.0.replicas.iter().find_map(|(&node, replica)| {
-            let lsn = replica.progress?.flush_lsn;
+            let (progress, lsn) = (replica.progress?, replica.progress?.flush_lsn);
+            let is_blocked =
+                finding.has_cause(Cause::ReadsFailing) || progress.commit_lsn < start_lsn;
             let is_needed = !(spec.membership).has_quorum(|it| it != node && self.can_vote(it));
-            (is_needed && lsn < commit_lsn).then(|| {
+            (is_needed && is_blocked && lsn < commit_lsn).then(|| {
                 format!(
                     "waiting for log node {node} to catch up from LSN {lsn}, while {}",
                     finding.summary

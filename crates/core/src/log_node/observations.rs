@@ -16,6 +16,7 @@ const MAX_TICK_GAP: Duration = TICK_INTERVAL.saturating_mul(10);
 const MIN_READ_FAILURE_DURATION: Duration = Duration::from_secs(2);
 const READ_FAILURE_LIFETIME: Duration = Duration::from_secs(15);
 const MAX_READ_FAILURE_COUNT: usize = 1024;
+const REFUSED_APPEND_LIFETIME: Duration = Duration::from_secs(15);
 const CONSUMER_TIMEOUT: Duration = Duration::from_secs(5);
 /// A PostgreSQL standby has no stream, and reports once per `checkpoint_timeout`, by default 5 min.
 const POSTGRES_CONSUMER_TIMEOUT: Duration = Duration::from_secs(3 * 3600);
@@ -37,6 +38,8 @@ pub(super) struct Observations {
     /// and its timeout.
     consumer_times: BTreeMap<TimelineId, (Instant, Duration)>,
     read_failures: BTreeMap<TimelineId, ReadFailure>,
+    /// The time and the size of each timeline's last append that exceeded its retention limit.
+    pub(super) refused_appends: BTreeMap<TimelineId, (Instant, u64)>,
     /// The end time and the duration of the last write that exceeded `disk_stall_timeout`.
     pub(super) slow_write: Option<(Instant, Duration)>,
     /// When the event loop last resumed after more than [`MAX_TICK_GAP`].
@@ -144,6 +147,7 @@ impl Observations {
     /// progress, which may be the next slow one.
     pub(super) fn expire_failures(&mut self, now: Instant, write_start_time: Option<Instant>) {
         (self.read_failures).retain(|_, it| now - it.last_time < READ_FAILURE_LIFETIME);
+        (self.refused_appends).retain(|_, (time, _)| now - *time < REFUSED_APPEND_LIFETIME);
         let time = write_start_time.unwrap_or(now);
         (self.slow_write).take_if(|(end_time, _)| time - *end_time >= SLOW_WRITE_LIFETIME);
     }

@@ -246,3 +246,24 @@ fn commits_wait_for_a_needed_replica_that_lags_while_reads_fail() {
         assert!(description.starts_with(expected), "{description}");
     }
 }
+
+#[test]
+fn commits_wait_for_a_needed_replica_behind_the_trim_point_while_the_store_fails() {
+    for (start_lsn, expected) in [
+        (
+            Lsn(1024),
+            "waiting for log node 3 to catch up from LSN 1000",
+        ),
+        (Lsn(0), "possible"),
+    ] {
+        let mut observation = create_observation(0, 0, 0);
+        let mut replicas = Vec::from_iter(observation.replicas.values_mut());
+        replicas[0].progress.as_mut().unwrap().start_lsn = start_lsn;
+        replicas[1].is_excluded = true;
+        (replicas[2].node_findings).push(Finding::new(Cause::StoreFailing, ""));
+        let progress = replicas[2].progress.as_mut().unwrap();
+        (progress.flush_lsn, progress.commit_lsn) = (Lsn(1000), Lsn(1000));
+        let description = diagnose_timeline(&observation).blockers.commits;
+        assert!(description.starts_with(expected), "{description}");
+    }
+}

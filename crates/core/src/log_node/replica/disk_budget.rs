@@ -62,6 +62,19 @@ impl Replica {
             || self.get_retained_bytes() >= self.get_retention_limit(context, 0) / 2
     }
 
+    /// Like [`Self::check_retention`], and notes a refusal for the health monitor.
+    pub(super) fn require_retention(
+        &self,
+        context: &mut Context,
+        byte_count: u64,
+    ) -> Result<(), Refusal> {
+        let result = self.check_retention(context, byte_count);
+        if let Err(Refusal::RetentionExceeded { .. }) = result {
+            (context.observations.refused_appends).insert(self.spec.id, (context.now, byte_count));
+        }
+        result
+    }
+
     pub(super) fn check_retention(
         &self,
         context: &Context,

@@ -15,9 +15,10 @@ impl Replica {
     pub(in crate::log_node) fn may_refuse_settled(context: &Context, retained_bytes: u64) -> bool {
         let usage = context.disk_usage;
         let used_bytes = usage.used_bytes + context.disk.get_unsynced_bytes() + TEST_APPEND_BYTES;
-        retained_bytes
-            >= compute_retention_allowance(used_bytes, usage.budget_bytes)
-                .min(context.settings.timeline_retention_bytes)
+        !context.observations.refused_appends.is_empty()
+            || retained_bytes
+                >= compute_retention_allowance(used_bytes, usage.budget_bytes)
+                    .min(context.settings.timeline_retention_bytes)
     }
 
     pub(in crate::log_node) fn iter_problems(
@@ -30,7 +31,12 @@ impl Replica {
                 (self.find_mismatched_segment()).map(|segment| format!("segment {segment}"));
             (timeline, alarm.into(), detail.unwrap_or_default())
         });
-        let refusal = (self.check_retention(context, TEST_APPEND_BYTES).err())
+        // A larger append has a lower limit, so a writer can be blocked while a small one would pass.
+        let byte_count = (context.observations.refused_appends.get(&timeline))
+            .map_or(TEST_APPEND_BYTES, |&(_, bytes)| {
+                bytes.max(TEST_APPEND_BYTES)
+            });
+        let refusal = (self.check_retention(context, byte_count).err())
             .filter(|refusal| matches!(refusal, Refusal::RetentionExceeded { .. }))
             .map(|refusal| (timeline, Cause::AppendsRefused, refusal.to_string()));
         alarm.into_iter().chain(refusal)

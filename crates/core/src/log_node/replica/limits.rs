@@ -130,7 +130,7 @@ impl Replica {
         let first_bytes = (first_end_lsn.min(range.end) - lsn).clamp(1, MAX_CHUNK_BYTES as u64);
         // An append behind a gap takes no disk space, and tells the replica what to fetch.
         if lsn == self.acceptor.end_lsn {
-            self.check_retention(context, first_bytes)?;
+            self.require_retention(context, first_bytes)?;
         }
         let mut byte_count = self
             .get_available_bytes(context)
