@@ -33,4 +33,4 @@ that answers has the first digest, correct withheld bytes can be discarded.
 
 **Tests.** `cut_replica_discards_a_second_content_that_differs_from_the_verified_object`, `withheld_bytes_replace_a_lost_object_only_if_it_had_their_digest`,
 `detached_withheld_bytes_replace_a_lost_object_only_if_it_had_their_digest`.
-The recovery and the lease holder: `recovery_never_uploads_withheld_segments_that_differ_from_the_verified_ones`, `lease_holder_uploads_no_withheld_bytes_after_a_recovery`. Offloading has no test.
+The recovery and the lease holder: `recovery_never_uploads_withheld_segments_that_differ_from_the_verified_ones`, `lease_holder_uploads_no_withheld_bytes_after_a_recovery`. Offloading: `withheld_bytes_are_not_offloaded`.

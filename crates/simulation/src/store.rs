@@ -10,6 +10,7 @@ use rand::RngExt;
 use walbroker_core::catalog::Change;
 use walbroker_core::log_node::{ReadPart, ReadPlan, list_stored_replicas};
 use walbroker_core::page::{CheckpointView, ReplayPosition, TaskId};
+use walbroker_core::protocol::RangeChecksum;
 use walbroker_core::retry_budget::{Admission, BudgetedRequest, RetryBudget, TRIAL_INTERVAL};
 use walbroker_core::storage::{DeletionIntent, TailId, TailListing};
 use walbroker_core::{CatalogVersion, Instant, Lsn, NodeId, SegmentIndex, ShardId, TimelineId};
@@ -89,6 +90,7 @@ pub(crate) struct TailObject {
     pub(crate) data: Bytes,
     pub(crate) ranges: Vec<(TimelineId, Range<Lsn>)>,
     pub(crate) unreadable_indexes: Vec<usize>,
+    pub(crate) checksums: Vec<RangeChecksum>,
 }
 
 #[derive(Clone, Debug)]

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::DetachedSegments;
 use crate::catalog::ConsumerSpec;
 use crate::progress::{NodeLoad, Progress};
-use crate::protocol::Alarm;
+use crate::protocol::{Alarm, RangeChecksum};
 use crate::storage::{TailId, TailListing};
 use crate::store_verification::ObjectDigest;
 use crate::{
@@ -176,6 +176,8 @@ pub enum Completion {
         is_stored: bool,
         /// The indexes of the plans for which the object holds only zeros.
         unreadable_indexes: Vec<usize>,
+        /// [`RangeChecksum::from_bytes`] of each plan's bytes, if they were read.
+        checksums: Vec<RangeChecksum>,
     },
     ChangeAdmission,
     /// `None` if the listing failed.

@@ -544,7 +544,8 @@ fn dispatch_request(
         (RequestBody::Recover(term), SessionRole::Consumer { .. } | SessionRole::Peer { .. }) => {
             replica.handle_recover(context, term)
         }
-        (RequestBody::Fetch(fetch), SessionRole::Peer { .. }) => {
+        (RequestBody::Fetch(fetch), SessionRole::Peer { node, .. }) => {
+            replica.acknowledge_offloaded_bytes(context, node, &fetch);
             replica.handle_fetch(context, session, &fetch)
         }
         (RequestBody::Lease(request), SessionRole::Peer { node, .. }) => {

@@ -13,7 +13,7 @@ use super::record_cache::{CacheCursor, ENTRY_OVERHEAD_BYTES};
 use super::replica_table::ReplicaIndex;
 use super::{Action, Event, ReadPart, ReadPlan, SessionId};
 use crate::catalog::TimelineSpec;
-use crate::protocol::Flushed;
+use crate::protocol::{Flushed, RangeChecksum};
 use crate::storage::WriteOperation;
 use crate::timeouts::CACHE_DURATION;
 use crate::{Lsn, SegmentSize, TimelineId};
@@ -25,6 +25,8 @@ pub(super) struct Log {
     /// The first byte on the disk. Earlier bytes are in uploaded segments, or else in `extents`.
     start_lsn: Lsn,
     extents: Vec<TailExtent>,
+    /// Covers the last offloaded bytes, all in one segment, and ends at or above `start_lsn`.
+    offloaded_checksum: Option<Box<RangeChecksum>>,
     flush_lsn: Lsn,
     /// What `flush_lsn` becomes when the batches before `batch` are durable.
     sealed_lsn: Lsn,
@@ -49,6 +51,7 @@ impl Log {
         spec: &TimelineSpec,
         stored_range: Option<Range<Lsn>>,
         extents: Vec<TailExtent>,
+        offloaded_checksum: Option<RangeChecksum>,
     ) -> Self {
         for extent in &extents {
             context.tails.add_extent(extent);
@@ -61,6 +64,10 @@ impl Log {
             index,
             start_lsn: range.start,
             extents,
+            // A damaged disk can hold fewer bytes than were committed.
+            offloaded_checksum: offloaded_checksum
+                .filter(|it| it.end_lsn <= range.end)
+                .map(Box::new),
             flush_lsn: range.end,
             sealed_lsn: range.end,
             end_lsn: range.end,
@@ -96,6 +103,11 @@ impl Log {
 
     pub(super) fn get_extents(&self) -> &[TailExtent] {
         &self.extents
+    }
+
+    /// Returns a checksum after whose end the disk holds the rest of the log.
+    pub(super) fn get_offloaded_checksum(&self) -> Option<RangeChecksum> {
+        self.offloaded_checksum.as_deref().copied()
     }
 
     pub(super) fn is_stored(&self) -> bool {
@@ -183,11 +195,15 @@ impl Log {
         let timeline = self.timeline;
         self.queue_write(context, WriteOperation::Truncate { timeline, lsn });
         self.invalidate_suffix(lsn);
+        if (self.offloaded_checksum.take_if(|it| it.end_lsn > lsn)).is_some() {
+            self.save_metadata(context);
+        }
     }
 
     pub(super) fn discard_prefix(&mut self, context: &mut Context, lsn: Lsn) {
         let timeline = self.timeline;
         self.queue_write(context, WriteOperation::Trim { timeline, lsn });
+        self.offloaded_checksum.take_if(|it| it.end_lsn < lsn);
         self.start_lsn = lsn;
         self.save_metadata(context);
     }
@@ -198,7 +214,7 @@ impl Log {
         self.queue_write(context, WriteOperation::Reset { timeline, lsn });
         self.release_extents(context, Lsn(u64::MAX));
         self.invalidate_suffix(lsn);
-        self.start_lsn = lsn;
+        (self.start_lsn, self.offloaded_checksum) = (lsn, None);
         self.save_metadata(context);
     }
 
@@ -211,9 +227,19 @@ impl Log {
         self.release_extents(context, Lsn(u64::MAX));
     }
 
-    /// Frees the first bytes on the disk, which a tail object now holds.
-    pub(super) fn add_extent(&mut self, context: &mut Context, extent: TailExtent) {
+    /// Frees the first bytes on the disk, which a tail object now holds. `checksum` starts with them.
+    pub(super) fn add_extent(
+        &mut self,
+        context: &mut Context,
+        extent: TailExtent,
+        checksum: Option<RangeChecksum>,
+    ) {
         let (timeline, lsn) = (self.timeline, extent.range.end);
+        if let Some(checksum) = checksum {
+            let previous = self.offloaded_checksum.take();
+            let combined = previous.and_then(|it| it.concatenate_range(checksum));
+            self.offloaded_checksum = Some(Box::new(combined.unwrap_or(checksum)));
+        }
         context.tails.add_extent(&extent);
         self.extents.push(extent);
         (context.tails).record_extent_count(timeline, self.extents.len());

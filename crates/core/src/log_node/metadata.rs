@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::replica::CommitEvidence;
 use crate::catalog::TimelineSpec;
 use crate::progress::LeasePromise;
+use crate::protocol::RangeChecksum;
 use crate::rules::{Acceptor, Exclusion, UnverifiedCause};
 use crate::storage::{StoredState, TailId};
 use crate::{BatchId, CatalogVersion, Generation, Lsn, NodeId, Term};
@@ -86,6 +87,8 @@ pub(super) struct ReplicaMetadata {
     pub(super) withheld_range: Option<Range<Lsn>>,
     /// See [`Acceptor::opened_term`].
     pub(super) opened_term: Option<Term>,
+    /// Lets replicas compare offloaded bytes without the store.
+    pub(super) offloaded_checksum: Option<RangeChecksum>,
 }
 
 pub(super) fn encode_metadata(metadata: &impl Serialize) -> Bytes {

@@ -309,7 +309,8 @@ impl LogNode {
                 tail,
                 is_stored,
                 unreadable_indexes,
-            } => self.handle_offload_result(tail, is_stored, &unreadable_indexes),
+                checksums,
+            } => self.handle_offload_result(tail, is_stored, &unreadable_indexes, &checksums),
             Completion::ChangeAdmission => self.context.exclusion.finish_commit(now),
             Completion::ListTails(tails) => self.handle_tail_listing(tails),
             Completion::FindSegmentsEnd { timeline, end_lsn } => {

@@ -211,8 +211,15 @@ impl Acceptor {
     /// Learns that a second replica of this log calls `commit_lsn` committed. Every election hears
     /// one of the two, and is not confirmed below their commits.
     pub fn confirm_commit(&mut self, commit_lsn: Lsn) {
+        self.confirm_commit_with_history(commit_lsn, Lsn(u64::MAX));
+    }
+
+    /// Like [`Self::confirm_commit`], but keeps the term of the byte before `history_lsn`. Pruning
+    /// may be delayed arbitrarily: more entries only let more logs match.
+    pub fn confirm_commit_with_history(&mut self, commit_lsn: Lsn, history_lsn: Lsn) {
         self.confirmed_lsn = self.confirmed_lsn.max(commit_lsn.min(self.commit_lsn));
-        self.history.prune_entries(self.confirmed_lsn);
+        self.history
+            .prune_entries(self.confirmed_lsn.min(history_lsn));
     }
 
     /// Returns whether the log, or the log that its term adopted, extends past `commit_lsn`.

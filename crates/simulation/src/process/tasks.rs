@@ -2,6 +2,7 @@
 
 use walbroker_core::catalog::{AdmissionChange, Change};
 use walbroker_core::log_node::{Action, Completion, UploadOutcome, WrittenSegment};
+use walbroker_core::protocol::RangeChecksum;
 use walbroker_core::storage::DeletionIntent;
 
 use super::{Environment, Input};
@@ -71,7 +72,9 @@ fn build_request(
         Action::Offload { tail, plans } => {
             let (mut data, mut ranges, mut unreadable_indexes) =
                 (Vec::new(), Vec::new(), Vec::new());
+            let mut checksums = Vec::new();
             for (index, plan) in plans.iter().enumerate() {
+                let offset = data.len();
                 if let Some(part) = world.read_or_fetch_plan(node, plan) {
                     data.extend(part);
                     ranges.push((plan.timeline, plan.range.clone()));
@@ -83,8 +86,10 @@ fn build_request(
                         tail,
                         is_stored: false,
                         unreadable_indexes,
+                        checksums,
                     });
                 }
+                checksums.push(RangeChecksum::from_bytes(plan.range.start, &data[offset..]));
             }
             let data = data.into();
             Ok(StoreRequest::PutTail(
@@ -94,6 +99,7 @@ fn build_request(
                     data,
                     ranges,
                     unreadable_indexes,
+                    checksums,
                 },
             ))
         }
@@ -169,6 +175,7 @@ pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Opt
             tail,
             is_stored: is_success,
             unreadable_indexes: object.unreadable_indexes.clone(),
+            checksums: object.checksums.clone(),
         }),
         (StoreRequest::ListTails(_), StoreReply::Tails(tails)) => {
             Some(Completion::ListTails(Some(tails)))

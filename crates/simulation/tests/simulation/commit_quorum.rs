@@ -159,6 +159,62 @@ fn second_content_is_not_served_after_a_crash_directly_behind_its_append() {
     }
 }
 
+#[test]
+fn second_content_is_not_committed_after_a_crash_beside_offloaded_bytes() {
+    for seed in 0..6 {
+        let (mut simulation, misled) = (start_faulty_term(seed, Candidacy::Open), MEMBERS[0]);
+        simulation.expect_alarm(Alarm::SegmentMismatch);
+        cut_from_peers(&mut simulation, misled);
+        send_two_contents(&mut simulation, misled);
+        simulation.wait_until(1, |it| it.get_disk_range(misled, TIMELINE).end == Lsn(108));
+        simulation.stop_node(misled, Shutdown::Crash);
+        simulation.wait_until(60, |it| it.get_checkpoint_lsn(TIMELINE) == Lsn(108));
+        simulation.run_seconds(2);
+        for &peer in &MEMBERS[1..] {
+            simulation.set_node_disk_budget(peer, 200);
+            simulation.wait_until(60, |it| it.get_disk_range(peer, TIMELINE).start == Lsn(108));
+        }
+        simulation.run_seconds(2);
+        simulation.impair_member_uploads(StoreFault::Refusal);
+        // Their caches would supply the committed bytes.
+        for &peer in &MEMBERS[1..] {
+            simulation.restart_node(peer, Shutdown::Crash);
+        }
+        reconnect_to_peers(&mut simulation, misled);
+        simulation.start_node(misled);
+        simulation.run_seconds(20);
+        assert_eq!(read_bytes(&mut simulation, misled, 100), []);
+        for node in MEMBERS {
+            simulation.remove_fault(Fault::Store(node, StoreFault::Refusal));
+        }
+        simulation.wait_until(30, |it| get_commit_lsns(it) == [108; 3]);
+        assert_eq!(read_bytes(&mut simulation, misled, 100), [7; 8]);
+    }
+}
+
+#[test]
+fn withheld_bytes_are_not_offloaded() {
+    for seed in 0..6 {
+        let (mut simulation, misled) = (start_faulty_term(seed, Candidacy::Open), MEMBERS[0]);
+        simulation.expect_withheld_content(misled);
+        cut_from_peers(&mut simulation, misled);
+        simulation.add_fault(Fault::Store(misled, StoreFault::Refusal));
+        // The sessions time out, so no acknowledgement arrives late.
+        simulation.run_seconds(20);
+        send_two_contents(&mut simulation, misled);
+        // Its log ends within the segment that its peers trim, which it learns from the broker.
+        for &peer in &MEMBERS[1..] {
+            let append = build_faulty_append(108, 1108, &[9; 1000]);
+            simulation.send_faulty_request_to(peer, TIMELINE, append);
+        }
+        simulation.wait_until(60, |it| get_commit_lsns(it) == [108, 1108, 1108]);
+        simulation.remove_fault(Fault::Store(misled, StoreFault::Refusal));
+        simulation.set_node_disk_budget(misled, 200);
+        let is_offloaded = |it: &Simulation| it.get_tail_bytes(misled) > 100;
+        assert!(!simulation.run_until(Duration::from_secs(30), is_offloaded));
+    }
+}
+
 /// Returns what `node` serves of the 8 bytes at `lsn`.
 fn read_bytes(simulation: &mut Simulation, node: NodeId, lsn: u64) -> Vec<u8> {
     let offset = simulation.get_faulty_read_data().len();

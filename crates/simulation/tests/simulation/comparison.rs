@@ -304,14 +304,21 @@ fn known_issue_unconfirmed_segment_needs_space_or_the_store() {
     for node in LOG_NODES.into_iter().filter(|&node| node != ABSENT_NODE) {
         simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
     }
-    require_unconfirmed_replica(&mut simulation, 2 * SEGMENT_BYTES - 64);
-    let shows = !simulation.run_until(Duration::from_secs(30), is_last_append_committed);
-    let get_term = |node| simulation.get_progress(node, TIMELINE).map(|it| it.term.0);
+    simulation.set_node_disk_budget(ABSENT_NODE, 2 * SEGMENT_BYTES - 64);
+    // The fenced writer would stand again.
+    simulation.stop_node(WRITER, Shutdown::Crash);
+    let get_term = |it: &Simulation| it.get_progress(MEMBERS[1], TIMELINE).map(|it| it.term);
+    let term = get_term(&simulation);
+    simulation.start_node(ABSENT_NODE);
+    simulation.run_seconds(30);
     assert_eq!(
-        get_term(MEMBERS[1]),
-        Some(2),
+        get_term(&simulation),
+        term,
         "the waiting replica has held an election"
     );
+    simulation.stop_node(MEMBERS[0], Shutdown::Crash);
+    simulation.append_bytes(RIVAL_WRITER, TIMELINE, 10);
+    let shows = !simulation.run_until(Duration::from_secs(30), is_last_append_committed);
     simulation.remove_fault(Fault::Store(ABSENT_NODE, StoreFault::Refusal));
     simulation.wait_until(60, is_last_append_committed);
     assert!(

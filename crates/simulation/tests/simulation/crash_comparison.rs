@@ -21,9 +21,7 @@ fn restart_during_store_outage(crash_delay: Duration, writer: NodeId) -> Simulat
     simulation.stop_node(MEMBERS[2], Shutdown::Crash);
     simulation.run_seconds(15);
     assert_eq!(simulation.get_count("event.Offloaded"), 2);
-    for node in LOG_NODES.into_iter().filter(|&node| node != MEMBERS[2]) {
-        simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
-    }
+    fail_peer_stores(&mut simulation);
     if writer != WRITER {
         simulation.open_timeline(writer, TIMELINE);
         simulation.run_seconds(5);
@@ -34,6 +32,12 @@ fn restart_during_store_outage(crash_delay: Duration, writer: NodeId) -> Simulat
     simulation.start_node(MEMBERS[2]);
     simulation.run_seconds(20);
     simulation
+}
+
+fn fail_peer_stores(simulation: &mut Simulation) {
+    for node in LOG_NODES.into_iter().filter(|&node| node != MEMBERS[2]) {
+        simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
+    }
 }
 
 fn get_commit_lsn(simulation: &Simulation) -> Lsn {
@@ -49,10 +53,38 @@ fn restore_store(simulation: &mut Simulation) {
     });
 }
 
+/// The last member crashes directly after a commit. Its peers store the whole segment, and free its
+/// checkpointed prefix without a tail object, so they have no checksum of it.
+fn restart_beside_a_stored_prefix() -> Simulation {
+    let mut simulation = start_small_disks(64 * SEGMENT_BYTES);
+    simulation.add_fault(Fault::Store(MEMBERS[2], StoreFault::Refusal));
+    let lsn = simulation.commit_bytes(900);
+    simulation.wait_until(10, |it| get_commit_lsn(it) == lsn);
+    simulation.stop_node(MEMBERS[2], Shutdown::Crash);
+    simulation.wait_until(60, |it| it.get_checkpoint_lsn(TIMELINE) == lsn);
+    simulation.add_fault(Fault::Store(PAGE_SERVER, StoreFault::Refusal));
+    simulation.add_fault(Fault::Store(PAGE_SERVERS[1], StoreFault::Refusal));
+    simulation.commit_bytes(SEGMENT_BYTES - lsn.0);
+    simulation.wait_for_upload(Lsn(SEGMENT_BYTES));
+    simulation.run_seconds(5);
+    for &node in &MEMBERS[..2] {
+        simulation.set_node_disk_budget(node, 1500);
+        simulation.wait_until(20, |it| it.get_disk_range(node, TIMELINE).start == lsn);
+    }
+    assert_eq!(simulation.get_tail_bytes(MEMBERS[0]), 0);
+    fail_peer_stores(&mut simulation);
+    simulation.start_node(MEMBERS[2]);
+    simulation.run_seconds(20);
+    simulation
+}
+
 #[test]
 fn failing_comparison_does_not_block_catch_up() {
-    let mut simulation = restart_during_store_outage(Duration::ZERO, WRITER);
-    assert_eq!(simulation.get_disk_range(MEMBERS[2], TIMELINE).end, END_LSN);
+    let mut simulation = restart_beside_a_stored_prefix();
+    assert_eq!(
+        simulation.get_disk_range(MEMBERS[2], TIMELINE).end.0,
+        SEGMENT_BYTES
+    );
     simulation.stop_node(MEMBERS[0], Shutdown::Crash);
     let end_lsn = simulation.commit_bytes(10);
     simulation.wait_until(30, |it| it.get_applied_lsn(TIMELINE) == Some(end_lsn));
@@ -60,29 +92,56 @@ fn failing_comparison_does_not_block_catch_up() {
 }
 
 #[test]
-fn known_issue_comparison_of_offloaded_bytes_after_a_crash_needs_the_store() {
-    let simulation = restart_during_store_outage(Duration::from_secs(7), WRITER);
-    assert_eq!(get_commit_lsn(&simulation), END_LSN);
-    let mut simulation = restart_during_store_outage(Duration::ZERO, WRITER);
+fn known_issue_comparison_of_a_stored_prefix_after_a_crash_needs_the_store() {
+    let mut simulation = restart_beside_a_stored_prefix();
     let commit_lsn = get_commit_lsn(&simulation);
     restore_store(&mut simulation);
     assert!(
         commit_lsn < Lsn(900),
-        "known issue no longer shows: a restarted replica serves bytes that its peers have offloaded; remove it from the README and invert this test"
+        "known issue no longer shows: a restarted replica serves bytes that its peers have trimmed within a segment; remove it from the README and invert this test"
     );
 }
 
 #[test]
-fn known_issue_catch_up_after_a_crash_and_a_missed_term_needs_the_store() {
-    let is_caught_up = |crash_delay| {
-        let mut simulation = restart_during_store_outage(crash_delay, RIVAL_WRITER);
-        let end_lsn = simulation.get_disk_range(MEMBERS[2], TIMELINE).end;
-        restore_store(&mut simulation);
-        end_lsn == END_LSN
+fn crashed_replica_compares_offloaded_bytes_and_follows_a_missed_term_without_the_store() {
+    for crash_delay in [0, 7].map(Duration::from_secs) {
+        for writer in [WRITER, RIVAL_WRITER] {
+            let mut simulation = restart_during_store_outage(crash_delay, writer);
+            assert_eq!(get_commit_lsn(&simulation), END_LSN);
+            simulation.stop_node(MEMBERS[0], Shutdown::Crash);
+            simulation.append_bytes(writer, TIMELINE, 10);
+            simulation.wait_until(30, |it| it.get_applied_lsn(TIMELINE) == Some(END_LSN + 10));
+            simulation.check_recovery();
+        }
+    }
+}
+
+#[test]
+fn offloaded_checksums_cover_several_extents_and_survive_restarts() {
+    let mut simulation = start_small_disks(700);
+    let is_offloaded = |it: &Simulation, node| {
+        it.get_disk_range(node, TIMELINE).start == it.get_committed_lsn(TIMELINE)
     };
-    assert!(is_caught_up(Duration::from_secs(7)));
-    assert!(
-        !is_caught_up(Duration::ZERO),
-        "known issue no longer shows: a crashed replica that has missed a term catches up without the store; remove it from the README and invert this test"
+    simulation.commit_bytes(400);
+    simulation.wait_until(30, |it| MEMBERS.iter().all(|&node| is_offloaded(it, node)));
+    simulation.run_seconds(10);
+    let end_lsn = simulation.commit_bytes(400);
+    simulation.wait_until(10, |it| get_commit_lsn(it) == end_lsn);
+    simulation.stop_node(MEMBERS[2], Shutdown::Crash);
+    assert_eq!(
+        simulation.get_disk_range(MEMBERS[2], TIMELINE),
+        Lsn(400)..end_lsn
     );
+    simulation.wait_until(30, |it| {
+        MEMBERS[..2].iter().all(|&node| is_offloaded(it, node))
+    });
+    simulation.run_seconds(2);
+    simulation.add_fault(Fault::Store(MEMBERS[2], StoreFault::Refusal));
+    fail_peer_stores(&mut simulation);
+    for &node in &MEMBERS[..2] {
+        simulation.restart_node(node, Shutdown::Crash);
+    }
+    simulation.start_node(MEMBERS[2]);
+    simulation.wait_until(20, |it| get_commit_lsn(it) == end_lsn);
+    simulation.check_recovery();
 }

@@ -20,6 +20,7 @@ use super::metadata::TailExtent;
 use super::tail_table::TailState;
 use super::transfers::TransferQueue;
 use super::{Action, LogNode};
+use crate::protocol::RangeChecksum;
 use crate::rules::select_usable_tails;
 use crate::storage::{MAX_PUT_DELAY, TailId, TailListing};
 use crate::{Instant, Lsn, TimelineId};
@@ -341,6 +342,7 @@ impl LogNode {
         tail: TailId,
         is_stored: bool,
         unreadable_indexes: &[usize],
+        checksums: &[RangeChecksum],
     ) {
         let (now, offloader) = (self.context.now, &mut self.offloader);
         let Some(TailWrite {
@@ -354,12 +356,13 @@ impl LogNode {
         let is_complete = is_stored && unreadable_indexes.is_empty();
         match source {
             TailSource::Disk { is_progress } => {
-                for (timeline, extent) in &extents {
+                for (index, (timeline, extent)) in extents.iter().enumerate() {
                     (offloader.pending).finish_write(
                         &mut self.context,
                         *timeline,
                         extent,
                         is_stored,
+                        checksums.get(index).copied(),
                     );
                     offloader.offloading_bytes -= extent.get_byte_count();
                 }

@@ -13,6 +13,7 @@ use crate::log_node::LogNode;
 use crate::log_node::context::Context;
 use crate::log_node::metadata::TailExtent;
 use crate::log_node::tail_table::TailState;
+use crate::protocol::RangeChecksum;
 use crate::{Lsn, TimelineId};
 
 #[derive(Debug)]
@@ -20,6 +21,8 @@ struct PendingExtent {
     extent: TailExtent,
     /// The node's tail table then counts the extent, so that its object is audited and kept.
     is_stored: bool,
+    /// Covers the whole extent, and goes to the replica with its first prefix.
+    checksum: Option<RangeChecksum>,
 }
 
 /// The pending extents of each timeline, in ascending order.
@@ -41,8 +44,11 @@ impl PendingExtents {
     }
 
     pub(super) fn push_extent(&mut self, timeline: TimelineId, extent: TailExtent) {
-        let is_stored = false;
-        (self.0.entry(timeline).or_default()).push_back(PendingExtent { extent, is_stored });
+        (self.0.entry(timeline).or_default()).push_back(PendingExtent {
+            extent,
+            is_stored: false,
+            checksum: None,
+        });
     }
 
     /// Records the result of the object of `extent`. A failure discards the later extents too.
@@ -52,6 +58,7 @@ impl PendingExtents {
         timeline: TimelineId,
         extent: &TailExtent,
         is_stored: bool,
+        checksum: Option<RangeChecksum>,
     ) {
         if let Some(queue) = self.0.get_mut(&timeline)
             && let Some(index) = queue
@@ -59,7 +66,7 @@ impl PendingExtents {
                 .position(|pending| pending.extent.tail == extent.tail)
         {
             if is_stored {
-                queue[index].is_stored = true;
+                (queue[index].is_stored, queue[index].checksum) = (true, checksum);
                 context.tails.add_extent(extent);
             } else {
                 for pending in queue.drain(index..).filter(|pending| pending.is_stored) {
@@ -78,8 +85,9 @@ impl LogNode {
             while let Some(PendingExtent {
                 extent,
                 is_stored: true,
+                checksum,
             }) = queue.front_mut()
-                && self.apply_extent(timeline, extent)
+                && self.apply_extent(timeline, extent, checksum)
             {
                 queue.pop_front();
             }
@@ -89,7 +97,12 @@ impl LogNode {
     }
 
     /// Gives the replica the prefix of `extent` that it can use now. Returns false if the rest waits.
-    fn apply_extent(&mut self, timeline: TimelineId, extent: &mut TailExtent) -> bool {
+    fn apply_extent(
+        &mut self,
+        timeline: TimelineId,
+        extent: &mut TailExtent,
+        checksum: &mut Option<RangeChecksum>,
+    ) -> bool {
         let context = &self.context;
         let end_lsn = (self.replicas.get_replica(timeline))
             .filter(|_| context.tails.get_state(context.now, extent.tail) == TailState::Stored)
@@ -106,7 +119,7 @@ impl LogNode {
             (extent.offset, extent.range.start) =
                 (extent.offset + prefix.get_byte_count(), end_lsn);
             self.update_replica(timeline, |replica, context| {
-                replica.add_extent(context, prefix.clone())
+                replica.add_extent(context, prefix.clone(), checksum.take())
             });
             self.context.release_extent(&prefix);
         }

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use crc_fast::{CrcAlgorithm, Digest};
+use crc_fast::{CrcAlgorithm, Digest, checksum_combine};
 
 use super::Replica;
 use crate::log_node::SessionId;
@@ -27,6 +27,25 @@ impl RangeChecksum {
             start_checksum: checksum,
             end_checksum: checksum,
         }
+    }
+
+    /// Returns the checksum of `data` at `lsn`, from the state 0.
+    pub fn from_bytes(lsn: Lsn, data: &[u8]) -> Self {
+        let mut checksum = Self::new(lsn, 0);
+        checksum.add_bytes(data);
+        checksum
+    }
+
+    /// Returns `None` unless `next` starts at `end_lsn`, from the state 0.
+    pub(in crate::log_node) fn concatenate_range(self, next: Self) -> Option<Self> {
+        let [first, second] = [self, next].map(|it| it.end_checksum.into());
+        let byte_count = next.end_lsn - next.start_lsn;
+        ((next.start_lsn, next.start_checksum) == (self.end_lsn, 0)).then(|| Self {
+            end_lsn: next.end_lsn,
+            end_checksum: checksum_combine(CrcAlgorithm::Crc32Iscsi, first, second, byte_count)
+                as u32,
+            ..self
+        })
     }
 
     pub(super) fn add_bytes(&mut self, data: &[u8]) {
@@ -143,15 +162,24 @@ impl Replica {
     pub(super) fn compare_checksums(&mut self, context: &mut Context) {
         let (quorum, log, acceptor) = (&mut self.quorum, &self.log, &self.acceptor);
         let (quorum_lsn, mut uncached_range) = (quorum.matched_lsn, None::<Range<Lsn>>);
-        let mut committed_lsn = quorum_lsn;
+        let (mut committed_lsn, segment_size) = (quorum_lsn, self.spec.segment_size);
         for member in &mut quorum.members {
             let content = &mut member.content;
             let mut pending = std::mem::take(&mut content.pending);
             pending.retain_mut(|entry| {
                 let range = entry.expected.start_lsn..entry.expected.end_lsn;
+                // No fetch replaces a peer's checksum of its offloaded bytes while the store fails.
+                let may_be_offloaded = entry.expected.start_checksum == 0
+                    && range.end - segment_size.round_down(range.start) < segment_size.to_bytes();
+                let own_prefix = (log.get_offloaded_checksum()).filter(|it| {
+                    may_be_offloaded && it.start_lsn == range.start && it.end_lsn <= range.end
+                });
+                if let Some(prefix) = own_prefix.filter(|it| it.end_lsn > entry.actual.end_lsn) {
+                    entry.actual = prefix;
+                }
                 if range.end <= quorum_lsn.max(range.start)
-                    || quorum_lsn - range.start > MAX_OVERLAP_BYTES
-                    || range.start < log.get_start_lsn()
+                    || (quorum_lsn - range.start > MAX_OVERLAP_BYTES && !may_be_offloaded)
+                    || (range.start < log.get_start_lsn() && own_prefix.is_none())
                     || acceptor.history.limit_commit(entry.term, range.end) < range.end
                 {
                     return false;
@@ -327,8 +355,7 @@ impl Replica {
             return;
         }
         let overlap = data.slice(..data.len().min((end_lsn - lsn) as usize));
-        let mut checksum = RangeChecksum::new(lsn, 0);
-        checksum.add_bytes(&overlap);
+        let checksum = RangeChecksum::from_bytes(lsn, &overlap);
         let mut is_diverged = self.is_peer_diverged(donor);
         if is_diverged {
             let commit_lsn = state.progress.commit_lsn.min(checksum.end_lsn);
@@ -346,8 +373,7 @@ impl Replica {
         if !overlap.is_empty() {
             // Each part of a range can have another quorum, so an equal prefix must count.
             for exponent in (0..=overlap.len().ilog2()).filter(|_| is_diverged) {
-                let mut prefix = RangeChecksum::new(lsn, 0);
-                prefix.add_bytes(&overlap[..1 << exponent]);
+                let prefix = RangeChecksum::from_bytes(lsn, &overlap[..1 << exponent]);
                 content.add_checksum(state.history.get_term(), prefix);
             }
             content.add_checksum(state.history.get_term(), checksum);
@@ -361,8 +387,7 @@ impl Replica {
         if end_lsn <= quorum_lsn {
             self.accept_content(commit_lsn);
         } else if (lsn..commit_lsn).contains(&quorum_lsn) {
-            let mut committed = RangeChecksum::new(lsn, 0);
-            committed.add_bytes(&data[..(commit_lsn - lsn) as usize]);
+            let committed = RangeChecksum::from_bytes(lsn, &data[..(commit_lsn - lsn) as usize]);
             content.push_pending(state.history.get_term(), committed, true);
         }
     }
@@ -419,6 +444,18 @@ mod tests {
             lsn = entry.expected.end_lsn;
         }
         assert_eq!(lsn, Lsn(1000));
+    }
+
+    #[test]
+    fn concatenated_checksums_equal_that_of_all_bytes() {
+        let log = Vec::from_iter((0..100_000).map(|index| (index % 251) as u8));
+        for offset in [0, 1, 4097, log.len() - 1] {
+            let first = RangeChecksum::from_bytes(Lsn(0), &log[..offset]);
+            let second = RangeChecksum::from_bytes(first.end_lsn, &log[offset..]);
+            let expected = RangeChecksum::from_bytes(Lsn(0), &log);
+            assert_eq!(first.concatenate_range(second), Some(expected));
+            assert_eq!(second.concatenate_range(first), None);
+        }
     }
 
     #[test]

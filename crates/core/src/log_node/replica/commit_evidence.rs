@@ -11,6 +11,9 @@ use crate::progress::Progress;
 use crate::protocol::{Alarm, Refusal};
 use crate::{Lsn, NodeId, Term, TermHistory};
 
+/// Limits the committed terms that a history keeps for offloaded bytes. Every state carries them.
+const MAX_KEPT_TERM_COUNT: usize = 16;
+
 /// The grounds of a replica's witnessed LSN.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(in crate::log_node) struct CommitEvidence {
@@ -64,7 +67,25 @@ impl Replica {
         }
         self.evidence.record_report(peer, term, commit_lsn);
         if term == self.acceptor.history.get_term() {
-            self.acceptor.confirm_commit(commit_lsn);
+            let history_lsn = self.find_history_lsn();
+            self.acceptor
+                .confirm_commit_with_history(commit_lsn, history_lsn);
+        }
+    }
+
+    /// Returns the LSN from which the history is kept. Without a common term, a peer that holds the
+    /// offloaded bytes would have to fetch them again, which needs the store.
+    fn find_history_lsn(&self) -> Lsn {
+        let start_lsn = self.log.get_start_lsn();
+        match start_lsn > self.get_trimmed_lsn() {
+            true => (self
+                .acceptor
+                .history
+                .as_slice()
+                .iter()
+                .nth_back(MAX_KEPT_TERM_COUNT - 1))
+            .map_or(start_lsn, |entry| start_lsn.max(entry.lsn + 1)),
+            false => Lsn(u64::MAX),
         }
     }
 

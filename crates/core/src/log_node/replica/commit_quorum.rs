@@ -10,7 +10,7 @@ use super::checksums::PeerContent;
 use super::reload::Reload;
 use crate::log_node::context::Context;
 use crate::log_node::disk_queue::Output;
-use crate::protocol::{PeerFlushed, RangeChecksum, ReplicaState, RequestBody};
+use crate::protocol::{Fetch, PeerFlushed, RangeChecksum, ReplicaState, RequestBody};
 use crate::rules::{Acceptor, find_acknowledged_lsn};
 use crate::{Generation, Lsn, Membership, MembershipVersion, NodeId, Term};
 
@@ -144,12 +144,33 @@ impl Replica {
         self.quorum.checksum = next_checksum;
         let flushed = own.to_peer_flushed(checksum);
         for peer in self.spec.membership.iter_peers(context.node) {
-            if context.peers.get_details(peer).accepts_flushed
-                && !context.get_generation(peer).is_excluded()
-            {
-                let output = Output::Request(peer, self.spec.id, RequestBody::Flushed(flushed));
-                self.log.emit_when_durable(context, output);
-            }
+            self.send_acknowledgement(context, peer, flushed);
+        }
+    }
+
+    /// Acknowledges the offloaded bytes to `peer` if its `fetch` only compares them. The answer to
+    /// the fetch needs the store, which may fail or hang.
+    pub(in crate::log_node) fn acknowledge_offloaded_bytes(
+        &self,
+        context: &mut Context,
+        peer: NodeId,
+        fetch: &Fetch,
+    ) {
+        if let Some(checksum) = self.log.get_offloaded_checksum()
+            && (checksum.start_lsn..self.log.get_start_lsn()).contains(&fetch.end_lsn)
+            && checksum.end_lsn <= fetch.held_lsn
+            && let Some(own) = self.build_acknowledgement(context)
+        {
+            self.send_acknowledgement(context, peer, own.to_peer_flushed(checksum));
+        }
+    }
+
+    fn send_acknowledgement(&self, context: &mut Context, peer: NodeId, flushed: PeerFlushed) {
+        if context.peers.get_details(peer).accepts_flushed
+            && !context.get_generation(peer).is_excluded()
+        {
+            let output = Output::Request(peer, self.spec.id, RequestBody::Flushed(flushed));
+            self.log.emit_when_durable(context, output);
         }
     }
 

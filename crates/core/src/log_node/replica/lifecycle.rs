@@ -46,6 +46,7 @@ impl Replica {
             uncompared_lsn: None,
             withheld_range: None,
             opened_term: None,
+            offloaded_checksum: None,
         };
         let mut replica = Self::restore(context, index, metadata, None);
         if spec.membership.replacement.is_some() {
@@ -71,7 +72,14 @@ impl Replica {
             extents,
             ..
         } = metadata;
-        let log = Log::new(context, index, &spec, stored_range, extents);
+        let log = Log::new(
+            context,
+            index,
+            &spec,
+            stored_range,
+            extents,
+            metadata.offloaded_checksum,
+        );
         acceptor.end_lsn = log.get_flush_lsn();
         // A damaged disk can hold fewer bytes than were committed.
         acceptor.commit_lsn = acceptor
@@ -149,6 +157,7 @@ impl Replica {
             uncompared_lsn: Some(self.quorum.matched_lsn),
             withheld_range: self.get_withheld_range(),
             opened_term: Some(self.acceptor.opened_term),
+            offloaded_checksum: self.log.get_offloaded_checksum(),
         })
     }
 

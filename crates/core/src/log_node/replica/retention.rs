@@ -8,6 +8,7 @@ use crate::log_node::Event;
 use crate::log_node::context::Context;
 use crate::log_node::metadata::TailExtent;
 use crate::log_node::tail_table::TailState;
+use crate::protocol::RangeChecksum;
 use crate::rules::compute_trim_lsn;
 
 impl Replica {
@@ -52,9 +53,14 @@ impl Replica {
     }
 
     /// Frees the bytes of `extent`, which [`Self::find_replaceable_lsn`] has allowed.
-    pub(in crate::log_node) fn add_extent(&mut self, context: &mut Context, extent: TailExtent) {
+    pub(in crate::log_node) fn add_extent(
+        &mut self,
+        context: &mut Context,
+        extent: TailExtent,
+        checksum: Option<RangeChecksum>,
+    ) {
         self.acceptor.confirm_commit(extent.range.end);
-        self.log.add_extent(context, extent);
+        self.log.add_extent(context, extent, checksum);
     }
 
     pub(in crate::log_node) fn get_extents(&self) -> &[TailExtent] {

@@ -144,6 +144,7 @@ fn checkpointed_prefix_of_an_uploaded_segment_leaves_a_full_disk() {
                             tail,
                             is_stored: true,
                             unreadable_indexes: Vec::new(),
+                            checksums: Vec::new(),
                         }
                     }
                     _ => continue,
