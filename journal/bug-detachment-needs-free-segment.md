@@ -4,5 +4,6 @@
 - **Symptom.** A node used 46 of 64 MiB, with segments of 16 MiB. It returned behind its peers' trim point during a store outage, a peer stopped, and nothing committed.
 - **Cause.** A whole segment had to fit below 15/16 of the budget, including an offloaded prefix, which is not copied.
 - **Fix.** Only the copied bytes count. One copy at a time may fill 63/64 of the budget if a trim follows it.
-- **Open.** Without that space the replica waits, because it would have to exceed its budget or discard an uncompared segment. Copying in parts was not built.
+- **Open.** Without that space the replica waits. Two attempts failed. Copying anyway stores 2,048 bytes on the test's budget of 1,984, which fails the simulation's disk check.
+  Discarding the segment ends the wait, but `replica_detaches_an_uncompared_segment_when_commits_need_it` then loses it. Copying in parts, with a trim after each, was not built.
 - **Tests.** `catch_up_detaches_a_segment_into_the_last_sixteenth_of_the_budget`, `known_issue_catch_up_without_the_store_needs_space_for_a_segment`.

@@ -19,3 +19,6 @@ silent since its peer started. The tail cannot be dropped, because the absent re
 the two live replicas have the same disks whether or not it did. Nor can the small one acknowledge without the tail, or the loss of the large
 disk would leave acknowledged bytes behind a hole. So an election must exceed the budget, or keep uncommitted bytes in the store, which was not built.
 `known_issue_tail_blocks_an_election_after_a_budget_falls_below_it` shows the first.
+
+**Failed attempt.** With the limit lifted for the missing tail, the small node of that test stores 2,100 bytes on a budget of 1,024, and the simulation's disk check fails.
+The budget can be the whole file system, where that write would fail.
