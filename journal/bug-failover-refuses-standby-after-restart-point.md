@@ -26,5 +26,5 @@ not cover it. A standby that has also removed the segment after the timeline's e
 **Attempt.** Accepting every standby that has replayed some transaction since its start let both healthy standbys below fail over. It also promoted
 the one in `failover_refuses_a_standby_whose_last_commit_is_not_the_last_of_the_timeline`, which lacks a confirmed commit, so it was undone.
 
-**Test.** The six in `postgres::restart_points`: three fail without the fix, and three show a necessary refusal. The remainder is
+**Test.** In `postgres::restart_points`, three tests fail without the fix, and three show a necessary refusal. The remainder is
 `known_issue_failover_refuses_a_healthy_standby_after_a_restart_point` and `known_issue_failover_refuses_a_healthy_standby_after_a_prepare`.

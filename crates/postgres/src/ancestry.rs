@@ -186,6 +186,7 @@ impl<'a> Ancestry<'a> {
         let (spec, end_lsn) = self.find_shared_end(lsn)?;
         let start_lsn = spec.segment_size.round_down(end_lsn);
         let next_segment_lsn = start_lsn + spec.segment_size.to_bytes();
+        let boundary_lsn = Lsn(end_lsn.0.next_multiple_of(spec.segment_size.to_bytes()));
         let start_lsn = match server
             .verify_last_segment(self.client, spec.id, end_lsn)
             .await
@@ -197,6 +198,15 @@ impl<'a> Ancestry<'a> {
                     && ends_in_switch_padding(self.client, spec, end_lsn).await? =>
             {
                 Ok(next_segment_lsn)
+            }
+            // A cascading standby can receive the old content of a recycled file as padding. With this
+            // `flush_lsn`, the error comes from the comparison, and all earlier bytes were equal.
+            Err(PostgresError::Diverged(difference_lsn))
+                if server.flush_lsn >= end_lsn
+                    && lsn >= boundary_lsn
+                    && ends_in_switch_padding(self.client, spec, difference_lsn).await? =>
+            {
+                server.connection.end_copy().await.map(|()| boundary_lsn)
             }
             result => result.map(|()| start_lsn),
         }?;

@@ -386,7 +386,7 @@ async fn wait_for_target_timeline(
     {
         if start_time.elapsed() > timeout.saturating_add(REPLAY_SLACK) {
             return Err(PostgresError::UnfitStandby(
-                "it has not restored this timeline's history file: check recovery_target_timeline and restore_command",
+                "it has not restored this timeline's history file: check recovery_target_timeline and restore_command, which it does not run while it streams from primary_conninfo",
             ));
         }
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -150,7 +150,7 @@ async fn known_issue_failover_refuses_a_healthy_standby_after_a_restart_point() 
     wait_for_rows(&mut standby, 2).await;
     fixture.primary.stop_server(Signal::QUIT).await.unwrap();
     standby.run_query("CHECKPOINT").await.unwrap();
-    expect_known_refusal(&fixture, &standby).await;
+    expect_known_refusal(&fixture, &standby, "the standby lacks the WAL file").await;
 }
 
 #[tokio::test]
@@ -167,10 +167,54 @@ async fn known_issue_failover_refuses_a_healthy_standby_after_a_prepare() {
     let name = end_timeline_with_switch(&mut fixture).await;
     remove_segment(&fixture.primary, &standby, &name).await;
     fixture.primary.stop_server(Signal::QUIT).await.unwrap();
-    expect_known_refusal(&fixture, &standby).await;
+    expect_known_refusal(&fixture, &standby, "the standby lacks the WAL file").await;
 }
 
-async fn expect_known_refusal(fixture: &Fixture, standby: &LocalPostgres) {
+/// Fails over to a server that stops before its timeline has a record.
+async fn fail_over_to_empty_timeline(fixture: &mut Fixture, mut standby: LocalPostgres) {
+    fixture.destroy_primary().await;
+    fixture.run_failover(&standby).await;
+    standby.stop_server(Signal::QUIT).await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn known_issue_failover_from_an_empty_timeline_refuses_a_cascading_standby() {
+    let mut fixture = Fixture::start().await;
+    let first = fixture.start_standby("first", "").await;
+    let mut upstream = fixture.start_standby("upstream", "").await;
+    let settings = format_upstream_setting(&upstream);
+    let mut cascading = fixture.start_standby("cascading", &settings).await;
+    fixture.insert_rows(1).await;
+    let condition = "count(*) = 1 FROM pg_stat_wal_receiver WHERE status = 'streaming'";
+    cascading.wait_for_condition(condition).await.unwrap();
+    fail_over_to_empty_timeline(&mut fixture, first).await;
+    expect_known_refusal(
+        &fixture,
+        &cascading,
+        "while it streams from primary_conninfo",
+    )
+    .await;
+    upstream.stop_server(Signal::INT).await.unwrap();
+    fixture.run_failover(&cascading).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn known_issue_crashed_promotion_from_an_empty_timeline_cannot_be_repeated() {
+    let mut fixture = Fixture::start().await;
+    let first = fixture.start_standby("first", "").await;
+    let mut second = fixture.start_standby("second", "").await;
+    fixture.insert_rows(1).await;
+    wait_for_rows(&mut second, 1).await;
+    fail_over_to_empty_timeline(&mut fixture, first).await;
+    // A promotion removes standby.signal before it writes the new timeline's first record.
+    std::fs::remove_file(second.data_directory.join("standby.signal")).unwrap();
+    crash_and_restart(&mut second).await;
+    expect_known_refusal(&fixture, &second, "was not promoted from").await;
+}
+
+async fn expect_known_refusal(fixture: &Fixture, standby: &LocalPostgres, message: &str) {
     let arguments = ["failover", &fixture.spec.id.to_string(), "--timeout=20s"];
     let result = read_output(&mut build_primary_command(
         &fixture.cluster,
@@ -180,7 +224,7 @@ async fn expect_known_refusal(fixture: &Fixture, standby: &LocalPostgres) {
     .await;
     let shows = result
         .as_ref()
-        .is_err_and(|error| error.to_string().contains("the standby lacks the WAL file"));
+        .is_err_and(|error| error.to_string().contains(message));
     assert!(
         shows,
         "known issue no longer shows: failover returns {result:?}; remove it from the README and invert this test"

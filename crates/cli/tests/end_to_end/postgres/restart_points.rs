@@ -1,5 +1,8 @@
 //! Failovers to a standby whose restart point has removed the timeline's last segment.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
 use walbroker_harness::cluster::Signal;
 use walbroker_harness::postgres::LocalPostgres;
 
@@ -132,6 +135,39 @@ async fn failover_refuses_a_standby_that_has_removed_the_segment_after_the_timel
     remove_segment(&fixture.primary, &standby, &name).await;
     fixture.primary.stop_server(Signal::QUIT).await.unwrap();
     expect_refused_failover(&fixture, &standby).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_ignores_only_the_padding_of_a_switched_segment() {
+    let mut fixture = Fixture::start().await;
+    let backup = fixture.create_backup("recovery.signal").await;
+    let mut standby = fixture.start_streaming_standby("standby").await;
+    fixture.insert_rows(1).await;
+    let name = end_timeline_with_switch(&mut fixture).await;
+    let end_lsn = fixture.client.get_reader().get_commit_lsn(fixture.spec.id);
+    let lsn = end_lsn.await.unwrap().0;
+    let condition =
+        format!("least(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0' >= {lsn}");
+    standby.wait_for_condition(&condition).await.unwrap();
+    fixture.primary.stop_server(Signal::QUIT).await.unwrap();
+    let path = standby.data_directory.join("pg_wal").join(name);
+    let invert_byte = |offset| {
+        let file = File::options().read(true).write(true).open(&path).unwrap();
+        let mut bytes = [0];
+        file.read_exact_at(&mut bytes, offset).unwrap();
+        file.write_all_at(&[!bytes[0]], offset).unwrap();
+    };
+    // The first is in the padding, and the second in a record.
+    invert_byte(SEGMENT_BYTES - 1);
+    invert_byte(48);
+    expect_failure(fixture.build_failover_command(&standby), "has diverged").await;
+    invert_byte(48);
+
+    let timeline = fixture.run_failover(&standby).await;
+    fixture.attach_primary(standby, &timeline).await;
+    fixture.insert_rows(1).await;
+    assert_eq!(recover_rows(backup, "").await, "2");
 }
 
 /// Links a server at a segment boundary. Returns a restarted standby that has removed the segment before
