@@ -17,6 +17,8 @@ const FILE_NAME: &str = "segment-digests";
 const ENTRY_BYTES: usize = size_of::<u64>();
 /// A segment has two entries: one for its key and digest, and one for its key alone.
 const MAX_ENTRY_COUNT: usize = 1 << 17;
+/// Set in the entry for a key and digest, and clear in the one for a key alone.
+const DIGEST_BIT: u64 = 1;
 
 /// The most recently verified segments of one data directory.
 #[derive(Debug)]
@@ -28,11 +30,11 @@ pub struct DigestFile {
 }
 
 fn hash_object(object: &ObjectReference) -> u64 {
-    xxh3_64_with_seed(object.key.as_bytes(), object.digest.checksum).max(1)
+    xxh3_64_with_seed(object.key.as_bytes(), object.digest.checksum) | DIGEST_BIT
 }
 
 fn hash_key(key: &str) -> u64 {
-    (!xxh3_64_with_seed(key.as_bytes(), 0)).max(1)
+    (xxh3_64_with_seed(key.as_bytes(), 0) & !DIGEST_BIT).max(2)
 }
 
 /// The union of several nodes' entries.
@@ -91,12 +93,11 @@ impl DigestFile {
         self.entries.lock().0.contains(&hash_key(key))
     }
 
-    /// Omits the oldest entry of a full file: a key whose digest is evicted would read as different.
+    /// Omits a key whose digest is evicted, because its segment would read as different.
     pub fn list_entries(&self) -> Vec<u64> {
-        let skipped_count = usize::from(self.is_full());
         let entries = self.entries.lock();
         let hashes = entries.1.iter().copied().filter(|&hash| hash != 0);
-        hashes.skip(skipped_count).collect()
+        hashes.skip_while(|hash| hash & DIGEST_BIT == 0).collect()
     }
 
     /// Returns whether another segment would evict one.
@@ -140,16 +141,40 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn full_file_evicts_its_oldest_entries_across_restarts() {
-        let directory = tempfile::tempdir().unwrap();
-        let build_object = |number: usize, checksum| ObjectReference {
+    fn build_object(number: usize, checksum: u64) -> ObjectReference {
+        ObjectReference {
             key: number.to_string(),
             digest: ObjectDigest {
                 byte_count: 1,
                 checksum,
             },
-        };
+        }
+    }
+
+    #[test]
+    fn oldest_segment_of_a_full_file_never_reads_as_different() {
+        let directory = tempfile::tempdir().unwrap();
+        let count = MAX_ENTRY_COUNT / 2 - 1;
+        for (numbers, evicted_count) in [(0..count, 0), (count..count + 2, 2)] {
+            let file = DigestFile::open(directory.path());
+            numbers.for_each(|number| file.add_segment(&build_object(number, 1)).unwrap());
+            assert!(file.is_full());
+            let mut digests = DigestSet::default();
+            digests.add_entries(DigestFile::open(directory.path()).list_entries());
+            for number in 0..4 {
+                let matches = [1, 2].map(|it| digests.match_segment(&build_object(number, it)));
+                let expected = match number < evicted_count {
+                    true => [DigestMatch::Unknown; 2],
+                    false => [DigestMatch::Equal, DigestMatch::Different],
+                };
+                assert_eq!(matches, expected, "{number}");
+            }
+        }
+    }
+
+    #[test]
+    fn full_file_evicts_its_oldest_entries_across_restarts() {
+        let directory = tempfile::tempdir().unwrap();
         let count = MAX_ENTRY_COUNT / 2 + 20;
         for numbers in [0..5, 5..count - 10, count - 10..count] {
             let file = DigestFile::open(directory.path());
