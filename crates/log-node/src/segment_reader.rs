@@ -99,6 +99,9 @@ impl SegmentReader {
                     sleep(interval).await;
                     match self.learn_digest(key, spec.segment_size).await {
                         Ok(()) => {}
+                        // The earlier segments remain, unless the timeline is deleted.
+                        Err(StoreError::NotFound { .. } | StoreError::Corrupt { .. })
+                            if catalog.get_catalog().get_timeline(timeline).is_some() => {}
                         Err(StoreError::NotFound { .. } | StoreError::MissingChecksums { .. }) => {
                             break;
                         }

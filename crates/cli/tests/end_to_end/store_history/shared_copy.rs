@@ -234,6 +234,25 @@ async fn node_learns_missing_digests_from_its_peers_and_then_serves_without_them
 }
 
 #[tokio::test]
+async fn node_learns_the_digests_that_precede_a_missing_segment() {
+    let mut fixture = Fixture::start().await;
+    fixture.log.extend_to(&fixture.client, 4).await;
+    fixture.log.wait_for_segments(&fixture.client, true).await;
+    fixture.cluster.stop_nodes().await.unwrap();
+    let [first_key, second_key] =
+        [0, 1].map(|index| format_segment_key(fixture.log.timeline, SegmentIndex(index)));
+    std::fs::remove_file(fixture.original.join(second_key)).unwrap();
+    let name = NodeName::LogNode(fixture.nodes[0]);
+    let directory = fixture.cluster.get_node(name).data_directory.clone();
+    std::fs::remove_file(directory.join("segment-digests")).unwrap();
+    fixture.cluster.start_nodes().await.unwrap();
+    wait_until("the node records the first digest", async || {
+        walbroker_remote_store::DigestFile::open(&directory).has_key(&first_key)
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn node_without_peers_serves_its_verified_segments_but_no_diverged_copy() {
     let mut fixture = Fixture::start().await;
     for node in fixture.nodes {
