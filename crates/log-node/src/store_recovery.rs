@@ -6,6 +6,8 @@ mod uncompared;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -79,9 +81,10 @@ impl StoreRecovery {
 /// store. It deletes nothing, and may be repeated.
 pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRecovery> {
     let (node, directory) = (settings.fleet.id, settings.data_directory.display());
+    let (cache_directory, scope) = (get_cache_directory(settings), get_catalog_scope(settings));
+    refuse_foreign_directory(&cache_directory)?;
     let mut disk = (open_existing_disk(settings).await?)
         .with_context(|| format!("data_directory {directory} holds no log"))?;
-    let (cache_directory, scope) = (get_cache_directory(settings), get_catalog_scope(settings));
     let position = read_catalog_position(disk.cluster, &disk.recovery.state)?;
     let known = (read_cached_catalog(cache_directory.clone(), scope).await)
         .filter(|catalog| position.is_none_or(|position| position.version <= catalog.get_version()))
@@ -157,6 +160,18 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
     write_cached_catalog(cache_directory, scope, catalog).await?;
     history.save_recovery(position).await?;
     Ok(recovery)
+}
+
+/// Fails for root if another user has created `cache_directory`, because that user could not open
+/// the files that the recovery writes. The owner of `data_directory` need not be the node's user.
+fn refuse_foreign_directory(cache_directory: &Path) -> anyhow::Result<()> {
+    let owner = cache_directory.metadata().map_or(0, |it| it.uid());
+    anyhow::ensure!(
+        owner == 0 || !rustix::process::geteuid().is_root(),
+        "{} belongs to user {owner}, who could not open files that root writes. Run --recover-store as that user",
+        cache_directory.display()
+    );
+    Ok(())
 }
 
 /// Publishes the summaries of the `stored` replicas, and returns all replicas of `node` with those
@@ -367,7 +382,9 @@ impl Uploader {
         let range = segment_size.get_range(index);
         let gaps = replica.find_gaps(range.clone(), &self.tails);
         let is_committed = range.end <= replica.committed_range.end;
-        let is_compared = range.end <= replica.compared_lsn;
+        let is_compared = is_committed && range.end <= replica.compared_lsn;
+        // The peers prove no commit in a term that they have pruned, but a verified digest does.
+        let has_segment = replica.has_segment(&range, &self.tails);
         let has_released_prefix = replica.extents.is_empty()
             && (range.start + 1..range.end).contains(&replica.committed_range.start);
         let check = async || {
@@ -376,12 +393,13 @@ impl Uploader {
                 .await
         };
         let needs_upload = match gaps.is_empty() {
-            true if is_compared || !is_committed => is_committed && check().await.is_err(),
+            true if is_compared => check().await.is_err(),
+            true if !has_segment && !is_committed => false,
             _ if has_intact_object(&self.store, listing, check).await? => {
                 return Ok(SegmentOutcome::Skipped(Vec::new()));
             }
             true => true,
-            false => is_committed && has_released_prefix,
+            false => has_segment || (is_committed && has_released_prefix),
         };
         if needs_upload {
             let _permit = self.upload_permits.acquire().await?;
@@ -390,10 +408,13 @@ impl Uploader {
             };
             if !is_compared
                 && let Some(outcome) = self
-                    .find_upload_refusal(timeline, segment_size, index, &data, true)
+                    .find_upload_refusal(timeline, segment_size, index, &data, is_committed)
                     .await?
             {
-                return Ok(outcome);
+                return Ok(match is_committed {
+                    true => outcome,
+                    false => SegmentOutcome::Skipped(gaps),
+                });
             }
             let upload =
                 retry_transient(|| self.store.upload_segment(timeline, index, data.clone()));

@@ -8,6 +8,7 @@ use walbroker_core::log_node::ReplicaSummary;
 
 use crate::envelope::Envelope;
 use crate::keys::PROBES_PREFIX;
+use crate::retry::retry_corrupt_read;
 use crate::{RemoteStore, StoreError};
 
 const ENVELOPE: Envelope = Envelope {
@@ -38,7 +39,8 @@ impl RemoteStore {
         &self,
         node: NodeId,
     ) -> Result<Vec<ReplicaSummary>, StoreError> {
-        self.read_recovery_list(format_summaries_key(node)).await
+        self.read_recovery_list(node, format_summaries_key(node))
+            .await
     }
 
     /// Replaces the published `entries` of the [`crate::DigestFile`] of `node`.
@@ -52,7 +54,8 @@ impl RemoteStore {
 
     /// Returns no entry if `node` has run no recovery, or only those of version 0.4.0.
     pub async fn read_recovery_digests(&self, node: NodeId) -> Result<Vec<u64>, StoreError> {
-        self.read_recovery_list(format_digests_key(node)).await
+        self.read_recovery_list(node, format_digests_key(node))
+            .await
     }
 
     async fn write_recovery_list<T: Serialize>(
@@ -65,14 +68,27 @@ impl RemoteStore {
         self.sync_directory_entries(&key).await
     }
 
+    /// A corrupt list does not count as empty, because recoverable segments would be reported as gone.
     async fn read_recovery_list<T: DeserializeOwned>(
         &self,
+        node: NodeId,
         key: String,
     ) -> Result<Vec<T>, StoreError> {
-        match self.read_object(&key).await? {
-            Some(content) => ENVELOPE.decode_value(&key, &content),
-            None if self.confirm_absence(&key).await? => Ok(Vec::new()),
-            None => Err(StoreError::UnconfirmedAbsence { key }),
+        let read_list = || async {
+            match self.read_object(&key).await? {
+                Some(content) => ENVELOPE.decode_value(&key, &content),
+                None if self.confirm_absence(&key).await? => Ok(Vec::new()),
+                None => Err(StoreError::UnconfirmedAbsence { key: key.clone() }),
+            }
+        };
+        match retry_corrupt_read(read_list).await {
+            Err(StoreError::Corrupt { key, reason }) => Err(StoreError::from_corruption(
+                &key,
+                format!(
+                    "{reason}. Run --recover-store on node {node}, which replaces the object, or delete it if that disk is gone"
+                ),
+            )),
+            result => result,
         }
     }
 }

@@ -102,17 +102,30 @@ impl StoredReplica {
 
     /// Returns the end of the bytes that this replica can upload, or that any has discarded.
     pub fn get_recovery_end_lsn(&self) -> Lsn {
-        self.committed_range.end.max(self.discarded_lsn)
+        let complete_lsn = self.spec.segment_size.round_down(self.end_lsn);
+        (self.committed_range.end.max(complete_lsn)).max(self.discarded_lsn)
+    }
+
+    /// Returns whether the disk and `tails` hold all of the segment `range`, committed or not.
+    pub fn has_segment(&self, range: &Range<Lsn>, tails: &BTreeSet<TailId>) -> bool {
+        range.end <= self.end_lsn
+            && (self.iter_lost_ranges(tails))
+                .all(|lost| lost.end <= range.start || range.end <= lost.start)
+    }
+
+    /// Iterates over the bytes below the start of the disk that are in none of `tails`.
+    fn iter_lost_ranges(&self, tails: &BTreeSet<TailId>) -> impl Iterator<Item = Range<Lsn>> {
+        let first_lsn =
+            (self.extents.first()).map_or(self.committed_range.start, |(extent, ..)| extent.start);
+        let lost_extents = (self.extents.iter()).filter(|(_, tail, _)| !tails.contains(tail));
+        std::iter::once(self.spec.start_lsn..first_lsn)
+            .chain(lost_extents.map(|(extent, ..)| extent.clone()))
     }
 
     /// Returns the parts of the segment `range` that this replica cannot serve if the store lacks
     /// that segment, and has only `tails`. It omits bytes that no replica has discarded.
     pub fn find_gaps(&self, range: Range<Lsn>, tails: &BTreeSet<TailId>) -> Vec<Range<Lsn>> {
-        let first_lsn =
-            (self.extents.first()).map_or(self.committed_range.start, |(extent, ..)| extent.start);
-        let lost_extents = (self.extents.iter()).filter(|(_, tail, _)| !tails.contains(tail));
-        let gaps: Vec<_> = std::iter::once(self.spec.start_lsn..first_lsn)
-            .chain(lost_extents.map(|(extent, ..)| extent.clone()))
+        let gaps: Vec<_> = (self.iter_lost_ranges(tails))
             .chain(std::iter::once(
                 self.committed_range.end..self.discarded_lsn.max(self.trimmed_lsn),
             ))

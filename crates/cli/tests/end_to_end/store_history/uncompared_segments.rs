@@ -191,12 +191,34 @@ async fn recovery_never_uploads_withheld_segments_that_differ_from_the_verified_
 }
 
 #[tokio::test]
-async fn known_issue_recovery_ignores_uncompared_segments_of_an_earlier_term() {
+async fn recovery_uploads_segments_of_a_pruned_term_whose_digests_a_peer_has_verified() {
     let fixture = Fixture::create_with_later_writers(false, 2).await;
-    recover_twice(&fixture.cluster, &LOG_NODES).await;
+    let report = recover_twice(&fixture.cluster, &LOG_NODES).await.remove(0);
+    fixture.assert_segments_are_restored();
+    assert!(report.contains("no committed byte"), "{report}");
+}
+
+/// A term between the pruned one and the peers' could have replaced those bytes.
+#[tokio::test]
+async fn recovery_never_uploads_segments_of_a_pruned_term_without_a_digest() {
+    let fixture = Fixture::create_with_later_writers(false, 2).await;
+    fixture.replace_digests(&[]);
+    assert!(!fixture.expect_listed_segments().await.contains(ACCEPT_FLAG));
     fixture.accept_uncompared_segments().await;
-    assert!(
-        !fixture.segment_paths.iter().any(|path| path.exists()),
-        "known issue no longer shows: the recovery uploads the segments; remove it from the README and invert this test"
-    );
+    assert!(!fixture.segment_paths.iter().any(|path| path.exists()));
+}
+
+#[tokio::test]
+async fn recovery_names_the_remedy_for_a_corrupt_list_of_digests() {
+    let fixture = Fixture::create(false).await;
+    recover_store(&fixture.cluster, LOG_NODES[1]).await;
+    let store = PathBuf::from(fixture.cluster.get_store_settings().store.unwrap());
+    let path = store.join("probes/recovery/3-digests");
+    std::fs::write(&path, "corrupt").unwrap();
+    let mut command = fixture.cluster.get_node(CUT_NAME).build_command();
+    command.arg("--recover-store");
+    crate::support::expect_failure(command, "Run --recover-store on node 3").await;
+    std::fs::remove_file(path).unwrap();
+    recover_store(&fixture.cluster, CUT_NAME).await;
+    fixture.assert_segments_are_restored();
 }
