@@ -235,7 +235,7 @@ impl Storage {
         };
         let deletion = async {
             // The recovery of a restored bucket may need the object, also for another node.
-            self.verifier.check_last_counter().await?;
+            self.verifier.require_last_counter().await?;
             self.catalog.delete_tail(self.node, intent).await
         };
         if let Err(error) = deletion.await {

@@ -57,12 +57,15 @@ impl RemoteStore {
 
 impl CatalogClient {
     /// Deletes `intent.tail` if it exists, unless `node` has a generation after `intent.generation`.
+    /// Fails if the store lacks this client's catalog version, as a backup from before a move does.
     pub async fn delete_tail(
         &self,
         node: NodeId,
         intent: DeletionIntent,
     ) -> Result<(), StoreError> {
         let (store, intent_key) = (self.get_store(), format_intent_key(node, intent));
+        let position = self.get_catalog().get_position();
+        store.check_catalog_position(position).await?;
         store
             .create_object(&intent_key, Bytes::from_static(b"delete"))
             .await?;
@@ -74,5 +77,47 @@ impl CatalogClient {
             store.send_delete(&intent_key).await?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use walbroker_core::Generation;
+    use walbroker_core::catalog::{CatalogScope, Change, NodeRegistration};
+    use walbroker_core::progress::NodeRole;
+    use walbroker_core::storage::TailId;
+
+    use super::*;
+    use crate::keys::format_batch_key;
+    use crate::{StoreSettings, initialize_cluster};
+
+    #[tokio::test]
+    async fn tail_object_is_not_deleted_from_a_store_that_has_lost_a_catalog_change() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = RemoteStore::open(&StoreSettings::from_directory(&directory)).unwrap();
+        initialize_cluster(&store).await.unwrap();
+        let client = CatalogClient::open(store.clone(), CatalogScope::All, None).await;
+        let (client, node, generation) = (client.unwrap(), NodeId(1), Generation(1));
+        let registration = Change::RegisterNode(NodeRegistration {
+            id: node,
+            role: NodeRole::LogNode,
+            rack: "rack".to_owned(),
+            address: "node:1".to_owned(),
+        });
+        for change in [registration, Change::AdvanceGeneration(node)] {
+            client.commit_unconditionally(vec![change]).await.unwrap();
+        }
+        let tail = TailId {
+            generation,
+            boot_count: 0,
+            sequence: 1,
+        };
+        (store.put_tail(node, tail, "data".into(), Vec::new()).await).unwrap();
+        let key = format_batch_key(client.get_catalog().get_version());
+        std::fs::remove_file(directory.path().join(key)).unwrap();
+        let result = (client.delete_tail(node, DeletionIntent { tail, generation })).await;
+        let listing = store.list_tails(node).await.unwrap();
+        assert!(listing.tails == [tail] && listing.intents.is_empty());
+        assert!(matches!(result, Err(StoreError::WrongStore { .. })));
     }
 }

@@ -161,6 +161,19 @@ impl ObjectVerifier {
         }
     }
 
+    /// Like [`Self::check_last_counter`], but a failed read fails. It precedes a deletion, which can wait.
+    pub async fn require_last_counter(&self) -> Result<(), StoreError> {
+        let (store, counter) = (self.catalog.get_store(), *self.verified_counter.lock());
+        let Some(counter) = counter else {
+            return Ok(());
+        };
+        let result = store.check_counter(self.node, counter).await;
+        if let Err(StoreError::LostWrites { .. }) = result {
+            store.get_suspension().request_check();
+        }
+        result
+    }
+
     /// Fails if log nodes deny `object`, which this process has read, or have denied an earlier one and
     /// confirmed none since. It does not wait for log nodes that give no answer. Returns whether
     /// they have confirmed `object`.

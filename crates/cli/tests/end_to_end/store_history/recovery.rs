@@ -414,11 +414,10 @@ async fn rewrite_tails_after_backup(is_upgrade: bool) -> (TestCluster, [PathBuf;
     )
 }
 
-#[tokio::test]
-async fn known_issue_former_member_deletes_the_tail_objects_of_a_recent_backup() {
+/// Stops node 1, and stores an object like that of a replica that has moved away from it.
+async fn restore_unreferenced_tail() -> (TestCluster, PathBuf) {
     let (mut cluster, _, store) = start_log_nodes(&[]).await;
     cluster.stop_node(LOG_NODES[0]).await.unwrap();
-    // The restore brings back an object of a replica that has moved away, and keeps the write counter.
     let tail = walbroker_core::storage::TailId {
         generation: walbroker_core::Generation(1),
         boot_count: 0,
@@ -431,6 +430,35 @@ async fn known_issue_former_member_deletes_the_tail_objects_of_a_recent_backup()
         .await;
     let path = store.join(object.unwrap().key);
     assert!(path.exists());
+    (cluster, path)
+}
+
+#[tokio::test]
+async fn node_deletes_no_tail_object_while_it_cannot_read_its_write_counter() {
+    let (mut cluster, path) = restore_unreferenced_tail().await;
+    let store = PathBuf::from(cluster.get_store_settings().store.unwrap());
+    for entry in std::fs::read_dir(store.join("probes/counters")).unwrap() {
+        let entry = entry.unwrap();
+        if entry.file_name().to_string_lossy().starts_with("1-") {
+            // A link to itself fails every request with ELOOP.
+            std::fs::remove_file(entry.path()).unwrap();
+            std::os::unix::fs::symlink(entry.file_name(), entry.path()).unwrap();
+        }
+    }
+    cluster.start_node(LOG_NODES[0]).await.unwrap();
+    wait_until("the node refuses the deletion", async || {
+        assert!(path.exists());
+        let log = std::fs::read_to_string(&cluster.get_node(LOG_NODES[0]).log_path);
+        log.unwrap().contains("tail deletion failed")
+    })
+    .await;
+    assert!(path.exists());
+}
+
+#[tokio::test]
+async fn known_issue_former_member_deletes_the_tail_objects_of_a_recent_backup() {
+    // The backup has the node's catalog version and its write counter.
+    let (mut cluster, path) = restore_unreferenced_tail().await;
     cluster.start_node(LOG_NODES[0]).await.unwrap();
     let deadline = std::time::Instant::now() + crate::support::TIMEOUT;
     while path.exists() && std::time::Instant::now() < deadline {
@@ -558,4 +586,23 @@ async fn known_issue_rewritten_bytes_are_not_recovered_from_tail_objects_without
         report.contains("neither in the store nor on this disk"),
         "known issue no longer shows: the recovery uses tail objects of 0.4.0; remove it from the README and invert this test"
     );
+}
+
+#[tokio::test]
+async fn root_cannot_recover_from_the_data_directory_of_another_user() {
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let (mut cluster, _, _) = start_log_nodes(&[]).await;
+    cluster.stop_nodes().await.unwrap();
+    let node = cluster.get_node(LOG_NODES[0]);
+    let mut chown = std::process::Command::new("chown");
+    chown.args(["-R", "65534"]).arg(&node.data_directory);
+    expect_success(chown, b"").await;
+    let mut command = node.build_command();
+    command.arg("--recover-store");
+    crate::support::expect_failure(command, "belongs to user 65534").await;
+    let mut find = std::process::Command::new("find");
+    find.arg(&node.data_directory).args(["-uid", "0"]);
+    assert!(expect_success(find, b"").await.is_empty());
 }
