@@ -8,12 +8,14 @@
 
 **Fix.** For each timeline, the chain with the higher consumer version supplies the consumer, whichever supplies the membership.
 
-**Cost.** None. The lengths still decide changes that version 0.4.0 has committed, which have no version, and drains and shard owners.
-If both chains have changed one consumer, the higher version wins, which need not be the later change.
-A change with a version also [wins over a later one of 0.4.0](bug-recovery-prefers-older-consumer.md).
+**The same mistake** reverted a drain, a shard assignment and a declared disk loss of the shorter chain. It was found by reading `plan_recovery`, and not run
+on processes. Nodes and shards now have change versions too. A declaration of the shorter chain is dropped if the other chain has a later admission or exclusion of that node.
 
-**Test.** `consumer_changes_of_both_chains_survive_whichever_is_longer` in `core`.
+**Cost.** One version for each changed node and shard. If both chains have changed one entry, the higher version wins, which need not be the later change.
 
-**Known issue.** `known_issue_recovery_reverts_node_and_shard_changes_of_the_shorter_chain` in `core` shows the remainder, which was found by reading
-`plan_recovery`: a drain, a shard assignment and a declared disk loss survive on the longer chain, and are reverted on the shorter one, whether that is
-the restored or the lost one. It was not run on processes, and no fix was attempted. These entries have no version of their own.
+**Tests.** `consumer_changes_of_both_chains_survive_whichever_is_longer`, `node_and_shard_changes_of_either_chain_survive_whichever_is_longer` and
+`admission_on_the_longer_chain_ends_a_declaration_of_the_shorter_one` in `core`.
+
+**Known issue.** The lengths still decide where [version 0.4.0 has recorded no version](bug-recovery-prefers-older-consumer.md):
+`known_issue_recovery_reverts_changes_of_the_previous_release_on_the_shorter_chain`. No fix exists from what is stored. A short cache of 0.4.0 with a drained node
+is the same whether the drain followed the backup, or preceded it and the restored chain has since ended the drain, and the store does not record where the backup ended.

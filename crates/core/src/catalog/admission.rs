@@ -93,13 +93,16 @@ impl Catalog {
                 (admitted.to_excluded(), unix_seconds)
             }
             AdmissionChange::Admit { generation } if generation == admitted => {
-                self.extension.lost_disks.remove(&node);
+                if self.extension.lost_disks.remove(&node).is_some() {
+                    self.extension.node_versions.insert(node, self.version);
+                }
                 (generation, 0)
             }
             AdmissionChange::DeclareDiskLost { generation }
                 if generation == current && state == NodeState::Draining =>
             {
                 (self.extension.lost_disks).insert(node, current.get_disk_generation());
+                self.extension.node_versions.insert(node, self.version);
                 return Ok(());
             }
             _ => return Err(CatalogError::StaleAdmission(node)),

@@ -38,6 +38,10 @@ pub struct Batch {
     /// timelines. Version 0.4.0 ignores it.
     #[serde(skip)]
     pub tombstone_tenants: Vec<Option<TenantId>>,
+    /// The version up to which the author's catalog may lack change versions. `None` if the author
+    /// records none, as version 0.4.0, which ignores it.
+    #[serde(skip)]
+    pub unrecorded_version: Option<CatalogVersion>,
 }
 
 /// What is stored after the body of a [`Batch`], where version 0.2.0 ignores it. A batch of that
@@ -156,6 +160,7 @@ impl Catalog {
             },
             recovery_version: Some(self.recovery_version)
                 .filter(|&version| version != previous.recovery_version),
+            unrecorded_version: Some(self.unrecorded_version),
             ..Batch::default()
         };
         if self.followers != previous.followers {
@@ -198,6 +203,7 @@ impl Catalog {
             next.batch_id = batch.id.filter(|_| is_complete);
             next.version = batch.version;
             next.recovery_version = batch.recovery_version.unwrap_or(next.recovery_version);
+            next.note_unrecorded_fleet_changes(batch);
             next.last_recovery =
                 (batch.extension.content_version).map(|content| (batch.version, content));
             next.nodes
@@ -210,6 +216,7 @@ impl Catalog {
         }
         next.follow_shard_moves(self)?;
         for batch in batches {
+            next.note_unrecorded_consumers(batch);
             for spec in &batch.timelines {
                 next.put_timeline(*spec);
             }

@@ -267,6 +267,7 @@ impl Catalog {
         }
         self.nodes[&node].state = state;
         self.extension.lost_disks.remove(&node);
+        self.extension.node_versions.insert(node, self.version);
         Ok(())
     }
 

@@ -11,7 +11,7 @@ use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 
 use super::{Admission, Catalog, TimelineLink};
-use crate::{CatalogVersion, Generation, NodeId, TimelineId};
+use crate::{CatalogVersion, Generation, NodeId, ShardId, TimelineId};
 
 /// The new value of each changed key, or `None` for a removed key.
 pub type MapChanges<K, V> = Vec<(K, Option<V>)>;
@@ -26,6 +26,10 @@ pub(super) struct ExtensionState {
     pub(super) lost_disks: OrdMap<NodeId, Generation>,
     /// The version of the last change of a timeline's consumer, if it has had one.
     pub(super) consumer_versions: OrdMap<TimelineId, CatalogVersion>,
+    /// Likewise for a node's state, and the declaration of its disk's loss.
+    pub(super) node_versions: OrdMap<NodeId, CatalogVersion>,
+    /// Likewise for a shard's owner.
+    pub(super) shard_versions: OrdMap<ShardId, CatalogVersion>,
 }
 
 /// The difference between two versions of the maps.
@@ -35,9 +39,13 @@ pub struct ExtensionChanges {
     pub lineage_gaps: MapChanges<TimelineId, ()>,
     pub admissions: MapChanges<NodeId, Admission>,
     pub lost_disks: MapChanges<NodeId, Generation>,
-    /// Stored in a section of its own, which version 0.4.0 ignores.
+    /// The change versions are stored in later sections, which version 0.4.0 ignores.
     #[serde(skip)]
     pub consumer_versions: MapChanges<TimelineId, CatalogVersion>,
+    #[serde(skip)]
+    pub node_versions: MapChanges<NodeId, CatalogVersion>,
+    #[serde(skip)]
+    pub shard_versions: MapChanges<ShardId, CatalogVersion>,
 }
 
 impl Catalog {
@@ -76,6 +84,8 @@ impl ExtensionState {
                 &previous.consumer_versions,
                 &self.consumer_versions,
             ),
+            node_versions: compute_map_changes(&previous.node_versions, &self.node_versions),
+            shard_versions: compute_map_changes(&previous.shard_versions, &self.shard_versions),
         }
     }
 
@@ -85,6 +95,8 @@ impl ExtensionState {
         apply_map_changes(&mut self.admissions, &changes.admissions);
         apply_map_changes(&mut self.lost_disks, &changes.lost_disks);
         apply_map_changes(&mut self.consumer_versions, &changes.consumer_versions);
+        apply_map_changes(&mut self.node_versions, &changes.node_versions);
+        apply_map_changes(&mut self.shard_versions, &changes.shard_versions);
     }
 
     /// Removes the entries of a deleted timeline.
@@ -102,6 +114,8 @@ impl ExtensionState {
             admissions: source.admissions.clone(),
             lost_disks: source.lost_disks.clone(),
             consumer_versions: OrdMap::new(),
+            node_versions: OrdMap::new(),
+            shard_versions: OrdMap::new(),
         };
     }
 

@@ -192,7 +192,9 @@ impl Catalog {
                 entry.follower = Some(std::mem::replace(&mut entry.owner, owner));
             }
         })?;
-        self.shards[&shard].owner = owner;
+        if std::mem::replace(&mut self.shards[&shard].owner, owner) != owner {
+            self.extension.shard_versions.insert(shard, self.version);
+        }
         Ok(())
     }
 

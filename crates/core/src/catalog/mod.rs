@@ -28,6 +28,7 @@ mod archive;
 mod batch;
 pub mod chain;
 mod change;
+mod change_order;
 mod error;
 mod extension;
 mod follower_ranking;

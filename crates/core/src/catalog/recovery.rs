@@ -2,9 +2,9 @@
 
 use std::cmp::Ordering;
 
-use super::{Batch, Catalog, NodeSpec, NodeState, TimelineSpec};
-use crate::CatalogVersion;
+use super::{Batch, Catalog, ConsumerSpec, NodeSpec, NodeState, TimelineSpec};
 use crate::progress::NodeRole;
+use crate::{CatalogVersion, NodeId, TimelineId};
 
 impl Catalog {
     /// Returns the version, less what the batches of a recovery at the chain's end have added to it.
@@ -53,7 +53,9 @@ impl Catalog {
             );
         }
         for shard in known.iter_shards() {
-            if is_later || self.get_shard(shard.id).is_none() {
+            let order = known.compare_changes(self, |it| &it.shard_versions, shard.id);
+            let is_newer = (order.filter(|it| it.is_ne())).map_or(is_later, Ordering::is_gt);
+            if is_newer || self.get_shard(shard.id).is_none() {
                 next.shards.insert(shard.id, *shard);
             }
         }
@@ -63,8 +65,14 @@ impl Catalog {
         }
         next.extension.admissions = (self.extension.admissions.clone())
             .union_with(known.extension.admissions.clone(), Ord::max);
-        next.extension.consumer_versions = (self.extension.consumer_versions.clone())
-            .union_with(known.extension.consumer_versions.clone(), Ord::max);
+        next.merge_change_versions(self, known);
+        for node in known.iter_nodes() {
+            match known.compare_changes(self, |it| &it.node_versions, node.id) {
+                Some(Ordering::Greater) => next.copy_node_state(known, node.id, is_later),
+                Some(Ordering::Less) => next.copy_node_state(self, node.id, !is_later),
+                Some(Ordering::Equal) | None => {}
+            }
+        }
         for spec in known.iter_timelines() {
             if self.is_deleted(spec.id) {
                 next.extension.consumer_versions.remove(&spec.id);
@@ -91,15 +99,43 @@ impl Catalog {
         let restored = self.get_timeline(spec.id).unwrap_or(spec);
         let is_newer = (restored.membership.version, false) < (spec.membership.version, is_later);
         let base = if is_newer { spec } else { restored };
-        // Unrelated commits can make either chain the longer one. Version 0.4.0 records no consumer
-        // version, so only its changes depend on `is_later`.
-        let restored_version = self.get_consumer_version(spec.id);
-        let consumer = match known.get_consumer_version(spec.id).cmp(&restored_version) {
-            Ordering::Greater => spec.consumer,
-            Ordering::Less => restored.consumer,
-            Ordering::Equal => base.consumer,
+        let consumer = match known.compare_changes(self, |it| &it.consumer_versions, spec.id) {
+            Some(Ordering::Greater) => spec.consumer,
+            Some(Ordering::Less) => restored.consumer,
+            // Without a consumer, replicas trim at once.
+            None if spec.consumer == ConsumerSpec::NONE => restored.consumer,
+            None if restored.consumer == ConsumerSpec::NONE => spec.consumer,
+            Some(Ordering::Equal) | None => base.consumer,
         };
         TimelineSpec { consumer, ..*base }
+    }
+
+    /// Returns the timelines for which [`Self::plan_recovery`] cannot tell the later of two consumers.
+    pub fn list_unordered_consumers(&self, known: &Self) -> Vec<TimelineId> {
+        let is_unordered = |spec: &&TimelineSpec| {
+            (self.get_timeline(spec.id)).is_some_and(|it| it.consumer != spec.consumer)
+                && (known.compare_changes(self, |it| &it.consumer_versions, spec.id)).is_none()
+        };
+        let specs = known.iter_timelines().filter(is_unordered);
+        specs.map(|spec| spec.id).collect()
+    }
+
+    /// Takes the state of `node` and the declaration of its loss from `source`, unless it is removed.
+    fn copy_node_state(&mut self, source: &Self, node: NodeId, is_source_longer: bool) {
+        let Some(spec) = source.get_node(node) else {
+            return;
+        };
+        if [spec.state, self.nodes[&node].state].contains(&NodeState::Removed) {
+            return;
+        }
+        self.nodes[&node].state = spec.state;
+        // An admission ends a declaration, so one on the other chain may have followed it.
+        let may_declare = is_source_longer
+            || source.extension.admissions.get(&node) == self.extension.admissions.get(&node);
+        match source.extension.lost_disks.get(&node) {
+            Some(&generation) if may_declare => self.extension.lost_disks.insert(node, generation),
+            _ => self.extension.lost_disks.remove(&node),
+        };
     }
 
     /// One history can give a replica or a shard to a node that the other has removed. Only a
@@ -122,7 +158,7 @@ impl Catalog {
 mod tests {
     use crate::catalog::tests::{PAGE_SERVER, build_catalog, create_timelines};
     use crate::catalog::{
-        AdmissionChange, Catalog, Change, ConsumerSpec, NodeState, TimelineRequest,
+        AdmissionChange, Batch, Catalog, Change, ConsumerSpec, NodeState, TimelineRequest,
     };
     use crate::{NodeId, ShardId};
 
@@ -223,38 +259,134 @@ mod tests {
         }
     }
 
-    #[test]
-    fn known_issue_recovery_reverts_a_consumer_change_of_the_previous_release() {
-        let (mut backup, timeline) = (build_catalog(3, 3, 1, 0), 1.into());
+    /// Returns `batch` as version 0.4.0 writes it.
+    fn remove_change_versions(mut batch: Batch) -> Batch {
+        let changes = &mut batch.extension.changes;
+        changes.consumer_versions.clear();
+        changes.node_versions.clear();
+        changes.shard_versions.clear();
+        batch.unrecorded_version = None;
+        batch
+    }
+
+    fn commit_with_previous_release(catalog: &mut Catalog, changes: Vec<Change>) {
+        let batch = remove_change_versions(catalog.plan_batch(changes).unwrap());
+        catalog.apply_batches(&[batch]).unwrap();
+    }
+
+    fn load_snapshot_of_previous_release(catalog: &Catalog) -> Catalog {
+        let mut loaded = Catalog::new(catalog.get_cluster_id());
+        let snapshot = remove_change_versions(catalog.to_snapshot());
+        loaded.apply_batches(&[snapshot]).unwrap();
+        loaded
+    }
+
+    fn build_consumer_change(node: Option<u32>) -> Vec<Change> {
+        let (timeline, node) = (1.into(), node.map(NodeId));
+        vec![Change::SetConsumer { timeline, node }]
+    }
+
+    fn find_consumer(catalog: &Catalog) -> Option<u32> {
+        let consumer = catalog.get_timeline(1.into()).unwrap().consumer;
+        catalog.get_consumer_node(consumer).map(|node| node.0)
+    }
+
+    fn build_backup_with_consumer() -> Catalog {
+        let mut backup = build_catalog(3, 3, 1, 0);
         let request = TimelineRequest {
             consumer: Some(ConsumerSpec::External(NodeId(5000))),
-            ..TimelineRequest::new(timeline)
+            ..TimelineRequest::new(1.into())
         };
         create_timelines(&mut backup, &[request]).unwrap();
-        let build_change = |node| [Change::SetConsumer { timeline, node }];
-        let mut outdated = backup.clone();
-        outdated.apply_changes(build_change(None)).unwrap();
-        let mut latest = outdated.clone();
-        latest
-            .apply_changes(build_change(Some(NodeId(5002))))
-            .unwrap();
-        // A cache that version 0.4.0 has written has no consumer versions.
-        latest.extension.consumer_versions.clear();
-        for catalogs in [[&outdated, &latest], [&latest, &outdated]] {
-            let mut recovered = backup.clone();
-            for known in catalogs {
-                recover_from(&mut recovered, known);
+        backup
+    }
+
+    #[test]
+    fn later_consumer_of_the_previous_release_survives_unless_it_is_none() {
+        let backup = build_backup_with_consumer();
+        for (first, second, expected) in [
+            (None, Some(5002), 5002),
+            (None, Some(5000), 5000),
+            (Some(5001), Some(5002), 5002),
+            (Some(5001), None, 5001),
+        ] {
+            let mut outdated = backup.clone();
+            (outdated.apply_changes(build_consumer_change(first))).unwrap();
+            let mut latest = outdated.clone();
+            commit_with_previous_release(&mut latest, build_consumer_change(second));
+            // A cache of version 0.4.0 is a snapshot, followed by differences.
+            let mut appended = load_snapshot_of_previous_release(&backup);
+            for node in [first, second] {
+                commit_with_previous_release(&mut appended, build_consumer_change(node));
             }
-            let consumer = recovered.get_timeline(timeline).unwrap().consumer;
-            assert!(
-                consumer == ConsumerSpec::NONE,
-                "known issue no longer shows: the recovered consumer is {consumer:?}; remove it from the README and invert this test"
-            );
+            for latest in [load_snapshot_of_previous_release(&latest), appended] {
+                assert_eq!(outdated.list_unordered_consumers(&latest), [1.into()]);
+                for catalogs in [[&outdated, &latest], [&latest, &outdated]] {
+                    let mut recovered = backup.clone();
+                    for known in catalogs.iter().chain(&catalogs) {
+                        recover_from(&mut recovered, known);
+                    }
+                    assert_eq!(find_consumer(&recovered), Some(expected));
+                }
+            }
         }
     }
 
     #[test]
-    fn known_issue_recovery_reverts_node_and_shard_changes_of_the_shorter_chain() {
+    fn consumer_change_after_the_upgrade_survives_unrelated_commits_of_the_previous_release() {
+        let backup = load_snapshot_of_previous_release(&build_backup_with_consumer());
+        let (mut recovered, mut lost) = (backup.clone(), backup);
+        lost.apply_changes(build_consumer_change(None)).unwrap();
+        for _ in 0..3 {
+            let changes = vec![Change::AdvanceGeneration(NodeId(0))];
+            commit_with_previous_release(&mut recovered, changes);
+        }
+        recover_from(&mut recovered, &lost);
+        assert_eq!(find_consumer(&recovered), None);
+    }
+
+    #[test]
+    fn ancestor_adds_nothing_to_a_snapshot_of_the_previous_release() {
+        let mut known = build_backup_with_consumer();
+        (known.apply_changes(build_consumer_change(Some(5001)))).unwrap();
+        let mut chain = known.clone();
+        commit_with_previous_release(&mut chain, build_consumer_change(None));
+        let catalogs = |catalog: Catalog| [load_snapshot_of_previous_release(&catalog), catalog];
+        for known in catalogs(known) {
+            for chain in catalogs(chain.clone()) {
+                assert!(chain.plan_recovery(&known.to_ancestor(&chain)).is_empty());
+            }
+        }
+    }
+
+    #[test]
+    fn admission_on_the_longer_chain_ends_a_declaration_of_the_shorter_one() {
+        let (mut backup, node) = (build_catalog(6, 3, 0, 0), NodeId(1));
+        let build_change = |change| [Change::ChangeAdmission { node, change }];
+        let (state, generation) = (NodeState::Draining, backup.get_quorum_generation(node));
+        let mut changes = Change::build_exclusions(vec![(node, generation)], 7);
+        changes.push(Change::SetNodeState { node, state });
+        backup.apply_changes(changes).unwrap();
+        let generation = backup.get_quorum_generation(node);
+        let (mut recovered, mut lost) = (backup.clone(), backup);
+        let declaration = AdmissionChange::DeclareDiskLost { generation };
+        lost.apply_changes(build_change(declaration)).unwrap();
+        let generation = generation.to_admitted();
+        (recovered.apply_changes(build_change(AdmissionChange::Admit { generation }))).unwrap();
+        recovered.apply_changes([]).unwrap();
+        for _ in 0..2 {
+            recover_from(&mut recovered, &lost);
+            assert!(!recovered.is_disk_declared_lost(node));
+        }
+    }
+
+    /// Returns whether a drain, a shard assignment and a declared loss survive, which `commit_changes`
+    /// makes on chain `changed_index`. Chain 0 is the restored one.
+    fn find_surviving_changes(
+        changed_index: usize,
+        longer_index: usize,
+        commit_changes: fn(&mut Catalog, Vec<Change>),
+    ) -> [bool; 3] {
         let mut backup = build_catalog(6, 3, 2, 1);
         let (drained_node, lost_node) = (NodeId(0), NodeId(1));
         let build_drain = |node| Change::SetNodeState {
@@ -264,7 +396,7 @@ mod tests {
         backup.apply_changes([build_drain(lost_node)]).unwrap();
         let generation = backup.get_quorum_generation(lost_node);
         let (shard, owner) = (ShardId(0), NodeId(PAGE_SERVER.0 + 1));
-        let changes = [
+        let changes = vec![
             build_drain(drained_node),
             Change::AssignShard { shard, owner },
             Change::ChangeAdmission {
@@ -272,26 +404,41 @@ mod tests {
                 change: AdmissionChange::DeclareDiskLost { generation },
             },
         ];
-        let find_surviving_changes = |changed_index: usize, longer_index: usize| {
-            let mut chains = [backup.clone(), backup.clone()];
-            chains[changed_index]
-                .apply_changes(changes.clone())
-                .unwrap();
-            for id in 2..4 {
-                let request = TimelineRequest::new(id.into());
-                create_timelines(&mut chains[longer_index], &[request]).unwrap();
-            }
-            let [mut recovered, lost] = chains;
-            recover_from(&mut recovered, &lost);
-            [
-                recovered.get_node(drained_node).unwrap().state == NodeState::Draining,
-                recovered.get_shard(shard).unwrap().owner == owner,
-                recovered.is_disk_declared_lost(lost_node),
-            ]
-        };
+        let mut chains = [backup.clone(), backup.clone()];
+        commit_changes(&mut chains[changed_index], changes);
+        for id in 2..4 {
+            let request = TimelineRequest::new(id.into());
+            create_timelines(&mut chains[longer_index], &[request]).unwrap();
+        }
+        let [mut recovered, lost] = chains;
+        for known in [&backup, &lost, &backup] {
+            recover_from(&mut recovered, known);
+        }
+        assert!(recovered.plan_recovery(&lost).is_empty());
+        [
+            recovered.get_node(drained_node).unwrap().state == NodeState::Draining,
+            recovered.get_shard(shard).unwrap().owner == owner,
+            recovered.is_disk_declared_lost(lost_node),
+        ]
+    }
+
+    #[test]
+    fn node_and_shard_changes_of_either_chain_survive_whichever_is_longer() {
+        for (changed_index, longer_index) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+            let survivors = find_surviving_changes(changed_index, longer_index, |it, changes| {
+                it.apply_changes(changes).unwrap()
+            });
+            assert_eq!(survivors, [true; 3], "{changed_index} {longer_index}");
+        }
+    }
+
+    #[test]
+    fn known_issue_recovery_reverts_changes_of_the_previous_release_on_the_shorter_chain() {
         for index in [0, 1] {
-            assert_eq!(find_surviving_changes(index, index), [true; 3]);
-            let survivors = find_surviving_changes(index, 1 - index);
+            let find_survivors =
+                |longer| find_surviving_changes(index, longer, commit_with_previous_release);
+            assert_eq!(find_survivors(index), [true; 3]);
+            let survivors = find_survivors(1 - index);
             assert!(
                 survivors == [false; 3],
                 "known issue no longer shows: a change of the shorter chain {index} survives ({survivors:?}); remove it from the README and invert this test"

@@ -69,6 +69,8 @@ pub struct Catalog {
     /// A version, and its [`super::BatchExtension::content_version`].
     pub(super) last_recovery: Option<(CatalogVersion, CatalogVersion)>,
     pub(super) recovery_version: CatalogVersion,
+    /// Changes up to this version may be missing from the change versions in `extension`.
+    pub(super) unrecorded_version: CatalogVersion,
     pub(super) archive: Option<Arc<TombstoneArchive>>,
     pub(super) timelines: OrdMap<TimelineId, TimelineSpec>,
     counts: TimelineCounts,

@@ -435,8 +435,14 @@ impl RemoteStore {
         };
         let key = format_snapshot_key(catalog.get_version());
         let hint = SNAPSHOT_HINT_ENVELOPE.encode_value(&catalog.get_version());
+        let position = catalog.get_position();
         let encoded = run_blocking(move || encode_batch(&catalog.to_snapshot())).await;
-        self.create_object(&key, encoded).await?;
+        match self.create_object(&key, encoded).await {
+            // Snapshots of one position differ in the sections that version 0.4.0 drops.
+            Err(StoreError::Mismatch { .. })
+                if (self.read_batch(key).await?).is_some_and(|it| position.matches_batch(&it)) => {}
+            result => drop(result?),
+        }
         self.send_put(SNAPSHOT_HINT_KEY, hint, PutOptions::default())
             .await?;
         let snapshots = self.list_objects(SNAPSHOTS_PREFIX).await?;

@@ -26,19 +26,19 @@ pub fn encode_batch(batch: &Batch) -> Bytes {
         (SECTION_VERSION, &batch.extension),
         (SECTION_VERSION, &batch.trailer),
     );
-    let consumer_versions = &batch.extension.changes.consumer_versions;
-    match batch.recovery_version {
-        version if !(consumer_versions.is_empty() && batch.tombstone_tenants.is_empty()) => {
-            let later_sections = (
-                (SECTION_VERSION, version),
-                (SECTION_VERSION, consumer_versions),
-                (SECTION_VERSION, &batch.tombstone_tenants),
-            );
-            BATCH_ENVELOPE.encode_value(&(id, batch, sections, later_sections))
-        }
-        None => BATCH_ENVELOPE.encode_value(&(id, batch, sections)),
-        version => BATCH_ENVELOPE.encode_value(&(id, batch, sections, (SECTION_VERSION, version))),
-    }
+    let changes = &batch.extension.changes;
+    let change_versions = (
+        batch.unrecorded_version,
+        &changes.node_versions,
+        &changes.shard_versions,
+    );
+    let later_sections = (
+        (SECTION_VERSION, batch.recovery_version),
+        (SECTION_VERSION, &changes.consumer_versions),
+        (SECTION_VERSION, &batch.tombstone_tenants),
+        (SECTION_VERSION, change_versions),
+    );
+    BATCH_ENVELOPE.encode_value(&(id, batch, sections, later_sections))
 }
 
 /// Inverts [`encode_batch`]. Errors name `key`.
@@ -51,6 +51,12 @@ pub fn decode_batch(key: &str, encoded: &[u8]) -> Result<Batch, StoreError> {
     batch.recovery_version = take_section(key, &mut rest)?;
     batch.extension.changes.consumer_versions = take_section(key, &mut rest)?;
     batch.tombstone_tenants = take_section(key, &mut rest)?;
+    let changes = &mut batch.extension.changes;
+    (
+        batch.unrecorded_version,
+        changes.node_versions,
+        changes.shard_versions,
+    ) = take_section(key, &mut rest)?;
     Ok(batch)
 }
 
@@ -105,7 +111,11 @@ mod tests {
     #[test]
     fn consumer_versions_are_stored() {
         let mut batch = Batch::default();
-        batch.extension.changes.consumer_versions = vec![(1.into(), Some(CatalogVersion(7)))];
+        let changes = &mut batch.extension.changes;
+        changes.consumer_versions = vec![(1.into(), Some(CatalogVersion(7)))];
+        changes.node_versions = vec![(NodeId(2), Some(CatalogVersion(8)))];
+        changes.shard_versions = vec![(walbroker_core::ShardId(3), Some(CatalogVersion(9)))];
+        batch.unrecorded_version = Some(CatalogVersion(5));
         assert_eq!(decode_batch("key", &encode_batch(&batch)).unwrap(), batch);
     }
 
@@ -166,7 +176,7 @@ mod tests {
             let extension_offset = BATCH_ENVELOPE.encode_value(&([0u8; 16], &batch)).len() - 8;
             let sections = (SECTION_VERSION, &batch.extension);
             let trailer_offset = BATCH_ENVELOPE.encode_value(&([0u8; 16], &batch, sections)).len() - 8;
-            let last_section = postcard::to_stdvec(&(SECTION_VERSION, &batch.tombstone_tenants))?;
+            let last_section = postcard::to_stdvec(&(SECTION_VERSION, batch.unrecorded_version, [0u8; 2]))?;
             let last_section_offset = encoded.len() - 8 - last_section.len();
             let offset = index.index(encoded.len());
             prop_assert!(decode_batch("key", &encoded[..offset]).is_err());

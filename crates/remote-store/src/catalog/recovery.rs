@@ -67,6 +67,16 @@ impl RemoteStore {
         let mut catalog = self.load_catalog(CatalogScope::All).await?;
         let mut is_history_lost = known.get_version() > catalog.get_version()
             || self.find_catalog_position(known.get_position()).await? != Some(true);
+        let known = &match is_history_lost {
+            true => known.clone(),
+            false => known.to_ancestor(&catalog),
+        };
+        for timeline in catalog.list_unordered_consumers(known) {
+            tracing::warn!(
+                %timeline,
+                "version 0.4.0 has not recorded which of two consumers is the later one. Check the timeline's consumer after the recovery"
+            );
+        }
         let batches = self
             .list_objects(&format!("{CATALOG_PREFIX}batches/"))
             .await?;
@@ -116,5 +126,50 @@ impl RemoteStore {
             };
             catalog = apply_batches(catalog, batches).await?;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::PutOptions;
+    use walbroker_core::NodeId;
+    use walbroker_core::catalog::{Change, NodeRegistration, NodeState};
+    use walbroker_core::progress::NodeRole;
+
+    use super::*;
+    use crate::keys::format_snapshot_key;
+    use crate::{CatalogClient, StoreSettings, initialize_cluster};
+
+    #[tokio::test]
+    async fn snapshot_of_the_previous_release_neither_fails_a_recovery_nor_counts_as_a_loss() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = RemoteStore::open(&StoreSettings::from_directory(&directory)).unwrap();
+        initialize_cluster(&store).await.unwrap();
+        let client = CatalogClient::open(store.clone(), CatalogScope::All, None).await;
+        let (client, node, state) = (client.unwrap(), NodeId(1), NodeState::Draining);
+        let registration = Change::RegisterNode(NodeRegistration {
+            id: node,
+            role: NodeRole::LogNode,
+            rack: "rack".to_owned(),
+            address: "node:1".to_owned(),
+        });
+        let changes = vec![registration, Change::SetNodeState { node, state }];
+        client.commit_unconditionally(changes).await.unwrap();
+        let known = client.get_catalog();
+        client
+            .commit_unconditionally(vec![Change::AdvanceGeneration(node)])
+            .await
+            .unwrap();
+        let mut snapshot = client.get_catalog().to_snapshot();
+        snapshot.extension.changes.node_versions.clear();
+        snapshot.unrecorded_version = None;
+        let (key, data) = (
+            format_snapshot_key(snapshot.version),
+            encode_batch(&snapshot),
+        );
+        (store.send_put(&key, data, PutOptions::default()).await).unwrap();
+        let recovered = store.recover_catalog(&known).await.unwrap();
+        assert_eq!(recovered.get_version(), snapshot.version);
+        assert_eq!(recovered.get_recovery_version(), CatalogVersion(0));
     }
 }
