@@ -1,8 +1,8 @@
 //! Repairs corrupt blocks from peers while the node keeps serving.
 //!
-//! A committed byte has one value, so any verified replica's copy is right. Nothing else is
-//! repaired: the replica may have acknowledged an uncommitted byte that no peer has, and must then
-//! take a new generation to withdraw that acknowledgement.
+//! A committed byte has one value, so any verified replica's copy is right. A copy of other bytes
+//! counts only if it restores their block's checksum. Otherwise the replica may have acknowledged
+//! bytes that no peer has, and must take a new generation to withdraw that acknowledgement.
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use walbroker_core::NodeId;
 use walbroker_core::catalog::Catalog;
 use walbroker_log_store::{DamagedRange, LogRepairer};
 
-use crate::peer_reader::{PeerReader, read_from_peers};
+use crate::peer_reader::{PeerReader, fetch_unverified_bytes, read_from_peers};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Covers a tail recovery that commits the bytes. Compaction is paused meanwhile.
@@ -57,7 +57,7 @@ pub(crate) async fn repair_blocks(repairer: LogRepairer, mut peers: PeerReader, 
 /// Returns the number of replaced bytes.
 async fn repair_damage(repairer: &LogRepairer, peers: &mut PeerReader) -> anyhow::Result<u64> {
     let (finder, writer) = (repairer.clone(), repairer.clone());
-    let damage = spawn_blocking(move || finder.find_damage()).await??;
+    let mut damage = spawn_blocking(move || finder.find_damage()).await??;
     let lengths = (damage.ranges.iter()).map(|damaged| damaged.range.end - damaged.range.start);
     let byte_count = lengths.sum();
     ensure!(
@@ -66,21 +66,36 @@ async fn repair_damage(repairer: &LogRepairer, peers: &mut PeerReader) -> anyhow
     );
     let reader = peers.get_reader().context("the node is excluded")?;
     let (node, catalog) = (peers.identity.node, peers.catalog.get_catalog());
-    let contents = stream::iter(damage.ranges.clone())
+    let committed_contents: Vec<_> = stream::iter(damage.ranges.clone())
         .map(|damaged| fetch_range(&reader, &catalog, node, damaged))
         .buffered(MAX_PARALLEL_RANGE_COUNT)
         .try_collect()
         .await?;
-    spawn_blocking(move || writer.replace_ranges(damage, contents)).await??;
+    let mut contents = Vec::new();
+    for (index, content) in committed_contents.into_iter().enumerate() {
+        let DamagedRange { timeline, range } = damage.ranges[index].clone();
+        contents.push(match content {
+            Some(content) => content,
+            None => {
+                damage.require_checksum(index);
+                fetch_unverified_bytes(&reader, &catalog, node, timeline, range).await?
+            }
+        });
+    }
+    ensure!(
+        spawn_blocking(move || writer.replace_ranges(damage, contents)).await??,
+        "a peer's copy of uncommitted bytes does not restore the checksum of their block"
+    );
     Ok(byte_count)
 }
 
+/// Returns `None` unless `range` is known to be committed.
 async fn fetch_range(
     reader: &LogReader,
     catalog: &Catalog,
     node: NodeId,
     DamagedRange { timeline, range }: DamagedRange,
-) -> anyhow::Result<Bytes> {
+) -> anyhow::Result<Option<Bytes>> {
     let own = reader.get_replica_state(node, timeline).await?.progress;
     // The replica's own commit may wait for a comparison that reads this block. Its bytes belong to
     // the log of its term, so a peer's commit in that term covers them too.
@@ -96,10 +111,10 @@ async fn fetch_range(
         .membership
         .iter_peers(node);
     let answers = FuturesUnordered::from_iter(peers.map(has_commit));
-    ensure!(
-        range.end <= own.commit_lsn || (own.is_verified && answers.any(std::future::ready).await),
-        "timeline {timeline} is not known to be committed up to LSN {}",
-        range.end
-    );
-    read_from_peers(reader, catalog, node, timeline, range).await
+    if range.end <= own.commit_lsn || (own.is_verified && answers.any(std::future::ready).await) {
+        return Ok(Some(
+            read_from_peers(reader, catalog, node, timeline, range).await?,
+        ));
+    }
+    Ok(None)
 }

@@ -72,29 +72,63 @@ pub(crate) async fn read_from_peers(
     timeline: TimelineId,
     range: Range<Lsn>,
 ) -> anyhow::Result<Bytes> {
+    let read_chunk = |peer, lsn, max_bytes| async move {
+        Ok((reader.read_replica(peer, timeline, lsn, max_bytes).await?).data)
+    };
+    read_first_peer(catalog, node, timeline, range, read_chunk).await
+}
+
+/// Like [`read_from_peers`], but the bytes may be uncommitted or of another term, so the caller must
+/// verify them. Concurrent calls for one timeline can fail.
+pub(crate) async fn fetch_unverified_bytes(
+    reader: &LogReader,
+    catalog: &Catalog,
+    node: NodeId,
+    timeline: TimelineId,
+    range: Range<Lsn>,
+) -> anyhow::Result<Bytes> {
+    let read_chunk = |peer, lsn, max_bytes| async move {
+        let fetched = reader.fetch_replica(peer, timeline, lsn, max_bytes).await?;
+        let is_requested = fetched.lsn == lsn && fetched.data.len() as u64 <= max_bytes;
+        Ok(if is_requested {
+            fetched.data
+        } else {
+            Bytes::new()
+        })
+    };
+    read_first_peer(catalog, node, timeline, range, read_chunk).await
+}
+
+async fn read_first_peer<Chunk: Future<Output = anyhow::Result<Bytes>>>(
+    catalog: &Catalog,
+    node: NodeId,
+    timeline: TimelineId,
+    range: Range<Lsn>,
+    read_chunk: impl Fn(NodeId, Lsn, u64) -> Chunk + Copy,
+) -> anyhow::Result<Bytes> {
     let peers = catalog
         .require_timeline(timeline)?
         .membership
         .iter_peers(node);
-    let reads = peers.map(|peer| Box::pin(read_peer(reader, peer, timeline, range.clone())));
+    let reads = peers.map(|peer| Box::pin(read_peer(peer, timeline, range.clone(), read_chunk)));
     Ok(futures::future::select_ok(reads).await?.0)
 }
 
-async fn read_peer(
-    reader: &LogReader,
+async fn read_peer<Chunk: Future<Output = anyhow::Result<Bytes>>>(
     peer: NodeId,
     timeline: TimelineId,
     range: Range<Lsn>,
+    read_chunk: impl Fn(NodeId, Lsn, u64) -> Chunk,
 ) -> anyhow::Result<Bytes> {
     let (mut lsn, mut content) = (range.start, Vec::new());
     while lsn < range.end {
-        let reply = (reader.read_replica(peer, timeline, lsn, range.end - lsn)).await?;
+        let data = read_chunk(peer, lsn, range.end - lsn).await?;
         ensure!(
-            !reply.data.is_empty(),
-            "log node {peer} has no committed byte of timeline {timeline} at LSN {lsn}"
+            !data.is_empty(),
+            "log node {peer} has supplied no byte of timeline {timeline} at LSN {lsn}"
         );
-        lsn = lsn + reply.data.len() as u64;
-        content.extend(reply.data);
+        lsn = lsn + data.len() as u64;
+        content.extend(data);
     }
     Ok(content.into())
 }

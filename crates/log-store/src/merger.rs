@@ -1,7 +1,6 @@
 //! Reclaims space, merges runs and scrubs. All of that reads files, so it has a thread of its own,
 //! for which no checkpoint, and thus no batch, waits.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
@@ -76,15 +75,12 @@ impl Merger {
         result.map(drop)
     }
 
-    /// Points the index at a new run with these bytes. The next checkpoint makes that durable.
+    /// Points the index at a new run with these bytes. The next checkpoint makes that durable. The
+    /// caller has begun the relocation.
     pub(crate) fn store_replacements(
         &self,
         replacements: impl Iterator<Item = (DamagedRange, Bytes)>,
     ) -> Result<(), StoreError> {
-        self.shared.visit_timelines(|_, timeline| {
-            timeline.begin_relocation(Copier::Merge);
-            ControlFlow::Continue(())
-        });
         let relocation = write_replacements(&self.shared, replacements)?;
         self.shared.apply_relocation(&relocation);
         Ok(())

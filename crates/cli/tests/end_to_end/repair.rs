@@ -46,8 +46,12 @@ async fn fetch_metric(cluster: &TestCluster, node: NodeId, name: &str) -> f64 {
     node.fetch_metric(&name).await.unwrap()
 }
 
-/// Inverts a byte near offset 200,000 of `content` on the disk of [`NODE`].
 fn corrupt_block(cluster: &TestCluster, content: &[u8]) {
+    corrupt_bytes(cluster, content, 1);
+}
+
+/// Inverts `byte_count` bytes near offset 200,000 of `content` on the disk of [`NODE`].
+fn corrupt_bytes(cluster: &TestCluster, content: &[u8], byte_count: usize) {
     let name = NodeName::LogNode(NODE);
     let mut damaged_count = 0;
     for entry in std::fs::read_dir(&cluster.get_node(name).data_directory).unwrap() {
@@ -60,12 +64,28 @@ fn corrupt_block(cluster: &TestCluster, content: &[u8]) {
         };
         if let Some(offset) = data.windows(16).position(is_match) {
             let file = std::fs::File::options().write(true).open(&path).unwrap();
-            file.write_all_at(&[!data[offset]], offset as u64).unwrap();
+            let inverted = Vec::from_iter(data[offset..].iter().take(byte_count).map(|it| !it));
+            file.write_all_at(&inverted, offset as u64).unwrap();
             file.sync_all().unwrap();
             damaged_count += 1;
         }
     }
     assert!(damaged_count > 0);
+}
+
+async fn wait_for_content(client: &Client, content: &[u8]) {
+    wait_until("the replica serves its whole log", async || {
+        let reader = client.get_reader();
+        let reply = reader.read_replica(NODE, TIMELINE, Lsn(0), u64::MAX).await;
+        reply.is_ok_and(|reply| {
+            assert!(
+                content.starts_with(&reply.data),
+                "the replica served a wrong byte"
+            );
+            reply.data.len() == content.len()
+        })
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -174,17 +194,7 @@ async fn corrupt_block_that_a_peer_has_committed_is_repaired_before_its_comparis
     corrupt_block(&cluster, &content);
     cluster.get_node_mut(name).resume_process().unwrap();
 
-    wait_until("the replica serves its whole log", async || {
-        let reply = reader.read_replica(NODE, TIMELINE, Lsn(0), u64::MAX).await;
-        reply.is_ok_and(|reply| {
-            assert!(
-                content.starts_with(&reply.data),
-                "the replica served a wrong byte"
-            );
-            reply.data.len() == content.len()
-        })
-    })
-    .await;
+    wait_for_content(&client, &content).await;
     wait_until("the repair is counted", async || {
         assert_eq!(fetch_metric(&cluster, NODE, "corruptions_total").await, 0.0);
         fetch_metric(&cluster, NODE, "block_repairs_total").await > 0.0
@@ -192,8 +202,9 @@ async fn corrupt_block_that_a_peer_has_committed_is_repaired_before_its_comparis
     .await;
 }
 
-#[tokio::test]
-async fn known_issue_corrupt_block_is_not_repaired_before_its_comparison_beside_a_dead_node() {
+/// Corrupts `byte_count` bytes that only the writer knows to be committed, beside a dead node.
+/// Returns whether [`NODE`] repairs and serves them, instead of reopening its disk.
+async fn repair_uncompared_block(byte_count: usize) -> bool {
     let content: Vec<u8> = (0..500_000).map(|_| rand::random()).collect();
     let (mut cluster, client) = start_with_content(&content[..100]).await;
     let [name, peer, dead] = [NODE, NodeId(2), NodeId(3)].map(NodeName::LogNode);
@@ -216,7 +227,7 @@ async fn known_issue_corrupt_block_is_not_repaired_before_its_comparison_beside_
         cluster.start_node(peer).await.unwrap();
     });
     assert_eq!(result.unwrap(), end_lsn);
-    corrupt_block(&cluster, &content);
+    corrupt_bytes(&cluster, &content, byte_count);
     cluster.get_node_mut(name).resume_process().unwrap();
 
     let has_reopened = async || fetch_metric(&cluster, NODE, "corruptions_total").await > 0.0;
@@ -224,9 +235,23 @@ async fn known_issue_corrupt_block_is_not_repaired_before_its_comparison_beside_
         has_reopened().await || fetch_metric(&cluster, NODE, "block_repairs_total").await > 0.0
     })
     .await;
+    if has_reopened().await {
+        return false;
+    }
+    wait_for_content(&client, &content).await;
+    true
+}
+
+#[tokio::test]
+async fn uncompared_block_is_repaired_by_its_checksum_beside_a_dead_node() {
+    assert!(repair_uncompared_block(1).await);
+}
+
+#[tokio::test]
+async fn known_issue_uncompared_block_without_its_checksum_is_not_repaired_beside_a_dead_node() {
     assert!(
-        has_reopened().await,
-        "known issue no longer shows: a node reopens its disk for a block that only the writer knows to be committed; remove it from the README and invert this test"
+        !repair_uncompared_block(4096).await,
+        "known issue no longer shows: a node reopens its disk for an overwritten block that only the writer knows to be committed; remove it from the README and invert this test"
     );
 }
 

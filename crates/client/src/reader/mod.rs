@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use walbroker_core::catalog::{CatalogError, TimelineSpec};
 use walbroker_core::commit_bound::StateSample;
 use walbroker_core::progress::NodeLoad;
-use walbroker_core::protocol::{ReadReply, ReplicaState, SessionRole};
+use walbroker_core::protocol::{Fetched, ReadReply, ReplicaState, SessionRole};
 use walbroker_core::reader::{Answer, Operation, Outcome, Query, ReadError};
 use walbroker_core::{Lsn, NodeId, TimelineId};
 use walbroker_proto::{Identity, Transport};
@@ -182,6 +182,23 @@ impl LogReader {
         {
             Outcome::Answer(Answer::Read(reply)) => Ok(reply),
             outcome => unreachable!("a read yields {outcome:?}"),
+        }
+    }
+
+    /// Like [`Self::read_replica`], for bytes that may be uncommitted. It needs a log node's role.
+    /// Concurrent calls for one replica can receive each other's replies, which state their LSN.
+    #[doc(hidden)]
+    pub async fn fetch_replica(
+        &self,
+        node: NodeId,
+        timeline: TimelineId,
+        lsn: Lsn,
+        max_bytes: u64,
+    ) -> Result<Box<Fetched>, ReplicaError> {
+        let query = Query::Fetch { lsn, max_bytes };
+        match self.send_query(node, timeline, query).await? {
+            Outcome::Answer(Answer::Fetched(fetched)) => Ok(fetched),
+            outcome => unreachable!("a fetch yields {outcome:?}"),
         }
     }
 

@@ -11,7 +11,7 @@ use super::{OperationId, ReplicaFailure};
 use crate::commit_bound::StateSample;
 use crate::links::{LinkEvent, Links};
 use crate::protocol::{
-    MAX_CHUNK_BYTES, Read, ReadReply, ReplyBody, RequestBody, RequestTag, Response,
+    Fetch, Fetched, MAX_CHUNK_BYTES, Read, ReadReply, ReplyBody, RequestBody, RequestTag, Response,
 };
 use crate::{Generation, Instant, Lsn, NodeId, TimelineId};
 
@@ -30,12 +30,19 @@ pub enum Query {
         lsn: Lsn,
         max_bytes: u64,
     },
+    /// Like `Read`, but for bytes of any term, committed or not. It needs a log node's role.
+    Fetch {
+        lsn: Lsn,
+        max_bytes: u64,
+    },
 }
 
 impl Query {
     fn get_data_limit(self) -> u32 {
         match self {
-            Self::Read { max_bytes, .. } => max_bytes.min(MAX_CHUNK_BYTES as u64) as u32,
+            Self::Read { max_bytes, .. } | Self::Fetch { max_bytes, .. } => {
+                max_bytes.min(MAX_CHUNK_BYTES as u64) as u32
+            }
             _ => 0,
         }
     }
@@ -50,6 +57,7 @@ impl Query {
 pub enum Answer {
     State(Box<StateSample>),
     Read(ReadReply),
+    Fetched(Box<Fetched>),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -98,7 +106,9 @@ struct Session {
 impl Session {
     fn get_window_mut(&mut self, query: Query) -> &mut Window {
         &mut self.windows[match query {
-            Query::Read { .. } => 1 + usize::from(query.get_cost() > MIN_REPLY_BYTES),
+            Query::Read { .. } | Query::Fetch { .. } => {
+                1 + usize::from(query.get_cost() > MIN_REPLY_BYTES)
+            }
             _ => 0,
         }]
     }
@@ -125,6 +135,7 @@ impl Session {
                 (RequestTag::GetState, Ok(Answer::State(Box::new(sample))))
             }
             ReplyBody::Read(read) => (RequestTag::Read(read.request_id), Ok(Answer::Read(read))),
+            ReplyBody::Fetched(fetched) => (RequestTag::Fetch, Ok(Answer::Fetched(fetched))),
             ReplyBody::Refused(refused) => {
                 (refused.tag, Err(ReplicaFailure::Refused(refused.refusal)))
             }
@@ -193,6 +204,13 @@ impl Calls {
                             lsn,
                             max_bytes: call.query.get_data_limit(),
                         }),
+                        Query::Fetch { lsn, .. } => RequestBody::Fetch(Box::new(Fetch {
+                            history: Default::default(),
+                            commit_lsn: lsn,
+                            end_lsn: lsn,
+                            max_bytes: call.query.get_data_limit(),
+                            held_lsn: Lsn(0),
+                        })),
                     };
                     let key = (call.timeline, body.get_tag());
                     session.sent.entry(key).or_default().push_back(call);

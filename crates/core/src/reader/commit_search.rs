@@ -37,7 +37,9 @@ impl CommitSearch {
                     self.samples.retain(|previous| previous.node != node);
                     self.samples.push(*sample);
                 }
-                Ok(Answer::Read(_)) => unreachable!("replies are matched by request tag"),
+                Ok(Answer::Read(_) | Answer::Fetched(_)) => {
+                    unreachable!("replies are matched by request tag")
+                }
                 Err(failure) => context.record_failure(node, failure)?,
             }
         }

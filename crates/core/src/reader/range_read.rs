@@ -115,7 +115,9 @@ impl RangeRead {
             Ok(Answer::Read(read)) => ReplicaFailure::Uncommitted {
                 commit_lsn: read.commit_lsn,
             },
-            Ok(Answer::State(_)) => unreachable!("replies are matched by request tag"),
+            Ok(Answer::State(_) | Answer::Fetched(_)) => {
+                unreachable!("replies are matched by request tag")
+            }
             Err(failure) => failure,
         };
         attempt.pending.retain(|pending| *pending != node);

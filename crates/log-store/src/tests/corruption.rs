@@ -210,6 +210,32 @@ fn repair_restores_every_byte_and_keeps_the_store_verified() {
 }
 
 #[test]
+fn checked_repair_accepts_only_the_original_bytes_of_an_unchanged_range() {
+    for (is_altered, is_rewritten) in [(false, false), (true, false), (false, true)] {
+        let mut fixture = create_checkpointed_fixture();
+        let store = fixture.get_store();
+        let (repairer, reader) = (store.create_repairer(), store.create_reader());
+        corrupt_second_run_block(&fixture);
+        let timeline = 1.into();
+        assert!(reader.read_range(timeline, Lsn(0)..Lsn(3000)).is_err());
+        let mut damage = repairer.find_damage().unwrap();
+        damage.require_checksum(0);
+        let lsn = damage.ranges[0].range.start;
+        let mut content = fixture.model.timelines[&timeline].data[lsn.0 as usize..].to_vec();
+        content[100] ^= u8::from(is_altered);
+        if is_rewritten {
+            fixture.write_batch(vec![WriteOperation::Truncate { timeline, lsn }]);
+            fixture.append_bytes([1], content.len());
+        }
+        let is_replaced = repairer.replace_ranges(damage, vec![content.into()]);
+        assert_eq!(is_replaced.unwrap(), !is_altered && !is_rewritten);
+        if !is_altered {
+            fixture.assert_content();
+        }
+    }
+}
+
+#[test]
 fn abandoned_repair_makes_the_store_unverified() {
     let mut fixture = create_checkpointed_fixture();
     let store = fixture.get_store();
