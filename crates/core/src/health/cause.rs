@@ -34,7 +34,7 @@ define_causes! {
     "Start the log nodes that are down: an unverified replica waits for its peers. If a peer's disk is lost, run `walbroker node remove --declare-disk-lost` on that peer.";
     SegmentMismatch, "segment_mismatch", Critical,
     "alarm: a stored segment or a peer differs from the committed log, so trimming is stopped",
-    "The replicas with the alarm keep their bytes. Find what wrote the named segment, or else the one at the uploaded LSN, and see 'Alarms' in docs/operations.md.";
+    "The replicas with the alarm keep their bytes. If one is unverified and names no segment, start its peers, and run `walbroker timeline repair`. Otherwise find what wrote the named segment, or else the one at the uploaded LSN. See 'Alarms' in docs/operations.md.";
     LogLost, "log_lost", Critical,
     "alarm: every replica ends below a committed LSN, so the timeline is stopped",
     "Two disks were lost, or a client announced a false commit. Run `walbroker timeline repair`, which says what can be resumed.";
@@ -115,7 +115,7 @@ define_causes! {
     "It counts again by itself once it has sessions with all its peers, or with one and the object store. Otherwise its replicas are replaced after replacement_timeout.";
     Unverified, "unverified", Degraded,
     "replicas are unverified, and neither vote nor serve until they have reconciled",
-    "Wait, and keep their peers running. Do not restart another rack meanwhile.";
+    "Keep their peers running, and do not restart another rack meanwhile. They recover by themselves, unless an alarm requires `walbroker timeline repair`.";
     DiskPressure, "disk_pressure", Degraded,
     "the log uses over 60% of its disk budget, so the node is close to refusing writers",
     "Run `walbroker timeline top`, then `walbroker timeline status` on the largest timelines.";

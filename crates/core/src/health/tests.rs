@@ -228,6 +228,28 @@ fn other_files_are_blamed_only_for_space_that_they_take() {
 }
 
 #[test]
+fn each_finding_on_a_rebuild_with_two_contents_names_the_repair() {
+    let mut observation = TimelineObservation {
+        has_no_consumer: true,
+        ..TimelineObservation::default()
+    };
+    for node in [1, 2, 3] {
+        let replica = observation.replicas.entry(NodeId(node)).or_default();
+        replica.progress.get_or_insert_default().is_verified = node != 3;
+        if node == 3 {
+            replica.own_findings = vec![Finding::new(Cause::SegmentMismatch, "")];
+        }
+    }
+    let findings = diagnose_timeline(&observation).diagnosis.findings;
+    assert_eq!(list_causes(&findings), ["segment_mismatch", "unverified"]);
+    assert!(
+        findings
+            .iter()
+            .all(|it| it.remedy.contains("timeline repair"))
+    );
+}
+
+#[test]
 fn many_runs_are_a_compaction_backlog() {
     let (findings, _) = diagnose_process(&ProcessFacts {
         page_server: Some(PageServerFacts {
