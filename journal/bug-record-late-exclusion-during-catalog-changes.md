@@ -15,4 +15,4 @@ every fix. With all but the skipped refresh, an earlier run had 2 of 12.
 
 **Cost.** A node that has not yet seen another's exclusion proposes it again, and gets a conflict.
 
-**Tests.** Those of the slow registration. The skipped refresh changes only a duration, and has no test of its own.
+**Tests.** Those of the slow registration, and `admission_needs_no_refresh_of_a_relayed_catalog`. Exclusions and admissions share that code.

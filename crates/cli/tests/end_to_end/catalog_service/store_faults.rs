@@ -71,6 +71,36 @@ async fn status_without_a_catalog_reports_the_diagnosis_of_the_broker() {
     assert!(status["catalog_version"].is_null());
 }
 
+/// A refresh would wait for the stalled reads. Their timeout requires one, so a late round is repeated.
+#[tokio::test]
+async fn admission_needs_no_refresh_of_a_relayed_catalog() {
+    let mut fixture = Fixture::start(|settings| settings.log_node_count = 4).await;
+    let client = fixture.cluster.connect_client().await;
+    create_timelines(&client, 20, 1 << 20).await;
+    let (node, name) = (NodeId(3), NodeName::LogNode(NodeId(3)));
+    let is_excluded = || {
+        let catalog = client.get_catalog_client().get_catalog();
+        catalog.get_quorum_generation(node).is_excluded()
+    };
+    for _ in 0..5 {
+        fixture.cluster.get_node_mut(name).pause_process().unwrap();
+        wait_until("the exclusion", async || is_excluded()).await;
+        fixture.store.add_fault(FaultRule {
+            callers: vec![name.to_string()],
+            key_prefix: "catalog/".to_owned(),
+            ..FaultRule::new(StoreFault::Stall)
+        });
+        fixture.cluster.get_node_mut(name).resume_process().unwrap();
+        let wait_for_admission = || wait_until("the admission", async || !is_excluded());
+        if (tokio::time::timeout(Duration::from_secs(10), wait_for_admission()).await).is_ok() {
+            return;
+        }
+        fixture.store.clear_faults();
+        wait_for_admission().await;
+    }
+    panic!("no admission was committed while the node's catalog reads stalled");
+}
+
 fn refuse_all_but_first_node(fixture: &Fixture) {
     let others = fixture
         .cluster
