@@ -11,7 +11,12 @@ The answer counts exactly as a direct one: with its checksum, and only up to the
 
 **Cost.** Delivery pauses until the peer counts as silent, and then waits for each sweep of 250 ms: p99 was 0.17 to 0.24 s in one run. A replica that is cut from two working peers sends these requests too: up to four for each sweep with a new commit.
 
-**Remainder.** A process learns its peers' keys only over a link, so a restart during the cut stops delivery again. So does the absence of any consumer or writer that forwards, as with an external consumer and a writer that both have the library of 0.4.0.
+**Second fix.** A process learned its peers' keys only over a link, so a restart during the cut stopped delivery again. The node's metadata now holds its own key and its peers'.
+Only a verified disk restores them: any other may be a copy, and needs the link for its reconciliation anyway. That costs one metadata write for each new key.
+
+**Remainder.** No consumer or writer may forward, as with an external consumer and a writer that both have the library of 0.4.0. Nothing then carries a checksum between the two replicas.
+Each has the same inputs as in a run in which a faulty writer has sent the other different bytes, so serving its own would allow two contents.
 
 **Tests.** `consumer_forwards_acknowledgements_between_replicas_without_a_link`, `writer_forwards_acknowledgements_between_replicas_without_a_link`,
-`forwarded_acknowledgement_counts_only_unaltered_and_for_the_same_content`, `known_issue_delivery_needs_a_link_between_two_replicas_after_a_restart`.
+`forwarded_acknowledgement_counts_only_unaltered_and_for_the_same_content`, `replicas_without_a_link_deliver_after_restarts`,
+`known_issue_replicas_without_a_link_commit_nothing_unless_a_client_forwards`.

@@ -38,6 +38,8 @@ pub(super) struct NodeMetadata {
     /// The exclusions of the last catalog that was applied in full. The disk holds every replica that
     /// this catalog shares with those nodes. Version 0.4.0 ends before this field.
     pub(super) applied_exclusions: Vec<(NodeId, Generation)>,
+    /// The vote keys of this node and its peers, which a cut link could not carry after a restart.
+    pub(super) vote_keys: Vec<(NodeId, Vec<u8>)>,
 }
 
 impl NodeMetadata {

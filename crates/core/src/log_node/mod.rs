@@ -122,6 +122,7 @@ impl LogNode {
                 catalog_batch_id: self.catalog_batch_id,
                 catalog_epoch: context.exclusion.get_catalog_epoch(),
                 applied_exclusions: context.exclusion.list_applied_exclusions(),
+                vote_keys: context.list_vote_keys(),
             });
             context
                 .disk
@@ -358,9 +359,11 @@ impl LogNode {
             || (drain_duration >= MIN_DRAIN_DURATION && self.is_drained())
     }
 
-    /// Makes the node sign its votes with `key`, which is random and differs for each process.
+    /// Makes the node sign its votes with the random `key`, unless its verified disk holds one.
     pub fn set_vote_key(&mut self, key: [u8; 32]) {
-        self.context.vote_key = key.to_vec().into();
+        if self.context.vote_key.is_empty() {
+            self.context.vote_key = key.to_vec().into();
+        }
     }
 
     /// Replaces the limits on what tenants append.

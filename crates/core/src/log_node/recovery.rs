@@ -88,6 +88,10 @@ impl LogNode {
         let first_id = xxhash_rust::xxh3::xxh3_64(process_key.as_flattened());
         let mut context = Context::new(settings, identity, now, disk_usage, first_id);
         context.catalog_version = metadata.catalog_version;
+        // Any other disk may be a copy, which must not sign for its original.
+        if verification == DiskVerification::Verified {
+            context.restore_vote_keys(metadata.vote_keys);
+        }
         let mut node = Self {
             identity,
             context,

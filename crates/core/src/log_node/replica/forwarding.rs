@@ -35,20 +35,20 @@ enum ForwardedBody {
 }
 
 impl Replica {
-    /// Asks the peers through the clients, if a commit waits and no peer is reachable.
+    /// Asks the peers through the clients if a commit waits, and no peer is reachable or a link is cut.
     pub(super) fn request_forwarded_acknowledgements(&self, context: &mut Context) {
         let peers = || self.spec.membership.iter_peers(context.node);
-        if self.acceptor.commit_lsn >= self.quorum.get_target_lsn()
-            || self.has_diverged_peer()
-            || peers().any(|peer| context.is_peer_alive(peer))
-        {
+        if self.acceptor.commit_lsn >= self.quorum.get_target_lsn() || self.has_diverged_peer() {
             return;
         }
+        // A reachable peer may be slow. A dead or briefly overloaded node must cause no requests.
+        let is_isolated = !peers().any(|peer| context.is_peer_alive(peer));
+        let is_needed = |&peer: &_| is_isolated || context.is_link_cut(peer);
         // Version 0.4.0 has no key, and would end the session that forwards a message.
         let has_key =
             |peer: &_| (context.peer_vote_keys.get(peer)).is_some_and(|it| !it.is_empty());
         let sessions = [self.streams.find_leased_session(), self.writer_session];
-        for peer in Vec::from_iter(peers().filter(has_key)) {
+        for peer in Vec::from_iter(peers().filter(is_needed).filter(has_key)) {
             for session in sessions.into_iter().flatten() {
                 let range = self.get_peer_matched_lsn(peer)..self.acceptor.end_lsn;
                 self.send_forward(context, session, peer, ForwardedBody::Request(range));
@@ -56,7 +56,7 @@ impl Replica {
         }
     }
 
-    /// Ignores a `message` that is not from the current process of a peer.
+    /// Ignores a `message` that is not from the current disk of a peer.
     pub(in crate::log_node) fn handle_forwarded(
         &mut self,
         context: &mut Context,

@@ -1,6 +1,7 @@
 //! Votes that a writer forwards, so that two replicas without a link can confirm its election.
 //!
-//! Each process authenticates its votes with a random key, which it tells only to log nodes.
+//! Each node authenticates its votes with a random key, which it tells only to log nodes. The key
+//! lasts until the node's disk is next unverified.
 
 use bytes::Bytes;
 use hmac::{Hmac, KeyInit, Mac};
@@ -55,6 +56,29 @@ pub(super) fn verify_message<T: DeserializeOwned>(
     let key = context.peer_vote_keys.get(&get_signer(&fields))?;
     let mac = compute_mac(key, key_suffix, &message[..message.len() - tag.len()])?;
     mac.verify_slice(tag).is_ok().then_some(fields)
+}
+
+impl Context {
+    /// A changed `key` is stored, and this node's own key with it.
+    pub(in crate::log_node) fn record_vote_key(&mut self, peer: NodeId, key: &[u8]) {
+        if self.peer_vote_keys.get(&peer).is_none_or(|it| it != key) {
+            // A slice would keep its whole receive buffer in memory.
+            self.peer_vote_keys.insert(peer, key.to_vec().into());
+            self.save_metadata();
+        }
+    }
+
+    pub(in crate::log_node) fn list_vote_keys(&self) -> Vec<(NodeId, Vec<u8>)> {
+        let keys = self.peer_vote_keys.iter().filter(|it| *it.0 != self.node);
+        (keys.chain([(&self.node, &self.vote_key)]))
+            .map(|(&node, key)| (node, key.to_vec()))
+            .collect()
+    }
+
+    pub(in crate::log_node) fn restore_vote_keys(&mut self, keys: Vec<(NodeId, Vec<u8>)>) {
+        (self.peer_vote_keys).extend(keys.into_iter().map(|(node, key)| (node, key.into())));
+        self.vote_key = self.peer_vote_keys.remove(&self.node).unwrap_or_default();
+    }
 }
 
 impl Replica {
